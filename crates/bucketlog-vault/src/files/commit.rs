@@ -9,7 +9,7 @@ use futures::StreamExt;
 use tokio::sync::OwnedMutexGuard;
 
 use super::catalog::{AppliedEdit, Catalog, ChunkLocation};
-use super::error::{FileError, Result};
+use super::error::{FileError, Result, retry_after_collection};
 use super::record::{CommitId, OWN_RECORD, Operation, hash_chunk};
 use super::vault::Shared;
 use super::window::run_transfers;
@@ -71,10 +71,14 @@ impl Vault {
 
     /// On return, the catalog reflects each commit up to `id` of that editor that will ever apply.
     pub(super) async fn cancel_edit(&self, id: EditId) -> Result<()> {
-        while self.0.find_applied_edit(id).is_none() {
-            self.append_freeing_record(vec![self.0.to_commit_id(id).to_operation()]).await?;
-        }
-        Ok(())
+        retry_after_collection(|| async {
+            if self.0.find_applied_edit(id).is_none() {
+                self.append_record(vec![self.0.to_commit_id(id).to_operation()]).await?;
+            }
+            // Replay rejects the record if a snapshot has dropped the edit table just before it.
+            self.0.find_applied_edit(id).map(drop).ok_or(FileError::ConcurrentCollection)
+        })
+        .await
     }
 
     /// Appends the `index` of an upload and `changes`, which apply in order. After an error, any of them may be saved.
@@ -111,9 +115,9 @@ impl Vault {
             }
             let removals: Vec<_> =
                 batch.iter().filter(|item| matches!(item.1, Operation::Remove { .. })).cloned().collect();
-            let refusal = self.commit_batch(std::mem::take(&mut index), batch, id, false, &mut commit).await?;
+            let refusal = self.commit_batch(std::mem::take(&mut index), batch, id, &mut commit).await?;
             if refusal.is_some_and(|error| error.is_quota_exceeded()) {
-                self.commit_batch(Vec::new(), removals, id, true, &mut commit).await?;
+                self.commit_batch(Vec::new(), removals, id, &mut commit).await?;
             }
             id = id.map(|id| EditId { index: id.index + 1, ..id });
         }
@@ -126,7 +130,6 @@ impl Vault {
         index: Vec<Operation>,
         batch: Vec<(usize, Operation)>,
         id: Option<EditId>,
-        uses_reserve: bool,
         commit: &mut Commit,
     ) -> Result<Option<Arc<FileError>>> {
         let get_rejection = |operation: &Operation| match operation {
@@ -139,12 +142,7 @@ impl Vault {
         if operations.is_empty() {
             return Ok(None);
         }
-        let result = if uses_reserve {
-            self.append_freeing_record(operations).await
-        } else {
-            self.append_record(operations).await
-        };
-        match result {
+        match self.append_record(operations).await {
             Ok((_, outcome)) if outcome.is_rejected => {
                 rejections.iter().for_each(|(index, _)| commit.outcomes[*index] = Outcome::ContentMissing);
                 Ok(None)

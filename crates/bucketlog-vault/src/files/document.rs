@@ -8,6 +8,7 @@ use bucketlog_proof::random::generate_u64;
 use bytes::Bytes;
 use futures::stream::{self, StreamExt};
 
+use super::catalog::Catalog;
 use super::commit::{Change, CommitOptions};
 use super::error::{FileError, Result, retry_after_collection};
 use super::queue::{Queue, QueuedEdit};
@@ -49,15 +50,16 @@ impl Document {
         self.queue_edit(Some(contents.into())).await
     }
 
-    /// Like [`Self::queue_contents`], but removes the file unless another editor changes it first.
+    /// Like [`Self::queue_contents`], but removes the file unless another editor has given it other contents.
     pub async fn queue_removal(&mut self) -> Result<()> {
         self.queue_edit(None).await
     }
 
     async fn queue_edit(&mut self, contents: Option<Bytes>) -> Result<()> {
         self.edit.id.index += 1;
-        let origin = Some((self.vault.0.bucket, self.vault.0.get_verified_size()));
-        let mut edit = QueuedEdit { contents, modified: Timestamp::now(), origin, ..self.edit.clone() };
+        let origin = self.edit.origin.or(Some((self.vault.0.bucket, self.vault.0.get_verified_size())));
+        let removed = contents.is_none().then(|| self.get_content_id().or(self.edit.removed)).flatten();
+        let mut edit = QueuedEdit { contents, modified: Timestamp::now(), origin, removed, ..self.edit.clone() };
         self.edit =
             self.vault.run_blocking(move |shared| shared.get_queue()?.store_edit(&mut edit).map(|()| edit)).await?;
         Ok(())
@@ -84,10 +86,9 @@ impl Vault {
     /// Starts a file that the user believes to be new. If `path` exists when it is saved, that is a conflict.
     pub fn create_document(&self, path: &VaultPath) -> Document {
         let (id, modified) = (EditId { editor: generate_u64(), index: 0 }, Timestamp::now());
-        Document {
-            vault: self.clone(),
-            edit: QueuedEdit { id, path: path.clone(), base: None, depth: 0, modified, contents: None, origin: None },
-        }
+        let (base, depth, contents, origin, removed) = Default::default();
+        let edit = QueuedEdit { id, path: path.clone(), base, depth, modified, contents, origin, removed };
+        Document { vault: self.clone(), edit }
     }
 
     /// Downloads the files of one chunk in the tree `root` that are not cached, so that they open offline.
@@ -200,26 +201,39 @@ impl Vault {
 
     /// Makes one attempt to apply `edit`, unless it or a later edit of its editor is applied.
     async fn apply_edit(&self, edit: &QueuedEdit) -> Result<Vec<Conflict>> {
+        let Some(contents) = &edit.contents else { return self.apply_removal(edit).await.map(|()| Vec::new()) };
         if let Some(applied) = self.0.find_applied_edit(edit.id) {
             return Ok(self.list_conflicts(&edit.path, applied.sequence));
         }
         if self.is_in_history(edit).await? {
             return Ok(Vec::new());
         }
-        let Some(contents) = &edit.contents else { return self.apply_removal(edit).await.map(|()| Vec::new()) };
         let base = self.0.find_base(edit);
         Ok(self.write_contents(&edit.path, contents, base, edit.id, true, edit.modified).await?.conflicts)
     }
 
     async fn apply_removal(&self, edit: &QueuedEdit) -> Result<()> {
-        // An earlier edit of the editor may still be in flight, and would restore the file.
-        if self.0.find_base(edit).is_none() && edit.id.index > 1 {
-            self.cancel_edit(EditId { index: edit.id.index - 1, ..edit.id }).await?;
+        // Replay detects an outdated base, but not a missing one.
+        if self.0.find_base(edit).is_none() {
+            self.refresh().await?;
         }
-        // Without a base, the file is gone or another editor has changed it.
-        let Some(base) = self.0.find_base(edit) else { return self.cancel_edit(edit.id).await };
-        let changes = vec![Change::Remove { path: edit.path.clone(), base }];
-        let options = CommitOptions { id: Some(edit.id), ..CommitOptions::default() };
+        if self.0.find_applied_edit(edit.id).is_none() && !self.is_in_history(edit).await? {
+            match self.0.find_base(edit) {
+                Some(base) => return self.remove_version(&edit.path, base, Some(edit.id)).await,
+                // The file is gone or has other contents. An earlier edit that is still in flight must not restore it.
+                None => self.cancel_edit(edit.id).await?,
+            }
+        }
+        // Such an edit may have been saved just before the cancellation.
+        match self.0.find_earlier_edit(edit) {
+            Some(base) => self.remove_version(&edit.path, base, None).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn remove_version(&self, path: &VaultPath, base: u64, id: Option<EditId>) -> Result<()> {
+        let changes = vec![Change::Remove { path: path.clone(), base }];
+        let options = CommitOptions { id, ..CommitOptions::default() };
         let version = self.commit_edit(Vec::new(), changes, options).await?.outcomes.remove(0).into_result()?;
         // The base was outdated, possibly by this editor, so the caller repeats the attempt.
         version.ok_or(FileError::ConcurrentCollection)?;
@@ -280,16 +294,40 @@ impl Shared {
         })
     }
 
-    /// Returns the current version's number, if the editor has written it, or has opened its contents and saved nothing.
+    /// Returns the current version's number, if the editor has written it, is removing its contents, or has opened
+    /// them and saved nothing.
     fn find_base(&self, edit: &QueuedEdit) -> Option<u64> {
-        let last_edit = self.find_last_edit(edit.id);
-        let state = self.state.read();
-        let (version, node) = state.catalog.get_current(&edit.path)?;
-        let is_earlier_edit = version.edit.is_some_and(|id| id.editor == edit.id.editor && id.index < edit.id.index);
+        let (last_edit, earlier_edit) = (self.find_last_edit(edit.id), self.find_earlier_edit(edit));
+        let catalog = &self.state.read().catalog;
+        let (version, node) = catalog.get_current(&edit.path)?;
+        let content_id = Some(node.content.compute_id());
         let is_base = match last_edit {
             Some(last_edit) => last_edit.sequence == version.write_number,
-            None => Some(node.content.compute_id()) == edit.base,
+            None => content_id == edit.base && !self.may_have_untracked_edit(catalog, edit),
         };
-        (is_earlier_edit || is_base).then_some(version.number)
+        (is_base || content_id == edit.removed).then_some(version.number).or(earlier_edit)
+    }
+
+    /// Returns the current version's number, if it is an earlier edit of the editor.
+    fn find_earlier_edit(&self, edit: &QueuedEdit) -> Option<u64> {
+        let state = self.state.read();
+        let (version, _) = state.catalog.get_current(&edit.path)?;
+        version.edit.filter(|id| id.editor == edit.id.editor && id.index < edit.id.index).map(|_| version.number)
+    }
+
+    /// Returns true if a version that the edit table does not cover may be an earlier edit of the editor. It needs the
+    /// history that [`Vault::is_in_history`] loads.
+    fn may_have_untracked_edit(&self, catalog: &Catalog, edit: &QueuedEdit) -> bool {
+        let Some((_, log_size)) = edit.origin.filter(|_| edit.id.index > 1) else { return false };
+        let versions = catalog.get_versions(&edit.path);
+        let is_own_version = |version: &Version| match version.edit {
+            Some(id) => id.editor == edit.id.editor,
+            None => version.state == VersionState::Removed && version.device == self.device,
+        };
+        // A compaction drops the writers of discarded versions.
+        let numbers = catalog.list_summaries(&edit.path).into_iter().map(|summary| summary.number);
+        numbers
+            .filter(|number| (log_size..catalog.edits.start()).contains(number))
+            .any(|number| versions.iter().find(|version| version.number == number).is_none_or(is_own_version))
     }
 }

@@ -44,8 +44,10 @@ pub(super) struct QueuedEdit {
     pub modified: Timestamp,
     /// `None` if the file is missing or removed.
     pub contents: Option<Bytes>,
-    /// A bucket, and a size of its log that precedes the edit. Version 2 has none.
+    /// A bucket, and a size of its log that precedes the editor's first edit. Version 2 has none.
     pub origin: Option<(BucketId, u64)>,
+    /// For a removal, the last contents that the editor had. Version 2 has none.
+    pub removed: Option<ContentId>,
 }
 
 impl Queue {
@@ -166,8 +168,8 @@ impl Queue {
         for blob in fs::read(path)?.chunks(MAX_PLAINTEXT_BYTES + ENVELOPE_OVERHEAD_BYTES) {
             bytes.extend(self.cipher.decrypt_blob(blob).map_err(io::Error::other)?);
         }
-        // Version 2 ends before `origin`, whose `None` is the byte 0.
-        decode(&bytes).or_else(|_| decode(&[&bytes[..], &[0]].concat())).map_err(io::Error::other)
+        // Version 2 ends before `origin` and `removed`, whose `None` is the byte 0.
+        decode(&bytes).or_else(|_| decode(&[&bytes[..], &[0, 0]].concat())).map_err(io::Error::other)
     }
 }
 

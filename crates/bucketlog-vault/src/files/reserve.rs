@@ -27,9 +27,7 @@ impl Vault {
     pub(super) async fn append_freeing_record(&self, operations: Vec<Operation>) -> Result<(u64, RecordOutcome)> {
         let result = self.append_record(operations.clone()).await;
         // A removal keeps the history, and so frees nothing.
-        let is_removal = operations.iter().all(|item| {
-            matches!(item, Operation::Remove { .. } | Operation::RemoveTree { .. } | Operation::Write { .. })
-        });
+        let is_removal = operations.iter().all(|item| matches!(item, Operation::RemoveTree { .. }));
         if !is_removal && result.as_ref().is_err_and(FileError::is_quota_exceeded) && self.delete_reserves().await? {
             return self.append_record(operations).await;
         }

@@ -9,6 +9,8 @@ use bucketlog_vault_core::record::{
     Compaction, Operation, OutlinePage, PageReference, Record, RecordOutline, Snapshot, hash_chunk,
 };
 
+use crate::documents::{flush_queue, open_note, read_texts};
+use crate::queue::save_note;
 use crate::support::{Device, MIB, TestBucket, generate_bytes, parse_path};
 
 /// A granted key whose software appends arbitrary entries.
@@ -319,4 +321,49 @@ async fn new_device_skips_a_guests_packs_and_uses_its_snapshots_once_it_may_dele
     let writers = vec![guest.keys.signing_key().public_key()];
     bucket.set_policy(&Policy { writers: writers.clone(), deleters: writers, ..Policy::default() });
     assert!(count_listing_bytes().await < MIB / 2);
+}
+
+/// A snapshot without the edit table, as release d96856e writes it, drops the table on all devices.
+#[tokio::test]
+async fn editor_keeps_a_revert_after_the_edit_table_is_dropped() {
+    for (first_edit, is_saved, keep_count) in [
+        (Some("closed"), true, None),
+        (Some("closed"), true, Some(0)),
+        (None, true, None),
+        (None, true, Some(0)),
+        (Some("closed"), false, None),
+    ] {
+        let (bucket, path) = (TestBucket::new(), parse_path("note"));
+        let ([guest], laptop) = (Guest::invite(&bucket).await, bucket.open_device().await);
+        let phone = bucket.open_device().await;
+        save_note(&laptop, "open").await;
+        let mut note = open_note(&laptop).await;
+        match first_edit {
+            Some(text) => note.queue_contents(text).await.unwrap(),
+            None => note.queue_removal().await.unwrap(),
+        }
+        if is_saved {
+            flush_queue(&laptop).await;
+        }
+        for text in ["phone", "open"] {
+            save_note(&phone, text).await;
+        }
+        phone.vault.collect_garbage(&GarbageOptions { path, keep_count, ..Default::default() }).await.unwrap();
+        let snapshot = Snapshot {
+            log_size: bucket.entries.lock().len() as u64,
+            key_entries: Vec::new(),
+            pages: Vec::new(),
+            byte_count: 0,
+            previous_compaction: None,
+            outline_pages: Vec::new(),
+            compaction: None,
+        };
+        let operations = vec![Operation::Snapshot(Box::new(snapshot))];
+        guest.append_record(&guest.load_keyring(&bucket), Link::default(), operations).await;
+        laptop.vault.refresh().await.unwrap();
+        note.queue_contents("done").await.unwrap();
+        flush_queue(&laptop).await;
+        let expected = if is_saved { &["done", "open"][..] } else { &["done"] };
+        assert_eq!(read_texts(&bucket).await, expected, "{first_edit:?}, keep_count {keep_count:?}");
+    }
 }

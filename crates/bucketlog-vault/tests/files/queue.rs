@@ -19,7 +19,7 @@ async fn open_process(bucket: &TestBucket, home_bucket: &TestBucket, device: &De
     Device { vault: vault.unwrap(), log, home }
 }
 
-async fn save_note(device: &Device, text: &str) {
+pub async fn save_note(device: &Device, text: &str) {
     device.vault.refresh().await.unwrap();
     open_note(device).await.queue_contents(text.to_owned()).await.unwrap();
     flush_queue(device).await;
@@ -267,5 +267,51 @@ async fn offline_start_lists_the_notes_after_each_snapshot_of_another_device() {
         phone = bucket.reopen_device(phone).await;
         phone.log.set_offline(true);
         assert_eq!(phone.vault.list_documents(&VaultPath::default()).await.unwrap().len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn removal_applies_after_another_device_has_edited_and_reverted_the_file() {
+    for (has_edit, is_edit_saved) in [(false, false), (true, false), (true, true)] {
+        let bucket = TestBucket::new();
+        let (laptop, phone) = (bucket.open_device().await, bucket.open_device().await);
+        save_note(&laptop, "opened").await;
+        let mut note = open_note(&laptop).await;
+        if has_edit {
+            note.queue_contents("edit").await.unwrap();
+        }
+        if is_edit_saved {
+            flush_queue(&laptop).await;
+        }
+        note.queue_removal().await.unwrap();
+        save_note(&phone, "temporary").await;
+        laptop.vault.refresh().await.unwrap();
+        save_note(&phone, if is_edit_saved { "edit" } else { "opened" }).await;
+        assert_eq!(flush_queue(&laptop).await, 1);
+        assert_eq!(read_texts(&bucket).await, [""; 0], "has_edit {has_edit}, is_edit_saved {is_edit_saved}");
+    }
+}
+
+#[tokio::test]
+async fn removal_applies_to_an_edit_that_is_saved_just_before_its_record() {
+    for is_interrupted in [false, true] {
+        let bucket = TestBucket::new();
+        let device = bucket.open_device().await;
+        device.vault.write_file(&parse_path("other"), "other", None).await.unwrap();
+        let mut note = open_note(&device).await;
+        note.queue_contents("edit").await.unwrap();
+        device.log.fail_after(0);
+        assert!(device.vault.flush_queue().await.unwrap()[0].result.is_err());
+        note.queue_removal().await.unwrap();
+        device.log.pause_after(0);
+        let save_edit = async {
+            device.log.wait_until_paused().await;
+            device.log.save_failed_blobs();
+            if is_interrupted { device.log.fail_after(0) } else { device.log.resume() }
+        };
+        let (flushed, ()) = tokio::join!(device.vault.flush_queue(), save_edit);
+        assert_eq!(flushed.unwrap()[0].result.is_err(), is_interrupted);
+        flush_queue(&bucket.reopen_device(device).await).await;
+        assert_eq!(read_texts(&bucket).await, ["other"], "is_interrupted {is_interrupted}");
     }
 }
