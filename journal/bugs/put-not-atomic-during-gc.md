@@ -1,18 +1,18 @@
-# A `put` becomes visible in parts during a collection
+# A `put` became visible in parts during a collection
 
-Status: open. Rank 2. Promises: F15, F20, F3.
+Status: fixed. Rank 2. Promises: F15, F20, F3.
 
 **Found by** an independent model-run test of the clients.
 
-**Symptom.** One version has the new tree without the file whose reused chunk was deleted.
+**Symptom.** One version had the new tree without the file whose reused chunk was deleted.
 
-**Cause.** The writer and replay drop single writes and apply the rest.
+**Cause.** The writer and replay dropped single writes and applied the rest.
 
-**Fix.** None yet. Replay rejects a whole record that has a commit ID, but `put` sets none.
+**Fix.** The record has a commit ID, with which replay rejects all of it if a write names a closed pack. The writer omits
+single writes only if the providers have refused their packs.
 
-**Failed attempts.** Setting one passed the reproduction, as part of the attempt in
-[late-upload-reverts-later-edit](late-upload-reverts-later-edit.md).
+**Failed attempts.** None of its own; see [late-upload-reverts-later-edit](late-upload-reverts-later-edit.md).
 
-**Cost.** None.
+**Cost.** The whole record is sent again. Until the retry, a device on d96856e still sees the other writes.
 
-**Test.** The reproduction on real processes.
+**Test.** `commits::put_is_one_version_although_a_reused_chunk_is_deleted_meanwhile`.

@@ -16,7 +16,7 @@ use super::window::run_transfers;
 use super::{Conflict, EditId, Node, Timestamp, Vault, VaultPath};
 
 /// The most changes in a record. A commit of fewer becomes visible at once.
-const MAX_RECORD_CHANGES: usize = 250_000;
+pub(super) const MAX_RECORD_CHANGES: usize = 250_000;
 
 /// A `base` is the [`super::Version::number`] that the change starts from, or `None` for a new path.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,15 +82,20 @@ impl Vault {
     }
 
     /// Appends the `index` of an upload and `changes`, which apply in order. After an error, any of them may be saved.
-    pub(super) async fn commit_changes(&self, index: Vec<Operation>, changes: Vec<Change>) -> Result<Commit> {
-        let commit = self.commit_edit(index, changes, CommitOptions::default()).await?;
+    pub(super) async fn commit_changes(
+        &self,
+        index: Vec<Operation>,
+        changes: Vec<Change>,
+        options: CommitOptions,
+    ) -> Result<Commit> {
+        let commit = self.commit_edit(index, changes, options).await?;
         if commit.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Applied { .. })) {
             self.store_snapshot_if_due().await;
         }
         Ok(commit)
     }
 
-    /// Like [`Self::commit_changes`], with `options`. It stores no snapshot.
+    /// Like [`Self::commit_changes`], but stores no snapshot.
     pub(super) async fn commit_edit(
         &self,
         mut index: Vec<Operation>,

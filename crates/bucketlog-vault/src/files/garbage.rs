@@ -141,7 +141,14 @@ impl Vault {
                 "the root cannot be removed; name the paths that `bucketlog ls` lists".into(),
             ));
         }
-        let log_size = if discards_versions { self.check_deletion_grant().await? } else { self.refresh().await? };
+        _ = if discards_versions { self.check_deletion_grant().await? } else { self.refresh().await? };
+        match self.cancel_pending_puts(path).await {
+            Err(error) if error.is_quota_exceeded() && discards_versions && self.delete_reserves().await? => {
+                self.cancel_pending_puts(path).await?
+            }
+            result => result?,
+        }
+        let log_size = self.0.state.read().log_size;
         let mut operations = vec![Operation::RemoveTree { path: path.clone(), log_size }];
         // Deleting also applies to the history of a path that is already removed.
         if discards_versions {

@@ -2,6 +2,7 @@
 
 mod bases;
 mod collection;
+mod commits;
 mod deletion;
 mod documents;
 mod guests;

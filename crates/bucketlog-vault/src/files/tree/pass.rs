@@ -126,6 +126,7 @@ impl Pass {
 
     /// Reads the local files that may equal a version, and corrects the synced tree. Planning can follow.
     pub async fn prepare_trees(&self) -> Result<()> {
+        self.cancel_pending_commits().await?;
         if self.run_step(|trees, shared| trees.needs_history(shared)).await {
             // The catalog is fresh, so this needs no further checkpoint.
             let log_size = self.vault.0.state.read().log_size;

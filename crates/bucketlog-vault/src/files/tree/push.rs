@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketlog_client::{Error, Refusal};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Command;
@@ -11,12 +12,13 @@ use super::bases::{find_copy_removal, resolve_intents};
 use super::pass::{Pass, Trees};
 use super::plan::{Plan, PlannedUpload};
 use super::read::ReadMode;
-use super::synced::{Base, Intent};
-use crate::files::commit::{Change, Commit, Outcome};
+use super::synced::{Base, Intent, Update};
+use crate::files::commit::{Change, Commit, CommitOptions, MAX_RECORD_CHANGES, Outcome};
 use crate::files::envelope::PACK_BYTES;
 use crate::files::error::{FileError, MAX_ATTEMPTS, Result};
 use crate::files::local::Fingerprint;
 use crate::files::packs::Upload;
+use crate::files::record::Operation;
 use crate::files::vault::Shared;
 use crate::files::{Conflict, Node, NodeSummary, Vault, VaultPath};
 
@@ -67,6 +69,31 @@ pub(super) struct PushSummary {
 }
 
 impl Pass {
+    /// Decides the commits of interrupted passes, so that the plan reflects them and none is saved after this pass.
+    pub async fn cancel_pending_commits(&self) -> Result<()> {
+        let (root, ids) = {
+            let Trees { command, state, .. } = &*self.trees.lock();
+            if !matches!(command, Command::Put | Command::Sync) {
+                return Ok(());
+            }
+            (state.tree.compared_root.clone(), state.tree.list_pending_commits(&state.tree.compared_root))
+        };
+        for id in ids {
+            match self.vault.cancel_edit(id).await {
+                Ok(()) => self.trees.lock().state.tree.add_update(Update::PendingCommit(id, None)),
+                // The providers also refuse the commit, for as long as this key may not write.
+                Err(FileError::Client(Error::Refused { refusal: Refusal::Unauthorized, .. })) => break,
+                // The pass can still download.
+                Err(error) if error.is_refusal() => {
+                    self.trees.lock().fail_attributes(&root, error);
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     /// Stores the local changes. Returns the plan of what remains afterwards.
     pub async fn push_changes(&self, space: &mut SpaceCheck) -> Result<(Plan, PushSummary)> {
         let mut plan = self.plan_changes().await;
@@ -79,8 +106,7 @@ impl Pass {
             let Upload { operations, byte_count, refusal, .. } = self.upload_files(paths, space).await?;
             summary.uploaded_bytes += byte_count;
             let repairs = std::mem::take(&mut plan.repairs);
-            let changes = self.run_step(|trees, shared| trees.store_intents(shared, plan)).await?;
-            let commit = self.vault.commit_changes(operations, changes.clone()).await?;
+            let (changes, commit) = self.commit_plan(operations, plan, refusal.is_none()).await?;
             let get_version =
                 |outcome: &Outcome| if let Outcome::Applied { version } = outcome { Some(*version) } else { None };
             summary.version = commit.outcomes.iter().filter_map(get_version).max().or(summary.version);
@@ -95,7 +121,7 @@ impl Pass {
                     copy_removals
                 })
                 .await;
-            self.vault.commit_changes(Vec::new(), copy_removals).await?;
+            self.vault.commit_changes(Vec::new(), copy_removals, CommitOptions::default()).await?;
             plan = self.plan_changes().await;
             if !is_repeated {
                 break;
@@ -105,6 +131,31 @@ impl Pass {
         let mut trees = self.trees.lock();
         trees.needs_next_pass |= trees.error.is_none() && !(plan.uploads.is_empty() && plan.remote_changes.is_empty());
         Ok((plan, summary))
+    }
+
+    /// Appends the `index` of an upload and the changes of `plan`. Their commit is pending until its outcome is known.
+    async fn commit_plan(&self, index: Vec<Operation>, plan: Plan, is_atomic: bool) -> Result<(Vec<Change>, Commit)> {
+        let changes = self.run_step(|trees, shared| trees.set_intents(shared, plan)).await;
+        let root = self.trees.lock().state.tree.compared_root.clone();
+        let mut id = self.vault.lock_next_edit(&root).await;
+        let options = CommitOptions { id: Some(*id), version_edit: None, is_atomic };
+        id.index += (changes.len().saturating_sub(1) / MAX_RECORD_CHANGES) as u64;
+        // A new time is no edit, and any later version outdates it.
+        let is_edit = |change: &Change| match change {
+            Change::SetAttributes { path, mode, .. } => {
+                self.vault.0.state.read().catalog.get_current(path).is_none_or(|(_, node)| node.mode != *mode)
+            }
+            _ => true,
+        };
+        let update = Update::PendingCommit(*id, changes.iter().any(is_edit).then_some(root));
+        self.run_step(|trees, _| {
+            trees.state.tree.add_update(update);
+            trees.state.save()
+        })
+        .await?;
+        let commit = self.vault.commit_changes(index, changes.clone(), options).await?;
+        self.trees.lock().state.tree.add_update(Update::PendingCommit(*id, None));
+        Ok((changes, commit))
     }
 
     /// Uploads the chunks that the vault lacks, of small files first. A file that exceeds the free space is not begun,
@@ -161,7 +212,7 @@ impl Trees {
     }
 
     /// Returns the changes of `plan` in the order of their record, without those of files that were skipped since.
-    fn store_intents(&mut self, shared: &Shared, plan: Plan) -> Result<Vec<Change>> {
+    fn set_intents(&mut self, shared: &Shared, plan: Plan) -> Vec<Change> {
         let (log_size, synced) = (shared.state.read().log_size, &mut self.state.tree);
         let (mut changes, mut writes) = (plan.remote_changes, Vec::new());
         for change in &changes {
@@ -185,7 +236,7 @@ impl Trees {
             writes.push(Change::Write { path, base, node });
         }
         changes.extend(writes);
-        self.state.save().map(|()| changes)
+        changes
     }
 
     /// Lists the removals of the conflict copies that hold the bases of the edits in `commit`. Without them, two

@@ -80,6 +80,15 @@ impl Vault {
         .await
     }
 
+    /// Keeps an interrupted `put` from restoring `root` after its removal.
+    pub(in crate::files) async fn cancel_pending_puts(&self, root: &VaultPath) -> Result<()> {
+        let root = root.clone();
+        for id in self.run_blocking(move |shared| shared.tree_states.list_pending_puts(&root)).await? {
+            self.cancel_edit(id).await?;
+        }
+        Ok(())
+    }
+
     /// Makes the next `put` store `root` and the paths below it again, after this profile has removed them.
     pub(in crate::files) async fn clear_put_state(&self, root: &VaultPath) {
         let root = root.clone();

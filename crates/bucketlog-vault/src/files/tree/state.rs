@@ -152,6 +152,7 @@ impl SyncState {
         }
         // `sync` of a subdirectory leaves the source in the put state, so that a rebuild still replaces it.
         let mut state = Self::load(store, if command == Command::Sync { &roots[0] } else { &root }.clone(), command)?;
+        state.tree.copy_pending_commits(&put_tree, &state.root.mapping.remote);
         if state.is_new && root.is_put_source(&put_tree) {
             state.tree.copy_tree(&put_tree, &state.root.mapping.remote);
             for (path, _) in list_foreign_bases(&put_tree, &root, &state.root.mapping.remote) {
@@ -190,8 +191,9 @@ impl SyncState {
             };
             if get_progress(&nested.tree) > get_progress(&self.tree) {
                 self.tree.copy_tree(&nested.tree, &path);
-                self.save()?;
             }
+            self.tree.copy_pending_commits(&nested.tree, &path);
+            self.save()?;
             store.remove_state(&nested.file.name)?;
             if nested.root.directory == nested.root.mapping.local {
                 self.link_nested_root(store, &nested.root)?;
@@ -214,6 +216,7 @@ impl SyncState {
         if is_replaced_directory(&self.root.mapping, &enclosing, self.root.directory_id) == Some(false) {
             self.tree.copy_tree(&enclosing, &self.root.mapping.remote);
         }
+        self.tree.copy_pending_commits(&enclosing, &self.root.mapping.remote);
         self.tree.add_update(Update::EnclosingState(None));
         Ok(())
     }

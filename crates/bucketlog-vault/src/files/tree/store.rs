@@ -23,7 +23,7 @@ use crate::files::error::{IoContext, Result};
 use crate::files::frames::{append_frame, encode_frame, open_locked, parse_frame, read_frames};
 use crate::files::local::{DirectoryId, check_fault, flush_file};
 use crate::files::packs::hash_chunk;
-use crate::files::{EntryLog, VaultOptions, VaultPath};
+use crate::files::{EditId, EntryLog, VaultOptions, VaultPath};
 
 /// The state of a `get` whose target is gone is removed after this time without a change.
 const UNUSED_STATE_LIFETIME: Duration = Duration::from_secs(30 * 24 * 60 * 60);
@@ -56,6 +56,11 @@ impl StateStore {
         let (mut file, mut tree) = StateFile::load_put_state(self)?;
         tree.clear_tree(root);
         file.save(&mut tree)
+    }
+
+    /// Lists the commits of interrupted `put` commands that may still change a path at or below `root`.
+    pub fn list_pending_puts(&self, root: &VaultPath) -> Result<Vec<EditId>> {
+        Ok(StateFile::load_put_state(self)?.1.list_pending_commits(root))
     }
 
     /// Records that the state `name`, whose lock the caller holds, describes `directory`.

@@ -9,6 +9,7 @@ use bucketlog_proof::Digest;
 
 use crate::files::catalog::{ContentId, NodeSummary};
 use crate::files::local::{DirectoryId, Fingerprint, LocalItem};
+use crate::files::record::EditId;
 use crate::files::{Content, Timestamp, VaultPath};
 
 /// A version that both sides had. A change on either side is a difference from it.
@@ -174,6 +175,7 @@ pub(in crate::files) enum Update {
     /// It also replaces the lower values of the subtrees.
     FirstUnsyncedVersion(VaultPath, u64),
     EnclosingState(Option<String>),
+    PendingCommit(EditId, Option<VaultPath>),
 }
 
 #[derive(Default)]
@@ -190,6 +192,8 @@ pub(super) struct SyncedTree {
     source_contents: BTreeMap<VaultPath, ContentId>,
     /// The name of the enclosing directory's state, if that holds this directory's bases.
     enclosing_state: Option<String>,
+    /// The commits that may still be saved, each with the root of the paths that it changes.
+    pending_commits: BTreeMap<EditId, VaultPath>,
     unsaved_updates: Vec<Update>,
     /// The subtree that the running command compares. It is not stored.
     pub compared_root: VaultPath,
@@ -246,6 +250,20 @@ impl SyncedTree {
     pub fn list_roots_above(&self, root: &VaultPath, version: u64) -> Vec<VaultPath> {
         let entries = walk_subtree(&self.first_unsynced_versions, root);
         entries.filter(|(_, first)| **first > version).map(|(path, _)| path.clone()).collect()
+    }
+
+    /// Lists the commits that may still change a path at or below `root`.
+    pub fn list_pending_commits(&self, root: &VaultPath) -> Vec<EditId> {
+        let is_below = |path: &VaultPath, ancestor: &VaultPath| path.list_ancestors().any(|path| path == *ancestor);
+        let commits = self.pending_commits.iter().filter(|(_, path)| is_below(path, root) || is_below(root, path));
+        commits.map(|(id, _)| *id).collect()
+    }
+
+    /// Adds the pending commits of `other` that may change a path at or below `root`.
+    pub fn copy_pending_commits(&mut self, other: &Self, root: &VaultPath) {
+        for id in other.list_pending_commits(root) {
+            self.add_update(Update::PendingCommit(id, Some(other.pending_commits[&id].clone())));
+        }
     }
 
     pub fn widened_directories(&self) -> &BTreeMap<VaultPath, u32> {
@@ -377,6 +395,8 @@ impl SyncedTree {
             Update::WidenedDirectories(modes) => self.widened_directories = modes,
             Update::UnmountedStates(key, states) if states.is_empty() => drop(self.unmounted_states.remove(&key)),
             Update::UnmountedStates(key, states) => drop(self.unmounted_states.insert(key, states)),
+            Update::PendingCommit(id, None) => drop(self.pending_commits.remove(&id)),
+            Update::PendingCommit(id, Some(root)) => drop(self.pending_commits.insert(id, root)),
             Update::SourceContent(path, None) => drop(self.source_contents.remove(&path)),
             Update::SourceContent(path, Some(id)) => drop(self.source_contents.insert(path, id)),
         }
@@ -401,7 +421,8 @@ impl SyncedTree {
         let unmounted =
             self.unmounted_states.iter().map(|(key, states)| Update::UnmountedStates(key.clone(), states.clone()));
         let contents = self.source_contents.iter().map(|(path, id)| Update::SourceContent(path.clone(), Some(*id)));
-        paths.chain(sources).chain(unmounted).chain(contents).chain(versions).chain(fields).collect()
+        let commits = self.pending_commits.iter().map(|(id, root)| Update::PendingCommit(*id, Some(root.clone())));
+        paths.chain(commits).chain(sources).chain(unmounted).chain(contents).chain(versions).chain(fields).collect()
     }
 
     fn change_state(&mut self, path: &VaultPath, change: impl FnOnce(&mut PathState)) {

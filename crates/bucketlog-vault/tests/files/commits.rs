@@ -1,0 +1,76 @@
+//! A commit of `put` or `sync` applies whole, and never after a later command of its profile.
+
+use bucketlog_vault::files::VaultPath;
+
+use crate::documents::read_texts;
+use crate::support::{TestBucket, generate_bytes, parse_path};
+
+#[tokio::test]
+async fn upload_that_is_saved_after_the_next_sync_has_no_effect() {
+    // The second text needs no upload.
+    for text in ["confirmed", "first"] {
+        let bucket = TestBucket::new();
+        let device = bucket.open_device().await;
+        device.write_local("sync/note", "first");
+        device.sync_root().await;
+        device.write_local("sync/note", "interrupted");
+        device.log.fail_after(0);
+        device.vault.sync_directory(&device.get_path("sync"), &VaultPath::default()).await.unwrap_err();
+        let (interrupted_log, device) = (device.log.clone(), bucket.reopen_device(device).await);
+        device.write_local("sync/note", text);
+        device.log.control.send_modify(|control| control.quota_bytes = Some(0));
+        device.vault.sync_directory(&device.get_path("sync"), &VaultPath::default()).await.unwrap_err();
+        device.log.resume();
+        device.sync_root().await;
+        interrupted_log.save_failed_blobs();
+        assert_eq!(read_texts(&bucket).await, [text]);
+        let entry_count = bucket.entries.lock().len();
+        device.sync_root().await;
+        assert_eq!(bucket.entries.lock().len(), entry_count);
+    }
+}
+
+#[tokio::test]
+async fn put_that_is_saved_after_the_next_command_has_no_effect() {
+    for command in ["put", "sync", "rm"] {
+        let (bucket, path) = (TestBucket::new(), parse_path("sync"));
+        let device = bucket.open_device().await;
+        device.write_local("sync/note", "first");
+        device.put_path("sync").await;
+        device.write_local("sync/note", "interrupted");
+        device.log.fail_after(0);
+        device.vault.put_tree(&device.get_path("sync"), &path).await.unwrap_err();
+        let (interrupted_log, device) = (device.log.clone(), bucket.reopen_device(device).await);
+        device.write_local("sync/note", "confirmed");
+        match command {
+            "put" => drop(device.put_path("sync").await),
+            "sync" => drop(device.vault.sync_directory(&device.get_path("sync"), &path).await.unwrap()),
+            _ => drop(device.vault.remove_tree(&path).await.unwrap()),
+        }
+        let expected = device.vault.list_tree(&VaultPath::default(), None).await.unwrap();
+        interrupted_log.save_failed_blobs();
+        assert_eq!(device.vault.list_tree(&VaultPath::default(), None).await.unwrap(), expected, "{command}");
+    }
+}
+
+#[tokio::test]
+async fn put_is_one_version_although_a_reused_chunk_is_deleted_meanwhile() {
+    // The deletion precedes either the building of the record, or only its saving.
+    for append_count in [0, 1] {
+        let (bucket, contents) = (TestBucket::new(), generate_bytes(100_000));
+        let (writer, collector) = (bucket.open_device().await, bucket.open_device().await);
+        collector.vault.write_file(&parse_path("old"), contents.clone(), None).await.unwrap();
+        writer.write_local("tree/reused", contents);
+        writer.write_local("tree/new", generate_bytes(100_000));
+        writer.log.pause_after(append_count);
+        let delete_file = async {
+            writer.log.wait_until_paused().await;
+            collector.vault.delete_tree(&parse_path("old")).await.unwrap();
+            writer.vault.refresh().await.unwrap();
+            writer.log.resume();
+        };
+        tokio::join!(writer.put_path("tree"), delete_file);
+        let items = collector.vault.list_tree(&parse_path("tree"), None).await.unwrap();
+        assert_eq!(Vec::from_iter(items.iter().map(|item| item.version)), [items[0].version; 3]);
+    }
+}
