@@ -56,8 +56,7 @@ impl Client {
         if is_unfinished_import(&target, &state).await? {
             return Err(InputError::UnfinishedImport { bucket: target.id() }.into());
         }
-        let mut replacer =
-            Replacer::open(self, owner, self.resolve_lineage(&owner.public_key(), 0, owner).await?).await?;
+        let mut replacer = Replacer::open(self, owner, self.resolve_owner_lineage(owner).await?).await?;
         if replacer.source_index == bucket_index && !replacer.is_in_cycle() {
             replacer.record_lineage().await?;
             return target.get_successor_index().await.map(|_| Switched { has_grants: true });
@@ -75,6 +74,14 @@ impl Client {
             replacer.abort_replacement().await;
         }
         result
+    }
+
+    /// Records on the ledger which buckets the imports of earlier releases have replaced, so that they refuse writes.
+    pub async fn record_successors(&self, owner: &SigningKey) -> Result<(), Error> {
+        let lineage = self.resolve_owner_lineage(owner).await?;
+        lineage.get_unambiguous_index()?;
+        let mut replacer = Replacer::open(self, owner, lineage).await?;
+        if replacer.is_in_cycle() { Ok(()) } else { replacer.record_lineage().await }
     }
 
     /// Executes `step` for `owner`'s bucket `bucket_index`, if that still has `generation`.
@@ -178,7 +185,9 @@ impl Replacer {
         {
             return Ok(());
         }
-        client.set_delegation(&target.key, target.id(), source_status.delegation.as_deref().cloned()).await
+        // The owner may have revoked that manager in a successor that the source's unreadable log names.
+        let delegation = source_status.delegation.as_deref().filter(|_| self.lineage.candidate_indexes.is_empty());
+        client.set_delegation(&target.key, target.id(), delegation.cloned()).await
     }
 
     /// Makes the fenced `target` the current bucket, and removes its fence.
@@ -211,7 +220,7 @@ impl Replacer {
         self.lineage.unrecorded_indexes.contains(&self.source_index)
     }
 
-    /// Makes the source the successor, on the ledger, of the buckets that programs of format version 2 have left.
+    /// Makes the source the successor, on the ledger, of the buckets that earlier releases have left.
     async fn record_lineage(&mut self) -> Result<(), Error> {
         let indexes = self.lineage.unrecorded_indexes.iter().chain(&self.lineage.candidate_indexes);
         for target_index in Vec::from_iter(indexes.copied().filter(|index| *index != self.source_index)) {

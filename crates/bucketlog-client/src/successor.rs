@@ -1,6 +1,7 @@
 //! Finds the bucket that has replaced another. The ledger names it, and [`crate::replacement`] commits it there.
 //!
-//! Programs of format version 2 name a successor only in the replaced bucket's policy, so that is followed too.
+//! Programs of format version 2 name a successor only in the replaced bucket's policy, so that is followed too. Those of
+//! version 1 name none: their last complete import is the current bucket.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use bucketlog_proof::market::{Agreement, MarketAnswer, MarketQuery, ReplacementS
 use bucketlog_proof::{BucketId, PublicKey, SigningKey};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::archive::is_unfinished_import;
+use crate::archive::{ends_with_device_write, is_unfinished_import, may_start_with_import};
 use crate::transaction::report_mismatch;
 use crate::{Bucket, Client, Error, ErrorKind, InputError, Refusal, UnavailableCause, VerifiedHead};
 
@@ -69,9 +70,13 @@ impl Bucket {
                 Err(error) if is_refused || error.kind() == ErrorKind::Unavailable => false,
                 _ => return result,
             };
+            // Only the ledger tells a fence's refusal from that of a key without access.
             let request = Box::pin(self.client.get_replacement_state(self.id()));
-            let answer =
-                if is_fenced { Some(request.await?) } else { try_within(OPTIONAL_REQUEST_TIMEOUT, request).await };
+            let answer = if is_fenced || is_refused {
+                Some(request.await?)
+            } else {
+                try_within(OPTIONAL_REQUEST_TIMEOUT, request).await
+            };
             let Some((state, agreement)) = answer else { return result };
             if let Some(bucket_index) = agreement.successor_index.filter(is_other_bucket) {
                 let (head, _) = result.map_err(|_| InputError::BucketReplaced { bucket_index })?;
@@ -116,9 +121,9 @@ impl Client {
     ///
     /// It fails if the owner has only an unfinished import.
     pub async fn find_current_bucket_index(&self, owner: &SigningKey) -> Result<Option<u32>, Error> {
-        let bucket_index = match self.follow_successors(&owner.public_key(), 0, owner).await {
+        let bucket_index = match self.resolve_owner_lineage(owner).await {
             Err(Error::BucketNotFound { .. }) => return Ok(None),
-            result => result?,
+            result => result?.get_unambiguous_index()?,
         };
         let bucket = self.open_owned_bucket(owner, bucket_index).await?;
         let (state, agreement) = self.get_replacement_state(bucket.id()).await?;
@@ -152,6 +157,35 @@ impl Client {
     /// Returns the index of `bucket` among the consecutive buckets of `owner`.
     pub(crate) async fn find_bucket_index(&self, owner: &PublicKey, bucket: BucketId) -> Result<Option<u32>, Error> {
         Ok((0..self.find_unused_bucket_index(owner).await?).find(|index| BucketId::derive(owner, *index) == bucket))
+    }
+
+    /// Returns the chain from bucket 0 to the bucket that `owner`'s phrase recovers.
+    pub(crate) async fn resolve_owner_lineage(&self, owner: &SigningKey) -> Result<Lineage, Error> {
+        let key = owner.public_key();
+        let mut lineage = self.resolve_lineage(&key, 0, owner).await?;
+        let current = self.open_owned_bucket(owner, lineage.current_index).await?;
+        if !lineage.candidate_indexes.is_empty() || self.get_replacement_state(current.id()).await?.0.generation > 0 {
+            return Ok(lineage);
+        }
+        let mut indexes = Vec::new();
+        for index in lineage.current_index + 1..self.find_unused_bucket_index(&key).await? {
+            if !lineage.unrecorded_indexes.contains(&index) && self.may_be_unrecorded_import(&key, index, owner).await?
+            {
+                indexes.push(index);
+            }
+        }
+        let Some(&last_index) = indexes.last() else { return Ok(lineage) };
+        let is_used =
+            async { self.is_import_in_use(&key, last_index, current.head().await?.checkpoint.size, owner).await };
+        match try_within(REPLACEMENT_TIMEOUT, is_used).await {
+            Some(true) => {
+                lineage.unrecorded_indexes.push(std::mem::replace(&mut lineage.current_index, last_index));
+                lineage.unrecorded_indexes.extend(indexes.into_iter().filter(|index| *index != last_index));
+            }
+            Some(false) => {}
+            None => lineage.candidate_indexes = indexes,
+        }
+        Ok(lineage)
     }
 
     pub(crate) async fn resolve_lineage(
@@ -191,6 +225,13 @@ impl Client {
                     [index] if agreement.is_closed => Some(Some(index)),
                     _ => read_successor(REPLACEMENT_TIMEOUT).await,
                 };
+                if successor_index.is_none()
+                    && let [index] = candidate_indexes[..]
+                {
+                    let is_used =
+                        try_within(REPLACEMENT_TIMEOUT, self.is_import_in_use(owner, index, u64::MAX, reader));
+                    successor_index = (is_used.await == Some(true)).then_some(Some(index));
+                }
                 if successor_index.is_none() {
                     return Ok(Lineage { current_index, unrecorded_indexes, candidate_indexes });
                 }
@@ -203,7 +244,20 @@ impl Client {
         Ok(Lineage { current_index, unrecorded_indexes, candidate_indexes: Vec::new() })
     }
 
-    /// Returns false unless the bucket may be a complete import by a program of format version 2, without a successor.
+    /// Returns true if devices have written to the complete import `index`, or it has at least `min_size` entries.
+    async fn is_import_in_use(
+        &self,
+        owner: &PublicKey,
+        index: u32,
+        min_size: u64,
+        reader: &SigningKey,
+    ) -> Result<bool, Error> {
+        let bucket = self.open_bucket(BucketId::derive(owner, index), reader).await?;
+        let size = bucket.head().await?.checkpoint.size;
+        Ok(size >= min_size || ends_with_device_write(&bucket, size).await?)
+    }
+
+    /// Returns false unless the bucket may be a complete import by an earlier release, without a successor.
     async fn may_be_unrecorded_import(
         &self,
         owner: &PublicKey,
@@ -217,7 +271,10 @@ impl Client {
         let bucket = self.open_bucket(BucketId::derive(owner, index), reader).await?;
         let inspect_bucket = async {
             let (head, successor_index) = bucket.fetch_logged_successor().await?;
-            Ok(head.checkpoint.size > 0 && successor_index.is_none() && !is_unfinished_import(&bucket, &state).await?)
+            Ok(head.checkpoint.size > 0
+                && successor_index.is_none()
+                && may_start_with_import(&bucket).await?
+                && !is_unfinished_import(&bucket, &state).await?)
         };
         let result = timeout(REPLACEMENT_TIMEOUT, inspect_bucket).await;
         Ok(!matches!(result, Ok(Ok(false) | Err(Error::Refused { refusal: Refusal::Unauthorized, .. }))))

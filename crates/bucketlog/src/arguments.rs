@@ -122,6 +122,9 @@ pub enum Command {
         /// Leave out the archive's damaged blobs
         #[arg(long)]
         allow_missing: bool,
+        /// The genesis file of the archive's network, if another key exported it and this profile has not used that network
+        #[arg(long, value_name = "FILE")]
+        source_network: Option<PathBuf>,
         /// Pay for this long, such as 30d, and only for the copied bytes [default: the current bucket's term and plan]
         #[arg(long, value_name = "DURATION", value_parser = crate::commands::market::parse_term)]
         term: Option<u64>,

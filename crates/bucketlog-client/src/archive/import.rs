@@ -1,11 +1,13 @@
 //! Copies an archive into a new bucket, which then replaces the owner's current one.
 
+use std::ops::Range;
+
 use bucketlog_proof::limits::{ENTRY_CHARGE_BYTES, MAX_ENTRIES_PER_SIGNATURE};
 use bucketlog_proof::market::{Agreement, Delegation, MONTH_MS, Plan, Purchase, ReplacementStep};
 use bucketlog_proof::{BucketId, Credits, EntryKind, Policy, Primaries, PublicKey, SigningKey};
 
 use super::import_check::{Relation, check_unavailable_bucket, compare_bucket, find_write, refuse_import};
-use super::import_copy::{Copier, ImportedLog, ends_with_device_write, has_only_policies, is_import_of};
+use super::import_copy::{Copier, ImportedLog, find_device_write, has_only_policies, is_import_of};
 use super::{Archive, CopyProgress};
 use crate::replacement::{FencedSource, Replacer};
 use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
@@ -48,6 +50,10 @@ pub struct Imported {
     pub cost: Credits,
     /// The archive's granted keys, if no fresh policy could confirm them. They have no access to the new bucket.
     pub ungranted_keys: Vec<PublicKey>,
+    /// The entries that are lost or damaged in the archive, and that this call has left out.
+    pub omitted_ranges: Vec<Range<u64>>,
+    /// True if an earlier import of the archive had made the current bucket, so that this call has changed nothing.
+    pub is_repeated: bool,
 }
 
 /// What the bucket of an import needs. It is the result of [`Client::plan_import`].
@@ -114,8 +120,17 @@ impl ImportPlan {
 
 impl Imported {
     fn new(bucket: Bucket, bucket_index: u32, resumed_count: u64) -> Self {
-        let (cost, ungranted_keys) = (Credits::ZERO, Vec::new());
-        Self { bucket, bucket_index, replaced_index: None, resumed_count, later_count: 0, cost, ungranted_keys }
+        Self {
+            bucket,
+            bucket_index,
+            replaced_index: None,
+            resumed_count,
+            later_count: 0,
+            cost: Credits::ZERO,
+            ungranted_keys: Vec::new(),
+            omitted_ranges: Vec::new(),
+            is_repeated: false,
+        }
     }
 }
 
@@ -148,7 +163,10 @@ impl Client {
             if destination.is_none() && predecessor.is_result_of(archive, &options).await? {
                 let Replacer { source, source_index, .. } = &predecessor.replacer;
                 source.remove_expired_fence().await?;
-                return Ok(Imported::new(source.clone(), *source_index, archive_size));
+                return Ok(Imported {
+                    is_repeated: true,
+                    ..Imported::new(source.clone(), *source_index, archive_size)
+                });
             }
         }
         let (mut imported, mut copier) = match destination {
@@ -234,7 +252,11 @@ impl Client {
             return Err(error);
         }
         imported.bucket.record_checkpoint(copier.target.get_checkpoint_with_peaks()).await?;
-        Ok(Imported { later_count: copier.size - archive_size, ..imported })
+        Ok(Imported {
+            later_count: copier.size - archive_size,
+            omitted_ranges: copier.log.omitted_ranges.to_vec(),
+            ..imported
+        })
     }
 
     /// Returns what [`Self::import_archive`] needs, or its [`InputError::ImportConflict`]. It changes nothing.
@@ -258,13 +280,17 @@ impl Client {
             Some(index) => index,
             None => self.find_bucket_index(&owner.public_key(), archive.id()).await?.unwrap_or(0),
         };
-        let mut lineage = match self.resolve_lineage(&owner.public_key(), first_index, owner).await {
+        let result = match options.replaced_index {
+            Some(0) => self.resolve_owner_lineage(owner).await,
+            _ => self.resolve_lineage(&owner.public_key(), first_index, owner).await,
+        };
+        let mut lineage = match result {
             Err(Error::BucketNotFound { .. }) if first_index == 0 => return Ok(None),
             result => result?,
         };
         if first_index > 0 {
             // The import records the chain on the ledger, which must include the part that recovery starts with.
-            let whole = self.resolve_lineage(&owner.public_key(), 0, owner).await?;
+            let whole = self.resolve_owner_lineage(owner).await?;
             lineage = if whole.current_index == lineage.current_index { whole } else { lineage };
         }
         if !options.is_rollback {
@@ -278,10 +304,13 @@ impl Client {
         let head = try_within(REPLACEMENT_TIMEOUT, source.head()).await.map(|head| head.checkpoint);
         match head {
             _ if options.is_rollback => {}
-            Some(head) if replacer.state.is_unfinished_import && ends_with_device_write(source, head.size).await? => {
-                return Err(refuse_import(source, ImportConflict::OtherEntry { sequence: head.size - 1 }));
+            Some(head) if replacer.state.is_unfinished_import => {
+                if let Some(sequence) = find_device_write(source, 0..head.size).await? {
+                    return Err(refuse_import(source, ImportConflict::OtherEntry { sequence }));
+                }
             }
-            _ if replacer.state.is_unfinished_import => {}
+            // Devices can have selected only a bucket that existed before its import.
+            None if replacer.state.is_unfinished_import && replacer.agreement.payer == owner.public_key() => {}
             Some(head) => relation = Some(compare_bucket(archive, source, &head).await?),
             None => check_unavailable_bucket(archive, source).await?,
         }
@@ -409,7 +438,7 @@ impl Predecessor {
         options: &ImportOptions,
     ) -> Result<(), Error> {
         let Replacer { source, state, agreement, .. } = &self.replacer;
-        if options.is_rollback || agreement.is_closed || state.is_unfinished_import {
+        if options.is_rollback || agreement.is_closed || state.is_unfinished_import && self.size.is_none() {
             return Ok(());
         }
         let Some((fenced, compared_size)) = fenced.zip(self.size) else {

@@ -82,17 +82,11 @@ pub(super) async fn check_unavailable_bucket(archive: &Archive, bucket: &Bucket)
     let Ok((copies, head)) = Copies::find(bucket).await else {
         return Err(refuse_import(bucket, ImportConflict::NoCopy));
     };
-    let decision = bucket.client.ledger().get_bucket(bucket.id()).await?.and_then(|entry| entry.decision);
-    let archived = archive.checkpoint();
-    if !is_source(bucket, archive)
-        || head.checkpoint.size > archived.size
-        || head.checkpoint.size == archived.size && copies.read_open_round(head.checkpoint).await?.has_writes()
-    {
+    if !is_source(bucket, archive) {
         return Err(refuse_import(bucket, ImportConflict::NoMajority));
     }
-    let is_decided_later = decision.is_some_and(|decision| decision.round > archived.round.max(head.checkpoint.round));
-    if is_decided_later || archive.summary().missing_count > 0 {
-        return Err(refuse_import(bucket, ImportConflict::MissingEntries { first_sequence: archived.size }));
+    if let Some(conflict) = copies.read_open_round(head.checkpoint).await?.find_conflict(archive).await? {
+        return Err(refuse_import(bucket, conflict));
     }
     check_lost_entries(archive, bucket).await
 }
@@ -110,13 +104,18 @@ pub(super) async fn find_write(bucket: &Bucket, range: Range<u64>) -> Result<Opt
 
 /// Checks that no copy of `bucket` has an entry that its `archive` lacks.
 async fn check_lost_entries(archive: &Archive, bucket: &Bucket) -> Result<(), Error> {
-    let Some(first_sequence) = archive.summary().first_lost_sequence else { return Ok(()) };
-    let (mut copies, head) = Copies::find(bucket).await?;
-    let mut entries =
-        read_archived_entries(archive, first_sequence..archive.checkpoint().size.min(head.checkpoint.size));
+    let Some(first_sequence) = archive.find_earliest_possible_loss() else { return Ok(()) };
+    let (mut entries, mut found) = (read_archived_entries(archive, first_sequence..archive.checkpoint().size), None);
     while let Some(entry) = entries.try_next().await? {
+        if classify_entry(&entry) != Content::Lost {
+            continue;
+        }
+        let (copies, head) = match &mut found {
+            Some(found) => found,
+            None => found.insert(Copies::find(bucket).await?),
+        };
         let sequence = entry.sequence;
-        if classify_entry(&entry) == Content::Lost
+        if sequence < head.checkpoint.size
             && matches!(copies.read_page(sequence, &head.checkpoint).await?, Page::Entries(_))
         {
             return Err(refuse_import(bucket, ImportConflict::OtherEntry { sequence }));

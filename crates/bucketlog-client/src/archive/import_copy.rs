@@ -39,6 +39,8 @@ pub(super) struct ImportedLog {
     pub extension: Option<Bucket>,
     /// The runs of the archive's collapse entries, ascending. A resumed export can still hold their deleted blobs.
     collapsed_ranges: Arc<[Range<u64>]>,
+    /// The entries that are lost or damaged in the archive, ascending.
+    pub omitted_ranges: Arc<[Range<u64>]>,
 }
 
 /// Copies an [`ImportedLog`] to one bucket.
@@ -57,7 +59,7 @@ pub(super) struct Copier {
 impl ImportedLog {
     /// Reads the whole archive.
     pub async fn open(archive: &Archive, extension: Option<Bucket>) -> Result<Self, Error> {
-        let (mut entries, mut ranges) = (archive.read_range(..), Vec::new());
+        let (mut entries, mut ranges, mut omitted_ranges) = (archive.read_range(..), Vec::new(), Vec::new());
         loop {
             match entries.try_next().await {
                 Ok(None) => break,
@@ -66,11 +68,15 @@ impl ImportedLog {
                     ranges.extend(runs.map(|run| run.sequences));
                 }
                 Ok(Some(_)) => {}
-                Err(Error::EntryLost { sequence }) => entries = archive.read_range(sequence + 1..),
+                Err(Error::EntryLost { sequence }) => {
+                    omitted_ranges.push(sequence..sequence + 1);
+                    entries = archive.read_range(sequence + 1..);
+                }
                 Err(error) => return Err(error),
             }
         }
-        Ok(Self { archive: archive.clone(), extension, collapsed_ranges: merge_ranges(ranges).into() })
+        let [collapsed_ranges, omitted_ranges] = [ranges, omitted_ranges].map(|ranges| merge_ranges(ranges).into());
+        Ok(Self { archive: archive.clone(), extension, collapsed_ranges, omitted_ranges })
     }
 
     /// Returns the entries of `range`, with the kinds and blobs that they get in the new bucket.
@@ -206,16 +212,32 @@ pub(crate) async fn is_unfinished_import(bucket: &Bucket, state: &ReplacementSta
     }
 }
 
-/// Returns true if the last blob among the `size` entries of `bucket` is followed only by policies, and is not imported.
-pub(super) async fn ends_with_device_write(bucket: &Bucket, size: u64) -> Result<bool, Error> {
+/// Returns false unless `bucket`, which is not empty, starts with an imported or a collapsed entry.
+pub(crate) async fn may_start_with_import(bucket: &Bucket) -> Result<bool, Error> {
+    let write_id = read_header(bucket, 0).await?.write_id;
+    Ok(get_remaining_count(write_id).is_some() || write_id == Entry::for_collapsed(bucket.id()).header.write_id)
+}
+
+/// Returns true if the last write among the `size` entries of `bucket` is not imported.
+pub(crate) async fn ends_with_device_write(bucket: &Bucket, size: u64) -> Result<bool, Error> {
     for sequence in (0..size).rev() {
-        let EntryHeader { kind, write_id, .. } = read_header(bucket, sequence).await?;
-        if kind != EntryKind::Policy {
-            let is_imported = get_remaining_count(write_id).is_some() || write_id.get_time_us() < MAX_IMPORTED_TIME_US;
-            return Ok(kind == EntryKind::Blob && !is_imported);
+        let header = read_header(bucket, sequence).await?;
+        if matches!(header.kind, EntryKind::Blob | EntryKind::Delete) {
+            return Ok(is_device_write(&header));
         }
     }
     Ok(false)
+}
+
+/// Returns the sequence number of the first write of `bucket` in `range` that is not imported.
+pub(super) async fn find_device_write(bucket: &Bucket, range: Range<u64>) -> Result<Option<u64>, Error> {
+    let mut writes = bucket.read_range(range).try_filter(|entry| future::ready(is_device_write(&entry.header)));
+    Ok(writes.try_next().await?.map(|entry| entry.sequence))
+}
+
+fn is_device_write(&EntryHeader { kind, write_id, .. }: &EntryHeader) -> bool {
+    let is_imported = get_remaining_count(write_id).is_some() || write_id.get_time_us() < MAX_IMPORTED_TIME_US;
+    matches!(kind, EntryKind::Blob | EntryKind::Delete) && !is_imported
 }
 
 /// Returns true if an import of `archive` has written the first entry of `bucket`, which is not empty.

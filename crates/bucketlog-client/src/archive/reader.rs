@@ -106,6 +106,11 @@ impl Archive {
         Ok(())
     }
 
+    /// Returns the first entry for which a read can fail with [`Error::EntryLost`].
+    pub(super) fn find_earliest_possible_loss(&self) -> Option<u64> {
+        if self.skipped_entries.is_some() { Some(0) } else { self.summary().first_lost_sequence }
+    }
+
     /// Lists the sequence numbers that [`Self::skip_entry`] has recorded.
     pub fn list_skipped_entries(&self) -> Vec<u64> {
         self.skipped_entries.iter().flat_map(|sequences| sequences.lock().clone()).collect()

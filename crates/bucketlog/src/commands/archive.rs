@@ -4,11 +4,12 @@ use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
 use bucketlog_client::{Archive, Error, ExportOptions, Source, VerificationCause};
+use bucketlog_proof::Genesis;
 use bucketlog_proof::file::archive::ArchiveSummary;
 use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase};
 
 use super::init::read_phrase;
-use super::switch::{open_selected_session, warn_if_replaced};
+use super::switch::{open_current_session, open_selected_session, warn_if_replaced};
 use crate::context::Context;
 use crate::output::print_diagnostic;
 use crate::progress::{create_byte_bar, set_copy_progress};
@@ -21,20 +22,21 @@ pub struct ArchiveSession {
 }
 
 pub async fn export_bucket(context: &Context, path: &Path, options: ExportOptions) -> Result<()> {
-    let session = open_selected_session(context).await?;
+    let session = match options.is_salvage {
+        true => open_selected_session(context).await?,
+        false => open_current_session(context).await.map_err(|error| match error.downcast_ref() {
+            Some(Error::Unavailable(_) | Error::Verification(_)) => error.context(describe_failure(path, options)),
+            _ => error,
+        })?,
+    };
     let bar = create_byte_bar("exporting", None);
     let report_progress = |progress| set_copy_progress(&bar, progress);
     let result = session.bucket.export_archive(path, options, report_progress).await;
     drop(bar);
     let is_local_error = matches!(result, Err(Error::File { .. } | Error::InvalidInput(_)));
-    let summary = result.with_context(|| {
-        let advice = match options {
-            _ if is_local_error => "",
-            ExportOptions { is_salvage: false, .. } => " (if that persists, see --salvage and --allow-missing)",
-            ExportOptions { allows_lost_entries: false, .. } => " (if that persists, see --allow-missing)",
-            _ => "",
-        };
-        format!("the export to {} is not complete{advice}", path.display())
+    let summary = result.with_context(|| match is_local_error {
+        true => format!("the export to {} is not complete", path.display()),
+        false => describe_failure(path, options),
     })?;
     warn_unless_fresh(context, &summary);
     if summary.is_fresh {
@@ -45,10 +47,25 @@ pub async fn export_bucket(context: &Context, path: &Path, options: ExportOption
     context.print_result(json, &format!("Exported to {}.\n{summary}", path.display()))
 }
 
+fn describe_failure(path: &Path, options: ExportOptions) -> String {
+    let advice = match options {
+        ExportOptions { is_salvage: false, .. } => " (if that persists, see --salvage and --allow-missing)",
+        ExportOptions { allows_lost_entries: false, .. } => " (if that persists, see --allow-missing)",
+        _ => "",
+    };
+    format!("the export to {} is not complete{advice}", path.display())
+}
+
 /// Opens `path` with the profile's phrase, or else with one from stdin. It opens no connection.
 ///
-/// The archive is trusted if the phrase's own key exported it, or if it is of the selected network.
+/// The archive is trusted if the phrase's own key exported it, or if it is of the selected network or one that the
+/// profile has a bucket on.
 pub fn open_archive(context: &Context, path: &Path) -> Result<ArchiveSession> {
+    open_archive_of_network(context, path, None)
+}
+
+/// Like [`open_archive`], but also trusts the network of `genesis`.
+pub fn open_archive_of_network(context: &Context, path: &Path, genesis: Option<&Genesis>) -> Result<ArchiveSession> {
     let (archive, profile) = (Archive::open(path)?, context.get_profile()?);
     let phrase = profile
         .load_phrase()?
@@ -56,6 +73,7 @@ pub fn open_archive(context: &Context, path: &Path) -> Result<ArchiveSession> {
         .context("the profile has no recovery phrase, so the archive's phrase is expected on stdin")?;
     let (keys, &ArchiveSummary { network, owner, exporter, .. }) = (Keys::derive(&phrase), archive.summary());
     let accesses = [Some(keys.derive_owner_access()), profile.load_access(&network)?];
+    let is_known_network = accesses[1].is_some() || genesis.is_some_and(|genesis| genesis.network_id() == network);
     let access = accesses.into_iter().flatten().find(|access| access.owner == owner).with_context(|| {
         format!(
             "{} belongs to key {owner:.12}, which is not that of this recovery phrase; pass a new --profile \
@@ -64,10 +82,11 @@ pub fn open_archive(context: &Context, path: &Path) -> Result<ArchiveSession> {
         )
     })?;
     let is_trusted = [owner, keys.signing_key().public_key()].contains(&exporter)
+        || is_known_network
         || context.load_genesis().is_ok_and(|genesis| genesis.network_id() == network);
     let reason = format!(
         "key {exporter:.12}, which is not the owner's, exported {}, so --network must be the genesis file of its \
-         network {network:.12}",
+         network {network:.12}; to import it on another network, pass that file as --source-network",
         path.display()
     );
     ensure!(is_trusted, Error::Verification(VerificationCause::Application(Source::new(reason))));

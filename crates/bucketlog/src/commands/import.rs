@@ -1,13 +1,15 @@
 //! `import`.
 
 use std::path::Path;
+use std::sync::Arc;
 
-use anyhow::{Result, ensure};
-use bucketlog_client::{Error, ImportConflict, ImportOptions, InputError};
+use anyhow::{Context as _, Result, ensure};
+use bucketlog::files::load_genesis;
+use bucketlog_client::{DiskStore, Error, ImportConflict, ImportOptions, InputError};
 use bucketlog_vault::{BucketAccess, Keys};
 use serde_json::json;
 
-use super::archive::{ArchiveSession, open_archive, warn_unless_fresh};
+use super::archive::{ArchiveSession, open_archive_of_network, warn_unless_fresh};
 use super::market::{RequestOptions, print_import_request};
 use super::switch::adopt_bucket;
 use crate::context::{Context, Session};
@@ -20,15 +22,17 @@ pub async fn import_archive(
     path: &Path,
     options: ImportOptions,
     allows_damage: bool,
+    source_network: Option<&Path>,
     request: RequestOptions,
 ) -> Result<()> {
-    let (client, profile) = (context.create_transient_client()?, context.get_profile()?);
-    let ArchiveSession { archive, phrase, .. } = open_archive(context, path)?;
+    let (genesis, profile) = (context.load_genesis()?, context.get_profile()?);
+    let source_genesis = source_network.map(load_genesis).transpose().context("cannot load --source-network")?;
+    let ArchiveSession { archive, phrase, .. } = open_archive_of_network(context, path, source_genesis.as_ref())?;
     let archive = if allows_damage { archive.allow_damage() } else { archive };
     let (keys, summary) = (Keys::derive(&phrase), *archive.summary());
     let owner = keys.signing_key().public_key();
     ensure!(summary.owner == owner, "only the bucket's owner, key {:.12}, can import its archive", summary.owner);
-    if let Some(access) = profile.load_access(client.network_id())? {
+    if let Some(access) = profile.load_access(&genesis.network_id())? {
         ensure!(access.owner == owner, "this profile has joined bucket {}; use another --profile", access.bucket());
     }
     profile.save_phrase(&phrase)?;
@@ -37,6 +41,9 @@ pub async fn import_archive(
             .await
             .map_err(|error| add_advice(error, path));
     }
+    // The profile's checkpoint of the replaced bucket shows writes that its remaining primaries may have forgotten.
+    let store = DiskStore::open(profile.create_state_directory(&genesis.network_id())?)?;
+    let client = context.create_client(genesis, Arc::new(store))?;
     let bar = create_byte_bar("importing", None);
     let result = client
         .import_archive(&archive, keys.signing_key(), options, |progress| set_copy_progress(&bar, progress))
@@ -62,10 +69,22 @@ pub async fn import_archive(
     (json["resumed_count"], json["source"]) = (imported.resumed_count.into(), json!(summary));
     (json["cost"], json["ungranted_keys"]) = (json!(imported.cost), json!(imported.ungranted_keys));
     let (size, later_count, cost) = (archive.checkpoint().size, imported.later_count, imported.cost);
-    let mut text = format!(
-        "{summary}\nImported {size} entries, and {later_count} later ones.\n{text}\nPaid for the plan and term: {cost} \
+    (json["omitted_ranges"], json["is_repeated"]) = (json!(imported.omitted_ranges), imported.is_repeated.into());
+    if !imported.omitted_ranges.is_empty() {
+        let ranges = imported.omitted_ranges.iter().map(|range| format!("{} to {}", range.start, range.end - 1));
+        print_diagnostic(&format!(
+            "warning: the new bucket lacks the entries that are lost or damaged in the archive: {}",
+            Vec::from_iter(ranges).join(", ")
+        ));
+    }
+    let mut text = if imported.is_repeated {
+        format!("{summary}\nNothing was changed: an earlier import of this archive made the current bucket.\n{text}")
+    } else {
+        format!(
+            "{summary}\nImported {size} entries, and {later_count} later ones.\n{text}\nPaid for the plan and term: {cost} \
          credits\nThis profile now uses the new bucket."
-    );
+        )
+    };
     if let Some(index) = imported.replaced_index {
         text += &format!(" It replaces this network's bucket {index}, whose devices follow at their next command.");
     }

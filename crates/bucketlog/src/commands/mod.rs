@@ -79,7 +79,7 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
             };
             block_on_threads(archive::export_bucket(context, &file, options))
         }
-        Command::Import { file, providers, max_cost, roll_back, allow_missing, term, request } => {
+        Command::Import { file, providers, max_cost, roll_back, allow_missing, source_network, term, request } => {
             // The phrase recovers the last successor of bucket 0.
             let options = ImportOptions {
                 primaries: providers,
@@ -88,7 +88,14 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
                 term_ms: term,
                 replaced_index: Some(0),
             };
-            block_on_threads(import::import_archive(context, &file, options, allow_missing, request))
+            block_on_threads(import::import_archive(
+                context,
+                &file,
+                options,
+                allow_missing,
+                source_network.as_deref(),
+                request,
+            ))
         }
         Command::Market(command) => block_on(market::run_market_command(context, command)),
         Command::Receipts { export_dir } => block_on(evidence::list_receipts(context, export_dir.as_deref())),

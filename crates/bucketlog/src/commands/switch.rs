@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use bucketlog_client::{Bucket, Error, InputError, Refusal};
+use bucketlog_client::{Bucket, Error, ErrorKind, InputError, Refusal};
 use bucketlog_proof::file::format_time;
 use bucketlog_proof::{BucketId, Policy};
 use bucketlog_vault::BucketAccess;
@@ -41,8 +41,15 @@ pub async fn run_on_current_bucket<T>(context: &Context, command: impl AsyncFn()
             return Err(error);
         }
         let request = bucket.client().follow_successors(&access.owner, access.bucket_index, keys.signing_key());
+        let is_refused = matches!(error.downcast_ref(), Some(Error::Refused { .. }));
         let bucket_index = match reported_index {
             Some(index) => index,
+            // The refusal may be a fence's, which is temporary.
+            None if is_refused => match bucket.get_successor_index().await {
+                Ok(Some(index)) => index,
+                Err(cause) if cause.kind() == ErrorKind::Unavailable => return Err(cause.into()),
+                _ => return Err(error),
+            },
             None => match timeout(LOOKUP_TIMEOUT, request).await {
                 Ok(Ok(index)) if index != access.bucket_index => index,
                 _ => return Err(error),
@@ -80,8 +87,18 @@ pub async fn open_ledger_session(context: &Context) -> Result<Session> {
 /// Like [`open_current_session`], for a command that also works without a majority and without the ledger.
 pub async fn open_selected_session(context: &Context) -> Result<Session> {
     let check_session = async |session: &Session| {
-        let result = timeout(LEDGER_DELAY + LOOKUP_TIMEOUT, find_successor_index(&session.bucket)).await;
-        report_successor(session, result.ok().and_then(|result| result.ok()?))
+        let bucket = &session.bucket;
+        // Without a majority the ledger's answer suffices, but a delay of both is no answer.
+        let wait_for_ledger = async {
+            sleep(LEDGER_DELAY + LOOKUP_TIMEOUT).await;
+            let agreement = bucket.client().get_agreement(bucket.id()).await.ok()?;
+            Some(agreement.successor_index.filter(|index| *index != session.access.bucket_index))
+        };
+        let successor_index = tokio::select! {
+            result = find_successor_index(bucket) => result.ok().flatten(),
+            Some(index) = wait_for_ledger => index,
+        };
+        report_successor(session, successor_index)
     };
     open_checked_session(context, check_session).await
 }
@@ -114,7 +131,9 @@ pub async fn switch_bucket(context: &Context, bucket_index: Option<u32>) -> Resu
     let is_replacement = is_owner && bucket_index.is_some();
     if !is_owner {
         bucket.get_successor_index().await?;
-    } else if is_replacement && !client.switch_bucket(key, selected_index).await?.has_grants {
+    } else if !is_replacement {
+        client.record_successors(key).await?;
+    } else if !client.switch_bucket(key, selected_index).await?.has_grants {
         print_diagnostic(
             "warning: no other key has access, because the previous bucket's grants cannot be read; repeat each \
              `bucketlog grant`",

@@ -32,6 +32,11 @@ impl SavedRounds {
         if self.checkpoint.root == *root || self.checkpoint.round == proposal.round {
             return Some(self.checkpoint.root == *root);
         }
+        self.is_decided(proposal)
+    }
+
+    /// Returns whether the ledger has decided on `proposal`, or `None` if its latest decision is of another round.
+    pub fn is_decided(&self, proposal: &Proposal) -> Option<bool> {
         self.decision
             .filter(|decision| decision.round == proposal.round)
             .map(|decision| decision == proposal.to_value())

@@ -17,6 +17,7 @@ use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::salvage_client::SalvageClient;
 use bucketlog_rpc::{Channel, describe_status, encode_bytes};
 use foldhash::HashSet;
+use futures::TryStreamExt;
 use futures::future::join_all;
 use tokio::time::timeout;
 
@@ -24,7 +25,7 @@ use super::gaps::SavedRounds;
 use super::{Copies, PAGE_TIMEOUT_FACTOR, to_unreachable};
 use crate::archive::partial::{PartialArchive, WrittenEntry};
 use crate::archive::run_blocking;
-use crate::{Error, Failure, ProviderFailures, UnavailableCause};
+use crate::{Archive, Error, Failure, ImportConflict, ProviderFailures, UnavailableCause};
 
 /// An honest primary holds fewer proposals for one round.
 const MAX_CANDIDATE_COUNT: u8 = 16;
@@ -96,7 +97,29 @@ impl OpenRound {
     /// Returns true if a proposal has a blob or a delete entry, which may be saved.
     pub fn has_writes(&self) -> bool {
         let mut entries = self.candidates.iter().flat_map(|(_, entries)| entries);
-        entries.any(|signed| matches!(signed.entry.header.kind, EntryKind::Blob | EntryKind::Delete))
+        entries.any(|signed| is_write(&signed.entry.header))
+    }
+
+    /// Returns why `archive`, which is of this bucket, may lack a saved write.
+    pub async fn find_conflict(mut self, archive: &Archive) -> Result<Option<ImportConflict>, Error> {
+        let (confirmed, whole) = (archive.summary().checkpoint, archive.checkpoint());
+        self.saved.add_checkpoint(confirmed);
+        let latest = self.saved.checkpoint;
+        let is_archived = |checkpoint: &Checkpoint| checkpoint.size <= confirmed.size || checkpoint.root == whole.root;
+        let unconfirmed = archive.read_range(latest.size.min(whole.size)..).map_ok(|entry| entry.header.id());
+        let unconfirmed_ids: HashSet<_> = unconfirmed.try_collect().await?;
+        let (mut has_other_write, mut held_size) = (!is_archived(&self.head), latest.size);
+        for (proposal, entries) in self.candidates.iter().filter(|_| self.head.round == latest.round) {
+            let (is_decided, mut headers) =
+                (self.saved.is_decided(proposal), entries.iter().map(|item| &item.entry.header));
+            has_other_write |= is_decided != Some(false)
+                && headers.any(|header| is_write(header) && !unconfirmed_ids.contains(&header.id()));
+            held_size += u64::from(is_decided == Some(true));
+        }
+        let is_missing =
+            !is_archived(&latest) || self.saved.get_min_size() > held_size || archive.summary().missing_count > 0;
+        let missing = ImportConflict::MissingEntries { first_sequence: confirmed.size };
+        Ok(has_other_write.then_some(ImportConflict::NoMajority).or(is_missing.then_some(missing)))
     }
 
     /// Selects the entries that follow `partial`, which ends at the head.
@@ -133,6 +156,10 @@ impl OpenRound {
         })
         .await
     }
+}
+
+fn is_write(header: &EntryHeader) -> bool {
+    matches!(header.kind, EntryKind::Blob | EntryKind::Delete)
 }
 
 /// Checks what does not depend on the log's entries.

@@ -33,6 +33,9 @@ pub enum MarketCommand {
     DeleteBucket {
         /// The whole ID, as printed by `status`
         bucket: BucketId,
+        /// Allow the current bucket, which is protected after an import or a switch
+        #[arg(long)]
+        current: bool,
     },
     /// Show an account's balance, send credits, or pay for and manage other people's buckets
     Account {

@@ -1,6 +1,6 @@
 //! An owner's commands about its payer and manager: `manager`, `delete-bucket`, and `--request` of `init` and `import`.
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use bucketlog_client::{Archive, Client, ImportOptions};
 use bucketlog_proof::market::{Delegation, SignUpRequest};
 use bucketlog_proof::{BucketId, Primaries, PublicKey, SigningKey};
@@ -29,9 +29,19 @@ pub async fn run_manager_command(context: &Context, command: Option<ManagerComma
     context.print_result(json!({ "bucket": bucket, "delegation": delegation.as_deref() }), &text)
 }
 
-pub async fn delete_bucket(context: &Context, bucket: BucketId) -> Result<()> {
+pub async fn delete_bucket(context: &Context, bucket: BucketId, allows_current: bool) -> Result<()> {
     let phrase = context.get_profile()?.load_phrase()?.context("this profile has no key; check --profile")?;
-    context.create_transient_client()?.delete_bucket(Keys::derive(&phrase).signing_key(), bucket).await?;
+    let (client, keys) = (context.create_transient_client()?, Keys::derive(&phrase));
+    // A restore ends with the deletion of the previous bucket, which is still the current one if the import did nothing.
+    let (state, agreement) = client.get_replacement_state(bucket).await?;
+    let owner = keys.signing_key().public_key();
+    let is_replaced = agreement.successor_index.is_some_and(|index| BucketId::derive(&owner, index) != bucket);
+    ensure!(
+        allows_current || state.generation == 0 || state.is_unfinished_import || is_replaced || agreement.is_closed,
+        "bucket {bucket} is the current one, and no import has replaced it; pass --current to delete it with all its \
+         contents"
+    );
+    client.delete_bucket(keys.signing_key(), bucket).await?;
     let text = format!("Bucket {bucket} is deleted. What was paid beyond the next day has been refunded.");
     context.print_result(json!({ "bucket": bucket, "is_deleted": true }), &text)
 }

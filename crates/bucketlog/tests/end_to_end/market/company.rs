@@ -122,7 +122,7 @@ fn user_without_credits_imports_a_large_archive_and_deletes_the_old_bucket() {
     let listed = run_as_company(&market, &["buckets"]);
     assert_eq!([&listed["bucket_count"], &listed["buckets"][0]["bucket"]], [&json!(1), &new_bucket]);
 
-    user.get_json(&["delete-bucket", new_bucket.as_str().unwrap()]);
+    user.get_json(&["delete-bucket", new_bucket.as_str().unwrap(), "--current"]);
     let read_note =
         || Some(user.run_command(&["read", "0", "--timeout", "1s"], b"")).filter(|output| !output.status.success());
     wait_until("the providers have deleted the bucket", || {

@@ -105,3 +105,24 @@ fn import_selects_providers_that_can_hold_the_quota() {
     [&mut selected, &mut primaries].into_iter().for_each(|providers| providers.sort());
     assert_eq!(selected, primaries);
 }
+
+#[test]
+fn archive_of_a_read_only_key_is_imported_on_another_network() {
+    let [first_cluster, second_cluster] = [(); 2].map(|()| TestCluster::start_minimal());
+    let (Owner { mut user, phrase, .. }, guest) = (first_cluster.create_owner(), first_cluster.create_user());
+    put_file(&user, "note", "text");
+    let invitation = user.get_json(&["grant", guest.get_json(&["key"])["key"].as_str().unwrap(), "--read-only"]);
+    guest.get_json(&["join", invitation["invitation"].as_str().unwrap()]);
+    let (path, network_file) = (guest.get_path("archive"), first_cluster.cluster.network_file());
+    let import = ["import", path.to_str().unwrap()];
+    guest.get_json(&["export", import[1]]);
+
+    let new_device = second_cluster.create_user();
+    new_device.assert_failure(&import, phrase.as_bytes(), 3, "--source-network");
+    let arguments = [&import[..], &["--source-network", network_file.to_str().unwrap()]].concat();
+    new_device.get_stdout(&arguments, phrase.as_bytes());
+    assert_eq!(get_file(&new_device, "note"), "text");
+    // This profile knows the archive's network.
+    user.network_file = Some(second_cluster.cluster.network_file());
+    user.get_json(&import);
+}

@@ -4,6 +4,7 @@ mod contents;
 mod devices;
 mod model;
 mod outages;
+mod saved_writes;
 mod version_2;
 
 use bucketlog::cluster::ClusterOptions;

@@ -1,5 +1,8 @@
 //! Replacing a bucket that has no majority.
 
+use bucketlog_proof::Policy;
+use bucketlog_proof::policy::Successor;
+
 use super::{get_file, invite_guest, put_file, start_large_cluster};
 use crate::harness::{Owner, block_on, generate_bytes, wait_until};
 use crate::migration::list_other_providers;
@@ -93,4 +96,40 @@ fn receipts_of_a_replaced_bucket_stay_listed() {
     let destination = list_other_providers(&user, &primaries).join(",");
     user.get_json(&["import", "archive", "--roll-back", "--providers", &destination]);
     assert_eq!(list_receipts(), receipts);
+}
+
+#[test]
+fn export_after_a_delay_archives_the_successor() {
+    let cluster = crate::harness::TestCluster::start_minimal();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    user.append_blob(b"first");
+    let device = cluster.recover_user(&phrase);
+    user.get_json(&["export", "archive"]);
+    let bucket = user.get_json(&["import", "archive"])["bucket"].take();
+    let names = || primaries.iter().map(String::as_str).chain(["ledger-0"]);
+    names().for_each(|name| cluster.pause_node(name));
+    std::thread::scope(|scope| {
+        let export = scope.spawn(|| device.get_json(&["export", "archive", "--timeout", "60s"]));
+        std::thread::sleep(std::time::Duration::from_secs(4));
+        names().for_each(|name| cluster.cluster.signal_node(name, bucketlog::cluster::Signal::CONT).unwrap());
+        assert_eq!(export.join().unwrap()["bucket"], bucket);
+    });
+}
+
+#[test]
+fn fence_during_a_ledger_outage_is_reported_as_unavailable() {
+    let cluster = crate::harness::TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    let (guest, _) = invite_guest(&cluster, &user);
+    guest.append_blob(b"first");
+    block_on(async {
+        let client = crate::migration_sdk::create_client(&cluster);
+        let bucket = client.open_owned_bucket(&super::derive_key(&phrase), 0).await.unwrap();
+        let successor = Some(Successor { replaced_bucket: bucket.id(), bucket_index: 0 }.into());
+        bucket.set_policy(&Policy { successor, ..Policy::default() }).await.unwrap();
+    });
+    cluster.kill_node("ledger-0");
+    for device in [&guest, &user] {
+        device.assert_failure(&["append", "-", "--timeout", "5s"], b"later", 4, "retry later");
+    }
 }

@@ -2,17 +2,25 @@
 
 use bucketlog_client::{Archive, Bucket, Client, Error, ExportOptions, ImportOptions, UnavailableCause};
 use bucketlog_proof::policy::Successor;
-use bucketlog_proof::{Policy, SigningKey};
+use bucketlog_proof::{Entry, EntryKind, Policy, Primaries, SignedEntry, SigningKey, WriteId};
 
-use crate::harness::{TestCluster, block_on};
+use crate::harness::{Owner, TestCluster, block_on};
+use crate::migration::list_other_providers;
 use crate::migration_sdk::create_client;
+
+/// Appends the first and last entry of an import by an earlier release, which left no trace on the ledger.
+async fn append_imported_entry(bucket: &Bucket, owner: &SigningKey) {
+    let write_id = WriteId(*b"impt\x01\x01\x01\x01\x01\x01\0\0\0\0\0\0");
+    let entry = Entry::new(bucket.id(), EntryKind::Blob, write_id, owner.public_key(), "blob".into()).unwrap();
+    bucket.submit_batch(SignedEntry::sign_entries(vec![entry], owner, bucket.client().network_id())).await.unwrap();
+}
 
 /// Returns a new owner with one bucket for each of `successor_indexes`.
 async fn create_buckets(client: &Client, successor_indexes: &[Option<u32>]) -> (SigningKey, Vec<Bucket>) {
     let (owner, mut buckets) = (SigningKey::generate(), Vec::new());
     for (index, successor_index) in (0..).zip(successor_indexes) {
         let bucket = client.create_bucket(&owner, index, None).await.unwrap();
-        bucket.append("blob").await.unwrap();
+        append_imported_entry(&bucket, &owner).await;
         if let &Some(bucket_index) = successor_index {
             let successor = Some(Successor { replaced_bucket: bucket.id(), bucket_index }.into());
             bucket.set_policy(&Policy { successor, ..Policy::default() }).await.unwrap();
@@ -50,5 +58,67 @@ fn successors_that_only_logs_name_are_followed_past_deleted_buckets_and_cycles()
             assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(bucket_index)));
             buckets[bucket_index as usize].append("later").await.unwrap();
         }
+    });
+}
+
+#[test]
+fn import_that_devices_use_is_current_although_the_replaced_bucket_is_lost() {
+    let cluster = super::start_large_cluster();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    let (owner, manager) = (super::derive_key(&phrase), SigningKey::generate().public_key());
+    user.get_json(&["manager", "set", &manager.to_string()]);
+    let others = list_other_providers(&user, &primaries);
+    let others = Primaries(std::array::from_fn(|index| others[index].parse().unwrap()));
+    primaries.iter().for_each(|primary| cluster.kill_node(primary));
+    block_on(async {
+        let client = create_client(&cluster);
+        let bucket = client.create_bucket(&owner, 1, Some(others)).await.unwrap();
+        append_imported_entry(&bucket, &owner).await;
+        bucket.append("later").await.unwrap();
+        assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(1)));
+        assert!(client.switch_bucket(&owner, 1).await.unwrap().has_grants);
+        assert_eq!(client.get_bucket_status(bucket.id()).await.unwrap().delegation, None);
+    });
+}
+
+#[test]
+fn last_import_of_the_first_release_is_current_although_no_log_names_it() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    user.append_blob(b"archived");
+    let owner = super::derive_key(&phrase);
+    let bucket = block_on(async {
+        let client = create_client(&cluster);
+        for index in [1, 2] {
+            append_imported_entry(&client.create_bucket(&owner, index, None).await.unwrap(), &owner).await;
+        }
+        client.open_owned_bucket(&owner, 2).await.unwrap().id()
+    });
+    let device = cluster.recover_user(&phrase);
+    assert_eq!(device.get_json(&["status"])["bucket"], bucket.to_string());
+    device.append_blob(b"later");
+    // A device that has not switched must not make the earlier bucket current again.
+    (0..3).for_each(|_| _ = user.append_blob(b"stranded"));
+    assert_eq!(device.get_json(&["switch"])["bucket_index"], 2);
+    assert_eq!(user.get_json(&["status"])["bucket"], bucket.to_string());
+    let follow = async { create_client(&cluster).follow_successors(&owner.public_key(), 1, &owner).await };
+    assert_eq!(block_on(follow), Ok(2));
+}
+
+#[test]
+fn restore_of_a_deleted_bucket_leaves_an_independent_one_alone() {
+    let (cluster, directory) = (TestCluster::start_minimal(), tempfile::tempdir().unwrap());
+    block_on(async {
+        let (client, path, owner) = (create_client(&cluster), directory.path().join("archive"), SigningKey::generate());
+        let mut buckets = Vec::new();
+        for index in [0, 1] {
+            buckets.push_mut(client.create_bucket(&owner, index, None).await.unwrap()).append("blob").await.unwrap();
+        }
+        buckets[0].export_archive(&path, ExportOptions::default(), |_| ()).await.unwrap();
+        client.delete_bucket(&owner, buckets[0].id()).await.unwrap();
+        let archive = Archive::open(&path).unwrap();
+        let imported = client.import_archive(&archive, &owner, ImportOptions::default(), |_| ()).await.unwrap();
+        assert_eq!((imported.replaced_index, imported.bucket_index), (Some(0), 2));
+        buckets[1].append("later").await.unwrap();
     });
 }
