@@ -1,13 +1,9 @@
-# Returned volumes do not resume a shared bucket
+# Returned volumes did not resume a shared bucket
 
-Status: open. Rank 1. Promises: O8, W5.
+Status: fixed. Rank 1. Promises: O8, W5.
 
 **Found by** an independent model-run test of the store.
 
-**Symptom.** Providers that hold other buckets too run for seconds without their volumes. Their shared bucket never resumes.
+**Symptom.** Providers that hold other buckets too ran for seconds without their volumes. Their shared bucket never resumed.
 
-**Cause.** That of [volume-return-halts-buckets](volume-return-halts-buckets.md).
-
-**Fix.** None has been attempted yet.
-
-**Test.** [An expected failure](../../tests/known-bugs/1-store/returned-volumes-halt-shared-bucket.py).
+**Cause.** That of [volume-return-halts-buckets](volume-return-halts-buckets.md), which has the fix, its cost and the tests.

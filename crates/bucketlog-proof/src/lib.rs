@@ -27,6 +27,7 @@ pub mod proposal;
 pub mod random;
 pub mod range;
 pub mod record;
+pub mod recovery;
 pub mod salvage;
 pub mod statement;
 pub mod transaction;

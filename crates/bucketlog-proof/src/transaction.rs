@@ -26,6 +26,7 @@ pub enum Operation {
     Migration(MigrationOperation),
     Audit(crate::audit::AuditOperation),
     Management(crate::market::ManagementOperation),
+    Recovery(crate::recovery::RecoveryOperation),
 }
 
 impl Canonical for Operation {

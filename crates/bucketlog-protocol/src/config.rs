@@ -1,13 +1,12 @@
 //! A shard's identity and settings.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::limits::MAX_ROUND_ENTRIES;
-use bucketlog_proof::{BucketId, NetworkId, SigningKey, WindowConfig};
+use bucketlog_proof::{NetworkId, SigningKey, WindowConfig};
 
+use crate::Losses;
 use crate::storage::BucketInfo;
 
 /// Who signs a shard's statements.
@@ -26,21 +25,6 @@ impl Identity {
     pub fn needs_recovery(&self, info: &BucketInfo) -> bool {
         info.incarnation < self.incarnation
             && info.incarnation < self.losses.get_intact_incarnation(&info.record.bucket)
-    }
-}
-
-/// Which votes of earlier incarnations the disk still holds. The default is none.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Losses {
-    /// The disk holds every vote of this and later incarnations, except in `buckets`.
-    pub intact_incarnation: Option<u32>,
-    /// For each bucket that has lost records since then, the first incarnation after its latest loss.
-    pub buckets: BTreeMap<BucketId, u32>,
-}
-
-impl Losses {
-    fn get_intact_incarnation(&self, bucket: &BucketId) -> u32 {
-        self.buckets.get(bucket).copied().or(self.intact_incarnation).unwrap_or(u32::MAX)
     }
 }
 

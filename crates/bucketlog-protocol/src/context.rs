@@ -4,9 +4,10 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bucketlog_proof::{
-    CachingVerifier, MigrationStep, NetworkId, PathCache, ProviderId, RoundValue, SignatureVerifier, SignedDigest,
-    Statement, StatementSignature, Support, VerifyError,
+    BucketId, CachingVerifier, MigrationStep, NetworkId, PathCache, ProviderId, RoundValue, SignatureVerifier,
+    SignedDigest, Statement, StatementSignature, Support, VerifyError,
 };
+use foldhash::HashMap;
 
 use crate::api::{AppendReply, Refusal};
 use crate::attempts::{AttemptClass, AttemptCounts};
@@ -74,6 +75,9 @@ pub(crate) struct Context<S> {
     /// Each has no candidate.
     pub spare_rounds: Pool<Box<Round>>,
     pub outputs: Vec<Output>,
+    /// The lowest `max_previous_incarnation` among each recovering bucket's accepted claims. The ledger's answer may
+    /// come after the attempt has ended and the bucket has left memory.
+    pub accepted_claims: HashMap<BucketId, u32>,
     pub equivocations: Equivocations,
     /// Statements to sign, each once the journal is durable up to its sequence number.
     pub unsigned: Vec<(JournalSequence, Statement)>,
@@ -109,6 +113,7 @@ impl<S: Storage> Context<S> {
             receipt_clock: ReceiptClock::default(),
             spare_rounds: Pool::default(),
             outputs: Vec::new(),
+            accepted_claims: HashMap::default(),
             equivocations: Equivocations::default(),
             unsigned: Vec::new(),
             unsigned_pairs: Vec::new(),

@@ -1,6 +1,7 @@
 //! A shard's inputs and outputs.
 
 use bucketlog_proof::market::AgreementRecord;
+use bucketlog_proof::recovery::BucketClaim;
 use bucketlog_proof::{
     BucketId, BucketRecord, HashedRange, MigrationRecord, MigrationStep, ProviderId, ProviderRecord, RoundValue,
     SignedCheckpoint, SignedEntry, Submission,
@@ -64,6 +65,8 @@ pub enum Input {
     Agreement(AgreementRecord),
     /// A ledger decision, from the feed or from the answer to a submission.
     Decision(RoundValue),
+    /// The ledger has accepted this [`Output::Claim`].
+    Claimed(BucketClaim),
     /// Names a bucket that, at startup, has pending state or needs recovery.
     Resume(BucketId),
 }
@@ -96,6 +99,8 @@ pub enum Output {
     Submit(Box<Submission>),
     /// Posts a migration step to the ledger. The driver may drop it; the shard repeats it.
     Migrate(MigrationStep),
+    /// Posts a claim of the current incarnation to the ledger. The driver may drop it; the shard repeats it.
+    Claim(BucketClaim),
     /// Asks the ledger for a bucket's active epoch, as an [`Input::Located`]. The driver may drop it.
     Locate(BucketId),
     /// A new checkpoint of `bucket` is readable, or the provider has left the bucket.

@@ -5,14 +5,7 @@
 
 use bucketlog_proof::{BatchPosition, ProviderId, SignedBatch, Statement, StatementSignature};
 
-use crate::{Identity, Message};
-
-impl Identity {
-    /// Returns true if the disk must hold the journal up to `position`, at which this provider has signed.
-    pub fn must_cover(&self, position: &BatchPosition) -> bool {
-        Some(position.incarnation) >= self.losses.intact_incarnation
-    }
-}
+use crate::Message;
 
 /// The latest batch signature that a peer has sent.
 ///

@@ -12,7 +12,9 @@ pub(crate) const INCARNATION_KEY: &str = "1/incarnation";
 pub(crate) const FEED_CURSOR_KEY: &str = "1/feed-cursor";
 pub(crate) const AGE_MARKS_KEY: &str = "1/age-marks";
 const SCRUB_CURSOR_KEY: &str = "1/scrub-cursor";
-pub(crate) const LOSSES_KEY: &str = "2/losses";
+pub(crate) const VERSION_2_LOSSES_KEY: &str = "2/losses";
+pub(crate) const LOSSES_KEY: &str = "3/losses";
+pub(crate) const LAST_INCARNATION_KEY: &str = "3/last-incarnation";
 pub(crate) const REPLAYED_BUCKETS_KEY: &str = "2/replayed-buckets";
 pub(crate) const UNCLAIMED_KEY: &str = "2/unclaimed-position";
 pub(crate) const PROVIDER_PREFIX: &str = "1/provider/";
@@ -23,42 +25,58 @@ pub(crate) fn load_incarnation(store: &Store) -> Result<Option<u32>, StorageErro
     load_value(store, INCARNATION_KEY)
 }
 
+/// Returns the latest incarnation that this disk registered, even if another disk has registered one since.
+pub(crate) fn load_last_incarnation(store: &Store) -> Result<Option<u32>, StorageError> {
+    Ok(load_incarnation(store)?.or(load_value(store, LAST_INCARNATION_KEY)?))
+}
+
 /// Returns which votes of earlier incarnations this disk holds.
 pub(crate) fn load_losses(store: &Store) -> Result<Losses, StorageError> {
-    let intact_incarnation = load_incarnation(store)?;
-    Ok(load_value(store, LOSSES_KEY)?.unwrap_or(Losses { intact_incarnation, ..Losses::default() }))
+    let (intact_incarnation, buckets) =
+        load_value(store, VERSION_2_LOSSES_KEY)?.unwrap_or((load_incarnation(store)?, Default::default()));
+    Ok(load_value(store, LOSSES_KEY)?.unwrap_or(Losses { intact_incarnation, buckets, ..Losses::default() }))
 }
 
 /// Makes the next session register an incarnation, because another disk has registered one.
 pub(crate) fn forget_incarnation(store: &Store) -> Result<(), StorageError> {
-    store.write_metadata(&[(LOSSES_KEY, Some(&encode(&load_losses(store)?))), (INCARNATION_KEY, None)]).map(drop)
+    let changes = [
+        (LOSSES_KEY, Some(encode(&load_losses(store)?))),
+        (LAST_INCARNATION_KEY, load_last_incarnation(store)?.map(|incarnation| encode(&incarnation))),
+        (INCARNATION_KEY, None),
+    ];
+    write_changes(store, &changes.map(|(key, value)| (key.to_owned(), value))).map(drop)
 }
 
 /// Records a new incarnation after a loss in any bucket, and rewinds the feed, whose records' effects may be lost too.
-pub(crate) fn save_total_loss(store: &Store, incarnation: u32) -> Result<(), StorageError> {
-    let mut changes = vec![(INCARNATION_KEY.to_owned(), Some(encode(&incarnation)))];
+pub(crate) fn save_total_loss(store: &Store, incarnation: u32, losses: &Losses) -> Result<(), StorageError> {
+    let mut changes = list_incarnation_changes(incarnation, losses);
     let is_replacement = incarnation > 1 && store.get_statistics().bucket_count == 0;
     changes.push((UNCLAIMED_KEY.to_owned(), is_replacement.then(Vec::new)));
-    changes.extend([FEED_CURSOR_KEY, LOSSES_KEY, REPLAYED_BUCKETS_KEY].map(|key| (key.to_owned(), None)));
+    changes.extend([FEED_CURSOR_KEY, REPLAYED_BUCKETS_KEY].map(|key| (key.to_owned(), None)));
     changes.extend(store.list_metadata(PROVIDER_PREFIX).into_iter().map(|(key, _)| (key, None)));
     write_changes(store, &changes).map(drop)
 }
 
-/// Records a new incarnation after a loss in `buckets` only.
+/// Records a new incarnation after a loss of records in `buckets` only.
 pub(crate) fn save_bucket_loss(
     store: &Store,
     incarnation: u32,
+    mut losses: Losses,
     mut buckets: BTreeSet<BucketId>,
 ) -> Result<(), StorageError> {
-    let mut losses = load_losses(store)?;
     losses.buckets.extend(buckets.iter().map(|bucket| (*bucket, incarnation)));
     buckets.extend(load_replayed_buckets(store)?);
-    let changes = [
-        (INCARNATION_KEY, encode(&incarnation)),
-        (LOSSES_KEY, encode(&losses)),
-        (REPLAYED_BUCKETS_KEY, encode(&buckets)),
-    ];
-    write_changes(store, &changes.map(|(key, value)| (key.to_owned(), Some(value)))).map(drop)
+    let mut changes = list_incarnation_changes(incarnation, &losses);
+    changes.push((REPLAYED_BUCKETS_KEY.to_owned(), Some(encode(&buckets))));
+    write_changes(store, &changes).map(drop)
+}
+
+fn list_incarnation_changes(incarnation: u32, losses: &Losses) -> Vec<(String, Option<Vec<u8>>)> {
+    vec![
+        (INCARNATION_KEY.to_owned(), Some(encode(&incarnation))),
+        (LOSSES_KEY.to_owned(), Some(encode(losses))),
+        (VERSION_2_LOSSES_KEY.to_owned(), None),
+    ]
 }
 
 /// Returns the buckets to which the feed's records before its cursor must be applied again.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use bucketlog_proof::recovery::BucketClaim;
 use bucketlog_proof::{BatchPosition, BucketId, MigrationStep, ProviderId};
 use bucketlog_protocol::{Identity, Input, LogReader, StorageError};
 use bucketlog_rpc::{Routes, bind_listener, serve_callers};
@@ -47,6 +48,7 @@ pub(crate) struct Session {
     pub position_claim: ledger::PositionClaim,
     pub submissions: SubmissionQueue,
     pub migration_steps: mpsc::Sender<MigrationStep>,
+    pub claims: mpsc::Sender<BucketClaim>,
     pub disputes: OpenDisputes,
     pub counters: Counters,
     pub stuck_buckets: Mutex<Vec<BucketId>>,
@@ -72,6 +74,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
     let (error_sender, mut error_receiver) = mpsc::channel(1);
     let (submissions, submission_receiver) = SubmissionQueue::new();
     let (migration_steps, step_receiver) = mpsc::channel(ledger::MAX_QUEUED_STEPS);
+    let (claims, claim_receiver) = mpsc::channel(ledger::MAX_QUEUED_CLAIMS);
     let session = Arc::new(Session {
         node: node.clone(),
         identity: Identity {
@@ -92,6 +95,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
         position_claim: ledger::PositionClaim::load(store),
         submissions,
         migration_steps,
+        claims,
         disputes: OpenDisputes::default(),
         counters: Counters::default(),
         stuck_buckets: Mutex::default(),
@@ -130,6 +134,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
     });
     session.spawn_task("submissions", ledger::post_submissions(session.clone(), submission_receiver));
     session.spawn_task("migration steps", ledger::post_migration_steps(session.clone(), step_receiver));
+    session.spawn_task("claims", ledger::post_claims(session.clone(), claim_receiver));
     session.spawn_task("fresh reads", service::fetch_ledger_statements(session.clone()));
     session.spawn_task("disputes", ledger::answer_disputes(session.clone()));
     session.spawn_task("resume", resume_buckets(session.clone()));
@@ -198,8 +203,12 @@ impl Session {
 
     /// Checks that this disk holds everything that it held when the provider signed at `position`.
     pub fn check_position(&self, position: &BatchPosition, observer: &str) -> Result<(), SessionError> {
-        if !self.identity.must_cover(position) || self.store.covers_position(position) {
+        if !self.identity.losses.must_cover(position) || self.store.covers_position(position) {
             return Ok(());
+        }
+        // The next registration decides what the disk has lost. `observer` shows the position again afterwards.
+        if position.incarnation > self.identity.incarnation {
+            return Err(SessionError::Superseded(format!("{observer} has seen a later incarnation: {position:?}")));
         }
         Err(SessionError::LostState(format!("the disk was rolled back: {observer} has seen {position:?}")))
     }

@@ -6,13 +6,13 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bucketlog_proof::{
-    BucketId, Checkpoint, CollapsedRun, Deletion, Digest, Entry, EntryHeader, EntryKind, LogPosition, NodeId,
-    ProviderId, ProviderRecord, SignedCheckpoint, SignedEntry,
+    BatchPosition, BucketId, Checkpoint, CollapsedRun, Deletion, Digest, Entry, EntryHeader, EntryKind, LogPosition,
+    NodeId, ProviderId, ProviderRecord, SignedCheckpoint, SignedEntry,
 };
 use bucketlog_protocol::storage::{
     BucketInfo, BucketState, BucketUpdate, JournalSequence, NewEntries, StagedId, StoredEntry, StoredRun,
 };
-use bucketlog_protocol::{LogReader, Pending, Storage, StorageError};
+use bucketlog_protocol::{LogReader, Losses, Pending, Storage, StorageError};
 
 /// The state that a prefix of the journal produces. A backup is a copy of one.
 #[derive(Clone, Debug, Default)]
@@ -20,6 +20,9 @@ pub struct Image {
     pub sequence: JournalSequence,
     /// The incarnation that this disk registered, or 0 if it has none.
     pub incarnation: u32,
+    pub losses: Losses,
+    /// The sequence number at which each earlier incarnation of this disk ended.
+    incarnation_ends: BTreeMap<u32, JournalSequence>,
     /// The ledger history index at which the feed resumes.
     pub feed_cursor: u64,
     pub providers: BTreeMap<ProviderId, ProviderRecord>,
@@ -39,7 +42,7 @@ pub struct StoredBucket {
 
 #[derive(Clone, Debug)]
 pub enum JournalRecord {
-    Incarnation(u32),
+    Incarnation(u32, Rc<Losses>),
     FeedCursor(u64),
     Provider(ProviderRecord),
     Staged(Rc<[SignedEntry]>),
@@ -98,10 +101,18 @@ impl Image {
         self.buckets.get(bucket).map_or(0, |stored| stored.state.checkpoint.round)
     }
 
+    pub(crate) fn covers_position(&self, position: &BatchPosition) -> bool {
+        let current_end = (position.incarnation == self.incarnation).then_some(self.sequence);
+        Some(position.journal_sequence) <= current_end.or(self.incarnation_ends.get(&position.incarnation).copied())
+    }
+
     fn apply_record(&mut self, record: &JournalRecord) {
         self.sequence += 1;
         match record {
-            JournalRecord::Incarnation(incarnation) => self.incarnation = *incarnation,
+            JournalRecord::Incarnation(incarnation, losses) => {
+                self.incarnation_ends.insert(self.incarnation, self.sequence);
+                (self.incarnation, self.losses) = (*incarnation, Losses::clone(losses));
+            }
             JournalRecord::FeedCursor(cursor) => self.feed_cursor = *cursor,
             JournalRecord::Provider(record) => drop(self.providers.insert(record.provider, record.clone())),
             JournalRecord::Staged(entries) => drop(self.staged.insert(self.sequence, entries.clone())),

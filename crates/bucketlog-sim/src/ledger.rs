@@ -6,6 +6,7 @@ use bucketlog_ledger::state::{
 };
 use bucketlog_proof::dispute::DisputeOperation;
 use bucketlog_proof::equivocation::Equivocation;
+use bucketlog_proof::recovery::{LaterIncarnations, RecoveryOperation};
 use bucketlog_proof::verdict::Verdict;
 use bucketlog_proof::{
     AnchorRecord, BatchPosition, BucketId, BucketLookup, Canonical, Digest, MigrationOperation, Operation, ProviderId,
@@ -40,6 +41,17 @@ impl LedgerNode {
     /// Returns the current incarnation of `provider`, or 0 if it is not registered.
     pub fn get_incarnation(&self, provider: &ProviderId) -> u32 {
         self.state.view().get_provider(provider).expect(STORE_ERROR).map_or(0, |info| info.record.incarnation)
+    }
+
+    /// Returns the latest position of `provider`, and what the ledger knows about its incarnations after `incarnation`.
+    pub(crate) fn get_positions(
+        &self,
+        provider: &ProviderId,
+        incarnation: u32,
+    ) -> (Option<BatchPosition>, LaterIncarnations) {
+        let view = self.state.view();
+        let position = view.get_provider(provider).expect(STORE_ERROR).and_then(|entry| entry.position);
+        (position, view.get_later_incarnations(provider, incarnation).expect(STORE_ERROR))
     }
 
     pub(crate) fn get_history_size(&self) -> u64 {
@@ -134,6 +146,12 @@ impl LedgerNode {
             }
             (_, Packet::Lookup { request_id, bucket, epoch }) => {
                 Some(Packet::LookupReply { request_id, lookup: self.look_up_bucket(&bucket, epoch, env).map(Box::new) })
+            }
+            (Node::Provider(sender), Packet::Claim { incarnation, claim }) => {
+                let operation = RecoveryOperation::ClaimBuckets { incarnation, claims: vec![claim] };
+                let command = Command::Recovery { sender: env.topology.get_provider_id(sender), operation };
+                let is_accepted = self.apply_command(&command, env) == Some(Outcome::Items(vec![Ok(())]));
+                is_accepted.then_some(Packet::ClaimReply { incarnation, claim })
             }
             (_, Packet::Locate(bucket)) => Some(Packet::LocateReply(self.get_bucket(&bucket).record)),
             (Node::Provider(sender), Packet::Migrate(step)) => {

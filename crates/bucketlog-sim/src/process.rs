@@ -63,13 +63,8 @@ impl Process {
         let image = &disk.0.borrow().current;
         let incarnation = image.incarnation;
         let key = env.topology.provider_keys[index].clone();
-        let identity = Identity {
-            key,
-            network: env.topology.network,
-            incarnation,
-            boot_id,
-            losses: bucketlog_protocol::Losses { intact_incarnation: Some(incarnation), ..Default::default() }.into(),
-        };
+        let identity =
+            Identity { key, network: env.topology.network, incarnation, boot_id, losses: image.losses.clone().into() };
         let unfinished_buckets = image
             .buckets
             .iter()
@@ -123,7 +118,7 @@ impl Process {
                     let is_covered = batch.position.boot_id == self.boot_id
                         || (batch.position.incarnation, batch.position.journal_sequence)
                             <= (self.incarnation, self.start_sequence);
-                    self.has_lost_state |= self.identity.must_cover(&batch.position) && !is_covered;
+                    self.has_lost_state |= self.identity.losses.must_cover(&batch.position) && !is_covered;
                 }
                 self.inputs.push(Input::PeerLink { peer, is_connected });
                 self.inputs.push(Input::LinkSecret {
@@ -266,6 +261,9 @@ impl Process {
                 self.ledger_calls.get(&read_id).filter(|expected| **expected == query)?;
                 Input::Relay(RelayInput::LedgerAnswer { read_id, bucket: query.bucket, answer: Some(signed) })
             }
+            (_, Packet::ClaimReply { incarnation, claim }) => {
+                (incarnation == self.incarnation).then_some(Input::Claimed(claim))?
+            }
             (_, Packet::LocateReply(record)) => Input::Located(record),
             (_, Packet::SubmitReply(value)) => Input::Decision(value),
             (_, packet) => unreachable!("a provider does not serve {packet:?}"),
@@ -305,6 +303,7 @@ impl Process {
             }
             Output::Submit(submission) => Some((Node::Ledger, Packet::Submit(submission), 0)),
             Output::Migrate(step) => Some((Node::Ledger, Packet::Migrate(step), 0)),
+            Output::Claim(claim) => Some((Node::Ledger, Packet::Claim { incarnation: self.incarnation, claim }, 0)),
             Output::Locate(bucket) => Some((Node::Ledger, Packet::Locate(bucket), 0)),
             Output::Committed { .. } => None,
         }

@@ -1,6 +1,9 @@
 //! A provider's machine: its disk and clock, and the process that runs on them.
 
-use bucketlog_protocol::ShardConfig;
+use bucketlog_ledger::state::Command;
+use bucketlog_proof::BatchPosition;
+use bucketlog_proof::recovery::RecoveryOperation;
+use bucketlog_protocol::{Losses, ShardConfig};
 
 use crate::cpu::CpuCosts;
 use crate::disk::{Image, JournalRecord, SharedDisk};
@@ -40,6 +43,8 @@ pub struct Provider {
     is_powered: bool,
     /// True from the detection of lost disk state until the next incarnation is registered.
     needs_incarnation: bool,
+    /// True if the registration may keep the disk's votes, because no loss of its own records is known.
+    may_be_intact: bool,
     boot_count: u32,
     tick_count: u64,
     /// The shard's deadline for which a step is scheduled.
@@ -61,6 +66,7 @@ impl Provider {
             config,
             is_powered: false,
             needs_incarnation: true,
+            may_be_intact: false,
             boot_count: 0,
             tick_count: 0,
             scheduled_step_us: None,
@@ -87,7 +93,12 @@ impl Provider {
 
     /// Makes the next start register a new incarnation.
     pub(crate) fn detect_disk_loss(&mut self) {
-        self.needs_incarnation = true;
+        (self.needs_incarnation, self.may_be_intact) = (true, false);
+    }
+
+    /// Like [`Self::detect_disk_loss`], for a disk that another one has superseded.
+    pub(crate) fn detect_superseded_disk(&mut self) {
+        (self.needs_incarnation, self.may_be_intact) = (true, true);
     }
 
     pub(crate) fn power_on(&mut self, ledger: &mut LedgerNode, env: &mut Environment) {
@@ -96,14 +107,32 @@ impl Provider {
             return;
         }
         if std::mem::take(&mut self.needs_incarnation) {
-            let incarnation = ledger.register_incarnation(env.topology.get_provider_id(self.index), env);
-            let mut disk = self.disk.0.borrow_mut();
-            let sequence = disk.append_record(JournalRecord::Incarnation(incarnation));
-            disk.complete_sync(sequence);
+            self.register_incarnation(ledger, env);
         }
         self.boot_count += 1;
         self.process = Some(Process::start(self.index, self.boot_count, self.config.clone(), self.disk.clone(), env));
         self.schedule_step(0, env);
+    }
+
+    fn register_incarnation(&mut self, ledger: &mut LedgerNode, env: &mut Environment) {
+        let (provider, mut disk) = (env.topology.get_provider_id(self.index), self.disk.0.borrow_mut());
+        let incarnation = ledger.register_incarnation(provider, env);
+        let image = &disk.current;
+        let (position, later) = ledger.get_positions(&provider, image.incarnation);
+        let covers_position = |position: &_| image.covers_position(position);
+        let kept =
+            image.losses.clone().to_successor(incarnation, position, Some((image.incarnation, later)), covers_position);
+        let losses = kept.filter(|_| self.may_be_intact).unwrap_or(Losses::from_total_loss(incarnation));
+        let intact_incarnation = losses.intact_incarnation.unwrap_or(incarnation);
+        let declaration = RecoveryOperation::DeclareIncarnation { incarnation, intact_incarnation };
+        let is_declared =
+            ledger.apply_command(&Command::Recovery { sender: provider, operation: declaration }, env).is_some();
+        let journal_sequence =
+            disk.append_record(JournalRecord::Incarnation(incarnation, Losses { is_declared, ..losses }.into()));
+        disk.complete_sync(journal_sequence);
+        // A real provider holds its first signature until the ledger has a position.
+        let position = BatchPosition { incarnation, boot_id: self.boot_count + 1, journal_sequence };
+        ledger.post_heartbeat(provider, position, env);
     }
 
     pub(crate) fn handle_envelope(&mut self, envelope: Envelope, env: &mut Environment) {

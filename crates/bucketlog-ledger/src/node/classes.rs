@@ -3,6 +3,7 @@
 use bucketlog_proof::audit::AuditOperation;
 use bucketlog_proof::dispute::DisputeOperation;
 use bucketlog_proof::market::ManagementOperation;
+use bucketlog_proof::recovery::RecoveryOperation;
 use bucketlog_proof::{MigrationOperation, Operation};
 
 /// A transaction that names more buckets than this for a client is a bulk transaction.
@@ -62,6 +63,8 @@ impl TransactionClass {
             Operation::Dispute(DisputeOperation::Answer(answers)) => (Self::DisputeAnswers, answers.len()),
             Operation::Dispute(DisputeOperation::Testify(testimonies)) => (Self::DisputeAnswers, testimonies.len()),
             Operation::Dispute(_) => (Self::DisputeAnswers, 1),
+            Operation::Recovery(RecoveryOperation::ClaimBuckets { claims, .. }) => (Self::MigrationSteps, claims.len()),
+            Operation::Recovery(RecoveryOperation::DeclareIncarnation { .. }) => (Self::Liveness, 1),
             Operation::PostCheckpoint(_) => (Self::Client, 1),
             Operation::RegisterProvider(_) | Operation::PostAnchor(_) | Operation::Audit(_) => (Self::Liveness, 1),
         }

@@ -21,6 +21,7 @@ mod migration;
 mod outages;
 mod providers;
 mod pruning;
+mod recovery;
 mod rejection;
 mod rules;
 mod standing;
@@ -202,6 +203,7 @@ impl<S: Store> Ledger<S> {
             Command::ConfigureMarket(config) => Ok(self.configure_market(config)),
             Command::Dispute(command) => Ok(self.execute_dispute_command(command)?),
             Command::Management(command) => self.execute_management_command(command),
+            Command::Recovery { sender, operation } => self.execute_recovery_operation(sender, operation),
             Command::Market { sender, operation } => self.execute_market_operation(sender, operation),
             Command::Migration(command) => Ok(self.execute_migration_command(command)?),
         }

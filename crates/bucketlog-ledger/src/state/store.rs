@@ -83,6 +83,8 @@ pub(crate) enum TableId {
     PastEpochs = 41,
     Custody = 42,
     Memberships = 43,
+    IncarnationDeclarations = 140,
+    BucketClaims = 141,
     Deadlines = 20,
     DeadlineQueue = 21,
     Outages = 22,

@@ -40,6 +40,8 @@ pub enum MarketQuery {
     AcceptedBuckets(BucketFilter, BucketId),
     /// The state of this bucket's replacement, with its agreement at the same instant.
     Replacement(BucketId),
+    /// Whether this provider's incarnations after this one have claimed the buckets in which they voted.
+    LaterIncarnations(ProviderId, u32),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -59,6 +61,7 @@ pub enum MarketAnswer {
     MissedRecords(MissedRecords),
     PostedCheckpoint(Option<crate::Checkpoint>),
     Replacement(Option<Box<(ReplacementState, Agreement)>>),
+    LaterIncarnations(crate::recovery::LaterIncarnations),
 }
 
 /// Records that have no effect on a provider that has missed nothing.

@@ -117,10 +117,7 @@ impl Bucket {
                 let index = primaries.get_index(&signature.signer).map_err(to_damage)?;
                 candidate.supports.insert(index, Support { kind: SupportKind::Vote, signature });
             }
-            if let Some(kind) = stored.own_kind.filter(|_| !self.is_recovering(context)) {
-                candidate.own_kind = Some(kind);
-                self.sign_when_durable(context, kind.to_statement(candidate.value));
-            }
+            candidate.own_kind = stored.own_kind;
             round.candidates.push(candidate);
         }
         if let Some(candidate) = round.get_own_proposal() {
@@ -129,7 +126,19 @@ impl Bucket {
             }
         }
         self.phase = Phase::Voting(round);
+        if !self.is_recovering(context) {
+            self.sign_stored_supports(context);
+        }
         Ok(())
+    }
+
+    /// Signs the votes and yields of a restored round again.
+    pub(super) fn sign_stored_supports(&self, context: &mut Context<impl Storage>) {
+        for candidate in self.phase.round().into_iter().flat_map(|round| &round.candidates) {
+            if let Some(kind) = candidate.own_kind {
+                self.sign_when_durable(context, kind.to_statement(candidate.value));
+            }
+        }
     }
 
     /// Journals the ballot and candidates. Statements requested from now on wait until they are durable.

@@ -2,8 +2,13 @@
 //!
 //! The ledger and both peers first stop accepting the earlier incarnations. Anything that those helped to decide is
 //! then in the ledger's feed, or in the report of each honest peer.
+//!
+//! A primary claims the bucket on the ledger before it votes again. So a disk that returns after another one has run
+//! can learn that its own ballot is still the latest. It relies on that only if both peers are recovering too, because
+//! their reports also correct a rollback that no witness has revealed.
 
-use bucketlog_proof::RoundValue;
+use bucketlog_proof::recovery::BucketClaim;
+use bucketlog_proof::{Digest, RoundValue};
 
 use super::Bucket;
 use super::persistence::Change;
@@ -12,7 +17,7 @@ use crate::ballot::Ballot;
 use crate::context::{Context, HandlerError};
 use crate::message::Report;
 use crate::round::Round;
-use crate::{Message, Storage, StorageError};
+use crate::{Message, Output, Storage, StorageError};
 
 impl Bucket {
     pub(super) fn handle_recover(
@@ -60,28 +65,64 @@ impl Bucket {
         Ok(())
     }
 
-    /// Resumes voting once both peers have reported, and the log has reached every checkpoint that they reported.
+    pub fn handle_claimed(&self, context: &mut Context<impl Storage>, claim: BucketClaim) {
+        if self.is_recovering(context) {
+            let accepted = context.accepted_claims.entry(claim.bucket).or_insert(u32::MAX);
+            *accepted = claim.max_previous_incarnation.min(*accepted);
+        }
+    }
+
+    /// Resumes voting once both peers have reported, the log has reached every checkpoint that they reported, and the
+    /// ledger has accepted the claim.
     pub(super) fn finish_recovery(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         let Some(catch_up) = self.catch_up.as_ref().filter(|_| self.is_recovering(context)) else { return Ok(()) };
-        let reports = catch_up.reports.iter().flatten();
-        if reports.clone().count() < 2
-            || reports.clone().all(|report| report.is_recovering)
+        if catch_up.reports.iter().flatten().count() < 2
             || self.phase.target().is_some()
             || context.get_feed_incarnation() < context.identity.incarnation
         {
             return Ok(());
         }
-        let ballot = Ballot::recover(catch_up.reports.each_ref().map(|report| {
-            report.as_ref()?.vote.filter(|value| value.round == self.get_next_round()).map(|value| value.proposal)
-        }));
+        if catch_up.reports.iter().flatten().any(|report| !report.is_recovering) {
+            let ballot = Ballot::recover(catch_up.reports.each_ref().map(|report| {
+                report.as_ref()?.vote.filter(|value| value.round == self.get_next_round()).map(|value| value.proposal)
+            }));
+            if context.identity.losses.is_declared && !self.claim_bucket(context, u32::MAX) {
+                return Ok(());
+            }
+            self.replace_ballot(context, ballot);
+        } else {
+            let last_held_incarnation = context.identity.losses.find_last_held_incarnation(&self.info);
+            if !last_held_incarnation.is_some_and(|incarnation| self.claim_bucket(context, incarnation)) {
+                return Ok(());
+            }
+        }
+        context.accepted_claims.remove(&self.id());
+        self.info.incarnation = context.identity.incarnation;
+        self.ballot_sequence = self.write_change(context, Change::INFO_AND_PENDING)?;
+        self.sign_stored_supports(context);
+        Ok(())
+    }
+
+    /// Returns true if the ledger has accepted such a claim. Otherwise it sends one, once per attempt.
+    fn claim_bucket(&mut self, context: &mut Context<impl Storage>, max_previous_incarnation: u32) -> bool {
+        let bucket = self.id();
+        if context.accepted_claims.get(&bucket).is_some_and(|accepted| *accepted <= max_previous_incarnation) {
+            return true;
+        }
+        if let Some(catch_up) = self.catch_up.as_mut().filter(|catch_up| !catch_up.has_sent_claim) {
+            catch_up.has_sent_claim = true;
+            context.outputs.push(Output::Claim(BucketClaim { bucket, max_previous_incarnation }));
+        }
+        false
+    }
+
+    fn replace_ballot(&mut self, context: &mut Context<impl Storage>, ballot: Ballot<Digest>) {
         // The ledger may have decided a candidate that survived on this disk, so those are kept.
         let mut candidates = self.phase.end_round().map_or_else(Vec::new, |round| round.candidates);
         candidates.retain(|candidate| ballot != Ballot::Open || self.decision == Some(candidate.value));
+        candidates.iter_mut().for_each(|candidate| candidate.own_kind = None);
         if ballot != Ballot::Open || !candidates.is_empty() {
             self.phase = Phase::Voting(Box::new(Round { ballot, candidates, ..*Round::new(context) }));
         }
-        self.info.incarnation = context.identity.incarnation;
-        self.ballot_sequence = self.write_change(context, Change::INFO_AND_PENDING)?;
-        Ok(())
     }
 }

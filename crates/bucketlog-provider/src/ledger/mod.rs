@@ -2,6 +2,7 @@
 
 mod anchors;
 mod batching;
+mod claims;
 mod disputes;
 mod feed;
 mod migrations;
@@ -15,6 +16,7 @@ use bucketlog_rpc::LedgerError;
 use bucketlog_rpc::ledger::Outcome;
 
 pub(crate) use self::anchors::post_anchors;
+pub(crate) use self::claims::{MAX_QUEUED_CLAIMS, post_claims};
 pub(crate) use self::disputes::{OpenDisputes, answer_disputes};
 pub(crate) use self::feed::{FeedState, follow_feed};
 pub(crate) use self::migrations::{MAX_QUEUED_STEPS, locate_bucket, post_migration_steps};

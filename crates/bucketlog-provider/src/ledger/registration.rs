@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use bucketlog_proof::Operation;
+use bucketlog_proof::market::{MarketAnswer, MarketQuery};
+use bucketlog_proof::recovery::{LaterIncarnations, RecoveryOperation};
 use bucketlog_proof::transaction::Registration;
+use bucketlog_protocol::Losses;
 use bucketlog_rpc::LedgerError;
 use bucketlog_rpc::ledger::ProviderEntry;
 use bucketlog_store::{Loss, Store};
@@ -23,15 +26,22 @@ pub(crate) async fn register_incarnation(node: &Node, store: &Store) -> Result<u
     let incarnation = entry.as_ref().map_or(0, |entry| entry.record.incarnation).saturating_add(1);
     // The new incarnation's anchors replace this position, so it is checked first.
     let position = entry.as_ref().and_then(|entry| entry.position);
-    let is_current = metadata::load_losses(store)?.intact_incarnation.is_some_and(|intact_incarnation| {
-        intact_incarnation < incarnation
-            && position
-                .is_none_or(|position| position.incarnation < intact_incarnation || store.covers_position(&position))
-    });
     register_provider(node, incarnation, entry).await?;
-    match store.get_loss() {
-        Loss::Buckets(buckets) if is_current => metadata::save_bucket_loss(store, incarnation, buckets)?,
-        _ => metadata::save_total_loss(store, incarnation)?,
+    let later = match metadata::load_last_incarnation(store)? {
+        Some(last_incarnation) => Some((last_incarnation, fetch_later_incarnations(node, last_incarnation).await)),
+        None => None,
+    };
+    let covers_position = |position: &_| store.covers_position(position);
+    match (store.get_loss(), metadata::load_losses(store)?.to_successor(incarnation, position, later, covers_position))
+    {
+        (Loss::Buckets(buckets), Some(losses)) => {
+            let losses = declare_incarnation(node, incarnation, losses).await;
+            metadata::save_bucket_loss(store, incarnation, losses, buckets)?;
+        }
+        _ => {
+            let losses = declare_incarnation(node, incarnation, Losses::from_total_loss(incarnation)).await;
+            metadata::save_total_loss(store, incarnation, &losses)?;
+        }
     }
     let store = store.clone();
     run_blocking(move || store.acknowledge_lost_state()).await?;
@@ -84,6 +94,35 @@ async fn register_provider(node: &Node, incarnation: u32, mut entry: Option<Prov
             return Err(RunError::Registration(error.to_string()));
         }
         tracing::warn!(%error, "retrying the registration");
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn fetch_later_incarnations(node: &Node, last_incarnation: u32) -> LaterIncarnations {
+    let query = MarketQuery::LaterIncarnations(node.key.public_key(), last_incarnation);
+    match repeat_until_answered(|| node.ledger.query_market(&query)).await {
+        Ok(MarketAnswer::LaterIncarnations(later)) => later,
+        _ => LaterIncarnations::Undeclared,
+    }
+}
+
+/// Returns `losses` with `is_declared` set, which is false if a ledger of an earlier release refuses the declaration.
+async fn declare_incarnation(node: &Node, incarnation: u32, losses: Losses) -> Losses {
+    let intact_incarnation = losses.intact_incarnation.unwrap_or(incarnation);
+    let operation = Operation::Recovery(RecoveryOperation::DeclareIncarnation { incarnation, intact_incarnation });
+    let result = repeat_until_answered(|| submit_operation(node, operation.clone())).await;
+    Losses { is_declared: result.is_ok(), ..losses }
+}
+
+/// Returns the first result that is a success or a rejection.
+async fn repeat_until_answered<T, F: Future<Output = Result<T, LedgerError>>>(
+    call: impl Fn() -> F,
+) -> Result<T, LedgerError> {
+    loop {
+        match call().await {
+            result @ (Ok(_) | Err(LedgerError::Rejected(_))) => return result,
+            Err(error) => tracing::warn!(%error, "retrying a ledger call of the registration"),
+        }
         tokio::time::sleep(RETRY_DELAY).await;
     }
 }

@@ -48,6 +48,7 @@ impl Dispatcher {
                 }
                 Output::Submit(submission) => self.session.submissions.add_submission(*submission),
                 Output::Migrate(step) => drop(self.session.migration_steps.try_send(step)),
+                Output::Claim(claim) => drop(self.session.claims.try_send(claim)),
                 Output::Locate(bucket) => crate::ledger::locate_bucket(&self.session, bucket),
                 Output::Committed { bucket } => self.session.clients.subscriptions.notify_subscribers(&bucket),
             }

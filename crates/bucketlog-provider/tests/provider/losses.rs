@@ -118,6 +118,37 @@ async fn volumes_that_return_to_every_primary_are_served_again() {
 }
 
 #[tokio::test]
+async fn volumes_resume_the_buckets_in_which_no_other_disk_has_voted() {
+    let mut cluster = Cluster::start().await;
+    let (bucket, ..) = fill_buckets(&cluster).await;
+    let directories = cluster.configs.each_ref().map(|config| config.data_directory.clone());
+    (0..3).for_each(|index| cluster.stop_provider(index));
+    for (index, directory) in directories.iter().enumerate() {
+        fs::rename(directory, directory.with_extension("unmounted")).unwrap();
+        cluster.spawn_provider(index);
+    }
+    for index in 0..3 {
+        cluster.wait_for_metric(index, "connected_peers", 2).await;
+    }
+    let interim_bucket = Bucket::create(&cluster).await;
+    interim_bucket.append_blob(&cluster.connect_provider(0), "interim").await;
+    for index in 0..3 {
+        cluster.wait_for_metric(index, "entries", 1).await;
+    }
+    (0..3).for_each(|index| cluster.stop_provider(index));
+    for (index, directory) in directories.iter().enumerate() {
+        fs::remove_dir_all(directory).unwrap();
+        fs::rename(directory.with_extension("unmounted"), directory).unwrap();
+        cluster.spawn_provider(index);
+        cluster.wait_for_metric(index, "incarnation", 3).await;
+    }
+    assert_eq!(bucket.append_blob(&cluster.connect_provider(0), "later").await, 1);
+    assert_eq!(bucket.read_blobs(&cluster.connect_provider(1), 2).await, ["first", "later"]);
+    let client = cluster.connect_provider(0);
+    assert!(interim_bucket.try_append(&client, &interim_bucket.sign_blob("refused")).await.is_err());
+}
+
+#[tokio::test]
 async fn volume_that_returns_after_another_has_voted_is_not_trusted() {
     let mut cluster = Cluster::start().await;
     let (bucket, ..) = fill_buckets(&cluster).await;

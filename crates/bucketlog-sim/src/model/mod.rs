@@ -32,6 +32,10 @@ pub struct RoundModel {
     /// The number of honest primaries that may lose their disks, once each and at any time.
     #[arg(long = "disk-losses", default_value_t = 0)]
     pub disk_loss_count: usize,
+    /// How many of those get their disks back intact, after a run on another disk that has not claimed the bucket.
+    /// Unless it is 0, all losses happen at once.
+    #[arg(long = "returned-disks", default_value_t = 0)]
+    pub returned_disk_count: usize,
     /// The most proposals that compete in one round.
     #[arg(long = "values", default_value_t = VALUE_COUNT)]
     pub max_value_count: usize,

@@ -55,6 +55,8 @@ pub struct Replica {
     pub first_open_round: u8,
     /// The reports collected so far, while the primary is recovering.
     pub recovery: Option<[Option<Report>; 3]>,
+    /// True while the recovering primary has the ballot of its previous incarnation.
+    pub has_returned_disk: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -73,6 +75,7 @@ impl Default for State {
             incarnations: [1; 3],
             first_open_round: 0,
             recovery: None,
+            has_returned_disk: false,
         };
         let replicas = [replica.clone(), replica.clone(), replica];
         Self { replicas, rounds: Default::default(), incarnations: [1; 3], ledger_round: 0, is_forked: false }

@@ -48,6 +48,10 @@ pub enum Step {
         index: usize,
         round: u8,
     },
+    /// All primaries that may lose their disks restart at once, with their returned disks or with empty ones.
+    ReturnDisks,
+    /// Ends a recovery with the returned disk's ballot.
+    KeepBallot(usize),
     /// The Byzantine primary registers its next incarnation.
     Reincarnate,
 }
@@ -105,7 +109,10 @@ impl RoundModel {
             steps.extend(state.has_locked_checkpoint(index).then_some(Step::Advance(index)));
             // The honest primaries are interchangeable, so they lose their disks in the order of their indexes.
             if loss_count < self.disk_loss_count && self.list_honest().nth(loss_count) == Some(index) {
-                steps.extend((0..=replica.round).map(|round| Step::LoseDisk { index, round }));
+                match loss_count < self.returned_disk_count {
+                    true => steps.push(Step::ReturnDisks),
+                    false => steps.extend((0..=replica.round).map(|round| Step::LoseDisk { index, round })),
+                }
             }
             if replica.recovery.is_none() && (replica.first_open_round..self.round_count).contains(&replica.round) {
                 for value in self.list_values() {
@@ -160,7 +167,8 @@ impl RoundModel {
                 let Replica { round, ballot, incarnations, recovery, .. } = &previous.replicas[peer];
                 (incarnations[index] == state.incarnations[index]).then_some(())?;
                 let is_recovering = recovery.is_some() || ballot.is_uncertain();
-                let report = Report { round: *round, vote: ballot.get_first_vote(), is_recovering };
+                let vote = ballot.get_first_vote().filter(|_| recovery.is_none());
+                let report = Report { round: *round, vote, is_recovering };
                 state.replicas[index].recovery.as_mut()?[peer] = Some(report);
             }
             Step::FinishRecovery { index, false_vote } => {
@@ -180,8 +188,20 @@ impl RoundModel {
                     incarnations: state.incarnations,
                     first_open_round: state.ledger_round,
                     recovery: Some([None; 3]),
+                    has_returned_disk: false,
                 };
             }
+            Step::ReturnDisks => {
+                for index in self.list_honest().take(self.disk_loss_count) {
+                    state = self.apply_step(&state, Step::LoseDisk { index, round: 0 })?;
+                }
+                for index in self.list_honest().take(self.returned_disk_count) {
+                    let (replica, returned) = (&mut state.replicas[index], &previous.replicas[index]);
+                    (replica.round, replica.ballot) = (returned.round, returned.ballot.clone());
+                    (replica.relayed_votes, replica.has_returned_disk) = (returned.relayed_votes, true);
+                }
+            }
+            Step::KeepBallot(index) => self.keep_ballot(&mut state, index)?,
             Step::Reincarnate => state.incarnations[BYZANTINE_INDEX] += 1,
         }
         state.drop_late_yields();
@@ -200,6 +220,7 @@ impl RoundModel {
         let peers = group.iter().filter(|peer| **peer != index && self.is_honest(**peer));
         steps.extend(peers.map(|&peer| Step::ReceiveReport { index, peer }));
         if group.len() == 3 {
+            steps.push(Step::KeepBallot(index));
             let false_votes = self.list_values().filter(|_| self.has_byzantine_primary).map(Some);
             steps.extend(false_votes.chain([None]).map(|false_vote| Step::FinishRecovery { index, false_vote }));
         }
@@ -278,8 +299,25 @@ impl RoundModel {
         }
     }
 
+    /// The Byzantine primary reports that it is recovering.
+    fn keep_ballot(&self, state: &mut State, index: usize) -> Option<()> {
+        let replica = &mut state.replicas[index];
+        let reports = replica.recovery.take().filter(|_| std::mem::take(&mut replica.has_returned_disk))?;
+        let has_reported = |peer: usize| {
+            !self.is_honest(peer)
+                || reports[peer].is_some_and(|report| report.is_recovering && report.round <= replica.round)
+        };
+        list_other_indexes(index).into_iter().all(has_reported).then_some(())?;
+        let record = state.rounds.get_mut(usize::from(replica.round))?;
+        for statements in record.votes.iter_mut().chain(&mut record.yields).filter(|statements| statements[index] > 0) {
+            statements[index] = state.incarnations[index];
+        }
+        Some(())
+    }
+
     fn finish_recovery(&self, replica: &mut Replica, false_vote: Option<Value>) -> Option<()> {
         let mut reports = replica.recovery.take()?;
+        (replica.has_returned_disk, replica.relayed_votes) = (false, [0; 3]);
         if self.has_byzantine_primary {
             reports[BYZANTINE_INDEX] = Some(Report { round: replica.round, vote: false_vote, is_recovering: false });
         }

@@ -258,6 +258,9 @@ impl<S: Store> View<'_, S> {
             MarketQuery::MissedRecords(provider, buckets) => {
                 MarketAnswer::MissedRecords(self.list_missed_records(*provider, buckets)?)
             }
+            MarketQuery::LaterIncarnations(provider, last_incarnation) => {
+                MarketAnswer::LaterIncarnations(self.get_later_incarnations(provider, *last_incarnation)?)
+            }
             MarketQuery::PostedCheckpoint(bucket) => {
                 MarketAnswer::PostedCheckpoint(self.list_posted_checkpoints(bucket, 1)?.pop().map(|posted| posted.0))
             }

@@ -28,6 +28,8 @@ pub(super) struct CatchUp {
     is_after_seal: bool,
     /// The peers' answers to `Recover`.
     pub reports: [Option<Report>; 3],
+    /// True once the attempt has sent its claim to the ledger.
+    pub has_sent_claim: bool,
     /// A source that fails or brings nothing new is removed for the rest of the attempt.
     pub window: FetchWindow,
     progress: CopyProgress,
@@ -85,6 +87,7 @@ impl Bucket {
             class,
             deadline_us: context.now_us() + interval_count * context.get_retry_interval_us(),
             reports: Default::default(),
+            has_sent_claim: false,
             resume_us: None,
             request_us: Some(context.now_us() + if is_bulk { context.get_retry_interval_us() } else { 0 }),
             is_after_seal: self.is_seal_known(),
