@@ -8,6 +8,9 @@ use crate::index::Key;
 use crate::journal::frame::HEADER_BYTES;
 use crate::{Store, StoredCheckpoint};
 
+/// How many reads of an entry must fail before it counts as lost.
+const LOSS_CONFIRMATION_COUNT: usize = 8;
+
 impl Store {
     /// Like [`Self::list_buckets`], with the `live_byte_count` of a recent checkpoint of each bucket.
     ///
@@ -57,6 +60,22 @@ impl Store {
         };
         let row = shared.resolve_row(bucket, sequence, entry)?;
         Ok(ByteRange { start: row.byte_offset, end: row.byte_offset + u64::from(row.blob.length) })
+    }
+
+    /// Returns true if the entry stays damaged while its disk answers other reads. An outage of the disk, or a read that
+    /// fails only at times, also makes an entry appear damaged. This reads the entry.
+    pub fn is_entry_lost(&self, bucket: &BucketId, sequence: u64) -> Result<bool, StorageError> {
+        let shared = &*self.shared;
+        let position = shared.get_entry_row(bucket, shared.get_log_key(bucket)?, sequence)?.location.position;
+        for _ in 0..LOSS_CONFIRMATION_COUNT {
+            let result = self.read_entries(bucket, sequence..sequence + 1, 0);
+            if !matches!(result, Err(StorageError::DamagedEntry { .. }))
+                || !shared.journal.segments.is_disk_readable(position)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Returns the entry's leaf, even if the entry is damaged.

@@ -82,7 +82,9 @@ pub(super) fn build_settlement(
     };
     let exoneration = loop {
         match audit::build_scoped_exoneration(store, challenge, (&scope, signed.clone()), read) {
-            Err(AnswerError::Storage(StorageError::DamagedEntry { .. })) if scope.losses.len() < MAX_REPAIR_COUNT => {
+            Err(AnswerError::Storage(StorageError::DamagedEntry { sequence, .. }))
+                if scope.losses.len() < MAX_REPAIR_COUNT && is_entry_lost(session, &signed.checkpoint, sequence)? =>
+            {
                 let sequence = store.find_entry_at_offset(&signed.checkpoint, last_position.get())?;
                 scope.losses.push(store.get_entry_bytes(&bucket, sequence)?);
             }
@@ -92,6 +94,12 @@ pub(super) fn build_settlement(
     let result = exoneration.verify_in_scope(challenge, &scope, &session.identity.network, &DirectVerifier);
     result.map_err(|error| Refusal::Invalid(error.to_string()))?;
     Ok((scope, exoneration))
+}
+
+/// A loss costs a fee and can cost stake, so a failed read alone is not declared as one. Blocks.
+pub(super) fn is_entry_lost(session: &Session, checkpoint: &Checkpoint, sequence: u64) -> Result<bool, StorageError> {
+    Ok(limit_read(session, checkpoint, sequence, 1).is_err()
+        || session.store.is_entry_lost(&checkpoint.bucket, sequence)?)
 }
 
 fn read_position(

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use super::answer::is_entry_lost;
 use super::hook::is_evasive;
 use super::{TICK_INTERVAL, create_ticker, submit_audit};
 use crate::error::SessionError;
@@ -146,12 +147,15 @@ async fn report_refused_range(session: &Arc<Session>, request: FetchRequest, sig
     }
 }
 
-/// Declares that entry `sequence` is lost.
+/// Declares that entry `sequence` is lost, unless it may be intact.
 pub(crate) async fn declare_entry_loss(session: &Arc<Session>, bucket: BucketId, sequence: u64) {
-    let find_range = move |session: &Session, _| Ok(session.store.get_entry_bytes(&bucket, sequence)?);
+    let find_range = move |session: &Session, state: BucketState| {
+        let bytes = session.store.get_entry_bytes(&bucket, sequence)?;
+        Ok(is_entry_lost(session, &state.checkpoint, sequence)?.then_some(bytes))
+    };
     let result = session.reader.background_threads.read_bucket(session, bucket, find_range).await;
     // Peers supply empty blobs freely.
-    let Some(bytes) = result.ok().filter(|bytes| bytes.get_length() > 0) else { return };
+    let Some(bytes) = result.ok().flatten().filter(|bytes| bytes.get_length() > 0) else { return };
     let result = submit_audit(session, AuditOperation::DeclareLoss(Loss { bucket, bytes })).await;
     tracing::warn!(%bucket, ?bytes, ?result, "declared a loss on the ledger");
     session.audits.counters.declared_losses.add(result.is_ok().into());

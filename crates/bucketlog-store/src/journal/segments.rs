@@ -21,6 +21,7 @@ use super::compacted::ExtentTable;
 use super::file::{disable_read_ahead, open_direct, prefetch_bytes, read_direct};
 use super::frame::Location;
 use crate::directory::ignore_missing;
+use crate::progress::is_device_error;
 
 const MAX_OPEN_FILES: usize = 128;
 const MAX_NEIGHBOR_COUNT: usize = 64;
@@ -220,6 +221,25 @@ impl Segments {
             read_direct(file, offset, records.len()).map(|read| records.copy_from_slice(&read))
         })?;
         Ok(bytes.into())
+    }
+
+    /// Returns true if the disk of the segment that holds `position` answers a read that bypasses the page cache. One
+    /// bad block does not prevent that.
+    pub fn is_disk_readable(&self, position: u64) -> bool {
+        let segments = self.segments.read();
+        let Some((&start, segment)) = segments.range(..=position).next_back() else { return false };
+        let others =
+            segments.iter().filter(|other| *other.0 != start && other.1.directory_index == segment.directory_index);
+        let starts: Vec<u64> = others.map(|(&start, _)| start).take(1).chain([start]).collect();
+        drop(segments);
+        starts.into_iter().filter_map(|start| self.open_reader(start).ok()).any(|(reader, _)| {
+            let (file, length) =
+                (reader.direct_file.as_ref(), reader.file.metadata().map_or(0, |metadata| metadata.len()));
+            [0, length.saturating_sub(1)].into_iter().any(|offset| {
+                let result = read_direct(file.unwrap_or(&reader.file), offset, 1);
+                !result.is_err_and(|error| is_device_error(&error))
+            })
+        })
     }
 
     /// Returns true if compaction has removed the record at `location`.

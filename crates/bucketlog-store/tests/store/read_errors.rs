@@ -92,3 +92,22 @@ fn bad_sector_across_two_entries_is_repaired_and_prevents_no_start() {
     assert!(!store.has_lost_state() && fs::exists(path).unwrap());
     bucket.verify(&store).unwrap();
 }
+
+#[test]
+fn entry_is_lost_after_a_bad_sector_but_not_during_an_outage() {
+    let disk = TestDisk::without_flushes();
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    bucket.save(&mut store, &[20_000]);
+    store.close();
+    let (offset, path) = disk.find_pattern(&bucket.entries[0].blob[10_000..10_032]).unwrap();
+    let store = disk.open_store();
+    assert!(!store.is_entry_lost(&bucket.id, 0).unwrap());
+    let (directory, offset) = (disk.get_path("journal"), offset as u64);
+    for (path, offsets, is_lost) in
+        [(&directory, 0..u64::MAX, false), (&path, offset..offset + 1, true), (&path, 0..offset, true)]
+    {
+        let _fault = ReadFault::new(path, offsets);
+        assert!(matches!(store.read_entries(&bucket.id, 0..1, 0), Err(StorageError::DamagedEntry { .. })));
+        assert_eq!(store.is_entry_lost(&bucket.id, 0).unwrap(), is_lost);
+    }
+}
