@@ -21,6 +21,8 @@ pub struct EditTable {
     edits: BTreeMap<u64, AppliedEdit>,
     editors_by_sequence: BTreeMap<u64, u64>,
     start: u64,
+    /// The `start` that [`MAX_EDITOR_COUNT`] has caused since the last snapshot without a table.
+    eviction_start: u64,
 }
 
 impl EditTable {
@@ -33,12 +35,12 @@ impl EditTable {
         self.start
     }
 
-    /// Returns false if `commit` or a later one of its editor is applied, or may be among the dropped commits that its
+    /// Returns false if `commit` or a later one of its editor is applied, or may be among the evicted commits that its
     /// writer has not seen.
     pub(super) fn is_new(&self, commit: CommitId) -> bool {
         match self.get_last_edit(commit.edit.editor) {
             Some(last) => commit.edit.index > last.index,
-            None => commit.log_size >= self.start,
+            None => commit.log_size >= self.eviction_start,
         }
     }
 
@@ -51,10 +53,17 @@ impl EditTable {
             && self.edits.len() > MAX_EDITOR_COUNT
         {
             self.remove_below(oldest.saturating_add(1));
+            self.eviction_start = self.start;
         }
     }
 
-    pub(super) fn remove_below(&mut self, start: u64) {
+    /// Follows a snapshot without a table. Its writer applies every commit, so none is rejected for having missed it.
+    pub(super) fn restart_at(&mut self, start: u64) {
+        self.remove_below(start);
+        self.eviction_start = 0;
+    }
+
+    fn remove_below(&mut self, start: u64) {
         let kept = self.editors_by_sequence.split_off(&start);
         for editor in std::mem::replace(&mut self.editors_by_sequence, kept).into_values() {
             self.edits.remove(&editor);
@@ -62,16 +71,16 @@ impl EditTable {
         self.start = self.start.max(start);
     }
 
-    /// Returns `start`, and then the editor, index and sequence number of each commit, oldest first.
+    /// Returns `start` and `eviction_start`, and then the editor, index and sequence number of each commit, oldest first.
     pub(super) fn encode_words(&self) -> impl Iterator<Item = u64> {
         let to_words = |(&sequence, &editor): (&u64, &u64)| [editor, self.edits[&editor].index, sequence];
-        [self.start].into_iter().chain(self.editors_by_sequence.iter().flat_map(to_words))
+        [self.start, self.eviction_start].into_iter().chain(self.editors_by_sequence.iter().flat_map(to_words))
     }
 
     /// Reverses [`Self::encode_words`], and ignores an incomplete last commit.
     pub(super) fn decode_words(words: &[u64]) -> Self {
-        let Some((&start, words)) = words.split_first() else { return Self::default() };
-        let mut table = Self { start, ..Self::default() };
+        let Some((&[start, eviction_start], words)) = words.split_first_chunk() else { return Self::default() };
+        let mut table = Self { start, eviction_start, ..Self::default() };
         for &[editor, index, sequence] in words.as_chunks().0 {
             table.insert_edit(editor, AppliedEdit { index, sequence });
         }

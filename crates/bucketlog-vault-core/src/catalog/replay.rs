@@ -63,7 +63,7 @@ impl Catalog {
         if let [Operation::Snapshot(snapshot), rest @ ..] = &operations[..]
             && !rest.iter().any(Operation::is_edit_table_marker)
         {
-            self.edits.remove_below(snapshot.log_size.min(sequence));
+            self.edits.restart_at(snapshot.log_size.min(sequence));
         }
         let is_single_removal = matches!(operations[..], [Operation::Remove { .. }, _]);
         let template =

@@ -75,7 +75,7 @@ impl Vault {
             if self.0.find_applied_edit(id).is_none() {
                 self.append_record(vec![self.0.to_commit_id(id).to_operation()]).await?;
             }
-            // Replay rejects the record if a snapshot has dropped the edit table just before it.
+            // Replay rejects the record if the edit table has evicted commits that this device had not seen.
             self.0.find_applied_edit(id).map(drop).ok_or(FileError::ConcurrentCollection)
         })
         .await

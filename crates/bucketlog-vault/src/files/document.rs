@@ -97,6 +97,7 @@ impl Vault {
             self.refresh().await?;
         }
         self.update_catalog().await?;
+        self.cache_metadata().await?;
         let packs = self.0.state.read().catalog.list_small_file_packs(root);
         let select_missing =
             |shared: &Shared| Vec::from_iter(packs.into_iter().filter(|pack| !shared.cache.contains_entry(*pack)));

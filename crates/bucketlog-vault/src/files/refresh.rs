@@ -1,7 +1,9 @@
 //! Brings the replica up to a checkpoint: by replaying the new entries, or by loading a snapshot and those after it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
+
+use rangemap::RangeSet;
 
 use super::cache::{CacheIndex, Retention};
 use super::discovery::{Links, ReplayDepth, Search};
@@ -77,6 +79,21 @@ impl Vault {
     /// On return, no process reads an earlier state than the current one from the cache, even after a power loss.
     pub(super) async fn persist_cache(&self) -> Result<()> {
         self.run_blocking(|shared| shared.store_cache_index().and_then(|()| shared.cache.sync_index())).await
+    }
+
+    /// Returns once the cache has everything that a start without the network loads.
+    pub(super) async fn cache_metadata(&self) -> Result<()> {
+        if self.0.cache.0.is_none() {
+            return Ok(());
+        }
+        let _guard = self.0.replay_lock.lock().await;
+        let sequences = list_required_entries(&self.0.state.read());
+        EntrySource::new(self, false).load_entries(sequences.clone()).await?;
+        self.run_blocking(|shared| {
+            sequences.into_iter().flatten().try_for_each(|sequence| shared.cache.check_entry(sequence))?;
+            shared.store_cache_index()
+        })
+        .await
     }
 
     /// Downloads the latest snapshot if replay has skipped its pages, because the next start loads it from the cache.
@@ -208,6 +225,14 @@ impl Vault {
     }
 }
 
+/// Lists the entries of the latest snapshot, and the metadata that follows it.
+fn list_required_entries(state: &Replica) -> RangeSet<u64> {
+    let tail_start = state.snapshot.as_ref().map_or(0, |pointer| pointer.log_size);
+    let tail = &(&state.metadata_entries | &state.record_entries) & &RangeSet::from_iter(Some(tail_start..u64::MAX));
+    let key_entries = state.snapshot.iter().flat_map(|pointer| &pointer.key_entries);
+    &tail | &collect_ranges(key_entries.chain(&state.snapshot_pages).copied())
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct CachePosition {
     log_size: u64,
@@ -248,17 +273,10 @@ impl Shared {
         }
         if evicts {
             let state = self.state.read();
-            let (chunks, tail_start) =
-                (&state.catalog.chunks, state.snapshot.as_ref().map_or(0, |pointer| pointer.log_size));
-            let key_entries = state.snapshot.iter().flat_map(|pointer| &pointer.key_entries);
-            let required: BTreeSet<u64> = key_entries.chain(&state.snapshot_pages).copied().collect();
+            let (chunks, required) = (&state.catalog.chunks, list_required_entries(&state));
             let current_packs = state.catalog.list_small_file_packs(&VaultPath::default());
-            let is_in_tail = |sequence| {
-                sequence >= tail_start
-                    && (state.metadata_entries.contains(&sequence) || state.record_entries.contains(&sequence))
-            };
             self.cache.evict_entries(|sequence| match sequence {
-                _ if required.contains(&sequence) || is_in_tail(sequence) => Retention::Required,
+                _ if required.contains(&sequence) => Retention::Required,
                 _ if chunks.deleted.contains(&sequence) => Retention::Obsolete,
                 _ => Retention::Optional { is_current: current_packs.contains(&sequence) },
             });

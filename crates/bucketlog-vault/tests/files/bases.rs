@@ -281,7 +281,7 @@ async fn nested_state_with_later_bases_wins_although_the_enclosing_one_has_seen_
         ("mv profile/trees outer", "home/notes"),
         ("echo on > home/notes/setting", "home/notes"),
         ("mv profile/trees inner; mv outer profile/trees; echo notes > home/.bucketlogignore", "home"),
-        ("cp inner/*-* profile/trees; rm home/.bucketlogignore; echo off > home/notes/setting", "home/notes"),
+        ("cp -r inner/*-* profile/trees; rm home/.bucketlogignore; echo off > home/notes/setting", "home/notes"),
     ] {
         device.run_script(script);
         device.sync_path(target).await;
@@ -312,4 +312,59 @@ async fn rebuilt_source_replaces_the_old_one_after_a_sync_of_its_subdirectory() 
         device.sync_path("site/notes").await;
     }
     assert_eq!(device.read_remote_files().await, ["site/page=1"]);
+}
+
+#[tokio::test]
+async fn put_and_sync_of_nested_directories_share_their_bases() {
+    let (outer, inner) = ("home", "home/notes");
+    let cases: [&[(bool, &str)]; 4] = [
+        &[(true, outer), (false, inner), (true, outer), (false, inner)],
+        &[(false, inner), (true, outer), (false, inner), (true, outer)],
+        &[(false, inner), (false, inner), (true, outer), (false, outer)],
+        &[(true, inner), (true, inner), (true, inner), (false, outer)],
+    ];
+    for commands in cases {
+        let device = TestBucket::new().open_device().await;
+        let scripts = [
+            "echo first | tee reverted edited",
+            "",
+            "echo second | tee reverted edited deleted",
+            "echo first > reverted; echo third > edited; rm deleted",
+        ];
+        for (&(is_put, path), script) in commands.iter().zip(scripts) {
+            device.run_script(&format!("mkdir -p home/notes; cd home/notes; {script}"));
+            if is_put { drop(device.put_path(path).await) } else { drop(device.sync_path(path).await) }
+        }
+        let expected = ["home/notes/edited=third", "home/notes/reverted=first"];
+        assert_eq!(device.read_remote_files().await, expected, "{commands:?}");
+    }
+}
+
+#[tokio::test]
+async fn idle_device_does_not_displace_an_edit_that_follows_an_import() {
+    let bucket = TestBucket::new();
+    let (laptop, desktop) = (bucket.open_device().await, bucket.open_device().await);
+    laptop.write_at("notes/plan", "first", 1000);
+    laptop.sync_path("notes").await;
+    let archive = bucket.copy_bucket();
+    laptop.write_at("notes/plan", "second", 2000);
+    laptop.sync_path("notes").await;
+    desktop.sync_path("notes").await;
+    let (laptop, desktop) = (archive.reopen_device(laptop).await, archive.reopen_device(desktop).await);
+    laptop.write_at("notes/plan", "third", 3000);
+    laptop.sync_path("notes").await;
+    desktop.sync_path("notes").await;
+    let files = desktop.read_remote_files().await;
+    assert_eq!(files[0], "notes/plan=third");
+    assert_eq!(files.last().unwrap(), "notes/plan (conflict local)=second");
+}
+
+/// Release d96856e fails at a state that is a directory. Without a state, it would take the directory for a copy.
+#[tokio::test]
+async fn synchronized_directory_has_no_usable_state_of_version_2() {
+    let device = TestBucket::new().open_device().await;
+    device.write_local("notes/plan", "text");
+    device.sync_path("notes").await;
+    device.run_script("test -d profile/trees/*.v2; rm notes/plan");
+    assert_eq!(device.sync_path("notes").await.removed_remotely, [parse_path("notes/plan")]);
 }

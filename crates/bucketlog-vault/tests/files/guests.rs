@@ -48,6 +48,21 @@ impl Guest {
         self.append_entry(keyring, link, BodyKind::Record { parts: Vec::new() }, &compress_bytes(&encode(&record)))
             .await;
     }
+
+    /// A snapshot without the edit table, as release d96856e writes it, drops the table on all devices.
+    async fn drop_edit_table(&self, bucket: &TestBucket) {
+        let snapshot = Snapshot {
+            log_size: bucket.entries.lock().len() as u64,
+            key_entries: Vec::new(),
+            pages: Vec::new(),
+            byte_count: 0,
+            previous_compaction: None,
+            outline_pages: Vec::new(),
+            compaction: None,
+        };
+        let operations = vec![Operation::Snapshot(Box::new(snapshot))];
+        self.append_record(&self.load_keyring(bucket), Link::default(), operations).await;
+    }
 }
 
 /// Saves two versions of `file`, and returns their numbers and contents.
@@ -323,7 +338,6 @@ async fn new_device_skips_a_guests_packs_and_uses_its_snapshots_once_it_may_dele
     assert!(count_listing_bytes().await < MIB / 2);
 }
 
-/// A snapshot without the edit table, as release d96856e writes it, drops the table on all devices.
 #[tokio::test]
 async fn editor_keeps_a_revert_after_the_edit_table_is_dropped() {
     for (first_edit, is_saved, keep_count) in [
@@ -349,21 +363,25 @@ async fn editor_keeps_a_revert_after_the_edit_table_is_dropped() {
             save_note(&phone, text).await;
         }
         phone.vault.collect_garbage(&GarbageOptions { path, keep_count, ..Default::default() }).await.unwrap();
-        let snapshot = Snapshot {
-            log_size: bucket.entries.lock().len() as u64,
-            key_entries: Vec::new(),
-            pages: Vec::new(),
-            byte_count: 0,
-            previous_compaction: None,
-            outline_pages: Vec::new(),
-            compaction: None,
-        };
-        let operations = vec![Operation::Snapshot(Box::new(snapshot))];
-        guest.append_record(&guest.load_keyring(&bucket), Link::default(), operations).await;
+        guest.drop_edit_table(&bucket).await;
         laptop.vault.refresh().await.unwrap();
         note.queue_contents("done").await.unwrap();
         flush_queue(&laptop).await;
         let expected = if is_saved { &["done", "open"][..] } else { &["done"] };
         assert_eq!(read_texts(&bucket).await, expected, "{first_edit:?}, keep_count {keep_count:?}");
     }
+}
+
+/// Release d96856e applies the first record. A repeated one would give the contents another version number.
+#[tokio::test(start_paused = true)]
+async fn edit_that_has_not_seen_the_edit_table_dropped_applies_in_its_first_record() {
+    let bucket = TestBucket::new();
+    let ([guest], laptop) = (Guest::invite(&bucket).await, bucket.open_device().await);
+    save_note(&laptop, "first").await;
+    open_note(&laptop).await.queue_contents("second").await.unwrap();
+    guest.device.log.append_blob("appended".into()).await.unwrap();
+    guest.drop_edit_table(&bucket).await;
+    let sequence = bucket.entries.lock().len() as u64;
+    flush_queue(&laptop).await;
+    assert_eq!(laptop.vault.read_versioned_file(&parse_path("note"), None).await.unwrap().1.number, sequence);
 }

@@ -315,3 +315,36 @@ async fn removal_applies_to_an_edit_that_is_saved_just_before_its_record() {
         assert_eq!(read_texts(&bucket).await, ["other"], "is_interrupted {is_interrupted}");
     }
 }
+
+#[tokio::test]
+async fn record_that_could_not_be_cached_is_cached_with_the_documents() {
+    let (bucket, root) = (TestBucket::new(), VaultPath::default());
+    let (laptop, phone) = (bucket.open_device().await, bucket.open_device().await);
+    save_note(&phone, "first").await;
+    let blocked_path = bucket.get_cache_directory(&phone).join(bucket.entries.lock().len().to_string());
+    laptop.vault.write_file(&parse_path("other"), generate_bytes(0), None).await.unwrap();
+    fs::create_dir(&blocked_path).unwrap();
+    phone.vault.refresh().await.unwrap();
+    fs::remove_dir(blocked_path).unwrap();
+    phone.vault.cache_documents(&root).await.unwrap();
+    let phone = bucket.reopen_device(phone).await;
+    phone.log.set_offline(true);
+    assert_eq!(phone.vault.list_documents(&root).await.unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn removal_in_a_full_bucket_keeps_the_reserve() {
+    for is_dropped in [false, true] {
+        let bucket = TestBucket::new();
+        let device = bucket.open_device().await;
+        save_note(&device, "text").await;
+        open_note(&device).await.queue_removal().await.unwrap();
+        if is_dropped {
+            save_note(&bucket.open_device().await, "edit").await;
+        }
+        let byte_count = bucket.count_stored_bytes();
+        device.log.control.send_modify(|control| control.quota_bytes = Some(byte_count));
+        assert!(device.vault.flush_queue().await.unwrap()[0].result.as_ref().unwrap_err().is_quota_exceeded());
+        assert_eq!(bucket.count_stored_bytes(), byte_count);
+    }
+}

@@ -9,6 +9,7 @@
 use std::ffi::OsStr;
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -219,9 +220,12 @@ pub(in crate::files) fn replace_file(
     Ok(true)
 }
 
-/// Returns true if the item with `content_id` is no longer at `staged_path`. A directory is never exchanged.
-pub(in crate::files) fn is_installed(staged_path: &Path, content_id: ContentId) -> io::Result<bool> {
-    Ok(read_node(staged_path)?.is_none_or(|node| !node.is_directory() && node.content.compute_id() != content_id))
+/// Returns true if the item with `content_id` is no longer at `staged_path`, or is linked at `path`. A directory is never
+/// exchanged.
+pub(in crate::files) fn is_installed(staged_path: &Path, path: &Path, content_id: ContentId) -> io::Result<bool> {
+    let read_id = |path: &Path| path.symlink_metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()));
+    Ok(read_id(path).is_some_and(|id| Some(id) == read_id(staged_path))
+        || read_node(staged_path)?.is_none_or(|node| !node.is_directory() && node.content.compute_id() != content_id))
 }
 
 fn generate_subdirectory_name() -> String {

@@ -95,8 +95,9 @@ pub(super) fn find_upload(remote: &Catalog, path: &VaultPath, base: &Base, node:
 
 /// Corrects the bases that are not in the log, as after the import of an older archive. Such a base becomes the version
 /// with its contents that the archive has or another device has stored again. Without one, its contents count as a
-/// local change.
-pub(super) fn remove_unknown_bases(remote: &Catalog, root: &VaultPath, synced: &mut SyncedTree) {
+/// local change. If the user has not changed them and the vault has a later edit, they give it the name.
+pub(super) fn remove_unknown_bases(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree) {
+    let root = &local.mapping.remote;
     let is_unknown = |(path, base): &(&VaultPath, &Base)| match remote.get_current(path) {
         Some((current, node)) if current.number == base.version => node.content.compute_id() != base.content_id,
         _ => !path.is_root() && find_summary(remote, path, base).is_none(),
@@ -110,7 +111,14 @@ pub(super) fn remove_unknown_bases(remote: &Catalog, root: &VaultPath, synced: &
             find_summary(remote, &path, &base).filter(|_| base.version >= base.content_version)?;
             Some(if mode == base.remote_mode { base } else { Base { remote_mode: mode, local_mode: mode, ..base } })
         };
-        synced.set_base(&path, remote.list_summaries(&path).into_iter().find_map(to_base));
+        let is_outdated =
+            remote.get_current(&path).zip(local.items.get(&path)).is_some_and(|((current, node), item)| {
+                let is_later = node.modified > item.node.modified && current.time > item.fingerprint.changed;
+                is_later && has_content(item, &base) && !item.node.is_directory() && node.content != item.node.content
+            });
+        // The contents of an inferred base that the vault cannot restore are kept as a conflict copy.
+        let outdated_base = is_outdated.then(|| Base { version: 0, is_inferred: true, ..base.clone() });
+        synced.set_base(&path, remote.list_summaries(&path).into_iter().find_map(to_base).or(outdated_base));
     }
 }
 

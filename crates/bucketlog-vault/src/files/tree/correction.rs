@@ -27,7 +27,7 @@ impl Trees {
         self.remove_ignored_bases();
         let (local, synced) = (&self.local, &mut self.state.tree);
         resolve_intents(remote, local, synced);
-        remove_unknown_bases(remote, &root, synced);
+        remove_unknown_bases(remote, local, synced);
         let has_remote_tree = root.is_root() || remote.get_current(&root).is_some();
         let is_first_pass = synced.get_first_unsynced_version(&root) == 0;
         match self.command {

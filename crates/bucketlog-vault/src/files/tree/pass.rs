@@ -91,7 +91,10 @@ impl Pass {
             };
             let local = scan_directory()?;
             state.root.check_identity()?;
-            state.merge_nested_states(&shared.tree_states, &local)?;
+            // The put state first needs its new source.
+            if !state.is_put_state() {
+                state.merge_nested_states(&shared.tree_states, &local)?;
+            }
             let (staging_directories, subtrees, unrestorable_paths, deferred_removals, report) = Default::default();
             let mut trees = Trees {
                 command,

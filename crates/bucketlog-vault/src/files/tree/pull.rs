@@ -76,7 +76,8 @@ impl SyncState {
             let Some(Intent::Download { base, staged_path }) = state.intent.as_deref() else { continue };
             let staged_path = self.root.directory.join(OsStr::from_bytes(staged_path));
             if staged_path.parent().is_some_and(Path::is_dir) {
-                let is_renamed = is_installed(&staged_path, base.content_id).with_path(&staged_path)?;
+                let local_path = self.root.mapping.to_local(path);
+                let is_renamed = is_installed(&staged_path, &local_path, base.content_id).with_path(&staged_path)?;
                 bases.push((path.clone(), if is_renamed { Some(base.clone()) } else { state.base.clone() }));
                 pending_paths.push(staged_path);
             }
@@ -117,6 +118,9 @@ impl Trees {
         let mut directories: Vec<_> = paths.iter().cloned().flat_map(StagingDirectory::open).collect();
         directories.iter_mut().for_each(|directory| directory.pending_paths.clone_from(&pending_paths));
         self.state.save()?;
+        if !paths.is_empty() {
+            self.widen_modes(self.local.items.keys().cloned().collect(), Vec::new())?;
+        }
         let mut results: Vec<_> = paths.iter().map(|path| (path, self.displacer.finish_removal(path))).collect();
         for directory in &directories {
             results.push((&directory.path, self.displacer.finish_replacements(&directory.path)));
@@ -129,7 +133,8 @@ impl Trees {
             }
         }
         directories.iter_mut().for_each(|directory| directory.pending_paths.clear());
-        Ok(())
+        drop(directories);
+        self.state.restore_modes()
     }
 
     /// Makes the read-only directories whose children will change writable, after storing their modes.
@@ -139,15 +144,20 @@ impl Trees {
             items.clone().map(|item| &item.path).chain(removals).filter_map(VaultPath::parent).collect();
         let directories =
             parents.iter().flat_map(|parent| [Some(parent.clone()), self.find_mount_root(parent)]).flatten();
+        let new =
+            items.filter(|item| item.node.is_directory()).map(|item| (item.path.clone(), item.node.mode & MODE_MASK));
+        self.widen_modes(directories.collect(), new.collect())
+    }
+
+    /// Stores the modes of the read-only directories among `paths` and `new_modes`, and makes the former writable.
+    fn widen_modes(&mut self, paths: Vec<VaultPath>, new_modes: Vec<(VaultPath, u32)>) -> Result<()> {
         let is_restricted = |(_, mode): &(VaultPath, u32)| mode & OWNER_ACCESS != OWNER_ACCESS;
         let get_mode = |path| {
             let mode = self.local.items.get(&path).filter(|item| item.node.is_directory())?.node.mode;
             Some((path, mode))
         };
-        let existing: BTreeMap<_, _> = directories.filter_map(get_mode).filter(is_restricted).collect();
-        let new =
-            items.filter(|item| item.node.is_directory()).map(|item| (item.path.clone(), item.node.mode & MODE_MASK));
-        let modes: BTreeMap<_, _> = new.filter(is_restricted).chain(existing.clone()).collect();
+        let existing: BTreeMap<_, _> = paths.into_iter().filter_map(get_mode).filter(is_restricted).collect();
+        let modes: BTreeMap<_, _> = new_modes.into_iter().filter(is_restricted).chain(existing.clone()).collect();
         if !modes.is_empty() {
             self.state.tree.add_update(Update::WidenedDirectories(modes));
             self.state.save()?;

@@ -50,9 +50,13 @@ impl StateRoot {
         get_state_name(&self.mapping.remote, Some(self.key))
     }
 
+    fn get_version_2_name(&self) -> String {
+        get_state_name(&self.mapping.remote, Some(self.version_2_key))
+    }
+
     fn has_state(&self, store: &StateStore) -> Result<bool> {
         let name = self.get_name();
-        store.rename_version_2_state(&get_state_name(&self.mapping.remote, Some(self.version_2_key)), &name)?;
+        store.rename_version_2_state(&self.get_version_2_name(), &name)?;
         store.contains(&name)
     }
 
@@ -154,21 +158,33 @@ impl SyncState {
         let mut state = Self::load(store, if command == Command::Sync { &roots[0] } else { &root }.clone(), command)?;
         state.tree.copy_pending_commits(&put_tree, &state.root.mapping.remote);
         if state.is_new && root.is_put_source(&put_tree) {
-            state.tree.copy_tree(&put_tree, &state.root.mapping.remote);
-            for (path, _) in list_foreign_bases(&put_tree, &root, &state.root.mapping.remote) {
-                state.tree.set_base(&path, None);
+            state.copy_put_bases(&put_tree, &root, &state.root.mapping.remote.clone());
+            return Ok(state);
+        }
+        for path in if state.is_new { put_tree.list_put_roots(&state.root.mapping.remote) } else { Vec::new() } {
+            if let Some(source) = state.root.read_nested(&path).filter(|source| source.is_put_source(&put_tree)) {
+                state.copy_put_bases(&put_tree, &source, &path);
             }
-        } else if is_directory {
+        }
+        if is_directory {
             store.remove_unused_states().ok();
         }
         Ok(state)
     }
 
+    /// Takes the bases at and below `path` that `put` has stored from `source`.
+    fn copy_put_bases(&mut self, put_tree: &SyncedTree, source: &StateRoot, path: &VaultPath) {
+        self.tree.copy_tree(put_tree, path);
+        list_foreign_bases(put_tree, source, path).iter().for_each(|(path, _)| self.tree.set_base(path, None));
+    }
+
     /// Takes over the states of the paths in `local` that were targets before an enclosing directory was. Where both
     /// have compared a subtree, the later one describes it.
+    ///
+    /// The put state serves no other command, so a directory takes its bases back from that at its next use.
     pub fn merge_nested_states(&mut self, store: &StateStore, local: &LocalTree) -> Result<()> {
         let prefixes = store.list_name_prefixes();
-        if self.is_put_state() || prefixes.iter().all(|prefix| self.file.name.starts_with(prefix)) {
+        if prefixes.iter().all(|prefix| self.file.name.starts_with(prefix)) {
             return Ok(());
         }
         let outer_path = self.root.mapping.remote.clone();
@@ -180,7 +196,7 @@ impl SyncState {
                 continue;
             }
             let mut nested = Self::load(store, root, Command::Get)?;
-            if nested.tree.enclosing_state() == Some(&self.file.name) {
+            if nested.tree.enclosing_state().is_some_and(|name| name == self.file.name || self.is_put_state()) {
                 continue;
             }
             nested.recover_downloads()?;
@@ -189,13 +205,21 @@ impl SyncState {
             let get_progress = |tree: &SyncedTree| {
                 (tree.walk_bases(&path).map(|(_, base)| base.version).max(), tree.get_first_unsynced_version(&path))
             };
-            if get_progress(&nested.tree) > get_progress(&self.tree) {
+            let (progress, nested_progress) = (get_progress(&self.tree), get_progress(&nested.tree));
+            // A directory that has taken its bases back may have only removed some since.
+            if nested_progress > progress || self.is_put_state() && nested_progress.1 >= progress.1 {
                 self.tree.copy_tree(&nested.tree, &path);
             }
             self.tree.copy_pending_commits(&nested.tree, &path);
             self.save()?;
+            let is_directory = nested.root.directory == nested.root.mapping.local;
+            if is_directory && self.is_put_state() {
+                nested.tree.add_update(Update::EnclosingState(Some(self.file.name.clone())));
+                nested.save()?;
+                continue;
+            }
             store.remove_state(&nested.file.name)?;
-            if nested.root.directory == nested.root.mapping.local {
+            if is_directory {
                 self.link_nested_root(store, &nested.root)?;
             }
         }
@@ -206,10 +230,11 @@ impl SyncState {
     fn link_nested_root(&self, store: &StateStore, root: &StateRoot) -> Result<()> {
         let (mut file, mut tree) = StateFile::load(store, &root.get_name())?;
         tree.add_update(Update::EnclosingState(Some(self.file.name.clone())));
-        file.save(&mut tree)
+        file.save(&mut tree)?;
+        store.block_version_2_state(&root.get_version_2_name())
     }
 
-    /// Takes the bases from the state that enclosed the directory before its rename, if they still describe it.
+    /// Takes the bases from the put state, or from the state that enclosed the directory before its rename, if they still describe it.
     fn leave_enclosing_state(&mut self, store: &StateStore) -> Result<()> {
         let Some(name) = self.tree.enclosing_state() else { return Ok(()) };
         let enclosing = store.read_tree(name)?;
@@ -297,7 +322,11 @@ impl SyncState {
     }
 
     fn load(store: &StateStore, root: StateRoot, command: Command) -> Result<Self> {
+        let had_version_2_state = store.has_version_2_state(&root.get_name());
         let (mut file, mut tree) = StateFile::load(store, &root.get_name())?;
+        if had_version_2_state || command == Command::Sync {
+            store.block_version_2_state(&root.get_version_2_name())?;
+        }
         if store.has_other_origin(&file.name, &root.directory) {
             tree.set_intent(&root.mapping.remote, Some(Intent::Compare));
             file.save(&mut tree)?;

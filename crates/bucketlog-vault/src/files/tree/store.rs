@@ -135,20 +135,35 @@ impl StateStore {
         Ok(())
     }
 
-    /// Renames the state `old_name` of version 2, if it exists.
+    /// Renames the state `old_name` of version 2, if it exists, and blocks that name.
     pub(super) fn rename_version_2_state(&self, old_name: &str, name: &str) -> Result<()> {
         let Self::Directory(directory, _) = self else { return Ok(()) };
         let [old_path, path] = [old_name, name].map(|name| directory.join(name).with_extension(VERSION_2_EXTENSION));
-        if old_name == name || !old_path.try_exists().with_path(&old_path)? {
+        if old_name == name || !is_state_file(&old_path).with_path(&old_path)? {
             return Ok(());
         }
-        let _lock = self.lock(name)?;
+        // A pass of version 2 may be running, and another process may be renaming the state.
+        let _locks = [self.lock(old_name)?, self.lock(name)?];
         let old_lock_path = old_path.with_extension(LOCK_EXTENSION);
-        fs::copy(&old_lock_path, path.with_extension(LOCK_EXTENSION)).and_then(|_| fs::remove_file(old_lock_path)).ok();
-        match fs::rename(&old_path, path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result.with_path(&old_path),
+        if is_state_file(&old_path).with_path(&old_path)? {
+            fs::copy(&old_lock_path, path.with_extension(LOCK_EXTENSION)).ok();
+            fs::rename(&old_path, path).with_path(&old_path)?;
+            self.block_version_2_state(old_name)?;
         }
+        fs::remove_file(old_lock_path).ok();
+        Ok(())
+    }
+
+    pub(super) fn has_version_2_state(&self, name: &str) -> bool {
+        matches!(self, Self::Directory(directory, _) if directory.join(name).with_extension(VERSION_2_EXTENSION).is_file())
+    }
+
+    /// Makes a program of version 2 fail at the state `name`, if that has no file. It would otherwise take the
+    /// directory for a copy, restore deleted files and revert edits.
+    pub(super) fn block_version_2_state(&self, name: &str) -> Result<()> {
+        let Self::Directory(directory, _) = self else { return Ok(()) };
+        let path = directory.join(name).with_extension(VERSION_2_EXTENSION);
+        if path.exists() { Ok(()) } else { create_private_directory(&path).with_path(&path) }
     }
 
     /// Returns the [`get_state_name`] without a key of each remote path that may have a state.
@@ -226,11 +241,16 @@ impl StateFile {
 fn find_file(path: &Path, extension: &str) -> io::Result<Option<PathBuf>> {
     for extension in [extension, &read_last_used_extension(path)?] {
         let path = path.with_extension(extension);
-        if path.try_exists()? {
+        if is_state_file(&path)? {
             return Ok(Some(path));
         }
     }
     Ok(None)
+}
+
+/// Returns false for the directory of [`StateStore::block_version_2_state`].
+fn is_state_file(path: &Path) -> io::Result<bool> {
+    Ok(path.try_exists()? && !path.is_dir())
 }
 
 fn read_last_used_extension(path: &Path) -> io::Result<String> {
@@ -255,7 +275,7 @@ fn select_file(path: &Path, extension: &str) -> io::Result<()> {
 
 fn remove_files(directory: &Path, name: Option<&OsStr>) -> io::Result<()> {
     let paths = directory.read_dir()?.flatten().map(|entry| entry.path());
-    paths.filter(|path| path.file_stem() == name).try_for_each(fs::remove_file)
+    paths.filter(|path| path.file_stem() == name && !path.is_dir()).try_for_each(fs::remove_file)
 }
 
 /// Also returns the number of stored updates.

@@ -1,7 +1,9 @@
 //! A save, a kill or a new link before each disk step of a pass that replaces or removes a file.
 
-use std::fs;
-use std::os::unix::fs::symlink;
+use std::cell::Cell;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -128,4 +130,46 @@ fn directory_stays_until_the_file_that_replaces_it_is_downloaded() {
         assert_eq!(devices.list_texts(1, ""), ["old"]);
     }
     assert!(devices.list_texts(1, "") == [text]);
+}
+
+#[test]
+fn file_that_is_linked_before_a_kill_has_its_base() {
+    for step_count in 0.. {
+        let devices =
+            Devices { machine: Rc::new(Machine { lacks_rename_flags: true, ..Machine::default() }), ..Devices::new() };
+        devices.write_file(0, "other", "other");
+        devices.run_passes(&[0, 1]);
+        devices.write_file(0, "note", "old");
+        devices.run_passes(&[0]);
+        let is_killed = run_with_action(&devices, step_count, |machine| machine.is_killed.set(true));
+        devices.write_file(0, "note", "new");
+        devices.run_passes(&[0, 1]);
+        assert_eq!(devices.list_texts(1, ""), ["new", "other"], "step_count {step_count}");
+        if !is_killed {
+            break;
+        }
+    }
+}
+
+/// Root ignores modes, so this checks the mode before the last disk step that finds the displaced file.
+#[test]
+fn removal_in_a_read_only_directory_is_finished_after_a_kill() {
+    fn record_modes(machine: &Machine, directory: PathBuf, last_mode: Rc<Cell<u32>>) {
+        if directory.read_dir().unwrap().any(|entry| entry.unwrap().file_name() != "note") {
+            last_mode.set(directory.metadata().unwrap().mode() & 0o777);
+        }
+        machine.scheduled_action.replace(Some((0, Box::new(|machine| record_modes(machine, directory, last_mode)))));
+    }
+    for step_count in 0.. {
+        let devices = create_devices(true, false);
+        let (directory, last_mode) = (devices.get_path(1, "directory"), Rc::new(Cell::new(0o755)));
+        fs::set_permissions(&directory, Permissions::from_mode(0o555)).unwrap();
+        if !run_with_action(&devices, step_count, |machine| machine.is_killed.set(true)) {
+            break;
+        }
+        let (path, mode) = (directory.clone(), last_mode.clone());
+        run_with_action(&devices, 0, |machine| record_modes(machine, path, mode));
+        assert_eq!(last_mode.get(), 0o755, "step_count {step_count}");
+        assert_eq!((directory.read_dir().unwrap().count(), directory.metadata().unwrap().mode() & 0o777), (0, 0o555));
+    }
 }
