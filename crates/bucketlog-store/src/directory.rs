@@ -105,7 +105,8 @@ pub(crate) enum Marker {
 
 pub(crate) struct Directory {
     path: PathBuf,
-    lock_file: Mutex<Option<File>>,
+    /// Those of this directory and of the extra ones. It is empty once they are unlocked.
+    lock_files: Mutex<Vec<File>>,
 }
 
 impl Directory {
@@ -114,16 +115,26 @@ impl Directory {
         let path = std::path::absolute(path).map_err(describe)?;
         create_directory(&path.join("journal")).map_err(describe)?;
         let lock_file = File::options().create(true).append(true).open(path.join("lock")).map_err(describe)?;
-        match lock_file.try_lock() {
-            Ok(()) => Ok(Self { path, lock_file: Mutex::new(Some(lock_file)) }),
-            Err(TryLockError::WouldBlock) => Err(OpenError::Locked { directory: path }),
-            Err(TryLockError::Error(error)) => Err(describe(error).into()),
+        let directory = Self { path, lock_files: Mutex::default() };
+        match directory.add_lock(&directory.path, lock_file) {
+            Err(OpenError::Storage(StorageError::Io(error))) => Err(describe(error).into()),
+            result => result.map(|()| directory),
         }
+    }
+
+    /// Locks `file`, which stands for `directory`, until [`Self::unlock`].
+    pub fn add_lock(&self, directory: &Path, file: File) -> Result<(), OpenError> {
+        file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => OpenError::Locked { directory: directory.to_owned() },
+            TryLockError::Error(error) => error.into(),
+        })?;
+        self.lock_files.lock().push(file);
+        Ok(())
     }
 
     pub fn unlock(&self) {
         // A child process may hold a copy of the descriptor between fork and exec, so closing it is not enough.
-        if let Some(Err(error)) = self.lock_file.lock().take().map(|file| file.unlock()) {
+        for error in self.lock_files.lock().drain(..).filter_map(|file| file.unlock().err()) {
             tracing::warn!(%error, "cannot unlock the data directory");
         }
     }
@@ -208,8 +219,8 @@ impl Directory {
 
     /// Keeps a handle of a closed store from changing a directory that has been opened again.
     fn hold_lock(&self) -> io::Result<impl Sized> {
-        let guard = self.lock_file.lock();
-        if guard.is_some() { Ok(guard) } else { Err(io::Error::other("the store is closed")) }
+        let guard = self.lock_files.lock();
+        if !guard.is_empty() { Ok(guard) } else { Err(io::Error::other("the store is closed")) }
     }
 
     fn get_marker_path(&self, marker: Marker) -> PathBuf {

@@ -29,7 +29,7 @@ pub(crate) struct Disks {
 }
 
 impl Disks {
-    /// Checks the extra directories against the data directory, which has `identity`. Changes nothing.
+    /// Checks the extra directories against the data directory, which has `identity`, and locks those in use. Changes nothing.
     pub fn check_directories(
         config: &StoreConfig,
         directory: &Directory,
@@ -70,6 +70,16 @@ impl Disks {
                     );
                 }
             }
+            if is_in_use {
+                if !journal_path.is_dir() {
+                    return refuse(
+                        "has no journal directory; restore it, or if it is lost, start once without this directory in \
+                         extra_data_directories",
+                    );
+                }
+                // A copy of the data directory lists the same disks.
+                directory.add_lock(path, fs::File::options().write(true).open(path.join(ID_FILE_NAME))?)?;
+            }
             ids.push(id.clone().filter(|_| is_in_use));
             journal_paths.push(journal_path);
         }
@@ -77,21 +87,29 @@ impl Disks {
     }
 
     /// Takes the new directories into use. Reports lost state if a disk in use is no longer configured.
-    pub fn save_list(self, config: &StoreConfig, directory: &Directory, identity: &DiskIdentity) -> io::Result<()> {
+    pub fn save_list(
+        self,
+        config: &StoreConfig,
+        directory: &Directory,
+        identity: &DiskIdentity,
+    ) -> Result<(), OpenError> {
         self.journal_paths.iter().try_for_each(|path| create_directory(path))?;
         let create_id = |path: &Path| {
             let id = format!("{}{:032x}", identity.get_disk_id_prefix(), u128::from_le_bytes(generate_bytes()));
-            write_text(&path.join(ID_FILE_NAME), &id).map(|()| id)
+            directory.add_lock(path, write_text(&path.join(ID_FILE_NAME), &id)?).map(|()| id)
         };
         let ids =
             config.extra_directories.iter().zip(self.ids).map(|(path, id)| id.map_or_else(|| create_id(path), Ok));
-        let list = ids.collect::<io::Result<Vec<_>>>()?.join("\n");
+        let list = ids.collect::<Result<Vec<_>, _>>()?.join("\n");
         if let Some(missing_id) = self.missing_id {
             tracing::error!(missing_id, "a data disk was removed from the configuration, so its records are lost");
             directory.set_marker(Marker::LostState)?;
             directory.set_marker(Marker::RebuildIndex)?;
         }
-        if list == self.list { Ok(()) } else { write_text(&config.directory.join(LIST_FILE_NAME), &list) }
+        if list != self.list {
+            write_text(&config.directory.join(LIST_FILE_NAME), &list)?;
+        }
+        Ok(())
     }
 }
 
@@ -103,6 +121,6 @@ fn read_text(path: &Path) -> io::Result<Option<String>> {
 }
 
 /// Replaces the file at `path` atomically and durably.
-fn write_text(path: &Path, text: &str) -> io::Result<()> {
-    replace_locked_file(path, |mut file| file.write_all(text.as_bytes())).map(drop)
+fn write_text(path: &Path, text: &str) -> io::Result<fs::File> {
+    replace_locked_file(path, |mut file| file.write_all(text.as_bytes()))
 }

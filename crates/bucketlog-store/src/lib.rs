@@ -41,6 +41,7 @@ pub use config::StoreConfig;
 pub use directory::OpenError;
 pub use journal::file::{DiskLayer, FileLayer, SegmentFile};
 pub use loss::Loss;
+pub use progress::is_disk_full;
 pub use reader::StoredCheckpoint;
 pub use scrub::{ScrubCursor, ScrubStep};
 pub use store::{Store, StoreStatistics};

@@ -68,7 +68,8 @@ pub(crate) fn build_input_error(message: String) -> StorageError {
     io::Error::new(io::ErrorKind::InvalidInput, message).into()
 }
 
-pub(crate) fn is_disk_full(error: &io::Error) -> bool {
+/// Returns true if a write failed for lack of free space or of disk quota.
+pub fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 

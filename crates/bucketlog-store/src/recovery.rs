@@ -21,6 +21,7 @@ use crate::pack::{PackRecord, PackReference};
 use crate::progress::is_data_unreadable;
 use crate::record::{RepairRecord, UpdateRecord};
 use crate::runs::RunRecord;
+use crate::segment_check::contains_gap;
 use crate::state::{Snapshot, SnapshotId, State};
 use crate::update::PreparedUpdate;
 
@@ -114,6 +115,10 @@ fn replay_journal<'a>(
     if gaps.iter().any(|gap| gap.start < start) {
         // An interrupted rebuild flushed it, or an earlier release did so for a pack of a log that was deleted later.
         return Err(StorageError::Damaged("the index lists a gap that no start has reported".into()));
+    }
+    let known_gaps = recovery.state.load_known_gaps();
+    if segments.list_missing_ranges()?.iter().any(|range| range.start < start && !contains_gap(&known_gaps, range)) {
+        return Err(StorageError::Damaged("a segment before the index's end is missing or truncated".into()));
     }
     let mut effect = recovery.attribute_gaps(&gaps)?;
     // If the lost update deleted a log, the index still has that log.

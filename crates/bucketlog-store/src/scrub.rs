@@ -39,13 +39,8 @@ impl Store {
         let (mut step, mut page) = (ScrubStep::default(), Vec::new().into_iter());
         loop {
             if let Some((bucket, sequence)) = &mut cursor.current {
-                match self.scrub_bucket(bucket, sequence, &mut step, max_bytes) {
-                    Ok(false) => return Ok(step),
-                    Err(StorageError::Io(error)) if is_device_error(&error) => {
-                        tracing::error!(%error, %bucket, "cannot scrub a bucket");
-                        step.byte_count = step.byte_count.max(max_bytes.min(MAX_READ_BYTES));
-                    }
-                    result => _ = result?,
+                if !self.scrub_bucket(bucket, sequence, &mut step, max_bytes)? {
+                    return Ok(step);
                 }
                 *cursor = ScrubCursor { previous_bucket: Some(*bucket), current: None };
             }
@@ -102,21 +97,31 @@ impl Store {
         step: &mut ScrubStep,
         max_bytes: u64,
     ) -> Result<bool, StorageError> {
-        let get_size =
-            || Ok::<_, StorageError>(self.get_checkpoint(bucket)?.map_or(0, |signed| signed.checkpoint.size));
-        let size = get_size()?;
-        step.byte_count += MIN_ITEM_BYTES;
+        let get_size = || Ok::<_, StorageError>(self.shared.load_head(bucket)?.map_or(0, |head| head.checkpoint.size));
+        if *sequence == 0 {
+            skip_unreadable(bucket, self.get_checkpoint(bucket))?;
+            step.byte_count += MIN_ITEM_BYTES;
+        }
+        let Some(size) = skip_unreadable(bucket, get_size())? else { return Ok(true) };
         while *sequence < size {
-            if let Some(run) = self.list_runs(bucket, *sequence..*sequence + 1)?.pop() {
+            let read_bytes = max_bytes.saturating_sub(step.byte_count).clamp(MIN_ITEM_BYTES, MAX_READ_BYTES);
+            let sequences = *sequence..size.min(*sequence + read_bytes / MIN_ITEM_BYTES);
+            let runs = skip_unreadable(bucket, self.list_runs(bucket, *sequence..*sequence + 1))?;
+            if let Some(run) = runs.unwrap_or_default().pop() {
                 *sequence = run.bounds.sequences.end;
                 continue;
             }
-            let read_bytes = max_bytes.saturating_sub(step.byte_count).clamp(MIN_ITEM_BYTES, MAX_READ_BYTES);
-            let sequences = *sequence..size.min(*sequence + read_bytes / MIN_ITEM_BYTES);
-            let lengths = match self.read_entries(bucket, sequences.clone(), read_bytes as usize) {
-                Ok(entries) => entries.iter().map(|stored| stored.entry.blob.len() as u64).collect(),
+            let read = |sequences| self.read_entries(bucket, sequences, read_bytes as usize);
+            let result = read(sequences.clone()).or_else(|error| match error {
+                // The unreadable record may be the pack of a later entry in the range.
+                StorageError::Io(error) if is_device_error(&error) => read(*sequence..*sequence + 1),
+                error => Err(error),
+            });
+            let lengths = match skip_unreadable(bucket, result) {
+                Ok(Some(entries)) => entries.iter().map(|stored| stored.entry.blob.len() as u64).collect(),
+                Ok(None) => vec![0],
                 // The log was deleted meanwhile.
-                Err(_) if get_size()? < size => return Ok(true),
+                Err(_) if skip_unreadable(bucket, get_size())?.is_some_and(|actual| actual < size) => return Ok(true),
                 Err(StorageError::DamagedEntry { .. }) => {
                     step.damaged.push((*bucket, *sequence));
                     vec![0]
@@ -132,5 +137,16 @@ impl Store {
             }
         }
         Ok(*sequence >= size)
+    }
+}
+
+/// Returns `None` if the disk has failed the read, so that the scrub continues with the next record.
+fn skip_unreadable<T>(bucket: &BucketId, result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
+    match result {
+        Err(StorageError::Io(error)) if is_device_error(&error) => {
+            tracing::error!(%error, %bucket, "the scrub skips an unreadable record");
+            Ok(None)
+        }
+        result => result.map(Some),
     }
 }

@@ -12,6 +12,7 @@ use bucketlog_protocol::StorageError;
 use crate::journal::frame::RecordKind;
 use crate::journal::scan::{ScanItem, scan_journal};
 use crate::record::MetadataRecord;
+use crate::state::State;
 use crate::store::Shared;
 
 const KNOWN_GAPS_KEY: &str = "store/known-gaps";
@@ -55,6 +56,11 @@ impl Shared {
         };
         // Compaction may have merged the segment into an earlier one.
         let start = segments.find_start(position).unwrap_or(position);
+        // A cached page would hide damage on the disk, from this check and from the scrub of the entries. The scan reports
+        // a file that cannot be opened.
+        if let Ok((reader, _)) = segments.open_reader(start) {
+            reader.evict_pages()?;
+        }
         let result = scan_journal(segments, journal.seed, start..journal.get_file_end(start), |item| match item {
             ScanItem::Gap(range) => self.check_gap(&range),
             _ => journal.progress.check_failure(),
@@ -70,7 +76,7 @@ impl Shared {
 
     /// Stops the store unless a replay has seen `gap`.
     fn check_gap(&self, gap: &Range<u64>) -> Result<(), StorageError> {
-        if contains_gap(&self.load_known_gaps(), gap) {
+        if contains_gap(&self.state.load_known_gaps(), gap) {
             return Ok(());
         }
         Err(self.handle_index_error(StorageError::Damaged(format!("records at journal positions {gap:?}"))))
@@ -78,7 +84,7 @@ impl Shared {
 
     /// Records the gaps that a replay has seen.
     pub fn add_known_gaps(&self, mut gaps: Vec<Range<u64>>) -> Result<(), StorageError> {
-        let known_gaps = self.load_known_gaps();
+        let known_gaps = self.state.load_known_gaps();
         gaps.retain(|gap| !contains_gap(&known_gaps, gap));
         if !gaps.is_empty() {
             let record: MetadataRecord = vec![(KNOWN_GAPS_KEY.into(), Some(encode(&[known_gaps, gaps].concat())))];
@@ -88,14 +94,16 @@ impl Shared {
         }
         Ok(())
     }
+}
 
-    fn load_known_gaps(&self) -> Vec<Range<u64>> {
-        let state = self.state.global.read();
+impl State {
+    pub fn load_known_gaps(&self) -> Vec<Range<u64>> {
+        let state = self.global.read();
         state.summary.metadata.get(KNOWN_GAPS_KEY).and_then(|value| decode(value).ok()).unwrap_or_default()
     }
 }
 
-fn contains_gap(known_gaps: &[Range<u64>], gap: &Range<u64>) -> bool {
+pub(crate) fn contains_gap(known_gaps: &[Range<u64>], gap: &Range<u64>) -> bool {
     [gap.start, gap.end.saturating_sub(1)]
         .iter()
         .all(|position| known_gaps.iter().any(|known| known.contains(position)))

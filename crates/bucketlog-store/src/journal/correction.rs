@@ -25,11 +25,11 @@ pub(super) fn correct_record(record: &[u8], seed: u64, position: u64) -> Option<
     Some((header.kind, body))
 }
 
-/// Returns the length of the record that `bytes` starts with, if at most one bit of its header has flipped.
-pub(super) fn find_record_length(bytes: &[u8], seed: u64, position: u64) -> Option<usize> {
+/// Returns the header that `bytes` starts with, if at most one of its bits has flipped.
+pub(super) fn correct_header(bytes: &[u8], seed: u64, position: u64) -> Option<Header> {
     let stored = u128::from_le_bytes(*bytes.first_chunk()?);
     let mut candidates = std::iter::once(stored).chain((0..u128::BITS).map(|bit_index| stored ^ (1 << bit_index)));
-    candidates.find_map(|header| Header::parse(&header.to_le_bytes(), seed, position)).map(Header::get_record_length)
+    candidates.find_map(|header| Header::parse(&header.to_le_bytes(), seed, position))
 }
 
 /// A CRC is linear, so the change that a flipped bit causes depends only on the bit's distance from the end.

@@ -127,7 +127,12 @@ pub(crate) fn prefetch_bytes(_file: &File, _offset: u64, _length: u32) -> io::Re
 /// Syncs `file` and drops its cached pages. After a failed sync they may hold bytes that the disk does not.
 pub(crate) fn sync_and_evict(file: &File) -> io::Result<()> {
     file.sync_data()?;
+    evict_pages(file)
+}
+
+/// Drops the file's clean pages from the page cache.
+pub(super) fn evict_pages(_file: &File) -> io::Result<()> {
     #[cfg(target_os = "linux")]
-    posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
+    posix_fadvise(_file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
     Ok(())
 }

@@ -26,7 +26,7 @@ use crossbeam_utils::CachePadded;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::batch::{AlignedBuffer, Batch};
-use self::correction::{correct_record, find_record_length};
+use self::correction::{correct_header, correct_record};
 pub(crate) use self::encoded::{EncodedRecords, encode_boxed};
 use self::frame::{Header, Location, RecordKind};
 use self::recent::RecentBatches;
@@ -244,7 +244,8 @@ pub(crate) fn decode_record<T: BorshDeserialize>(
         Some((actual_kind, _)) if actual_kind != kind => None,
         Some((_, Some(body))) => borsh::from_slice(body).ok(),
         _ => {
-            let bytes = bytes.get(..find_record_length(bytes, seed, position).unwrap_or(bytes.len()))?;
+            let bytes =
+                bytes.get(..correct_header(bytes, seed, position).map_or(bytes.len(), Header::get_record_length))?;
             borsh::from_slice(&correct_record(bytes, seed, position).filter(|record| record.0 == kind)?.1).ok()
         }
     }

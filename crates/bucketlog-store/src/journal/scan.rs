@@ -8,7 +8,7 @@ use std::ops::Range;
 use bucketlog_protocol::StorageError;
 
 use super::batch::BLOCK_BYTES;
-use super::correction::{MAX_CORRECTED_BYTES, correct_record};
+use super::correction::{MAX_CORRECTED_BYTES, correct_header, correct_record};
 use super::file::sync_and_evict;
 use super::frame::{HEADER_BYTES, Header, Location, RecordKind};
 use super::segments::{SegmentReader, Segments};
@@ -138,6 +138,15 @@ impl Scanner<'_> {
                 let location = Location { position, length: header.get_record_length() as u32 };
                 visit_item(ScanItem::Record { kind: header.kind, location, body })?;
                 position = location.get_end();
+                continue;
+            }
+            // A commit record carries no state. Its padding and the zeros after it would suggest a torn write.
+            let seed = self.seed;
+            if let Some(commit) = correct_header(self.read_bytes(position, HEADER_BYTES)?, seed, position)
+                && commit.kind == RecordKind::Commit
+                && position + commit.get_record_length() as u64 <= end
+            {
+                position += commit.get_record_length() as u64;
                 continue;
             }
             let damage_end = match header {

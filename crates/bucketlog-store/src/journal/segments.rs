@@ -18,7 +18,7 @@ use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 
 use super::compacted::ExtentTable;
-use super::file::{disable_read_ahead, open_direct, prefetch_bytes, read_direct};
+use super::file::{disable_read_ahead, evict_pages, open_direct, prefetch_bytes, read_direct};
 use super::frame::Location;
 use crate::directory::ignore_missing;
 use crate::progress::is_device_error;
@@ -113,6 +113,19 @@ impl Segments {
 
     pub fn list_starts(&self) -> Vec<u64> {
         self.segments.read().keys().copied().collect()
+    }
+
+    /// Lists the positions before the last segment for which a file is missing or too short.
+    pub fn list_missing_ranges(&self) -> io::Result<Vec<Range<u64>>> {
+        let (mut ranges, mut previous_end) = (Vec::new(), 0);
+        for (&start, &segment) in self.segments.read().iter() {
+            ranges.extend(Some(previous_end..start).filter(|range| !range.is_empty()));
+            previous_end = match segment.compacted_bytes {
+                Some(_) => segment.end.unwrap_or(u64::MAX),
+                None => start.saturating_add(fs::metadata(self.build_path(start, segment))?.len()),
+            };
+        }
+        Ok(ranges)
     }
 
     pub fn has_compacted(&self) -> bool {
@@ -312,6 +325,10 @@ impl SegmentReader {
 
     pub fn is_compacted(&self) -> bool {
         self.table.is_some()
+    }
+
+    pub fn evict_pages(&self) -> io::Result<()> {
+        evict_pages(&self.file)
     }
 
     /// Returns the segment's length before any compaction.

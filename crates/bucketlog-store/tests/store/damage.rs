@@ -408,3 +408,50 @@ fn flipped_bit_in_any_byte_of_the_index_loses_nothing() {
         }
     }
 }
+
+#[test]
+fn flipped_bit_in_the_last_commit_record_before_a_power_loss_is_no_rollback() {
+    let disk = TestDisk::without_flushes();
+    let store = disk.open_store();
+    let commit_start = store.write_metadata(&[("key", Some(b"value"))]).unwrap() as usize;
+    store.sync_journal().unwrap();
+    let commit_end = commit_start.next_multiple_of(4096);
+    let position = BatchPosition { incarnation: 1, boot_id: store.boot_id(), journal_sequence: commit_end as u64 };
+    store.close();
+    // Zeros take the place of the empty batch that follows the last one.
+    let path = &disk.list_files("journal")[0];
+    let mut bytes = fs::read(path).unwrap();
+    bytes[commit_end..].fill(0);
+    fs::write(path, bytes).unwrap();
+    let backup = disk.back_up("");
+    for offset in (commit_start..commit_start + 25).chain([commit_end - 1000, commit_end - 1]) {
+        backup.restore();
+        flip_bit(path, offset, (offset % 8) as u8);
+        let store = disk.open_store();
+        assert!(store.covers_position(&position) && !store.has_lost_state(), "offset {}", offset - commit_start);
+        assert!(!disk.reopen_without_index(store).has_lost_state());
+    }
+}
+
+#[test]
+fn start_reports_a_missing_segment_that_precedes_the_last_flush_once() {
+    let (mut disk, mut bucket) = (TestDisk::without_flushes(), ModelBucket::new(0));
+    (0..3).for_each(|_| bucket.save(&mut disk.open_store(), &[100; 20]));
+    disk.config.memtable_bytes = 1024;
+    let store = disk.open_store();
+    wait_until(|| store.get_statistics().index_bytes > 0);
+    store.close();
+    disk.config.memtable_bytes = 1 << 30;
+    let backup = disk.back_up("");
+    for path in &disk.list_files("journal")[..2] {
+        backup.restore();
+        fs::remove_file(path).unwrap();
+        let store = disk.open_store();
+        assert!(store.has_lost_state(), "{path:?}");
+        store.acknowledge_lost_state().unwrap();
+        store.close();
+        fs::write(disk.get_path("index/witness"), b"").unwrap();
+        assert!(!disk.open_store().has_lost_state());
+        assert!(disk.get_path("index/witness").exists(), "the index was rebuilt again");
+    }
+}

@@ -160,3 +160,30 @@ fn start_without_the_main_volume_is_refused_and_keeps_the_id_of_an_extra_disk() 
     assert!(!store.has_lost_state());
     verify_buckets(&buckets, &store).unwrap();
 }
+
+#[test]
+fn copy_of_the_data_directory_cannot_share_an_extra_disk_with_a_running_store() {
+    let mut disk = TestDisk::new();
+    disk.add_disk("second");
+    // The first start takes the disk into use.
+    for name in ["first-copy", "second-copy"] {
+        let (_store, mut config) = (disk.open_store(), disk.config.clone());
+        config.directory.set_file_name(name);
+        fs::create_dir(&config.directory).unwrap();
+        for file_name in ["identity", "disks"] {
+            fs::copy(disk.get_path(file_name), config.directory.join(file_name)).unwrap();
+        }
+        assert!(matches!(Store::open(config), Err(OpenError::Locked { .. })));
+    }
+}
+
+#[test]
+fn extra_disk_without_its_journal_directory_is_refused_without_loss() {
+    let (disk, second, buckets) = fill_two_disks();
+    fs::rename(second.join("journal"), second.join("moved")).unwrap();
+    assert!(matches!(Store::open(disk.config.clone()), Err(OpenError::ExtraDirectory { .. })));
+    fs::rename(second.join("moved"), second.join("journal")).unwrap();
+    let store = disk.open_store();
+    assert!(!store.has_lost_state());
+    verify_buckets(&buckets, &store).unwrap();
+}

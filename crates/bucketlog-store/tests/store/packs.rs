@@ -16,6 +16,7 @@ use rand::{RngExt, SeedableRng};
 use crate::disk::{TestDisk, wait_until};
 use crate::model::ModelBucket;
 use crate::random_operations::run_seeds;
+use crate::read_faults::ReadFault;
 
 const BLOB_BYTES: usize = 8000;
 
@@ -310,4 +311,25 @@ fn released_log_frees_its_blobs_and_proves_its_entries_until_the_retention_ends(
     disk.config.dispute_retention = Duration::ZERO;
     let store = disk.open_store();
     wait_until(|| matches!(store.prove_saved_entry(&bucket.id, &entries[0].header.id()), Ok(None)));
+}
+
+#[test]
+fn scrub_checks_the_entries_on_both_sides_of_an_unreadable_pack() {
+    let mut bucket = ModelBucket::new(0);
+    let mut disk = fill_disk(|store| {
+        bucket.save(store, &[BLOB_BYTES; 2]);
+        save_and_delete(store, &mut bucket, 40, 40);
+        bucket.save(store, &[BLOB_BYTES; 2]);
+    });
+    open_compacted(&disk).close();
+    disk.config.min_deleted_bytes = u64::MAX;
+    // The packs are in the segment of the second start.
+    let pack_path = disk.list_segments().pop().unwrap();
+    let store = disk.open_store();
+    let sequences = [1, bucket.entries.len() - 1];
+    sequences.iter().for_each(|&sequence| disk.damage_pattern(&bucket.entries[sequence].blob[..32]));
+    let _fault = ReadFault::new(&pack_path, 0..u64::MAX);
+    assert!(matches!(store.read_entries(&bucket.id, 10..11, usize::MAX), Err(StorageError::Io(_))));
+    let step = store.scrub_entries(&mut Default::default(), u64::MAX).unwrap();
+    assert_eq!(step.damaged, sequences.map(|sequence| (bucket.id, sequence as u64)));
 }

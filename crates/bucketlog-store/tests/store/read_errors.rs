@@ -3,7 +3,7 @@
 use std::fs;
 
 use bucketlog_protocol::{LogReader, Storage, StorageError};
-use bucketlog_store::Store;
+use bucketlog_store::{ScrubCursor, Store};
 
 use crate::disk::{TestDisk, wait_until};
 use crate::model::{ModelBucket, fill_buckets, verify_buckets};
@@ -110,4 +110,49 @@ fn entry_is_lost_after_a_bad_sector_but_not_during_an_outage() {
         assert!(matches!(store.read_entries(&bucket.id, 0..1, 0), Err(StorageError::DamagedEntry { .. })));
         assert_eq!(store.is_entry_lost(&bucket.id, 0).unwrap(), is_lost);
     }
+}
+
+#[test]
+fn start_that_can_read_no_copy_of_the_identity_keeps_it() {
+    let disk = TestDisk::new();
+    let buckets = fill_buckets(&mut disk.open_store(), 2, 3);
+    let fault = ReadFault::new(&disk.config.directory, 0..u64::MAX);
+    Store::open(disk.config.clone()).unwrap_err();
+    drop(fault);
+    let store = disk.open_store();
+    assert!(!store.has_lost_state());
+    verify_buckets(&buckets, &store).unwrap();
+}
+
+#[test]
+fn scrub_checks_the_entries_of_a_bucket_whose_latest_checkpoint_is_unreadable() {
+    let disk = TestDisk::without_flushes();
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    bucket.save(&mut store, &[20_000; 3]);
+    store.sync_journal().unwrap();
+    bucket.commit(&mut store).unwrap();
+    store.close();
+    let store = disk.open_store();
+    disk.damage_pattern(&bucket.entries[1].blob[..32]);
+    let _fault = ReadFault::for_block(&disk.list_segments()[0], bucket.sequence as usize - 1);
+    assert!(store.get_checkpoint(&bucket.id).is_err());
+    assert_eq!(store.scrub_entries(&mut ScrubCursor::default(), u64::MAX).unwrap().damaged, [(bucket.id, 1)]);
+}
+
+#[test]
+fn scrub_finds_a_bad_sector_that_the_page_cache_hides() {
+    let disk = TestDisk::without_flushes();
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    bucket.save(&mut store, &[20_000]);
+    store.close();
+    let store = disk.open_store();
+    let (offset, path) = disk.find_pattern(&bucket.entries[0].blob[10_000..10_032]).unwrap();
+    let fault = ReadFault::for_block(&path, offset);
+    fault.hide_in_page_cache();
+    bucket.verify(&store).unwrap();
+    let list_damaged = || store.scrub_entries(&mut ScrubCursor::default(), u64::MAX).unwrap().damaged;
+    list_damaged();
+    // This completes the checks of the segments that the pass has requested.
+    store.compact_journal().unwrap();
+    assert_eq!(list_damaged(), [(bucket.id, 0)]);
 }

@@ -1,4 +1,4 @@
-//! Makes reads fail with `EIO`, by replacing libc's `pread64` in this executable.
+//! Makes reads fail with `EIO`, by replacing libc's `pread64` and `posix_fadvise` in this executable.
 #![allow(unsafe_code)]
 
 use std::ffi::{c_int, c_void};
@@ -11,6 +11,9 @@ use nix::libc;
 
 static FAULTS: RwLock<Vec<(PathBuf, Range<u64>)>> = RwLock::new(Vec::new());
 
+/// The faults that the page cache hides until their file is evicted.
+static CACHED_FAULTS: RwLock<Vec<(PathBuf, Range<u64>)>> = RwLock::new(Vec::new());
+
 /// Until it is dropped, reads fail at some offsets of a file, or of all files below a directory.
 pub struct ReadFault(PathBuf);
 
@@ -19,6 +22,12 @@ impl ReadFault {
         let path = path.parent().unwrap().canonicalize().unwrap().join(path.file_name().unwrap());
         FAULTS.write().unwrap().push((path.clone(), offsets));
         Self(path)
+    }
+
+    /// Makes the reads fail only once the file's pages have been evicted from the page cache.
+    pub fn hide_in_page_cache(&self) {
+        let faults = Vec::from_iter(FAULTS.write().unwrap().extract_if(.., |(path, _)| *path == self.0));
+        CACHED_FAULTS.write().unwrap().extend(faults);
     }
 
     /// Fails the 4 KiB block that contains `offset`.
@@ -47,4 +56,17 @@ unsafe extern "C" fn pread64(descriptor: c_int, bytes: *mut c_void, length: usiz
     }
     // SAFETY: the arguments are the caller's.
     unsafe { libc::syscall(libc::SYS_pread64, descriptor, bytes, length, offset) as isize }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn posix_fadvise(descriptor: c_int, offset: i64, length: i64, advice: c_int) -> c_int {
+    if advice == libc::POSIX_FADV_DONTNEED
+        && let Ok(actual) = fs::read_link(format!("/proc/self/fd/{descriptor}"))
+    {
+        let faults = Vec::from_iter(CACHED_FAULTS.write().unwrap().extract_if(.., |(path, _)| *path == actual));
+        FAULTS.write().unwrap().extend(faults);
+    }
+    // SAFETY: the call takes no pointer.
+    let result = unsafe { libc::syscall(libc::SYS_fadvise64, descriptor, offset, length, advice) };
+    if result == 0 { 0 } else { nix::errno::Errno::last_raw() }
 }
