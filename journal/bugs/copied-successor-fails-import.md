@@ -14,4 +14,4 @@ Status: fixed. Rank 4. Promises: X7, B11.
 
 **Cost.** None.
 
-**Test.** The project has none yet. The reproduction script passes.
+**Test.** `bucket_that_was_once_replaced_is_imported_on_another_network`, which fails if policies are copied unchanged.

@@ -15,4 +15,4 @@ reproduction also needs `--term`, because its old bucket is prepaid for a year.
 
 **Cost.** Such a request asks for more quota than the blobs need.
 
-**Test.** The project has none yet. The reproduction script passes.
+**Test.** `request_for_many_small_entries_buys_their_write_allowance`, which fails if the request states only the bytes.

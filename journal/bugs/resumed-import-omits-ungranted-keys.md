@@ -11,4 +11,4 @@ Status: fixed. Rank 4. Promises: X9, X8.
 
 **Fix.** The attempt that commits the import lists the keys.
 
-**Test.** None in the project. The case that showed it passed once with `--roll-back` and an interruption after 4 s.
+**Test.** `resumed_import_names_the_keys_that_it_does_not_grant`, which fails if a resumed copy skips the grants.

@@ -458,3 +458,14 @@ fn has_primaries(bucket: &Bucket, options: &ImportOptions) -> bool {
     let primaries = bucket.record().primaries.0;
     options.primaries.is_none_or(|requested| requested.0.iter().all(|provider| primaries.contains(provider)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn request_for_many_small_entries_buys_their_write_allowance() {
+        let plan = ImportPlan { entry_count: 60_000, byte_count: 60_000, ..ImportPlan::default() };
+        assert!(2 * plan.get_request_quota_bytes() >= plan.entry_count * ENTRY_CHARGE_BYTES + plan.byte_count);
+    }
+}

@@ -10,6 +10,7 @@ use bucketlog_proof::file::archive::{
     RunFrame, is_archive, write_copies,
 };
 use bucketlog_proof::{BucketId, Entry, EntryHeader, EntryKind, Genesis, SigningKey};
+use same_file::Handle;
 
 use super::salvage::Page;
 use super::{Archive, BUFFER_BYTES, to_archive_error, to_file_error};
@@ -49,10 +50,7 @@ impl PartialArchive {
         let convert_error = |error| to_file_error(&partial_path, error);
         let options = File::options().read(true).write(true).create(true).truncate(false).clone();
         let mut file = options.open(&partial_path).map_err(convert_error)?;
-        file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => convert_error(io::Error::other("another export is writing to it")),
-            TryLockError::Error(error) => convert_error(error),
-        })?;
+        lock_file(&file, &partial_path).map_err(convert_error)?;
         let prefix = match ArchiveScanner::new(&file) {
             Ok(scanner) => {
                 check_same_bucket(&partial_path, &scanner, &genesis, bucket)?;
@@ -210,6 +208,15 @@ pub(super) fn check_replaceable(
     Ok(())
 }
 
+/// Locks `file`, unless the export that held the lock has renamed it from `path` to its final name.
+fn lock_file(file: &File, path: &Path) -> io::Result<()> {
+    match file.try_lock() {
+        Err(TryLockError::Error(error)) => Err(error),
+        Ok(()) if Handle::from_path(path).ok() == Some(Handle::from_file(file.try_clone()?)?) => Ok(()),
+        _ => Err(io::Error::other("another export is writing to it")),
+    }
+}
+
 /// Returns true if `file` is what an export leaves that is killed, or loses power, before its header is on disk.
 fn is_unfinished_header(mut file: &File) -> io::Result<bool> {
     let mut start = Vec::new();
@@ -284,6 +291,15 @@ mod tests {
     fn count_written_bytes() -> usize {
         let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
         counters.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn file_that_another_export_has_finished_is_not_locked() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("archive.partial");
+        let file = File::create(&path).unwrap();
+        fs::rename(&path, directory.path().join("archive")).unwrap();
+        assert!(lock_file(&file, &path).is_err());
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! What an import takes from the bucket that it replaces, and when it refuses.
 
+use bucketlog_proof::{EntryKind, Policy};
+
 use super::{get_file, invite_guest, put_file};
 use crate::harness::{Owner, TestCluster};
 
@@ -125,4 +127,23 @@ fn archive_of_a_read_only_key_is_imported_on_another_network() {
     // This profile knows the archive's network.
     user.network_file = Some(second_cluster.cluster.network_file());
     user.get_json(&import);
+}
+
+#[test]
+fn bucket_that_was_once_replaced_is_imported_on_another_network() {
+    let [first_cluster, second_cluster] = [(); 2].map(|()| TestCluster::start_minimal());
+    let mut user = first_cluster.create_owner().user;
+    put_file(&user, "first", "first");
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["import", "archive"]);
+    user.get_json(&["switch", "--bucket-index", "0"]);
+    put_file(&user, "second", "second");
+    let size = user.get_json(&["export", "archive"])["size"].as_u64().unwrap();
+    user.network_file = Some(second_cluster.cluster.network_file());
+    assert_eq!(user.get_json(&["import", "archive"])["bucket_index"], 0);
+    // Bucket 0 has the same ID on both networks, so a copied successor would refer other devices to a missing bucket.
+    let entries = crate::archive_damage::export_entries(&user);
+    let policies = entries[..size as usize].iter().filter(|entry| entry.header.kind == EntryKind::Policy);
+    assert!(policies.map(|entry| Policy::from_blob(&entry.blob).unwrap()).all(|policy| policy.successor.is_none()));
+    assert_eq!(get_file(&user, "second"), "second");
 }

@@ -142,3 +142,17 @@ fn concurrent_switches_leave_one_writable_bucket() {
         assert_eq!(user.read_blob(device.append_blob(index.as_bytes())), index.as_bytes());
     }
 }
+
+#[test]
+fn resumed_import_names_the_keys_that_it_does_not_grant() {
+    let [first_cluster, cluster] = [(); 2].map(|()| TestCluster::start_minimal());
+    let Owner { mut user, phrase, .. } = first_cluster.create_owner();
+    let (_, key) = invite_guest(&first_cluster, &user);
+    put_file(&user, "note", "text");
+    user.get_json(&["export", "archive"]);
+    interrupt_import(&cluster, &user, &phrase);
+    user.network_file = Some(cluster.cluster.network_file());
+    let imported = user.get_json(&["import", "archive"]);
+    assert_ne!(imported["resumed_count"], 0);
+    assert_eq!(imported["ungranted_keys"], serde_json::json!([key]));
+}
