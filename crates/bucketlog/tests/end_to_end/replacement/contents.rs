@@ -144,6 +144,8 @@ fn bucket_that_was_once_replaced_is_imported_on_another_network() {
     // Bucket 0 has the same ID on both networks, so a copied successor would refer other devices to a missing bucket.
     let entries = crate::archive_damage::export_entries(&user);
     let policies = entries[..size as usize].iter().filter(|entry| entry.header.kind == EntryKind::Policy);
-    assert!(policies.map(|entry| Policy::from_blob(&entry.blob).unwrap()).all(|policy| policy.successor.is_none()));
+    for entry in policies {
+        assert_eq!(Policy::from_blob(&entry.blob).unwrap().get_successor_index(&entry.header.bucket), None);
+    }
     assert_eq!(get_file(&user, "second"), "second");
 }
