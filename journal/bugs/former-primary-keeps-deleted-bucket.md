@@ -1,15 +1,17 @@
-# A former primary with an open receipt keeps a deleted bucket
+# A former primary with an open receipt kept a deleted bucket
 
-Status: open. Rank 4. Promises: C6, O9.
+Status: fixed. Rank 4. Promises: C6, O9.
 
 **Found by** an independent model-run test of the providers.
 
-**Symptom.** A primary crashes after issuing a receipt, and the bucket is moved and deleted before it restarts. It still serves
-the copy to `export --salvage` and answers 503, by reading until it has run for 24 hours.
+**Symptom.** It held the whole copy after `delete-bucket`, and its `/health` was 503.
 
-**Cause.** `close_bucket` notifies only current primaries, and `delete_released_copy` waits for a transfer that nobody answers.
-`Transfer::new` resets the expiry at each start.
+**Cause.** Only the last primaries' feeds have the closure. The former one kept forwarding its entry to them, and kept its copy meanwhile.
 
-**Fix.** None has been attempted yet.
+**Fix.** The lookup that precedes each attempt also asks whether the bucket is closed.
 
-**Test.** [An expected failure](../../tests/known-bugs/4-protocol/former-primary-keeps-deleted-bucket.py).
+**Failed attempts.** None.
+
+**Cost.** A second ledger read per attempt.
+
+**Test.** `lookup_reveals_that_a_bucket_is_deleted`. Without the fix the copy stays.

@@ -1,15 +1,17 @@
-# A later abort hides an activation from a former primary
+# A former primary ignored an activation that followed a later abort
 
-Status: open. Rank 4.
+Status: fixed. Rank 4.
 
 **Found by** an independent model-run test of the providers.
 
-**Symptom.** A primary is down while one migration activates, another is cancelled and the feed is pruned. It then serves the old
-epoch instead of `Moved`, though devices still got correct results.
+**Symptom.** After a restart with a pruned feed, a former primary kept serving its old epoch in place of `Moved`.
 
-**Cause.** `list_missed_records` lists `last_abort` first, so `handle_migration_record` clears `successor` and ignores
-`Activated`.
+**Cause.** The abort of a later migration cleared its successor, and the activation then matched nothing.
 
-**Fix.** None has been attempted yet.
+**Fix.** That of [rejoin-from-pruned-feed](rejoin-from-pruned-feed.md), so the order of the records no longer matters.
 
-**Test.** [An expected failure](../../tests/known-bugs/4-protocol/known-abort-hides-activation.py).
+**Failed attempts.** None.
+
+**Cost.** None.
+
+**Test.** `later_abort_does_not_hide_an_activation`. Without the fix the provider stays active.

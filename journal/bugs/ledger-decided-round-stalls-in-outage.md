@@ -1,15 +1,19 @@
-# A decision that only the leader knows stalls a bucket in a ledger outage
+# A round with one proposal stalled for a whole ledger outage
 
-Status: open. Rank 3. Promises: W5, R2, S5.
+Status: fixed. Rank 3. Promises: W5, R2, S5.
 
 **Found by** an independent model-run test of the providers.
 
-**Symptom.** The ledger decides a round while a follower pauses, and fails before the followers receive the decision. `append` and
-`head` exit 4 for the whole outage.
+**Symptom.** The ledger decided a round, told its proposer, and failed. Three healthy primaries saved nothing until it returned.
 
-**Cause.** Once `decided_index` is set, `advance_round` skips `try_decide_directly`, so `send_cosignature` sends `Cosign` instead
-of `Commit`. Followers need a `Commit` or the decision from their own feed.
+**Cause.** A proposer sent the followers' votes with its co-signature only if it had decided directly. The followers had neither those nor the
+ledger's decision.
 
-**Fix.** None has been attempted yet.
+**Fix.** The proposer's retries include the votes also if the ledger has decided its proposal. The followers' rule is unchanged, and the model
+already let them use any co-signature of the proposer. A fenced bucket is excepted, since its followers must read the fence first.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-protocol/ledger-decided-round-stalls-in-outage.py).
+**Failed attempts.** None.
+
+**Cost.** The round waits for one retry, of 400 ms.
+
+**Test.** `round_finishes_if_the_ledger_told_only_its_proposer_the_decision`. Without the fix the write is never saved.

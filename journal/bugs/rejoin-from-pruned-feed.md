@@ -1,15 +1,17 @@
-# A migration to a former primary hangs after its release was pruned
+# A migration back to a former primary hung if its release was pruned
 
-Status: open. Rank 3. Promises: M7, O1.
+Status: fixed. Rank 3. Promises: M7, O1.
 
 **Found by** an independent model-run test of the providers.
 
-**Symptom.** After `history_retention`, a bucket moves back to a former primary that restarts from a backup of the old epoch. It
-never copies and answers 503; by the timeouts, the migration blocks repairs for 24 hours.
+**Symptom.** A provider restarted from a backup on which it was still a primary. The bucket moved back to it, and it never copied.
 
-**Cause.** `handle_migration_record` sees `Role::Active` and only sets `successor`, without comparing epochs. `describe_custody`
-returns `None` for a joining provider, so the scan does not correct the role.
+**Cause.** Its pruned feed had only the new `Opened` record. It took that for a migration out of its own epoch.
 
-**Fix.** None has been attempted yet.
+**Fix.** Any record that names a later activated epoch ends the provider's active role. Here it then joins.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-protocol/rejoin-from-pruned-feed.py).
+**Failed attempts.** None.
+
+**Cost.** None.
+
+**Test.** `primary_that_missed_the_end_of_its_epoch_joins_a_later_one`. Without the fix the provider stays active.

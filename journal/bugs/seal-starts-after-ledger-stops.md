@@ -1,15 +1,17 @@
-# A seal can start just after the ledger has stopped
+# A seal started after the ledger had stopped
 
-Status: open. Rank 3. Promises: M9, W5.
+Status: fixed. Rank 3. Promises: M9, W5.
 
 **Found by** an independent model-run test of the providers.
 
-**Symptom.** A migration's copy finishes 50 ms after the last ledger node exits. The old primaries seal the bucket, and appends
-exit 4 until the ledger returns.
+**Symptom.** A destination finished its copy 50 ms after the last ledger node had exited. The old primaries sealed, and writes waited for the ledger.
 
-**Cause.** `handle_ready` and `cancel_seal_without_ledger` rely on `is_ledger_live`, which stays true for 450 ms after the last
-keepalive, even on a closed connection.
+**Cause.** The ledger counts as live for 450 ms after its last keepalive, and the seal required nothing more.
 
-**Fix.** None has been attempted yet.
+**Fix.** A primary tells its peers that the destinations are ready only after the ledger has answered a read that began afterwards.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-protocol/seal-starts-after-ledger-stops.py).
+**Failed attempts.** None. The ledger can still fail between that answer and the activation. Unsealing on a timeout would fork if the activation had committed.
+
+**Cost.** One ledger read per old primary and report of a ready destination, until the seal. Writes do not wait for it.
+
+**Test.** `no_seal_starts_before_the_primaries_notice_that_the_ledger_has_stopped`. Without the fix the epoch is sealed.

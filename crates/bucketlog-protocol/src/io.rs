@@ -101,7 +101,8 @@ pub enum Output {
     Migrate(MigrationStep),
     /// Posts a claim of the current incarnation to the ledger. The driver may drop it; the shard repeats it.
     Claim(BucketClaim),
-    /// Asks the ledger for a bucket's active epoch, as an [`Input::Located`]. The driver may drop it.
+    /// Asks the ledger for a bucket's active epoch, as an [`Input::Located`]. The answer for a closed bucket is its
+    /// [`MigrationRecord::Closed`]. The driver may drop it.
     Locate(BucketId),
     /// A new checkpoint of `bucket` is readable, or the provider has left the bucket.
     Committed {

@@ -23,6 +23,9 @@ impl Bucket {
         match record {
             MigrationRecord::Opened { source, target } if target.epoch > self.info.latest_epoch => {
                 self.info.latest_epoch = target.epoch;
+                if self.is_superseded_by(&source) && !source.primaries.0.contains(&own_id) {
+                    self.retire(context);
+                }
                 if let Role::Active { successor, may_seal, .. } = &mut self.info.role {
                     (*successor, *may_seal) = (Some(target), true);
                 } else if target.primaries.0.contains(&own_id) {
@@ -38,9 +41,11 @@ impl Bucket {
                 }
             }
             MigrationRecord::Activated { target, first_checkpoint, .. }
-                if self.info.get_successor() == Some(&target) || target.epoch > self.info.latest_epoch =>
+                if self.info.get_successor() == Some(&target)
+                    || target.epoch > self.info.latest_epoch
+                    || self.is_superseded_by(&target) =>
             {
-                self.info.latest_epoch = target.epoch;
+                self.info.latest_epoch = self.info.latest_epoch.max(target.epoch);
                 if target.primaries.0.contains(&own_id) {
                     return self.activate(context, target, *first_checkpoint);
                 }
@@ -98,6 +103,11 @@ impl Bucket {
 
     pub(super) fn is_active(&self) -> bool {
         matches!(self.info.role, Role::Active { .. })
+    }
+
+    /// Returns true if this provider acts as a primary of an epoch before `activated`, which the ledger has activated.
+    fn is_superseded_by(&self, activated: &BucketRecord) -> bool {
+        self.is_active() && activated.epoch > self.info.record.epoch
     }
 
     fn activate(

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::migration::MAX_MIGRATION_STEPS_PER_TRANSACTION;
-use bucketlog_proof::{BucketId, MigrationOperation, MigrationStep, Operation};
+use bucketlog_proof::{BucketId, MigrationOperation, MigrationRecord, MigrationStep, Operation};
 use bucketlog_protocol::Input;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
@@ -40,9 +41,19 @@ pub(crate) async fn post_migration_steps(
 pub(crate) fn locate_bucket(session: &Arc<Session>, bucket: BucketId) {
     let task_session = session.clone();
     session.spawn_task("bucket lookup", async move {
-        if let Ok(Some(entry)) = task_session.node.ledger.get_bucket(bucket).await {
-            task_session.shards.send_inputs(vec![Input::Located(entry.record)], 0).await;
-        }
+        let Ok(Some(entry)) = task_session.node.ledger.get_bucket(bucket).await else { return Ok(()) };
+        // Only the last primaries' feeds have the closure, which ends any open migration.
+        let input = if entry.migration.target.is_none() && is_closed(&task_session, bucket).await {
+            Input::Migration(MigrationRecord::Closed { bucket })
+        } else {
+            Input::Located(entry.record)
+        };
+        task_session.shards.send_inputs(vec![input], 0).await;
         Ok(())
     });
+}
+
+async fn is_closed(session: &Session, bucket: BucketId) -> bool {
+    let answer = session.node.ledger.query_market(&MarketQuery::Agreement(bucket)).await;
+    matches!(answer, Ok(MarketAnswer::Agreement(Some(agreement))) if agreement.is_closed)
 }

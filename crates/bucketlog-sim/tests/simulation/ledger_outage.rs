@@ -1,6 +1,7 @@
 //! Three honest primaries while the whole ledger is down.
 
 use bucketlog_sim::client::Outcome;
+use bucketlog_sim::packet::Node;
 
 use crate::script::*;
 
@@ -65,4 +66,20 @@ fn stalled_round_is_repeated_when_a_link_returns_and_not_after_its_backoff() {
     script.power_on(B);
     script.run_for(SECOND_US);
     assert_eq!(script.find_candidate(&candidate), Some(0));
+}
+
+#[test]
+fn round_finishes_if_the_ledger_told_only_its_proposer_the_decision() {
+    let mut script = Script::start_honest();
+    [X, B].into_iter().for_each(|follower| script.cut_link(Node::Provider(follower), Node::Ledger));
+    script.providers[B].is_paused = true;
+    let request_index = script.start_write_at(A, false);
+    assert!(
+        script
+            .run_until(SECOND_US, |cluster| cluster.ledger.get_decision(&cluster.env.topology.buckets[0].id).is_some())
+    );
+    script.run_for(EXCHANGE_US);
+    script.ledger.is_available = false;
+    script.providers[B].is_paused = false;
+    assert!(matches!(script.wait_for_outcome(request_index), Outcome::Saved { .. }));
 }

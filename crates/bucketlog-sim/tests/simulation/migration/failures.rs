@@ -273,6 +273,19 @@ fn no_seal_starts_while_the_ledger_is_late() {
 }
 
 #[test]
+fn no_seal_starts_before_the_primaries_notice_that_the_ledger_has_stopped() {
+    let mut script = Script::start_for_migration();
+    script.start_migration([A, B, C]);
+    // The links to the ledger stay up, and nothing reaches it.
+    script.drop_packets(|envelope| envelope.recipient == bucketlog_sim::packet::Node::Ledger);
+    script.run_with_writes(3 * SECOND_US);
+    assert!(script.get_history().checkpoints.values().all(|checkpoint| !checkpoint.is_sealed));
+    script.heal_network();
+    script.wait_for_members([A, B, C]);
+    script.check_final_state();
+}
+
+#[test]
 fn primary_survives_the_loss_of_its_activation_record() {
     for provider in [A, C] {
         let mut script = Script::start_for_migration();

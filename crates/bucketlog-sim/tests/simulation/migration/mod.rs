@@ -3,6 +3,7 @@
 mod activation;
 mod byzantine;
 mod failures;
+mod missed_records;
 mod receipts;
 mod requests;
 

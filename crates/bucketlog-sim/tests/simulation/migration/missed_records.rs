@@ -1,0 +1,50 @@
+//! A primary of the first epoch gets only those later records that a pruned feed has.
+
+use bucketlog_proof::{BucketRecord, MigrationRecord, Primaries};
+use bucketlog_protocol::Input;
+use bucketlog_protocol::storage::Role;
+
+use super::*;
+
+fn build_record(script: &Script, epoch: u32, members: [usize; 3]) -> BucketRecord {
+    let primaries = Primaries(members.map(|index| script.env.topology.get_provider_id(index)));
+    BucketRecord { epoch, primaries, ..script.ledger.get_bucket(&script.bucket).record }
+}
+
+/// Returns the role of `A` after `records`.
+fn apply_records(script: &mut Script, records: impl IntoIterator<Item = MigrationRecord>) -> Role {
+    records.into_iter().for_each(|record| script.send_input(A, Input::Migration(record)));
+    script.run_for(EXCHANGE_US);
+    script.providers[A].disk.0.borrow().current.buckets[&script.bucket].state.info.role.clone()
+}
+
+/// Moves the bucket to `C`, `D` and `E` while the feed of `A` delivers nothing.
+fn migrate_unseen() -> Script {
+    let mut script = Script::start_for_migration();
+    script.providers[A].conditions.feed_lag_ms = 600_000;
+    script.migrate_to([C, D, E]);
+    script
+}
+
+#[test]
+fn primary_that_missed_the_end_of_its_epoch_joins_a_later_one() {
+    let mut script = migrate_unseen();
+    let (source, target) = (build_record(&script, 1, [C, D, E]), build_record(&script, 2, [A, C, D]));
+    assert_eq!(apply_records(&mut script, [MigrationRecord::Opened { source, target }]), Role::Joining { source });
+}
+
+#[test]
+fn later_abort_does_not_hide_an_activation() {
+    let mut script = migrate_unseen();
+    let (bucket, source, target) =
+        (script.bucket, build_record(&script, 0, [X, A, B]), build_record(&script, 1, [C, D, E]));
+    // A provider that leaves reads neither checkpoint.
+    let signed =
+        Box::new(script.providers[C].disk.0.borrow().current.buckets[&bucket].signed_checkpoint.clone().unwrap());
+    let records = [
+        MigrationRecord::Opened { source, target },
+        MigrationRecord::Aborted { bucket, epoch: 2, reason: AbortReason::Cancelled },
+        MigrationRecord::Activated { target, seal: signed.clone(), first_checkpoint: signed },
+    ];
+    assert_eq!(apply_records(&mut script, records), Role::Retired);
+}
