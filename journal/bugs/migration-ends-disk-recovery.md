@@ -1,15 +1,17 @@
-# A migration ends a continuing primary's recovery period early
+# A migration ended a continuing primary's recovery period early
 
-Status: open. Rank 3. Promises: E7.
+Status: fixed. Rank 3. Promises: E7.
 
 **Found by** an independent model-run test of the providers.
 
-**Symptom.** A bucket migrates to a set that keeps a primary still recovering from a disk loss. An `audit` then exits 3 and gives
-that honest provider `uncommitted` verdicts, with no loss of stake.
+**Symptom.** An honest primary was still copying after a disk loss when the bucket migrated to a set that kept it. An audit then yielded verdicts against it.
 
-**Cause.** `BucketInfo::set_role` stores the current incarnation for the incomplete log. `list_recovering_buckets` then omits the
-bucket, and `maintain_recovery` sends `FinishRecovery`.
+**Cause.** The provider ended its period once no bucket had forgotten votes. A new epoch has none, even while its log is missing.
 
-**Fix.** None has been attempted yet.
+**Fix.** A bucket also counts as recovering while the log of an active primary has not reached its epoch.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-protocol/migration-ends-disk-recovery.py).
+**Failed attempts.** None was built. Keeping the bucket's recovery open in the new epoch would make its votes wait for both peers.
+
+**Cost.** The copy of a newly activated bucket can prolong a period, within the ledger's allowance.
+
+**Test.** `activation_does_not_end_the_recovery_period_before_the_copy`. Without the fix the period has ended.

@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::SessionError;
 use crate::hook::HookFactory;
+use crate::ledger::LedgerRoute;
 use crate::metrics::ProviderMonitor;
 use crate::session::run_session;
 use crate::{ProviderConfig, RunError, metadata};
@@ -52,10 +53,11 @@ pub async fn run_provider_until(
     config.check_limits()?;
     let http_listener = bind_listener(config.http_address)?;
     let tls = TlsIdentity::new(&key, genesis.network_id());
-    let ledger = LedgerClient::new(&tls, &genesis);
+    let ledger_route = Arc::new(LedgerRoute::new(&tls, &genesis));
+    let ledger = LedgerClient::with_connector(ledger_route.clone(), &tls, &genesis);
     let admission = Admission::new(&config.admission, config.threads);
     let monitor = Arc::new(ProviderMonitor::new(admission.clone()));
-    let node = Arc::new(Node { config, key, genesis, tls, ledger, create_hook, admission, monitor });
+    let node = Arc::new(Node { config, key, genesis, tls, ledger, ledger_route, create_hook, admission, monitor });
     let _handshakes = AbortOnDropHandle::new(tokio::spawn(connect_ledger_nodes(node.clone())));
     let mut store = None;
     let result = tokio::select! {
@@ -75,6 +77,7 @@ pub(crate) struct Node {
     pub genesis: Genesis,
     pub tls: TlsIdentity,
     pub ledger: LedgerClient,
+    pub ledger_route: Arc<LedgerRoute>,
     pub create_hook: Option<HookFactory>,
     pub admission: Arc<Admission>,
     pub monitor: Arc<ProviderMonitor>,

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bucketlog_proof::recovery::BucketClaim;
 use bucketlog_proof::{BatchPosition, BucketId, MigrationStep, ProviderId};
+use bucketlog_protocol::storage::{BucketState, Role};
 use bucketlog_protocol::{Identity, Input, LogReader, StorageError};
 use bucketlog_rpc::{Routes, bind_listener, serve_callers};
 use bucketlog_store::Store;
@@ -132,6 +133,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
         feed_session.ledger_confirmation.wait_for_confirmation().await;
         ledger::follow_feed(feed_session).await
     });
+    session.spawn_task("ledger route", ledger::maintain_route(session.clone()));
     session.spawn_task("submissions", ledger::post_submissions(session.clone(), submission_receiver));
     session.spawn_task("migration steps", ledger::post_migration_steps(session.clone(), step_receiver));
     session.spawn_task("claims", ledger::post_claims(session.clone(), claim_receiver));
@@ -184,7 +186,7 @@ impl Session {
         self.error_sender.try_send(error).ok();
     }
 
-    /// Lists the buckets in which the provider may have forgotten a vote.
+    /// Lists the buckets in which the provider may have forgotten a vote, or lacks the log before its active epoch.
     pub async fn list_recovering_buckets(&self) -> Result<Vec<BucketId>, StorageError> {
         let (store, identity) = (self.store.clone(), self.identity.clone());
         run_blocking(move || {
@@ -195,6 +197,13 @@ impl Session {
             for bucket in identity.losses.buckets.keys() {
                 let state = store.load_bucket(bucket)?;
                 buckets.extend(state.is_some_and(|state| identity.needs_recovery(&state.info)).then_some(bucket));
+            }
+            // An activation makes the earlier votes irrelevant, but leaves the copy unfinished.
+            for bucket in store.list_pending_buckets() {
+                let is_copying = |state: BucketState| {
+                    matches!(state.info.role, Role::Active { .. }) && state.checkpoint.epoch < state.info.record.epoch
+                };
+                buckets.extend(store.load_bucket(&bucket)?.is_some_and(is_copying).then_some(bucket));
             }
             Ok(buckets)
         })
@@ -219,6 +228,7 @@ struct StopGuard(Arc<Session>);
 impl Drop for StopGuard {
     fn drop(&mut self) {
         self.0.cancellation.cancel();
+        self.0.node.ledger_route.close_tunnels();
         if let Err(error) = self.0.peers.save_last_batches(&self.0.store) {
             tracing::debug!(%error, "cannot save the peers' last batches");
         }

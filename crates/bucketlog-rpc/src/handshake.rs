@@ -21,7 +21,8 @@ use crate::device::DEVICE_PROTOCOL;
 use crate::link::LINK_PROTOCOL;
 use crate::server::get_node_source;
 use crate::tls::parse_binding;
-use crate::{ConnectionBudget, ConnectionHandler, LinkStream, Permit, TlsIdentity, TlsSocket};
+use crate::tunnel::TUNNEL_PROTOCOL;
+use crate::{ConnectionBudget, ConnectionHandler, LinkStream, Permit, TlsIdentity, TlsSocket, TunnelRequest};
 
 /// The estimated CPU time of accepting and closing one connection.
 const HANDSHAKE_COST: Duration = Duration::from_micros(200);
@@ -39,6 +40,7 @@ type HandshakeResult = Result<Accepted, Box<dyn Error + Send + Sync>>;
 /// Each `permit` counts the connection.
 pub(crate) enum Accepted {
     Link(LinkStream),
+    Tunnel(TunnelRequest),
     /// It needs [`Acceptor::finish_device`].
     Device {
         start: Box<StartHandshake<TcpStream>>,
@@ -88,7 +90,7 @@ impl<H: ConnectionHandler> Acceptor<H> {
     async fn complete_handshake(&self, stream: TcpStream, budget: &ConnectionBudget) -> HandshakeResult {
         stream.set_nodelay(true)?;
         let start = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), stream).await?;
-        let [is_device, is_link] = [DEVICE_PROTOCOL, LINK_PROTOCOL]
+        let [is_device, is_link, is_tunnel] = [DEVICE_PROTOCOL, LINK_PROTOCOL, TUNNEL_PROTOCOL]
             .map(|protocol| start.client_hello().alpn().is_some_and(|mut names| names.any(|name| name == protocol)));
         if is_device {
             return self.accept_device(start, budget).await;
@@ -97,6 +99,11 @@ impl<H: ConnectionHandler> Acceptor<H> {
             let (socket, tls) = start.into_stream(self.default_config.clone()).await?.into_inner();
             let peer = self.get_caller(&tls)?.ok_or("a link needs a client certificate")?;
             return Ok(Accepted::Link(LinkStream::new((socket, tls), peer)?));
+        }
+        if is_tunnel {
+            let stream = start.into_stream(self.default_config.clone()).await?;
+            let peer = self.get_caller(stream.get_ref().1)?.ok_or("a tunnel needs a client certificate")?;
+            return Ok(Accepted::Tunnel(TunnelRequest { peer, stream: stream.into() }));
         }
         let start = StartHandshake::from_parts(start.accepted, buffer_socket(start.io));
         let stream = start.into_stream(self.default_config.clone()).await?;

@@ -18,6 +18,7 @@ mod raft;
 mod server;
 mod socket;
 mod tls;
+mod tunnel;
 mod wire;
 
 /// The code generated from the `.proto` files.
@@ -48,4 +49,5 @@ pub use tls::{IDENTITY_EXTENSION_OID, TlsIdentity, parse_binding};
 pub use tonic::Status;
 pub use tonic::service::Routes;
 pub use tonic::transport::Channel;
+pub use tunnel::{TunnelRequest, open_tunnel};
 pub use wire::{Wire, encode_bytes};

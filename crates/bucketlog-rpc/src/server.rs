@@ -50,6 +50,8 @@ pub trait ConnectionHandler: Send + Sync + 'static {
 
     fn accept_link(self: Arc<Self>, _link: LinkStream) {}
 
+    fn accept_tunnel(self: Arc<Self>, _request: crate::TunnelRequest) {}
+
     /// The connection closes when the future completes.
     fn serve_device(self: Arc<Self>, _stream: TlsSocket, _budget: ConnectionBudget) -> impl Future<Output = ()> + Send {
         async {}
@@ -100,6 +102,7 @@ pub async fn serve_callers(
                     }
                     Some((address, result)) = handshakes.join_next() => match result {
                         Ok(Accepted::Link(link)) => handler.clone().accept_link(link),
+                        Ok(Accepted::Tunnel(request)) => handler.clone().accept_tunnel(request),
                         Ok(Accepted::Device { start, permit }) => {
                     let budget = permit.budget().clone();
                     let connection = serve_device(start, permit, acceptor.clone(), handler.clone());

@@ -23,6 +23,7 @@ use x509_parser::oid_registry::Oid;
 
 use crate::device::DEVICE_PROTOCOL;
 use crate::link::LINK_PROTOCOL;
+use crate::tunnel::TUNNEL_PROTOCOL;
 
 pub(crate) const HTTP2_PROTOCOL: &[u8] = b"h2";
 /// The DNS name in every certificate. It carries no meaning.
@@ -103,10 +104,10 @@ impl TlsIdentity {
         config
     }
 
-    /// Returns the configuration for HTTP/2 and links, which asks for a client certificate.
+    /// Returns the configuration for HTTP/2, links and tunnels, which asks for a client certificate.
     pub(crate) fn build_server_config(&self) -> ServerConfig {
         let mut config = self.start_server_config(self.build_verifier(None));
-        config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), LINK_PROTOCOL.to_vec()];
+        config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), LINK_PROTOCOL.to_vec(), TUNNEL_PROTOCOL.to_vec()];
         config.send_tls13_tickets = 0;
         config
     }

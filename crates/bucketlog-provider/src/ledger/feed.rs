@@ -41,6 +41,11 @@ impl FeedState {
         *self.is_current.borrow()
     }
 
+    /// Returns true if a batch has arrived within [`LEDGER_TIMEOUT`].
+    pub fn is_connected(&self) -> bool {
+        self.batch_times.lock().is_some_and(|(_, last)| last.elapsed() < LEDGER_TIMEOUT)
+    }
+
     pub fn is_late(&self, now: Instant) -> bool {
         self.batch_times.lock().is_none_or(|(_, last)| now >= last + LATE_TIMEOUT)
     }

@@ -9,6 +9,7 @@ mod migrations;
 mod missed_records;
 mod position_claim;
 mod registration;
+mod route;
 mod submissions;
 
 use bucketlog_proof::{Operation, Transaction};
@@ -22,6 +23,7 @@ pub(crate) use self::feed::{FeedState, follow_feed};
 pub(crate) use self::migrations::{MAX_QUEUED_STEPS, locate_bucket, post_migration_steps};
 pub(crate) use self::position_claim::PositionClaim;
 pub(crate) use self::registration::register_incarnation;
+pub(crate) use self::route::{LedgerRoute, maintain_route};
 pub(crate) use self::submissions::{SubmissionQueue, post_submissions};
 use crate::node::Node;
 

@@ -6,6 +6,7 @@ pub(crate) mod link;
 pub(crate) mod messages;
 mod outbox;
 mod server;
+mod tunnels;
 mod votes;
 
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use self::link::Link;
 pub(crate) use self::link::accept_link;
 pub(crate) use self::outbox::{Outbox, QueueResult};
 pub(crate) use self::server::create_server;
+pub(crate) use self::tunnels::accept_tunnel;
 use self::votes::{MAX_SAMPLED_VOTES, VoteSample};
 use crate::error::SessionError;
 use crate::metadata;
@@ -45,6 +47,7 @@ pub(crate) struct PeerTable {
     /// This provider's incarnation at the feed's position.
     own_incarnation: AtomicU32,
     fetch_slots: FetchSlots,
+    tunnel_slots: tunnels::TunnelSlots,
     /// Each peer's share of [`MAX_SAMPLED_VOTES`].
     vote_capacity: AtomicUsize,
 }
@@ -55,6 +58,7 @@ struct Peer {
     link: watch::Sender<Option<Link>>,
     /// One permit for each handshake of a link that the peer has dialed.
     handshake_slots: Arc<Semaphore>,
+    tunnel_slots: Arc<Semaphore>,
     last_batch: Mutex<LastBatch>,
     /// The number of handshakes that have read `last_batch`. It changes only under that lock.
     hello_count: AtomicU32,
@@ -118,6 +122,13 @@ impl PeerTable {
         self.peers.read().values().filter(|peer| peer.link.borrow().is_some()).count()
     }
 
+    /// Returns the ID and address of each peer with a link.
+    pub fn list_connected(&self) -> Vec<(ProviderId, String)> {
+        let peers = self.peers.read();
+        let connected = peers.values().filter(|peer| peer.link.borrow().is_some());
+        connected.map(|peer| (peer.id, peer.address.borrow().clone())).collect()
+    }
+
     pub fn save_last_batches(&self, store: &Store) -> Result<(), StorageError> {
         let take_unsaved = |peer: &Arc<Peer>| Some((peer.id, peer.last_batch.lock().take_unsaved()?));
         let batches: Vec<_> = self.peers.read().values().filter_map(take_unsaved).collect();
@@ -136,6 +147,7 @@ impl Peer {
             address: watch::Sender::new(address),
             link: watch::Sender::new(None),
             handshake_slots: Arc::new(Semaphore::new(link::MAX_INBOUND_HANDSHAKES)),
+            tunnel_slots: Arc::new(Semaphore::new(tunnels::MAX_TUNNELS_PER_PEER)),
             last_batch: Mutex::new(LastBatch::new(last_batch)),
             hello_count: AtomicU32::new(0),
             has_confirmed_disk: AtomicBool::new(false),

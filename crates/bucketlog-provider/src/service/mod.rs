@@ -53,6 +53,10 @@ impl ConnectionHandler for Session {
         crate::peer::accept_link(self, link);
     }
 
+    fn accept_tunnel(self: Arc<Self>, request: bucketlog_rpc::TunnelRequest) {
+        crate::peer::accept_tunnel(self, request);
+    }
+
     fn serve_device(self: Arc<Self>, stream: TlsSocket, budget: ConnectionBudget) -> impl Future<Output = ()> {
         device::serve_connection(self, stream, budget)
     }

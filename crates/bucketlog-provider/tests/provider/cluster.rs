@@ -26,6 +26,8 @@ pub struct Cluster {
     pub configs: [ProviderConfig; 3],
     pub keys: [SigningKey; 3],
     pub hooks: [Option<HookFactory>; 3],
+    /// The address at which each provider calls the ledger, if it differs from the genesis file's.
+    pub ledger_addresses: [Option<String>; 3],
     providers: [Option<NodeThread>; 3],
     ledger_config: LedgerConfig,
     ledger_key: SigningKey,
@@ -86,6 +88,7 @@ impl Cluster {
             configs,
             keys,
             hooks: Default::default(),
+            ledger_addresses: Default::default(),
             providers: Default::default(),
             ledger_config,
             ledger_key,
@@ -123,7 +126,10 @@ impl Cluster {
     }
 
     pub fn spawn_provider(&mut self, index: usize) {
-        let (config, key, genesis) = (self.configs[index].clone(), self.keys[index].clone(), self.genesis.clone());
+        let (config, key, mut genesis) = (self.configs[index].clone(), self.keys[index].clone(), self.genesis.clone());
+        if let Some(address) = &self.ledger_addresses[index] {
+            genesis.ledger_nodes[0].address.clone_from(address);
+        }
         let hook = self.hooks[index].clone();
         self.providers[index] = Some(NodeThread::spawn(|stop| async {
             run_provider_until(config, key, genesis, hook, stop.map(|_| Ok(()))).await.unwrap();

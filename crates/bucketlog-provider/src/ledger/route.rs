@@ -1,0 +1,126 @@
+//! Reaches the ledger through a peer while no direct connection works.
+//!
+//! A primary acts on a decision or an activation only once the ledger has told it. So one primary that reaches the ledger
+//! could otherwise stall a bucket whose other two do not. TLS still ends at the ledger, so the peer can only drop bytes.
+
+use std::collections::BTreeMap;
+use std::net::Shutdown;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+use bucketlog_proof::market::MarketQuery;
+use bucketlog_proof::{Genesis, ProviderId};
+use bucketlog_rpc::{Connector, LedgerClient, TlsIdentity, open_tunnel};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::feed::LEDGER_TIMEOUT;
+use crate::error::SessionError;
+use crate::session::Session;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time that the feed gets on a new route. A direct connection that has fallen silent takes up to 8 s to fail.
+const TRIAL_DURATION: Duration = Duration::from_secs(10);
+
+/// Opens all of a provider's connections to the ledger.
+pub(crate) struct LedgerRoute {
+    identity: TlsIdentity,
+    node_addresses: Vec<String>,
+    relay: Mutex<Option<Relay>>,
+}
+
+/// The peer that carries the tunnels. Dropping it closes them.
+struct Relay {
+    peer: ProviderId,
+    address: String,
+    /// A duplicate of the latest socket for each ledger node.
+    sockets: BTreeMap<u8, std::net::TcpStream>,
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        self.sockets.values().for_each(|socket| drop(socket.shutdown(Shutdown::Both)));
+    }
+}
+
+impl LedgerRoute {
+    pub fn new(identity: &TlsIdentity, genesis: &Genesis) -> Self {
+        let node_addresses = genesis.ledger_nodes.iter().map(|node| node.address.clone()).collect();
+        Self { identity: identity.clone(), node_addresses, relay: Mutex::default() }
+    }
+
+    pub fn is_direct(&self) -> bool {
+        self.relay.lock().is_none()
+    }
+
+    pub fn close_tunnels(&self) {
+        *self.relay.lock() = None;
+    }
+
+    async fn connect_node(&self, address: &str) -> io::Result<TcpStream> {
+        let node_index = (0..=u8::MAX).zip(&self.node_addresses).find(|(_, known)| *known == address);
+        let relay = self.relay.lock().as_ref().map(|relay| (relay.peer, relay.address.clone()));
+        let Some(((node_index, _), (peer, peer_address))) = node_index.zip(relay) else {
+            return TcpStream::connect(address).await;
+        };
+        let socket = open_tunnel(&self.identity, &peer_address, peer, node_index).await?.into_std()?;
+        let mut relay = self.relay.lock();
+        let relay = relay.as_mut().filter(|relay| relay.peer == peer);
+        let relay = relay.ok_or_else(|| io::Error::other("the route to the ledger has changed"))?;
+        relay.sockets.insert(node_index, socket.try_clone()?);
+        TcpStream::from_std(socket)
+    }
+}
+
+impl fmt::Debug for LedgerRoute {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("LedgerRoute").field("is_direct", &self.is_direct()).finish_non_exhaustive()
+    }
+}
+
+impl Connector for LedgerRoute {
+    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<TcpStream>> {
+        Box::pin(self.connect_node(address))
+    }
+}
+
+/// Tries one peer after another while the feed is silent, and returns to direct connections as soon as they work.
+pub(crate) async fn maintain_route(session: Arc<Session>) -> Result<(), SessionError> {
+    let route = &session.node.ledger_route;
+    let mut next_search_time = Instant::now() + LEDGER_TIMEOUT;
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let needs_relay = !session.feed.is_connected() && Instant::now() >= next_search_time;
+        let relay = if needs_relay { probe_random_peer(&session).await } else { None };
+        if relay.is_none() && route.is_direct() {
+            continue;
+        }
+        // This follows the peer's probe, so a ledger that has just returned causes no detour.
+        if probe_direct_route(&session).await {
+            route.close_tunnels();
+            tracing::info!("the ledger is reachable directly");
+        } else if let Some(relay) = relay {
+            tracing::warn!(peer = %relay.peer, "the ledger is unreachable, so its connections go through a peer");
+            *route.relay.lock() = Some(relay);
+            next_search_time = Instant::now() + TRIAL_DURATION;
+        }
+    }
+}
+
+/// Returns a random peer if it opens a tunnel to a random ledger node.
+async fn probe_random_peer(session: &Session) -> Option<Relay> {
+    let (peer, address) = session.peers.list_connected().choose(&mut rand::rng())?.clone();
+    let node_index = u8::try_from(rand::random_range(0..session.node.genesis.ledger_nodes.len())).ok()?;
+    timeout(PROBE_TIMEOUT, open_tunnel(&session.node.tls, &address, peer, node_index)).await.ok()?.ok()?;
+    Some(Relay { peer, address, sockets: BTreeMap::new() })
+}
+
+async fn probe_direct_route(session: &Session) -> bool {
+    let ledger = LedgerClient::new(&session.node.tls, &session.node.genesis).with_timeout(PROBE_TIMEOUT);
+    ledger.query_market(&MarketQuery::Time).await.is_ok()
+}

@@ -1,0 +1,86 @@
+//! The provider's part in migrations. A hook supplies the records and outputs for which the cluster has too few providers.
+
+use std::sync::Arc;
+
+use bucketlog_proof::audit::RecoveryKind;
+use bucketlog_proof::market::ManagementOperation;
+use bucketlog_proof::{BucketId, BucketRecord, MigrationRecord, Operation, Transaction};
+use bucketlog_protocol::message::Report;
+use bucketlog_protocol::{Input, LogReader, Message, Output};
+use bucketlog_provider::ShardHook;
+
+use crate::bucket::Bucket;
+use crate::cluster::Cluster;
+
+/// Withholds the first `Closed` record, which a former primary does not get, and looks the bucket up as that one does.
+#[derive(Default)]
+struct MissedClosure {
+    has_missed_record: bool,
+    lookup: Option<BucketId>,
+}
+
+impl ShardHook for MissedClosure {
+    fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
+        inputs.retain(|input| match input {
+            Input::Migration(MigrationRecord::Closed { bucket }) if !self.has_missed_record => {
+                (self.has_missed_record, self.lookup) = (true, Some(*bucket));
+                false
+            }
+            _ => true,
+        });
+    }
+
+    fn intercept_outputs(&mut self, outputs: &mut Vec<Output>, _: &dyn LogReader) {
+        outputs.extend(self.lookup.take().map(Output::Locate));
+    }
+}
+
+#[tokio::test]
+async fn lookup_reveals_that_a_bucket_is_deleted() {
+    let mut cluster = Cluster::new();
+    cluster.hooks[0] = Some(Arc::new(|_| Box::new(MissedClosure::default())));
+    cluster.start_all().await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket.append_blob(&cluster.connect_provider(0), "entry").await;
+    cluster.wait_for_metric(0, "entries", 1).await;
+    let operation = Operation::Management(ManagementOperation::DeleteBucket(bucket.id));
+    cluster.ledger.submit(&Transaction::sign(operation, &bucket.owner, &cluster.identity.network())).await.unwrap();
+    cluster.wait_for_metric(0, "entries", 0).await;
+}
+
+/// Stalls every copy, and activates `target` as soon as a peer reports a checkpoint.
+struct ActivationDuringCopy {
+    target: BucketRecord,
+}
+
+impl ShardHook for ActivationDuringCopy {
+    fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
+        for input in inputs {
+            if let Input::Message { message: Message::Report(Report { checkpoint: Some(signed), .. }), .. } = input {
+                let (seal, mut first_checkpoint) = (Box::new(signed.clone()), Box::new(signed.clone()));
+                (first_checkpoint.checkpoint.epoch, first_checkpoint.checkpoint.round) = (1, seal.checkpoint.round + 1);
+                *input = Input::Migration(MigrationRecord::Activated { target: self.target, seal, first_checkpoint });
+            }
+        }
+    }
+
+    fn intercept_outputs(&mut self, outputs: &mut Vec<Output>, _: &dyn LogReader) {
+        outputs.retain(|output| !matches!(output, Output::Fetch { .. }));
+    }
+}
+
+#[tokio::test]
+async fn activation_does_not_end_the_recovery_period_before_the_copy() {
+    let mut cluster = Cluster::start().await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket.append_blob(&cluster.connect_provider(0), "entry").await;
+    cluster.stop_provider(0);
+    std::fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
+    let (owner, primaries) = (bucket.owner.public_key(), cluster.get_primaries());
+    let target = BucketRecord { bucket: bucket.id, owner, epoch: 1, primaries };
+    cluster.hooks[0] = Some(Arc::new(move |_| Box::new(ActivationDuringCopy { target })));
+    cluster.spawn_provider(0);
+    cluster.wait_for_metric(0, "stuck_buckets", 1).await;
+    let status = cluster.ledger.get_audit_status(primaries.0[0], None).await.unwrap();
+    assert_eq!(status.recovery.map(|period| period.kind), Some(RecoveryKind::DiskLoss));
+}
