@@ -1,14 +1,19 @@
-# A minimal payment restores the whole grace period
+# One billing period buys a whole new grace period
 
-Status: open. Rank 4.
+Status: fixed. Rank 4. Promises: none.
 
 **Found by** an independent model-run test of the ledger's rules.
 
 **Symptom.** An owner runs `fund --term 1s` shortly before each grace period ends. Providers must keep the bucket for another 30
 days, for 1/720 of the price by default.
 
-**Cause.** `set_term` starts the term at the current period, and `get_kept_period` adds a full grace period to any term.
+**Cause.** A term starts at the current period, and any term has a full grace period.
 
-**Fix.** None has been attempted yet.
+**Fix.** A renewal in the grace period buys at least as many periods as have passed since the term ended, up to 30 days.
 
-**Test.** [An expected failure](../../tests/known-bugs/4-rules/grace-period-restarts-for-one-period.py).
+**Failed attempts.** Counting from the end of a term that the owner had shortened raised what the payer paid.
+
+**Cost.** A late renewal can cost more than its `--term`; `--dry-run` and `--max-cost` show and bound that. The payer's monthly
+limit still comes first, so an owner whose second account is the payer of a smaller plan can renew for less.
+
+**Test.** `renewal_in_the_grace_period_buys_as_many_days_as_it_has_used`.

@@ -1,13 +1,17 @@
-# Credits sent to an account's first key are stranded after two rotations
+# A second key rotation strands credits that reach the first key
 
-Status: open. Rank 3. Promises: C11.
+Status: fixed. Rank 3. Promises: C11.
 
 **Found by** an independent model-run test of the ledger's rules.
 
 **Symptom.** After rotations from key A to B to C, somebody sends credits to A. `take-over` exits 1 for both B and C.
 
-**Cause.** `take_over_account` requires the sender to be the direct successor and also the current key.
+**Cause.** `take_over_account` required the sender to be the direct successor and also the current key.
 
-**Fix.** None has been attempted yet.
+**Fix.** The current key collects from any former key.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-rules/second-rotation-strands-credits.py).
+**Failed attempts.** None.
+
+**Cost.** None.
+
+**Test.** `each_successor_gets_the_credits_and_roles_and_the_retired_keys_lose_them`.

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bucketlog_proof::market::{
-    MONTH_MS, MarketAction, MarketAnswer, MarketOperation, MarketQuery, Plan, Purchase, RENEWAL_NONCE_WINDOW, Renewal,
+    MONTH_MS, MarketAction, MarketAnswer, MarketOperation, MarketQuery, Purchase, RENEWAL_NONCE_WINDOW, Renewal,
     RenewalQuote,
 };
 use bucketlog_proof::random::generate_u64;
@@ -55,11 +55,9 @@ impl Client {
     ) -> Result<(), Error> {
         let next_nonce = AtomicU64::new(self.get_account(sender.public_key()).await?.nonce);
         let mut budget = renewal.purchase.max_cost;
-        // A larger plan's minimum term counts from the purchase, which may be in a later billing period than its quote.
-        let margin_ms = match renewal.purchase.min_plan == Plan::default() {
-            true => 0,
-            false => u64::from(self.genesis().market.billing_period_ms.get()) + MAX_QUOTE_AGE_MS,
-        };
+        // The minimum term of a larger plan or a late renewal counts from the purchase, which may be in a later billing
+        // period than its quote.
+        let margin_ms = u64::from(self.genesis().market.billing_period_ms.get()) + MAX_QUOTE_AGE_MS;
         let get_max_cost = |quote: &RenewalQuote| quote.cost + quote.monthly_cost * margin_ms / MONTH_MS;
         let renewals = self.stream_quotes(sender.public_key(), renewal).map_ok(|(buckets, quotes)| {
             let max_cost = quotes.iter().flatten().map(get_max_cost).sum::<Credits>().min(budget);

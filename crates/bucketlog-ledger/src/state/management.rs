@@ -190,7 +190,7 @@ impl<S: Store> View<'_, S> {
             && self.get_payer(bucket)? != Some(*account))
     }
 
-    /// Like [`Self::list_account_buckets`], without the buckets that the account has not agreed to pay for.
+    /// Like [`Self::list_account_buckets`], without replaced buckets and those that the account has not agreed to pay for.
     pub(super) fn list_accepted_buckets(
         &self,
         filter: &BucketFilter,
@@ -198,7 +198,9 @@ impl<S: Store> View<'_, S> {
     ) -> Result<BucketPage, StoreError> {
         let mut page = self.list_account_buckets(filter, first_bucket)?;
         for bucket in std::mem::take(&mut page.buckets) {
-            page.buckets.extend((!self.is_awaiting_acceptance(&bucket, &filter.account)?).then_some(bucket));
+            let is_skipped =
+                self.is_awaiting_acceptance(&bucket, &filter.account)? || self.has_open_successor(&bucket)?;
+            page.buckets.extend((!is_skipped).then_some(bucket));
         }
         Ok(page)
     }

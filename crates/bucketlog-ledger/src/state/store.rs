@@ -118,6 +118,7 @@ pub(crate) enum TableId {
     UnacceptedDelegations = 108,
     WaivedDeposits = 109,
     ClosureTimes = 110,
+    Reservations = 111,
     ReplacedBuckets = 120,
     Replacements = 121,
     MarketConfig = 200,

@@ -10,7 +10,7 @@ use crate::harness::*;
 use crate::management::{MANAGER, create_delegation};
 use crate::payer::MONTHLY_COST;
 
-fn list_accepted_buckets(harness: &Harness, account: PublicKey) -> Vec<BucketId> {
+pub fn list_accepted_buckets(harness: &Harness, account: PublicKey) -> Vec<BucketId> {
     let query = MarketQuery::AcceptedBuckets(BucketFilter::new(account), BucketId([0; 32]));
     match harness.view().answer_market_query(&query) {
         Ok(MarketAnswer::AccountBuckets(page)) => page.buckets,
@@ -125,4 +125,61 @@ fn manager_does_not_use_up_the_owners_migrations() {
         harness.request_as(MANAGER, None).unwrap();
     }
     assert_eq!(harness.request_as(OWNER, Some([4, 1, 2])), Ok(257));
+}
+
+#[test]
+fn refund_is_what_each_account_has_paid_for_the_remaining_days() {
+    // The owner's plan costs 5 times as much, so it also pays for the payer's 31 days.
+    for (quota_gib, day_count, expected_days) in [(0, 10, [20, 69]), (0, 40, [0, 59]), (7, 10, [20, 20 * 4 + 69 * 5])] {
+        let mut harness = Harness::with_bucket();
+        harness.execute_action(OWNER, MarketAction::Purchase(create_purchase(0, quota_gib, 100))).unwrap();
+        harness.advance_days(day_count);
+        let balances = [PAYER, OWNER].map(|account| harness.get_balance(account));
+        harness.delete_bucket(OWNER, 0).unwrap();
+        let refunds = [harness.get_balance(PAYER) - balances[0], harness.get_balance(OWNER) - balances[1]];
+        assert_eq!(refunds, expected_days.map(|count| DAILY_RATE * 3 * count));
+    }
+}
+
+#[test]
+fn refunded_credits_do_not_count_as_prepaid() {
+    for sender in [PAYER, OWNER] {
+        let mut harness = Harness::with_offers();
+        let set_prices = |harness: &mut Harness, factor| {
+            (0..3).for_each(|index| harness.publish_offer(index, create_offer(factor, 10)).unwrap());
+        };
+        set_prices(&mut harness, 2);
+        harness.create_buckets(PAYER, 0..1, [0, 1, 2]);
+        harness.pay_until(90).unwrap();
+        set_prices(&mut harness, 1);
+        assert_eq!(harness.renew_buckets(sender, create_purchase(0, 0, 100), Some(MONTHLY_COST * 2)), [Ok(())]);
+        set_prices(&mut harness, 2);
+        assert_eq!(harness.renew_buckets(PAYER, create_purchase(0, 0, 110), Some(MONTHLY_COST * 2)), [Ok(())]);
+        assert_eq!(harness.get_end_day(0), 110);
+    }
+}
+
+#[test]
+fn renewal_in_the_grace_period_buys_as_many_days_as_it_has_used() {
+    let mut harness = Harness::with_bucket();
+    harness.advance_days(31 + 20);
+    assert_eq!((harness.pay_until(52), harness.get_end_day(0)), (Ok(DAILY_RATE * 3 * 20), 71));
+}
+
+#[test]
+fn plan_from_free_providers_reserves_capacity_elsewhere_only_for_twice_the_paid_days() {
+    let mut harness = Harness::with_offers();
+    (0..3).for_each(|index| harness.publish_offer(index, create_offer(0, 10)).unwrap());
+    harness.create_buckets(OWNER, 0..1, [0, 1, 2]);
+    harness.execute_action(OWNER, MarketAction::Purchase(create_purchase(0, 10, 0))).unwrap();
+    harness.request_migration(1, Some([3, 4, 5])).unwrap();
+    assert_eq!(harness.get_listing(3).reserved_bytes, 0);
+    harness.finish_migration(0);
+    assert_eq!(harness.get_listing(3).reserved_bytes, 0);
+    harness.execute_action(OWNER, MarketAction::Purchase(create_purchase(0, 0, 2))).unwrap();
+    for (day_count, expected) in [(3, 10 * GIB), (1, 0)] {
+        harness.advance_days(day_count);
+        assert_eq!(harness.get_listing(3).reserved_bytes, expected);
+    }
+    assert!(harness.get_agreement(0).is_kept());
 }

@@ -1,8 +1,10 @@
 //! Random operations create and destroy no credits, and providers' totals always match the agreements.
 
+use std::collections::BTreeMap;
+
 use bucketlog_ledger::state::{BucketEntry, VerifiedMigrationRequest};
 use bucketlog_proof::market::{DAY_MS, MarketAction, MarketConfig};
-use bucketlog_proof::{Credits, MigrationStep};
+use bucketlog_proof::{Credits, MigrationStep, PublicKey};
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
@@ -15,6 +17,7 @@ use crate::migration::create_seal;
 const SEED_COUNT: u64 = 200;
 const STEP_COUNT: usize = 200;
 const BUCKET_COUNT: u32 = 12;
+const BUYERS: [PublicKey; 3] = [PAYER, OWNER, MANAGER];
 
 #[test]
 fn credits_are_conserved() {
@@ -63,6 +66,97 @@ fn credits_are_conserved_through_disputes_and_challenges() {
     ] {
         assert!(history.contains(name), "no seed produced the record {name}");
     }
+}
+
+/// What the buyers of bucket 0 have paid, according to their balances alone.
+#[derive(Default)]
+struct PaymentModel {
+    net_payments: [Credits; 3],
+    /// What each buyer has paid for each day. It holds only while no price changes.
+    days: BTreeMap<u64, [Credits; 3]>,
+}
+
+impl PaymentModel {
+    /// Runs `step`, in which only the buyer `sender_index` may pay, and at most `max_cost`. Returns the refunds.
+    fn check_step(
+        &mut self,
+        harness: &mut Harness,
+        (sender_index, max_cost): (usize, Credits),
+        step: impl FnOnce(&mut Harness),
+    ) -> [Credits; 3] {
+        let balances = BUYERS.map(|account| harness.get_balance(account));
+        step(harness);
+        let refunds = std::array::from_fn(|index| {
+            let balance = harness.get_balance(BUYERS[index]);
+            let (cost, refund) = (balances[index].saturating_sub(balance), balance.saturating_sub(balances[index]));
+            assert!(cost <= if index == sender_index { max_cost } else { Credits::ZERO }, "buyer {index} paid {cost}");
+            assert!(refund <= self.net_payments[index], "buyer {index} got {refund}");
+            self.net_payments[index] = self.net_payments[index] + cost - refund;
+            refund
+        });
+        let days = harness.get_day()..harness.get_end_day(0);
+        let daily_cost = harness.get_agreement(0).escrow / days.end.saturating_sub(days.start).max(1);
+        for day in days {
+            let payments = self.days.entry(day).or_default();
+            payments[sender_index] += daily_cost.saturating_sub(payments.iter().copied().sum());
+        }
+        refunds
+    }
+}
+
+impl Harness {
+    fn get_day(&self) -> u64 {
+        (self.time_ms - START_TIME_MS) / DAY_MS
+    }
+}
+
+#[test]
+fn each_buyer_pays_within_its_limits_and_is_refunded_its_own_payments() {
+    let mut refund_counts = [0; 3];
+    for seed in 0..2 * SEED_COUNT {
+        println!("seed {seed}");
+        let (mut harness, mut random) = (Harness::with_offers(), StdRng::seed_from_u64(seed));
+        let (mut model, has_fixed_prices) = (PaymentModel::default(), seed % 2 == 0);
+        model.check_step(&mut harness, (0, DAILY_RATE * 3 * 31), |harness| {
+            _ = harness.create_buckets(PAYER, 0..1, [0, 1, 2])
+        });
+        harness.delegate_bucket(0, 1, create_delegation(None)).unwrap();
+        for _ in 0..30 {
+            let (sender_index, index) = (random.random_range(0..3), random.random_range(0..PROVIDER_COUNT));
+            let mut purchase =
+                create_purchase(0, random.random_range(0..3), harness.get_day() + random.random_range(0..200));
+            purchase.max_cost = Credits::from_millis(random.random_range(0..2000));
+            let limit = Credits::from_millis(random.random_range(0..400));
+            // A larger plan is bought for at least 30 days.
+            let day_count = ((purchase.min_paid_until_ms - harness.time_ms) / DAY_MS).max(30);
+            let day_count = day_count.max(harness.get_end_day(0).saturating_sub(harness.get_day()));
+            let action_index = random.random_range(0..8);
+            let max_cost = match action_index {
+                0..3 => purchase.max_cost.min((limit / 30 + Credits(3)) * day_count),
+                3 => purchase.max_cost,
+                _ => Credits::ZERO,
+            };
+            model.check_step(&mut harness, (sender_index, max_cost), |harness| match action_index {
+                0..3 => _ = harness.renew_buckets(BUYERS[sender_index], purchase, Some(limit)),
+                3 => _ = harness.execute_action(BUYERS[sender_index], MarketAction::Purchase(purchase)),
+                4 if !has_fixed_prices => {
+                    harness.publish_offer(index, create_offer(random.random_range(0..4), 10)).unwrap()
+                }
+                5 | 6 => advance_migration(harness, &mut random, 0),
+                _ => harness.advance_days(random.random_range(1..40)),
+            });
+        }
+        let refunds =
+            model.check_step(&mut harness, (0, Credits::ZERO), |harness| _ = harness.delete_bucket(OWNER, 0).unwrap());
+        for (index, refund) in refunds.into_iter().enumerate().filter(|_| has_fixed_prices) {
+            let expected: Credits =
+                model.days.range(harness.get_day() + 1..).map(|(_, payments)| payments[index]).sum();
+            assert!(refund.0.abs_diff(expected.0) < 100, "buyer {index} got {refund}, expected {expected}");
+            refund_counts[index] += u32::from(refund > Credits::ZERO);
+        }
+        check_final_supply(&mut harness);
+    }
+    assert!(refund_counts.iter().all(|count| *count > 20), "{refund_counts:?}");
 }
 
 /// Lets all terms end, and settles each provider.
@@ -167,9 +261,12 @@ fn check_totals(harness: &Harness) {
             bucket_count += u64::from(index.is_some() && !agreement.is_closed);
             assert!(!(agreement.is_closed && agreement.is_kept()));
             let is_joining = entry.migration.target.is_some_and(|target| target.primaries.0.contains(&listing.id()));
-            if (index.is_some() || is_joining) && agreement.is_kept() {
-                reserved_bytes += agreement.plan.quota_bytes;
-            }
+            let is_reserved = view.list_reserving_providers(&entry.record).unwrap().contains(&listing.id());
+            // Only a bucket that has moved, or is moving, may lose its reservation in its grace period.
+            let must_reserve = agreement.is_paid() || entry.record.epoch == 0;
+            assert!(is_reserved || !(index.is_some() && agreement.is_kept() && must_reserve));
+            assert!(!is_reserved || ((index.is_some() || is_joining) && agreement.is_kept()));
+            reserved_bytes += if is_reserved { agreement.plan.quota_bytes } else { 0 };
         }
         assert_eq!((listing.monthly_income, listing.reserved_bytes), (rate * 30, reserved_bytes));
         assert_eq!(listing.custody.primary_count, bucket_count);

@@ -178,10 +178,9 @@ fn only_the_owner_deletes_and_each_party_gets_its_payment_back() {
     }
     (0..2).for_each(|_| _ = harness.delete_bucket(OWNER, 0).unwrap());
     assert!(harness.get_agreement(0).is_closed);
-    // The primaries' last day is paid from both shares of the 100 days.
     assert_eq!(
         [PAYER, OWNER].map(|account| harness.get_balance(account)),
-        [31, 69].map(|day_count| INITIAL_BALANCE - DAILY_RATE * 3 * day_count / 100)
+        [INITIAL_BALANCE - DAILY_RATE * 3, INITIAL_BALANCE]
     );
 }
 

@@ -68,3 +68,23 @@ fn deleted_bucket_gets_a_successor_and_is_never_one() {
     );
     assert_eq!(harness.list_successors(), [Some(2), None, None]);
 }
+
+#[test]
+fn replaced_bucket_is_renewed_in_bulk_only_if_the_current_one_is_deleted() {
+    let mut harness = Harness::with_three_buckets();
+    let is_renewed = |harness: &Harness| {
+        let buckets = crate::consent::list_accepted_buckets(harness, PAYER);
+        [0, 1, 2].map(|index| buckets.contains(&get_bucket_id(index)))
+    };
+    assert!(harness.try_step(OWNER, 0, 0, Fence { is_enforced: true }));
+    assert_eq!(is_renewed(&harness), [true; 3]);
+    for index in 0..2 {
+        let generation = harness.get_replacement_state(index).generation;
+        assert!(harness.try_step(OWNER, index, generation, Commit { target_index: index + 1 }));
+    }
+    assert_eq!(is_renewed(&harness), [false, false, true]);
+    harness.delete_bucket(OWNER, 1).unwrap();
+    assert_eq!(is_renewed(&harness), [false, false, true]);
+    harness.delete_bucket(OWNER, 2).unwrap();
+    assert_eq!(is_renewed(&harness), [true, false, false]);
+}

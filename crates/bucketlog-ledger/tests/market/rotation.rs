@@ -27,6 +27,9 @@ fn each_successor_gets_the_credits_and_roles_and_the_retired_keys_lose_them() {
         assert!(harness.create_buckets(key, 1..2, [0, 1, 2]).remove(0).unwrap().contains("retired"));
     }
     harness.execute_action(KEYS[1], MarketAction::TakeOver { predecessor: KEYS[0] }).unwrap_err();
+    harness.execute_action(KEYS[2], MarketAction::TakeOver { predecessor: KEYS[0] }).unwrap();
+    assert_eq!(KEYS.map(|key| harness.get_balance(key)), [Credits::ZERO, MIN_STAKE, balance + MIN_STAKE]);
+    let balance = balance + MIN_STAKE;
 
     assert_eq!(harness.list_buckets(BucketFilter::new(KEYS[2])), [bucket]);
     harness.execute_action(KEYS[2], renewal).unwrap();

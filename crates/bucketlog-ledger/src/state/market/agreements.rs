@@ -12,6 +12,7 @@ use super::MarketRejection;
 use super::escrow::EscrowBatch;
 use super::listings::Load;
 use super::purchases::{PAYER_TERMS, get_monthly_cost};
+use super::reservations::Reservation;
 use crate::state::store::{Table, TableId};
 use crate::state::{ApplyError, Ledger, RulesVersion, Store, StoreError, Summary, View};
 
@@ -46,8 +47,11 @@ pub(super) struct AgreementRow {
     /// In the order of the bucket's primaries.
     pub prices: [Prices; 3],
     /// The target of the open migration, with its prices when the migration opened.
-    target: Option<Box<(Primaries, [Prices; 3])>>,
+    pub target: Option<Box<(Primaries, [Prices; 3])>>,
     pub is_closed: bool,
+    /// It has a table of its own, which [`View::load_agreement`] reads.
+    #[borsh(skip)]
+    pub reservation: Reservation,
 }
 
 /// A current or retired key of a bucket's payer, and the ledger time at which its paid term ends.
@@ -72,7 +76,7 @@ impl AgreementRow {
     }
 
     /// Lists each provider's share, with the billing period at whose start it ends. Payments end with the term, and
-    /// capacity stays reserved through the grace period.
+    /// capacity stays reserved through the grace period, or as long as the [`Reservation`] lasts.
     pub fn list_loads(
         &self,
         config: &MarketConfig,
@@ -85,7 +89,11 @@ impl AgreementRow {
         let joiners = self.target.iter().flat_map(|target| target.0.0).filter(|member| !primaries.0.contains(member));
         let capacity =
             Load { rate: Credits::ZERO, reserved_bytes: if self.is_closed { 0 } else { self.plan.quota_bytes } };
-        payments.chain(primaries.0.into_iter().chain(joiners).map(move |provider| (provider, kept_period, capacity)))
+        let Reservation { end_period, joining_end_period } = self.reservation;
+        let [end_period, joining_end_period] =
+            [end_period, joining_end_period].map(|end| end.unwrap_or(kept_period).min(kept_period));
+        let reservations = primaries.0.into_iter().map(move |provider| (provider, end_period, capacity));
+        payments.chain(reservations).chain(joiners.map(move |provider| (provider, joining_end_period, capacity)))
     }
 
     pub fn check_open(&self, bucket: BucketId) -> Result<(), MarketRejection> {
@@ -155,6 +163,7 @@ impl<S: Store> Ledger<S> {
             prices,
             target: None,
             is_closed: false,
+            reservation: Reservation::default(),
         };
         // The current period has partly passed.
         row.set_term(&self.summary, plan, count_periods(config, config.initial_term_ms) + 1);
@@ -232,6 +241,7 @@ impl<S: Store> Ledger<S> {
                 None => row.count_paid_periods(view.summary),
             };
             row.set_term(view.summary, row.plan, period_count);
+            row.reservation.end_period = Some(0);
         }
         let view = self.view();
         for provider in source.primaries.0.iter().filter(|provider| !primaries.0.contains(provider)) {
@@ -320,8 +330,13 @@ impl<S: Store> View<'_, S> {
         Ok(self.get_agreement(bucket)?.map(|agreement| agreement.payer))
     }
 
+    pub(super) fn load_agreement(&self, bucket: &BucketId) -> Result<AgreementRow, StoreError> {
+        let row = self.resolve_payer(AGREEMENTS.get_required(self.store, bucket)?)?;
+        Ok(AgreementRow { reservation: self.load_reservation(bucket)?, ..row })
+    }
+
     /// Gives `row` the current key of its payer.
-    pub(super) fn resolve_payer(&self, row: AgreementRow) -> Result<AgreementRow, StoreError> {
+    fn resolve_payer(&self, row: AgreementRow) -> Result<AgreementRow, StoreError> {
         Ok(AgreementRow { payer: self.get_current_key(&row.payer)?, ..row })
     }
 
@@ -353,7 +368,7 @@ impl<S: Store> View<'_, S> {
     /// Starts a batch without the agreement of `record`, which the caller changes and adds again. Also returns its
     /// escrow.
     fn reopen_agreement(&self, record: &BucketRecord) -> Result<(EscrowBatch, AgreementRow, Credits), StoreError> {
-        let row = self.resolve_payer(AGREEMENTS.get_required(self.store, &record.bucket)?)?;
+        let row = self.load_agreement(&record.bucket)?;
         let mut batch = EscrowBatch::default();
         let escrow = batch.remove_agreement(self, &record.primaries, &row)?;
         Ok((batch, row, escrow))

@@ -22,6 +22,8 @@ pub(in crate::state) struct EscrowBatch {
     shares: BTreeMap<BucketId, Shares>,
     /// What each account gets back from agreements whose escrow shrank.
     refunds: BTreeMap<PublicKey, Credits>,
+    /// The part of them that each bucket's payer and managers get.
+    prepayment_refunds: BTreeMap<BucketId, Credits>,
     /// The growth of the other agreements' escrow, which the caller takes from an account.
     pub(super) cost: Credits,
     /// True if no bucket's limits or primaries change, so that no record is needed.
@@ -47,9 +49,10 @@ impl EscrowBatch {
         view: &View<'_, impl Store>,
         bucket: BucketId,
         primaries: Primaries,
-        row: AgreementRow,
+        mut row: AgreementRow,
         old_escrow: Credits,
     ) -> Result<(), StoreError> {
+        row.update_reservation(view.summary);
         self.change_loads(view, &primaries, &row, true)?;
         let escrow = row.get_escrow(view.summary);
         self.cost += escrow.saturating_sub(old_escrow);
@@ -73,8 +76,20 @@ impl EscrowBatch {
             return self.add_agreement(view, record.bucket, primaries, row, old_escrow);
         }
         let mut shares = view.load_shares(record, old_row)?;
-        shares.add_payment(sender, escrow.saturating_sub(old_escrow));
-        shares.reduce_to(escrow).into_iter().for_each(|(account, amount)| self.add_refund(account, amount));
+        if row.is_closed {
+            shares.consume_amount(escrow);
+        } else if escrow > old_escrow {
+            // A positive `old_escrow` is what the shares add up to.
+            let paid_count = if old_escrow > Credits::ZERO { old_row.count_paid_periods(view.summary) } else { 0 };
+            let repriced_escrow = (row.get_rate(&view.summary.market.config) * paid_count).clamp(old_escrow, escrow);
+            shares.add_payment(sender, repriced_escrow - old_escrow, escrow - repriced_escrow);
+        }
+        for (account, amount) in shares.take_amount(old_escrow.saturating_sub(escrow)) {
+            self.add_refund(account, amount);
+            if account == row.payer || account != record.owner {
+                *self.prepayment_refunds.entry(record.bucket).or_default() += amount;
+            }
+        }
         self.shares.insert(record.bucket, shares);
         self.add_agreement(view, record.bucket, primaries, row, old_escrow.min(escrow))
     }
@@ -141,8 +156,12 @@ impl<S: Store> Ledger<S> {
                 EXPIRIES.put(&mut self.store, &key, &(period, load));
             }
         }
+        for (bucket, refund) in batch.prepayment_refunds {
+            self.reduce_prepayment(&bucket, refund)?;
+        }
         for (bucket, primaries, row) in batch.agreements {
             AGREEMENTS.put(&mut self.store, &bucket, &row);
+            self.save_reservation(&bucket, &row.reservation)?;
             if let Some(shares) = batch.shares.get(&bucket) {
                 self.save_shares(&bucket, &row, shares)?;
             }

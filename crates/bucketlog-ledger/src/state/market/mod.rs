@@ -8,6 +8,7 @@ mod escrow;
 mod listings;
 mod purchases;
 mod replacement;
+mod reservations;
 mod rotation;
 mod shares;
 mod successors;

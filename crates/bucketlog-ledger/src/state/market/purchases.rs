@@ -15,7 +15,7 @@ use bucketlog_proof::market::{
 use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, PublicKey};
 
 use super::MarketRejection;
-use super::agreements::{AGREEMENTS, AgreementRow, count_periods};
+use super::agreements::{AgreementRow, count_periods};
 use super::escrow::EscrowBatch;
 use crate::state::store::{Table, TableId};
 use crate::state::{
@@ -62,7 +62,11 @@ impl PayerTerms {
 
     /// Returns what the payer has paid for the current and later billing periods.
     pub fn get_prepaid(&self, summary: &Summary) -> Credits {
-        self.rate * self.end_period.saturating_sub(summary.get_billing_period())
+        self.rate * self.count_paid_periods(summary)
+    }
+
+    pub fn count_paid_periods(&self, summary: &Summary) -> u64 {
+        self.end_period.saturating_sub(summary.get_billing_period())
     }
 }
 
@@ -136,6 +140,16 @@ impl<S: Store> Ledger<S> {
             _ => return Ok(()),
         };
         PAYER_TERMS.put(&mut self.store, bucket, &terms);
+        Ok(())
+    }
+
+    /// Lets later purchases pay `refund` again, which the payer or a manager has got back.
+    pub(super) fn reduce_prepayment(&mut self, bucket: &BucketId, refund: Credits) -> Result<(), StoreError> {
+        if let Some(terms) = PAYER_TERMS.get(&self.store, bucket)? {
+            let prepaid = terms.get_prepaid(&self.summary).saturating_sub(refund);
+            let rate = Credits(prepaid.0.div_ceil(terms.count_paid_periods(&self.summary).max(1).into()));
+            PAYER_TERMS.put(&mut self.store, bucket, &PayerTerms { rate, ..terms });
+        }
         Ok(())
     }
 
@@ -220,7 +234,7 @@ impl<S: Store> View<'_, S> {
     ) -> Result<Extension, ApplyError> {
         let config = &self.summary.market.config;
         let (record, _) = self.find_active_epoch(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?;
-        let old_row = self.resolve_payer(AGREEMENTS.get_required(self.store, &bucket)?)?;
+        let old_row = self.load_agreement(&bucket)?;
         old_row.check_open(bucket)?;
         let is_manager = ![old_row.payer, record.owner].contains(sender);
         if is_manager && self.get_delegation(&bucket)?.is_none_or(|delegation| delegation.manager != *sender) {
@@ -233,11 +247,16 @@ impl<S: Store> View<'_, S> {
         plan.check_limits()?;
         // The grace period reserves the plan for free, so a larger plan is first paid for about as long.
         let (is_version_3, period) = (self.summary.rules >= RulesVersion::V3, self.summary.get_billing_period());
-        let min_end_period = match is_version_3 && plan != old_row.plan {
-            true => period + count_periods(config, config.grace_period_ms.clamp(1, MONTH_MS)),
-            false => 0,
-        };
-        let requested_period = min_end_period.max(count_periods(config, purchase.min_paid_until_ms));
+        let grace_count = count_periods(config, config.grace_period_ms.clamp(1, MONTH_MS));
+        let min_end_period = if is_version_3 && plan != old_row.plan { period + grace_count } else { 0 };
+        let mut requested_period = min_end_period.max(count_periods(config, purchase.min_paid_until_ms));
+        // A renewal starts a new grace period, so it is at least as long as the used part of the last one.
+        if is_version_3 && requested_period > period && old_row.end_period < period {
+            // A payer does not pay for the part that another account has caused by shortening the term.
+            let terms = PAYER_TERMS.get(self.store, &bucket)?.filter(|_| *sender != record.owner);
+            let used_count = period.saturating_sub(old_row.end_period.max(terms.map_or(0, |terms| terms.end_period)));
+            requested_period = requested_period.max(period + grace_count.min(used_count));
+        }
         let end_period = old_row.end_period.max(requested_period);
         let period_count = end_period.saturating_sub(self.summary.get_billing_period());
         if period_count > count_periods(config, MAX_TERM_MS) {
@@ -336,8 +355,11 @@ impl<S: Store> View<'_, S> {
         if (is_reserved || self.summary.rules >= RulesVersion::V3) && plan.quota_bytes == row.plan.quota_bytes {
             return Ok(());
         }
-        for (provider, _, load) in row.list_loads(config, &record.primaries).filter(|item| item.2.reserved_bytes > 0) {
+        for (provider, end_period, load) in
+            row.list_loads(config, &record.primaries).filter(|item| item.2.reserved_bytes > 0)
+        {
             let listing = batch.load_listing(self, &provider)?;
+            let is_reserved = self.summary.get_billing_period() < end_period;
             let other_bytes = listing.load.reserved_bytes - if is_reserved { load.reserved_bytes } else { 0 };
             let offer = listing.offer.as_ref().ok_or(Ineligibility::NoOffer);
             let result = offer.and_then(|offer| offer.check_capacity(other_bytes, plan.quota_bytes));

@@ -11,6 +11,9 @@ use crate::state::{ApplyError, Ledger, Rejection, RulesVersion, Store, StoreErro
 
 const REPLACEMENTS: Table<BucketId, ReplacementState> = Table::new(TableId::Replacements);
 
+/// The most successors of one bucket that a query follows.
+const MAX_SUCCESSOR_DEPTH: usize = 16;
+
 impl<S: Store> Ledger<S> {
     /// Only a bucket without a successor gets one, and its target then has none, so successors form no cycle.
     pub(super) fn advance_replacement(
@@ -83,6 +86,17 @@ impl<S: Store> Ledger<S> {
 impl<S: Store> View<'_, S> {
     pub fn get_replacement_state(&self, bucket: &BucketId) -> Result<ReplacementState, StoreError> {
         Ok(REPLACEMENTS.get(self.store, bucket)?.unwrap_or_default())
+    }
+
+    /// Returns true if another bucket has replaced `bucket`, and the current one of its successors is not deleted.
+    pub(in crate::state) fn has_open_successor(&self, bucket: &BucketId) -> Result<bool, StoreError> {
+        let mut current = *bucket;
+        for _ in 0..MAX_SUCCESSOR_DEPTH {
+            let Some(index) = REPLACED_BUCKETS.get(self.store, &current)? else { break };
+            let Some((record, _)) = self.find_active_epoch(&current)? else { break };
+            current = BucketId::derive(&record.owner, index);
+        }
+        Ok(current != *bucket && self.get_agreement(&current)?.is_some_and(|agreement| !agreement.is_closed))
     }
 
     /// Returns true if primaries must learn the decisions of `bucket` from their feeds, in which its fence is earlier.

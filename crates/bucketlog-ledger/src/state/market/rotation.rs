@@ -33,12 +33,15 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
-    /// A repeat moves the credits that `predecessor` has received since.
+    /// A repeat moves the credits that `predecessor`, any former key of the account, has received since.
     pub(super) fn take_over_account(&mut self, sender: &PublicKey, predecessor: &PublicKey) -> Result<(), ApplyError> {
-        if self.view().get_successor(predecessor)? != Some(*sender) {
+        let is_repeat = sender != predecessor && self.view().get_current_key(predecessor)? == *sender;
+        if self.view().get_successor(predecessor)? != Some(*sender)
+            && !(is_repeat && self.summary.rules >= RulesVersion::V3)
+        {
             return Err(MarketRejection::NotSuccessor { predecessor: *predecessor }.into());
         }
-        if self.view().get_current_key(predecessor)? != *sender {
+        if !is_repeat {
             self.check_successor(predecessor, sender)?;
             let first_key = FIRST_KEYS.get(&self.store, predecessor)?.unwrap_or(*predecessor);
             FIRST_KEYS.put(&mut self.store, predecessor, &first_key);

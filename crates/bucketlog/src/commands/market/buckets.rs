@@ -68,6 +68,16 @@ pub async fn renew_buckets(
     buckets.retain(|bucket| skipped_buckets.binary_search(bucket).is_err());
     unaccepted_buckets
         .retain(|bucket| [&buckets, &skipped_buckets].iter().all(|ids| ids.binary_search(bucket).is_err()));
+    let mut statuses = client.get_bucket_statuses(&unaccepted_buckets).await?.into_iter();
+    let listed_count = unaccepted_buckets.len();
+    unaccepted_buckets
+        .retain(|_| statuses.next().flatten().is_none_or(|status| status.summary.agreement.successor_index.is_none()));
+    if let replaced_count @ 1.. = listed_count - unaccepted_buckets.len() {
+        print_diagnostic(&format!(
+            "Skipped {} that an import or a switch has replaced.",
+            format_count(replaced_count, "bucket")
+        ));
+    }
     fund_buckets(context, key, buckets, &unaccepted_buckets, options).await
 }
 
