@@ -1,6 +1,6 @@
 # After an unconfirmed `append` expires, its bytes cannot be appended
 
-Status: open. Rank 3. Promises: W5, P1.
+Status: fixed. Rank 3. Promises: W5, P1.
 
 **Found by** an independent model-run test of the clients.
 
@@ -8,11 +8,12 @@ Status: open. Rank 3. Promises: W5, P1.
 
 **Cause.** The profile keeps the expired write ID and submits it again.
 
-**Fix.** Incomplete. `find_write` must skip collapsed entries.
+**Fix.** After `Expired`, `append` searches the log for the blob, and otherwise takes a new write ID. The search skips an entry
+that a verified read shows to be collapsed.
 
-**Failed attempts.** After `Expired`, `append` searches the log for the blob before it takes a new ID. That search fails
-at the first collapsed entry, whose header has no proof. The search after an import uses the same code.
+**Failed attempts.** The first search failed at the first collapsed entry, whose header has no proof.
 
-**Cost.** None.
+**Cost.** One more read per collapsed entry in the searched range.
 
-**Test.** The reproduction on real processes.
+**Test.** `expired_write_is_searched_across_a_collapsed_run_and_appended_again` in
+`crates/bucketlog/tests/end_to_end/append_retries.rs`.

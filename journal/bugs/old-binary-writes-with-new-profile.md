@@ -1,6 +1,6 @@
 # The first release does not refuse an upgraded profile
 
-Status: open. Rank 4. Promises: U3.
+Status: fixed. Rank 4. Promises: U3.
 
 **Found by** an independent model-run test of the ledger nodes.
 
@@ -10,6 +10,12 @@ primaries.
 **Cause.** `DiskStore` moves values to `KEY.0` and `KEY.1` and deletes `KEY`, which leaves nothing that the old binary rejects. By
 reading, `read_value` also ignores receipts that the old binary stores.
 
-**Fix.** None has been attempted yet.
+**Fix.** `DiskStore` leaves an empty value of format version 2 in `KEY`, which the first release refuses and the second ignores.
+A profile of the second release gets it at its next update. If the first release has already stored a value there, that file is
+kept and not merged.
 
-**Test.** [An expected failure](../../tests/known-bugs/4-ledger/old-binary-writes-with-new-profile.py).
+**Failed attempts.** None.
+
+**Cost.** One more file per key.
+
+**Test.** `first_release_finds_a_value_of_a_later_format` in `crates/bucketlog-client/tests/sdk/state.rs`.

@@ -1,6 +1,6 @@
 # Restarting `wait_for_change` keeps a device on a stale primary
 
-Status: open. Rank 3. Promises: R3.
+Status: fixed. Rank 3. Promises: R3.
 
 **Found by** an independent model-run test of the SDK.
 
@@ -10,6 +10,13 @@ neither other devices' writes nor an error.
 **Cause.** `receive_entry` opens a subscription per call, and `advance_subscription` schedules the first fresh read 60 s later.
 The time of the last check is not kept per bucket.
 
-**Fix.** None has been attempted yet.
+**Fix.** The bucket's state holds the time of the next check. A new subscription inherits it, and a check outlasts its
+subscription. If such a check fails, the next subscription starts at another primary. The vault's check for a successor, every
+300 s, still restarts with each wait.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-client/restarted-wait-misses-changes.py).
+**Failed attempts.** None.
+
+**Cost.** Short subscriptions now cause one fresh read per interval too.
+
+**Test.** `subscriptions_that_are_shorter_than_the_check_interval_leave_a_withholding_source` in
+`crates/bucketlog-client/tests/sdk/devices.rs`.

@@ -1,6 +1,6 @@
 # A subscription's check aborts a slow push
 
-Status: open. Rank 4. Promises: S4.
+Status: fixed. Rank 4. Promises: S4.
 
 **Found by** an independent model-run test of the SDK.
 
@@ -10,6 +10,12 @@ entry takes twice as long.
 **Cause.** By reading, the check in `advance_subscription` discovers the entry in transit, and `start_wait` sets a timeout of
 about 1 s, less than one TLS record takes.
 
-**Fix.** None has been attempted yet.
+**Fix.** A push counts as a download from its first chunk on, with time for one TLS record at the minimum rate. A check
+therefore neither restarts its timeout nor replaces its source.
 
-**Test.** [An expected failure](../../tests/known-bugs/4-client/slow-link-subscription-restarts.py).
+**Failed attempts.** None.
+
+**Cost.** A source that stalls inside a push is left up to 2 s later.
+
+**Test.** `push_that_outlasts_the_check_interval_is_not_restarted` in `crates/bucketlog-client/tests/sdk/slow_links.rs`, on
+virtual time.

@@ -1,6 +1,6 @@
 # An I/O error in one `DiskStore` copy disables the profile
 
-Status: open. Rank 4. Promises: S6.
+Status: fixed. Rank 4. Promises: S6.
 
 **Found by** an independent model-run test of the SDK.
 
@@ -9,6 +9,11 @@ copy is intact.
 
 **Cause.** `read_versions` propagates each error of `read_file`, so only checksum mismatches reach `repair_files`.
 
-**Fix.** None has been attempted yet.
+**Fix.** A read error counts as damage if the other copy is valid, and the repair replaces both files by renames. Both copies
+are synced, since a crash and then an error would otherwise roll an update back.
 
-**Test.** [An expected failure](../../tests/known-bugs/4-client/store-copy-unreadable.py).
+**Failed attempts.** None.
+
+**Cost.** Each update takes two syncs instead of one, so an append takes four.
+
+**Test.** `unreadable_copy_loses_nothing_and_is_replaced` in `crates/bucketlog-client/tests/sdk/state.rs`.

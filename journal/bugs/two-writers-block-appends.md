@@ -1,6 +1,6 @@
 # Two busy writers with high latency block their own appends
 
-Status: open. Rank 3. Promises: W5.
+Status: fixed. Rank 3. Promises: W5.
 
 **Found by** an independent model-run test of the SDK.
 
@@ -10,6 +10,12 @@ consistency proof", and they still fail after the load ends.
 **Cause.** `accept_saved` links only 31 checkpoints per round trip, fewer than arrive. At 1,024 `check_submission` refuses all
 appends, so no reply starts another linking read.
 
-**Fix.** None has been attempted yet.
+**Fix.** Any recorded checkpoint, and any waiting append, starts linking reads (`machine/linking.rs`). Each read has its own 31
+checkpoints, so up to 34 run at once. At 1,024 an append waits for them instead of being refused. `read_header` asks for the
+latest checkpoint, which needs no link.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-client/two-writers-block-appends.py).
+**Failed attempts.** None.
+
+**Cost.** One read per 16 unlinked checkpoints, whatever the round trip.
+
+**Test.** `linking_does_not_wait_for_earlier_linking_reads` in `crates/bucketlog-client/tests/sdk/linking.rs`.

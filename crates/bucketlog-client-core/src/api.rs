@@ -104,7 +104,12 @@ pub enum Task {
         next_sequence: u64,
     },
     /// Ends with [`Answer::Proof`].
-    Prove(EntryKey),
+    Prove {
+        /// The entry to prove.
+        entry: EntryKey,
+        /// Prefers the first checkpoint with the entry, whose anchor proves the earliest time, unless its epoch stays unknown.
+        is_earliest: bool,
+    },
     /// Ends with [`Answer::Policy`].
     GetPolicy {
         /// The round that the provider must have reached.

@@ -17,6 +17,8 @@ const UNKNOWN_BUCKET_GRACE_PERIOD: Duration = Duration::from_secs(5);
 pub enum OperationError {
     #[error("no verified answer before the deadline{0:#}")]
     Timeout(ProviderFailures),
+    #[error("the append was not sent, because {count} checkpoints await a consistency proof")]
+    UnlinkedCheckpoints { count: usize },
     #[error("two primaries, or the pinned one, sent invalid answers{0:#}")]
     Invalid(ProviderFailures),
     #[error("two primaries, or the pinned one, refused: {0}")]
@@ -168,6 +170,13 @@ impl FailureLog {
             matches!(entry.failure, Failure::UnknownEpoch(_) | Failure::Refused(Refusal::Moved))
         };
         self.entries.iter().filter(is_change).map(|entry| entry.last_seen_at)
+    }
+
+    /// Returns the epoch of each provider whose latest answer could not be verified without it.
+    pub fn list_unknown_epochs(&self) -> impl Iterator<Item = u32> {
+        self.entries
+            .iter()
+            .filter_map(|entry| if let Failure::UnknownEpoch(epoch) = entry.failure { Some(epoch) } else { None })
     }
 
     /// Returns true if the latest failure of `provider` is overload.

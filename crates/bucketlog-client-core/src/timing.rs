@@ -15,6 +15,8 @@ pub(crate) const MAX_TRANSFER_STALL: Duration = Duration::from_secs(4);
 pub(crate) const MIN_BYTES_PER_SECOND: u64 = 8_000;
 /// The rate, 256 kbit/s, at which the first bytes of a transfer are expected.
 pub(crate) const SLOW_LINK_BYTES_PER_SECOND: u64 = 32_000;
+/// A receiver sees no byte of a TLS record, which has up to this many, before it has all of them.
+pub(crate) const TLS_RECORD_BYTES: u64 = 16 << 10;
 
 /// An append that is not saved by then is reported as [`crate::Event::Slow`].
 pub const SLOW_APPEND_DELAY: Duration = Duration::from_secs(3);

@@ -78,7 +78,7 @@ impl ResponseChecker<'_> {
                 let (head, entries) = self.check_read(*response, *query, &mut tree)?;
                 Answer::Read(self.check_freshness(head, &proof)?, entries)
             }
-            (Task::Prove(key), Response::Proof(response)) => {
+            (Task::Prove { entry: key, .. }, Response::Proof(response)) => {
                 let checkpoint = self.check_checkpoint(response.checkpoint.clone())?;
                 match *key {
                     EntryKey::Sequence(sequence) => check_field("sequence", sequence, response.proof.sequence)?,

@@ -67,7 +67,9 @@ fn run_appends(
                 Output::Transmit { connection, bytes } => {
                     let (index, decoder) = connections.get_mut(&connection).unwrap();
                     let (mut input, mut encoder) = (bytes.as_slice(), FrameEncoder::default());
-                    while let Some(Decoded::Message { id, message }) = decoder.decode_next(&mut input).unwrap() {
+                    while let Some(decoded) = decoder.decode_next(&mut input).unwrap() {
+                        encoder.push_message(0, &Response::Received { chunk_byte_count: decoder.count_chunk_bytes() });
+                        let Decoded::Message { id, message } = decoded else { continue };
                         let response = match message {
                             Request::Append(_) => match answer_append(*index, now.elapsed) {
                                 Some(Refusal::Overloaded) => Response::Overloaded(Overload {

@@ -14,10 +14,7 @@ use bytes::Bytes;
 use crate::append::Submission;
 use crate::client::Shared;
 use crate::state::BucketState;
-use crate::{AppendObserver, Client, Error, InputError, KnownCheckpoint, PendingAppend, Saved, UnavailableCause};
-
-/// The number of checkpoints without a consistency proof at which appends are refused.
-const MAX_UNLINKED_COUNT: usize = 1024;
+use crate::{AppendObserver, Client, Error, InputError, KnownCheckpoint, PendingAppend, Saved};
 
 /// Returns a new write ID, which consists of the current time and 40 random bits.
 pub fn generate_write_id() -> WriteId {
@@ -171,13 +168,7 @@ impl Bucket {
     pub(crate) fn check_submission(&self, entry: &SignedEntry) -> Result<(), Error> {
         check_field("bucket", self.id(), entry.entry.header.bucket).map_err(Error::from_input)?;
         check_limit("blob length", entry.entry.blob.len(), MAX_BLOB_BYTES).map_err(Error::from_input)?;
-        check_limit("signature path length", entry.signature.inclusion.path.len(), 32).map_err(Error::from_input)?;
-        match self.state.verified.count_unlinked_checkpoints() {
-            count @ MAX_UNLINKED_COUNT.. => {
-                Err(UnavailableCause::UnlinkedCheckpoints { bucket: self.id(), count }.into())
-            }
-            _ => Ok(()),
-        }
+        check_limit("signature path length", entry.signature.inclusion.path.len(), 32).map_err(Error::from_input)
     }
 }
 

@@ -3,6 +3,7 @@
 mod epochs;
 mod known;
 
+use std::collections::BTreeSet;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -35,8 +36,14 @@ pub(crate) struct Fields {
     /// The grant that was used last.
     grant: Option<Box<(ProviderId, ReadGrant)>>,
     pub subscriptions: Vec<OperationId>,
-    /// The latest read that the core started to prove that the known checkpoints agree. It may have ended.
+    /// The time of the next check of a subscription's source. It outlasts a subscription, so that restarts do not delay it.
+    pub source_check_at: Option<Duration>,
+    /// The latest read that the core started to prove that saved replies agree with the known checkpoints. It may have ended.
     pub consistency_check: Option<OperationId>,
+    /// The sizes of the unlinked checkpoints that have a linking read.
+    pub linking_sizes: BTreeSet<u64>,
+    /// True if an append has waited for a linking read.
+    pub has_waiting_appends: bool,
     /// The latest lookup at a provider. It may have ended.
     pub lookup: Option<OperationId>,
     /// The earliest time of the next lookup at the ledger.
@@ -59,7 +66,10 @@ impl BucketState {
             download_index: None,
             grant: None,
             subscriptions: Vec::new(),
+            source_check_at: None,
             consistency_check: None,
+            linking_sizes: BTreeSet::new(),
+            has_waiting_appends: false,
             lookup: None,
             ledger_lookup_at: Duration::ZERO,
         };

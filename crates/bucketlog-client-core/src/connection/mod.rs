@@ -7,7 +7,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bucketlog_proof::VerifyError;
-use bucketlog_protocol::device::{Decoded, FrameDecoder, FrameEncoder, MAX_RESPONSE_BYTES, Request, Response};
+use bucketlog_protocol::device::{
+    Decoded, FrameDecoder, FrameEncoder, MAX_RESPONSE_BYTES, MAX_WHOLE_MESSAGE_BYTES, Request, Response,
+};
 
 pub(crate) use self::progress::{Lane, Progress, Wait};
 use self::window::SendWindow;
@@ -23,6 +25,9 @@ const MIN_SEND_INTERVAL: Duration = Duration::from_millis(1);
 const MIN_DELAYED_REQUEST_COUNT: usize = 3;
 /// This many bytes fill their packets, and are not delayed.
 const LARGE_WRITE_BYTES: usize = 64 << 10;
+/// The most bytes of unanswered appends in whole frames on a link that may be slow. Only chunks are acknowledged, so more
+/// would take longer than a timeout without showing any progress.
+const MAX_WHOLE_APPEND_BYTES: u64 = 2 << 10;
 
 pub(crate) struct Connection {
     pub id: ConnectionId,
@@ -46,6 +51,8 @@ pub(crate) struct Connection {
     decoder: FrameDecoder,
     window: SendWindow,
     chains: Vec<Chain>,
+    /// The latest append that [`Self::push_append`] has chunked although it is short.
+    last_short_upload_id: Option<u64>,
     next_write_at: Duration,
 }
 
@@ -61,7 +68,8 @@ pub(crate) struct Ping {
 struct Chain {
     /// The chunked message that must be written completely before the first of `requests`.
     blocking_id: u64,
-    requests: VecDeque<(u64, Request)>,
+    /// Each with its ID, and with true if it is chunked whatever its length.
+    requests: VecDeque<(u64, Request, bool)>,
 }
 
 impl Connection {
@@ -82,6 +90,7 @@ impl Connection {
             decoder: FrameDecoder::new(MAX_RESPONSE_BYTES),
             window: SendWindow::default(),
             chains: Vec::new(),
+            last_short_upload_id: None,
             next_write_at: now,
         }
     }
@@ -94,26 +103,63 @@ impl Connection {
         self.request_ids.is_empty() && self.ping.is_none()
     }
 
-    /// Queues `request`, so that it arrives after the request `predecessor_id` if that is given.
-    pub fn push_request(&mut self, id: u64, request: Request, predecessor_id: Option<u64>, now: Duration) {
+    pub fn push_request(&mut self, id: u64, request: Request, now: Duration) {
         if !matches!(request, Request::Cancel | Request::Credit(_) | Request::Checkpoint(_)) {
             self.silent_since.get_or_insert(now);
-        }
-        if let Some(predecessor_id) = predecessor_id {
-            let is_last = |chain: &&mut Chain| chain.requests.back().is_some_and(|(id, _)| *id == predecessor_id);
-            if let Some(chain) = self.chains.iter_mut().find(is_last) {
-                return chain.requests.push_back((id, request));
-            }
-            if self.encoder.has_chunks(predecessor_id) {
-                return self.chains.push(Chain { blocking_id: predecessor_id, requests: [(id, request)].into() });
-            }
         }
         self.encoder.push_message(id, &request);
     }
 
+    /// Queues an append of about `length` bytes, so that it arrives after the request `predecessor_id` if that is given.
+    /// Returns true if it is chunked although it fits in one frame.
+    pub fn push_append(
+        &mut self,
+        (id, request): (u64, Request),
+        length: u64,
+        predecessor_id: Option<u64>,
+        now: Duration,
+    ) -> bool {
+        self.silent_since.get_or_insert(now);
+        let is_short_upload = length <= MAX_WHOLE_MESSAGE_BYTES as u64 && self.needs_chunks(length);
+        if is_short_upload {
+            self.last_short_upload_id = Some(id);
+        }
+        if let Some(predecessor_id) = predecessor_id {
+            let is_last = |chain: &&mut Chain| chain.requests.back().is_some_and(|item| item.0 == predecessor_id);
+            if let Some(chain) = self.chains.iter_mut().find(is_last) {
+                chain.requests.push_back((id, request, is_short_upload));
+                return is_short_upload;
+            }
+            if self.encoder.has_chunks(predecessor_id) {
+                self.chains
+                    .push(Chain { blocking_id: predecessor_id, requests: [(id, request, is_short_upload)].into() });
+                return is_short_upload;
+            }
+        }
+        encode_request(&mut self.encoder, id, &request, is_short_upload);
+        is_short_upload
+    }
+
+    /// Returns true if a short append of `length` bytes must go through the window.
+    fn needs_chunks(&mut self, length: u64) -> bool {
+        // Short appends keep their order among each other.
+        self.last_short_upload_id = self.last_short_upload_id.filter(|id| self.is_uploading(*id));
+        let whole_bytes = self.progress.pending_whole_bytes;
+        // A single one overtakes an upload.
+        let is_overtaking = whole_bytes == 0 && self.progress.has_pending_upload();
+        self.last_short_upload_id.is_some()
+            || (whole_bytes + length > MAX_WHOLE_APPEND_BYTES && !is_overtaking && !self.window.is_fast())
+    }
+
+    /// Lists the requests whose responses have begun to arrive in chunks.
+    pub fn list_downloading_ids(&self) -> impl Iterator<Item = u64> {
+        self.decoder.list_incomplete_ids()
+    }
+
     /// Returns true if a part of request `id` is not yet written.
     pub fn is_uploading(&self, id: u64) -> bool {
-        self.encoder.has_chunks(id) || self.chains.iter().flat_map(|chain| &chain.requests).any(|item| item.0 == id)
+        self.encoder.has_chunks(id)
+            || self.chains.iter().flat_map(|chain| &chain.requests).rev().any(|item| item.0 == id)
     }
 
     /// Discards what is unsent of request `id`, or else tells the provider to drop it.
@@ -179,12 +225,16 @@ impl Connection {
     fn release_chains(&mut self) {
         self.chains.retain_mut(|chain| {
             while !self.encoder.has_chunks(chain.blocking_id)
-                && let Some((id, request)) = chain.requests.pop_front()
+                && let Some((id, request, is_chunked)) = chain.requests.pop_front()
             {
-                self.encoder.push_message(id, &request);
+                encode_request(&mut self.encoder, id, &request, is_chunked);
                 chain.blocking_id = id;
             }
             !chain.requests.is_empty()
         });
     }
+}
+
+fn encode_request(encoder: &mut FrameEncoder, id: u64, request: &Request, is_chunked: bool) {
+    if is_chunked { encoder.push_chunked_message(id, request) } else { _ = encoder.push_message(id, request) }
 }

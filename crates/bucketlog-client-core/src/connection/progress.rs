@@ -41,6 +41,8 @@ pub(crate) struct Progress {
     /// The moving average of the time from one answered request to the next, while any is pending.
     answer_interval: Option<Duration>,
     interval_start: Duration,
+    /// The sum of [`Wait::whole_bytes`].
+    pub pending_whole_bytes: u64,
 }
 
 #[derive(Debug, Default)]
@@ -62,6 +64,8 @@ pub(crate) struct Wait {
     /// By [`Lane`], the values of `completed` that are yet to count as its progress.
     credits: [Range<u64>; 3],
     amounts: [u64; 3],
+    /// The length of an append that was sent in one frame.
+    whole_bytes: u64,
 }
 
 impl Wait {
@@ -83,7 +87,13 @@ impl Progress {
             let factor = if lane == Lane::Requests { 1 } else { SHARING_FACTOR };
             counter.completed..counter.completed + if amount == 0 { 0 } else { factor * counter.pending }
         });
-        Wait { started_at: now, progress_at: now, is_transfer: false, credits, amounts }
+        Wait { started_at: now, progress_at: now, is_transfer: false, credits, amounts, whole_bytes: 0 }
+    }
+
+    /// Records that the request of `wait` is an append of `byte_count` bytes in one frame.
+    pub fn add_whole_bytes(&mut self, wait: &mut Wait, byte_count: u64) {
+        wait.whole_bytes += byte_count;
+        self.pending_whole_bytes += byte_count;
     }
 
     /// Removes a request from the queues. Its `progress_at` no longer changes.
@@ -91,6 +101,7 @@ impl Progress {
         let amounts = std::mem::take(&mut wait.amounts);
         self.counters.iter_mut().zip(amounts).for_each(|(counter, amount)| counter.pending -= amount);
         wait.credits = Default::default();
+        self.pending_whole_bytes -= std::mem::take(&mut wait.whole_bytes);
     }
 
     /// Records a request's first response.

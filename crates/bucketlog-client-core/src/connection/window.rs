@@ -11,6 +11,7 @@ use crate::timing::{SLOW_LINK_BYTES_PER_SECOND, get_transfer_time};
 /// It fits in a queue of 200 ms at 256 kbit/s.
 const MIN_WINDOW_BYTES: u64 = 2 * MIN_PART_BYTES;
 const INITIAL_WINDOW_BYTES: u64 = 32 << 10;
+const FAST_WINDOW_BYTES: u64 = 128 << 10;
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
 /// The target delay in round trips is the round trip divided by this, within `DELAY_FACTORS`. On a short path that
 /// keeps the link's queue nearly empty. On a long one, a window that limited TCP would cost seconds at the start and
@@ -60,6 +61,11 @@ impl SendWindow {
         // The first part is short, so that its delay is close to the round trip.
         let part_bytes = if self.sent_bytes == 0 { FIRST_PART_BYTES } else { get_part_bytes(self.window_bytes) };
         if free_bytes < MIN_PART_BYTES / 2 { 0 } else { free_bytes.min(part_bytes) as usize }
+    }
+
+    /// Returns true if acknowledgements have shown the link to be so fast that whole frames need no window.
+    pub fn is_fast(&self) -> bool {
+        self.window_bytes >= FAST_WINDOW_BYTES
     }
 
     /// Records that the chunks written so far have `total_bytes`.

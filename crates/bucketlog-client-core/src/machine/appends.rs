@@ -3,7 +3,6 @@
 use bucketlog_proof::Receipt;
 use bucketlog_proof::dispute::DISPUTE_WINDOW_MS;
 use bucketlog_protocol::api::Refusal;
-use bucketlog_protocol::device::MAX_KNOWN_SIZES;
 
 use super::operation::{PendingOperation, Purpose};
 use super::{ClientCore, Completion};
@@ -11,9 +10,6 @@ use crate::{
     Answer, CheckpointUpdate, Event, Fork, KnownCheckpoint, Operation, OperationError, OperationId, Query, Saved,
     Target, Task, VerifiedTree,
 };
-
-/// The number of unlinked checkpoints at which an append starts a read to link them.
-const LINK_THRESHOLD: usize = MAX_KNOWN_SIZES / 2;
 
 /// Saved replies whose sequence numbers a known checkpoint already assigns.
 ///
@@ -53,13 +49,10 @@ impl ClientCore {
         let bucket = operation.request.bucket.lock();
         let known = bucket.known.find_overlap(&received, saved.sequence);
         let known = known.filter(|_| bucket.known.check_checkpoint(&received, &tree.prefixes).is_ok());
-        let (unlinked_count, check_id) = (bucket.known.unlinked_count(), bucket.consistency_check);
+        let check_id = bucket.consistency_check;
         drop(bucket);
         let running_check = check_id.and_then(|id| self.operations.get_mut(&id)).map(|check| &mut check.purpose);
         let Some(known) = known else {
-            if unlinked_count >= LINK_THRESHOLD && running_check.is_none() {
-                self.start_consistency_check(build_check(operation), None);
-            }
             let (result, update) = self.record_checkpoint(operation, saved.checkpoint.signed(), tree);
             return Completion { result: result.map(|()| Answer::Saved(saved)).map_err(Into::into), update };
         };
@@ -73,7 +66,7 @@ impl ClientCore {
             _ => {
                 let overlap =
                     Overlap { known, received, end_sequence, appends: vec![append], request: build_check(operation) };
-                self.start_consistency_check(build_check(operation), Some(Box::new(overlap)));
+                self.start_consistency_check(build_check(operation), overlap);
             }
         }
         // The check now reports the result to the application.
@@ -98,7 +91,7 @@ impl ClientCore {
                     appends: earlier,
                     request: request.clone(),
                 };
-                self.start_consistency_check(request, Some(Box::new(overlap)));
+                self.start_consistency_check(request, overlap);
             }
         }
         let result = match result {
@@ -113,10 +106,10 @@ impl ClientCore {
         }
     }
 
-    fn start_consistency_check(&mut self, request: Operation, overlap: Option<Box<Overlap>>) {
+    fn start_consistency_check(&mut self, request: Operation, overlap: Overlap) {
         let id = self.allocate_internal_id();
         request.bucket.lock().consistency_check = Some(id);
-        self.insert_operation(id, request, Purpose::Consistency(overlap));
+        self.insert_operation(id, request, Purpose::Consistency(Some(Box::new(overlap))));
     }
 }
 

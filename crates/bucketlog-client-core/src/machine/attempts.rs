@@ -33,8 +33,15 @@ impl ClientCore {
         let is_append = operation.get_class() == RequestClass::Append;
         let deadline =
             operation.progress_at + if is_append { self.config.append_timeout } else { self.config.read_timeout };
+        let unlinked_count = operation.find_blocking_unlinked_count();
         if self.now >= deadline {
-            return Err(self.report_timeout(operation));
+            let report_unlinked = |count| OperationError::UnlinkedCheckpoints { count };
+            return Err(unlinked_count.map_or_else(|| self.report_timeout(operation), report_unlinked));
+        }
+        if unlinked_count.is_some() {
+            operation.request.bucket.lock().has_waiting_appends = true;
+            self.start_linking(operation);
+            return Ok(deadline.min(self.now + MAX_ATTEMPT_TIMEOUT));
         }
         if self.now >= retry_at {
             // Under lasting overload the oldest operations are about to time out, and their attempts would be wasted.

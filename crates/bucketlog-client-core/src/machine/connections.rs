@@ -48,7 +48,7 @@ impl ClientCore {
         if let Some(ping) = &mut connection.ping {
             ping.sent_at = now;
             let request_id = ping.request_id;
-            connection.push_request(request_id, Request::Ping, None, now);
+            connection.push_request(request_id, Request::Ping, now);
         }
         let (started_at, mut rival_indexes) = (connection.started_at, Vec::new());
         for request_id in connection.request_ids.clone() {
@@ -94,7 +94,7 @@ impl ClientCore {
             let connection = self.edit_connection(provider_index);
             let ping_id = connection.ping.as_ref().map(|ping| ping.request_id);
             match connection.decode_response(&mut bytes, now) {
-                Ok(None) => return,
+                Ok(None) => return self.wake_receiving_subscriptions(provider_index),
                 Ok(Some((id, Response::Pong))) if Some(id) == ping_id => self.handle_pong(provider_index),
                 Ok(Some((0, Response::Overloaded(overload)))) => {
                     return self.fail_connection(provider_index, Failure::Overloaded(overload));
@@ -245,7 +245,7 @@ impl ClientCore {
         let (request_id, now) = (to_request_id(self.allocate_internal_id(), 0), self.now);
         let connection = self.open_connection(provider_index);
         if connection.ping.is_none() && connection.is_open() {
-            connection.push_request(request_id, Request::Ping, None, now);
+            connection.push_request(request_id, Request::Ping, now);
         }
         connection.ping.get_or_insert(Ping { request_id, sent_at: now, operations: Vec::new() })
     }

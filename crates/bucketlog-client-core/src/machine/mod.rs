@@ -7,6 +7,7 @@ mod appends;
 mod attempts;
 mod connections;
 mod epochs;
+mod linking;
 mod operation;
 mod requests;
 mod responses;
@@ -217,24 +218,35 @@ impl ClientCore {
             },
         };
         self.release_operation(&mut operation);
-        let (Completion { result, update }, bucket) = (completion, operation.request.bucket);
-        match operation.purpose {
+        let Completion { result, update } = completion;
+        match std::mem::replace(&mut operation.purpose, Purpose::Consistency(None)) {
             Purpose::Application => self.push_event(id, Event::Finished(result), update),
             Purpose::Consistency(Some(overlap)) => self.finish_overlapping_appends(*overlap, result, update),
             purpose => {
-                if let Purpose::Lookup = purpose {
-                    let key = get_bucket_key(&bucket);
-                    let entries = self.bucket_operations.range((key, OperationId(0))..=(key, OperationId(u64::MAX)));
-                    self.woken_operations.extend(entries.map(|(_, id)| *id));
-                }
-                self.outputs.extend(update.map(|update| Output::Checkpoint { bucket, update }));
-                if let Purpose::SourceCheck(subscription) = purpose {
-                    self.update_operation(subscription, |core, operation| core.finish_source_check(operation, result));
-                } else if let Err(error) = result {
+                let bucket = &operation.request.bucket;
+                self.outputs.extend(update.map(|update| Output::Checkpoint { bucket: bucket.clone(), update }));
+                if let Err(error) = &result {
                     tracing::debug!(%error, "a background request failed");
+                }
+                match purpose {
+                    Purpose::Lookup => self.wake_operations(bucket),
+                    Purpose::Link(share) => self.finish_linking(&operation, &share, result.is_ok()),
+                    Purpose::SourceCheck(subscription) if self.operations.contains_key(&subscription) => {
+                        self.update_operation(subscription, |core, operation| {
+                            core.finish_source_check(operation, result)
+                        });
+                    }
+                    Purpose::SourceCheck(_) if result.is_err() => self.replace_next_source(&operation),
+                    _ => {}
                 }
             }
         }
+    }
+
+    fn wake_operations(&mut self, bucket: &BucketState) {
+        let key = get_bucket_key(bucket);
+        let entries = self.bucket_operations.range((key, OperationId(0))..=(key, OperationId(u64::MAX)));
+        self.woken_operations.extend(entries.map(|(_, id)| *id));
     }
 
     /// Removes every reference to an operation that has been taken out of `operations`.
@@ -243,9 +255,9 @@ impl ClientCore {
         self.cancel_attempts(operation, |_, _| true);
         set_timer(&mut self.timers, Timer::Operation(id), &mut operation.timer_at, None);
         self.bucket_operations.remove(&(get_bucket_key(&operation.request.bucket), id));
-        if let Some(subscription) = operation.subscription.take() {
+        // A running check continues, because the next subscription relies on it.
+        if operation.subscription.take().is_some() {
             operation.request.bucket.lock().subscriptions.retain(|other| *other != id);
-            subscription.check.into_iter().for_each(|check| self.cancel_operation(check));
         }
     }
 

@@ -45,6 +45,8 @@ pub(super) enum Purpose {
     Application,
     /// A read that proves that the known checkpoints agree. Appends may wait for it.
     Consistency(Option<Box<Overlap>>),
+    /// A read that links these checkpoints.
+    Link(Vec<KnownCheckpoint>),
     /// A fresh read that checks the source of this subscription.
     SourceCheck(OperationId),
     /// A lookup of a bucket's records, which are adopted when they arrive.

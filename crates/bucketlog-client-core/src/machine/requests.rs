@@ -10,12 +10,9 @@ use bucketlog_protocol::device::{
 use super::ClientCore;
 use super::operation::{Attempt, PendingOperation, Phase, Purpose};
 use crate::health::RequestClass;
-use crate::timing::{SLOW_LINK_BYTES_PER_SECOND, get_transfer_time};
+use crate::timing::{SLOW_LINK_BYTES_PER_SECOND, TLS_RECORD_BYTES, get_transfer_time};
 use crate::verify::get_min_round;
 use crate::{Failure, KnownCheckpoint, Task};
-
-/// A receiver sees no byte of a TLS record, which has up to this many, before it has all of them.
-const TLS_RECORD_BYTES: u64 = 16 << 10;
 
 impl ClientCore {
     /// Queues attempt `request_id`, whose connection is open.
@@ -33,18 +30,24 @@ impl ClientCore {
         // The proposer may have failed after it answered this client and before its followers had the checkpoint.
         let is_read_retry = !is_append && operation.retries.attempt_count > 1;
         if is_read_retry && let Some(signed) = operation.request.bucket.lock().signed.clone() {
-            self.edit_connection(provider_index).push_request(request_id, Request::Checkpoint(signed), None, now);
+            self.edit_connection(provider_index).push_request(request_id, Request::Checkpoint(signed), now);
         }
-        self.edit_connection(provider_index).push_request(request_id, request, predecessor_id, now);
+        let (connection, mut is_short_upload) = (self.edit_connection(provider_index), false);
+        if is_append {
+            is_short_upload =
+                connection.push_append((request_id, request), estimate_transfer_bytes(operation), predecessor_id, now);
+        } else {
+            connection.push_request(request_id, request, now);
+        }
         operation.attempts[attempt_index].known = known;
-        self.start_wait(operation, attempt_index);
+        self.start_wait(operation, attempt_index, is_short_upload);
     }
 
-    /// Starts the timeout for the next response to an attempt.
-    pub(super) fn start_wait(&mut self, operation: &mut PendingOperation, attempt_index: usize) {
+    /// Starts the timeout for the next response to an attempt. `is_short_upload` is the result of `push_append`.
+    pub(super) fn start_wait(&mut self, operation: &mut PendingOperation, attempt_index: usize, is_short_upload: bool) {
         let request_id = operation.attempts[attempt_index].request_id;
         let expected_bytes = estimate_transfer_bytes(operation);
-        let is_chunked = expected_bytes > MAX_WHOLE_MESSAGE_BYTES as u64;
+        let is_chunked = is_short_upload || expected_bytes > MAX_WHOLE_MESSAGE_BYTES as u64;
         let amounts = match &operation.request.task {
             // A message just below the limit of one frame counts in both lanes, since its exact length is not known.
             Task::Append { entry, .. } => [
@@ -58,8 +61,11 @@ impl ClientCore {
         let first_bytes = if is_chunked { expected_bytes.min(TLS_RECORD_BYTES) } else { 0 };
         let timeout =
             self.get_base_timeout(operation, request_id) + get_transfer_time(first_bytes, SLOW_LINK_BYTES_PER_SECOND);
+        let is_whole_append = !is_chunked && operation.get_class() == RequestClass::Append;
         let (attempt, now) = (&mut operation.attempts[attempt_index], self.now);
-        attempt.wait = self.edit_connection(attempt.provider_index).progress.start_wait(amounts, now);
+        let progress = &mut self.edit_connection(attempt.provider_index).progress;
+        attempt.wait = progress.start_wait(amounts, now);
+        progress.add_whole_bytes(&mut attempt.wait, if is_whole_append { expected_bytes } else { 0 });
         (attempt.phase, attempt.timeout) = (Phase::Sent, timeout);
     }
 
@@ -108,10 +114,13 @@ impl ClientCore {
             Task::Subscribe { .. } => {
                 Request::Subscribe { query: build_query(), max_bytes, credit: operation.get_subscription_credit() }
             }
-            Task::Prove(entry) => {
-                // The earliest checkpoint is the first to be anchored, and proves the earliest time.
+            Task::Prove { entry, is_earliest } => {
+                // A majority of such answers has made the operation wait for a lookup, which has not supplied the epoch.
+                let epochs = operation.retries.failures.list_unknown_epochs();
+                let unknown_count = epochs.filter(|epoch| state.find_record(*epoch).is_none()).count();
+                let is_earliest = is_earliest && 2 * unknown_count < operation.list_candidates().len();
                 let min_round = state.get_checkpoint().round;
-                Request::Prove(ProveRequest { bucket, grant: get_grant(), entry, is_earliest: true, min_round })
+                Request::Prove(ProveRequest { bucket, grant: get_grant(), entry, is_earliest, min_round })
             }
             Task::GetPolicy { min_round } => {
                 Request::GetPolicy(PolicyRequest { bucket, grant: get_grant(), min_round })
@@ -132,6 +141,9 @@ fn list_known_checkpoints(operation: &PendingOperation) -> Vec<KnownCheckpoint> 
     }
     let mut checkpoints = match &operation.purpose {
         Purpose::Consistency(Some(overlap)) => vec![overlap.known.clone(), overlap.received.clone()],
+        Purpose::Link(share) => {
+            return [&[operation.request.bucket.get_checkpoint_with_peaks()], share.as_slice()].concat();
+        }
         _ => Vec::new(),
     };
     let bucket = operation.request.bucket.lock();

@@ -123,6 +123,7 @@ impl ClientCore {
             self.woken_operations.extend(&bucket.subscriptions);
         }
         drop(bucket);
+        self.start_linking(operation);
         if checkpoint.is_sealed && checkpoint.epoch == state.get_record().epoch {
             self.start_lookup(operation, None, None);
         }

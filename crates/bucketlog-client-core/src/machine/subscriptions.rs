@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use bucketlog_protocol::device::Request;
 
-use super::operation::{Attempt, PendingOperation, Phase, Purpose, Retries};
+use super::operation::{Attempt, PendingOperation, Phase, Purpose, Retries, to_operation_id};
 use super::{ClientCore, Completion};
 use crate::health::Preference;
+use crate::timing::{MIN_BYTES_PER_SECOND, TLS_RECORD_BYTES, get_transfer_time};
 use crate::verify::report_malformed;
 use crate::{
     Answer, Event, Failure, LogEntry, OperationError, OperationId, Output, Query, Target, Task, VerifiedHead,
@@ -86,20 +87,41 @@ impl ClientCore {
         });
     }
 
+    /// Makes each push that has begun to arrive from `provider_index` count as a download, which has a timeout of its own.
+    pub(super) fn wake_receiving_subscriptions(&mut self, provider_index: usize) {
+        let Some(connection) = &self.providers[provider_index].connection else { return };
+        let is_idle_subscription = |id: &OperationId| {
+            self.operations
+                .get(id)
+                .is_some_and(|operation| operation.attempts.iter().any(|attempt| attempt.phase == Phase::Subscribed))
+        };
+        self.woken_operations
+            .extend(connection.list_downloading_ids().map(to_operation_id).filter(is_idle_subscription));
+    }
+
+    fn is_receiving(&self, attempt: &Attempt) -> bool {
+        self.get_connection(attempt.provider_index).list_downloading_ids().any(|id| id == attempt.request_id)
+    }
+
     /// Starts a check if one is due, and a timeout if the source owes entries. Returns the time of the next check.
     pub(super) fn advance_subscription(&mut self, operation: &mut PendingOperation) -> Duration {
         let next_check_at = self.now + self.config.subscription_check_interval;
         if operation.subscription.is_none() {
-            operation.request.bucket.lock().subscriptions.push(operation.id);
-            let subscription =
-                Subscription { check: None, check_at: next_check_at, unconsumed_count: 0, source_request_id: None };
+            let mut bucket = operation.request.bucket.lock();
+            bucket.subscriptions.push(operation.id);
+            let check_at = *bucket.source_check_at.get_or_insert(next_check_at);
+            let subscription = Subscription { check: None, check_at, unconsumed_count: 0, source_request_id: None };
             operation.subscription = Some(Box::new(subscription));
         }
         let source = operation.attempts.first().filter(|attempt| attempt.phase == Phase::Subscribed);
         let source = source.map(|attempt| self.providers[attempt.provider_index].id);
-        if source.is_some() && operation.get_subscription_credit() > 0 && is_behind(operation) {
+        let is_receiving = source.is_some() && self.is_receiving(&operation.attempts[0]);
+        if source.is_some() && operation.get_subscription_credit() > 0 && (is_receiving || is_behind(operation)) {
             (operation.progress_at, operation.retries.attempt_count) = (self.now, 1);
-            self.start_wait(operation, 0);
+            self.start_wait(operation, 0, false);
+            if is_receiving {
+                operation.attempts[0].timeout += get_transfer_time(TLS_RECORD_BYTES, MIN_BYTES_PER_SECOND);
+            }
         }
         let is_disconnected = operation.attempts.iter().all(|attempt| attempt.phase == Phase::Connecting);
         let target = match (operation.request.target, source) {
@@ -110,7 +132,11 @@ impl ClientCore {
         if self.now < subscription.check_at {
             return subscription.check_at;
         }
-        subscription.check_at = next_check_at;
+        if subscription.source_request_id.is_none() {
+            // The check stays due until there is a source.
+            return next_check_at;
+        }
+        (subscription.check_at, operation.request.bucket.lock().source_check_at) = (next_check_at, Some(next_check_at));
         if subscription.check.is_none() && !is_disconnected {
             let id = *subscription.check.insert(self.allocate_internal_id());
             let request = operation.derive_request(Task::FreshRead(Query::default()), target);
@@ -140,6 +166,13 @@ impl ClientCore {
         }
         let failure = Failure::Unreachable("it did not answer a fresh read".to_owned());
         self.fail_attempt(operation, source.request_id, failure).err().map(Into::into)
+    }
+
+    /// Makes the next subscription start at another source, after `check` of one that has ended has failed.
+    pub(super) fn replace_next_source(&self, check: &PendingOperation) {
+        let (Target::StartingAt(source), candidates) = (check.request.target, check.list_candidates()) else { return };
+        let position = candidates.iter().position(|index| self.providers[*index].id == source);
+        check.request.bucket.lock().home_index = position.map(|position| candidates[(position + 1) % candidates.len()]);
     }
 
     /// Applies a verified response to attempt `attempt_index` of a subscription.
@@ -190,12 +223,7 @@ impl ClientCore {
     fn send_credit(&mut self, attempt: &Attempt) {
         let now = self.now;
         if attempt.phase != Phase::Connecting {
-            self.edit_connection(attempt.provider_index).push_request(
-                attempt.request_id,
-                Request::Credit(1),
-                None,
-                now,
-            );
+            self.edit_connection(attempt.provider_index).push_request(attempt.request_id, Request::Credit(1), now);
         }
     }
 }

@@ -25,6 +25,8 @@ pub enum UnavailableCause {
     Ledger(bucketlog_rpc::LedgerError),
     #[error("the client has reached max_pending_appends or max_pending_bytes")]
     ClientFull,
+    #[error("{} has been locked for {timeout:?}; resume or end the process that holds it", path.display())]
+    StoreLocked { path: PathBuf, timeout: Duration },
     #[error("the client has shut down")]
     Shutdown,
     #[error("{count} checkpoints of bucket {bucket:.12} await a consistency proof")]

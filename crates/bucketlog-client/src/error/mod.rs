@@ -113,6 +113,9 @@ impl Error {
     ) -> Self {
         match error {
             OperationError::Timeout(failures) => describe_timeout(failures).into(),
+            OperationError::UnlinkedCheckpoints { count } => {
+                UnavailableCause::UnlinkedCheckpoints { bucket, count }.into()
+            }
             OperationError::Invalid(failures) => VerificationCause::Providers(failures).into(),
             OperationError::Refused(refusal) => Self::Refused { bucket, refusal },
             OperationError::Fork(fork) => fork.into(),

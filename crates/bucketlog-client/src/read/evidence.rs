@@ -7,7 +7,7 @@ use bucketlog_proof::file::{AnchorProof, ProofFile, ReceiptFile};
 use bucketlog_proof::{EntryHeader, ProviderId, SignedCheckpoint};
 use bucketlog_protocol::device::{AnchorPath, EntryKey, ProveResponse};
 
-use crate::{Bucket, Error, KeptReceipt};
+use crate::{Bucket, Error, KeptReceipt, Refusal};
 
 /// How long a proof waits for the ledger's record of its anchor. The proof is valid without it.
 const ANCHOR_TIMEOUT: Duration = Duration::from_millis(500);
@@ -33,7 +33,16 @@ impl Bucket {
     /// Returns the verified header of entry `sequence`, without downloading its blob.
     pub async fn read_header(&self, sequence: u64) -> Result<EntryHeader, Error> {
         self.confirm_entry(sequence).await?;
-        Ok(self.fetch_proof(EntryKey::Sequence(sequence), self.get_read_target()).await?.1.header)
+        let task = Task::Prove { entry: EntryKey::Sequence(sequence), is_earliest: false };
+        Ok(self.run_proof_task(task, self.get_read_target()).await?.1.header)
+    }
+
+    /// Like [`Self::read_header`], but returns zeros for a collapsed entry, which has no proof, as [`Self::read`] does.
+    pub async fn read_header_or_zeros(&self, sequence: u64) -> Result<EntryHeader, Error> {
+        match self.read_header(sequence).await {
+            Err(Error::Refused { refusal: Refusal::Invalid(_), .. }) => Ok(self.read(sequence).await?.header),
+            result => result,
+        }
     }
 
     /// Returns the stored receipts of entries that this client has not seen saved. It uses no network.
@@ -59,7 +68,11 @@ impl Bucket {
         entry: EntryKey,
         target: Target,
     ) -> Result<(ProviderId, ProveResponse), Error> {
-        let answer = self.run_task(Task::Prove(entry), target).await?;
+        self.run_proof_task(Task::Prove { entry, is_earliest: true }, target).await
+    }
+
+    async fn run_proof_task(&self, task: Task, target: Target) -> Result<(ProviderId, ProveResponse), Error> {
+        let answer = self.run_task(task, target).await?;
         let Answer::Proof(provider, response) = answer else { unreachable!("the task asks for a proof") };
         Ok((provider, *response))
     }

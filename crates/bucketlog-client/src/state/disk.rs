@@ -1,17 +1,23 @@
-//! A [`StateStore`] in a directory, with one sync per update.
+//! A [`StateStore`] in a directory.
 //!
 //! Each key has two files, `KEY.0` and `KEY.1`, which hold the same value with its generation and a checksum.
-//! Generation `g` is written in place to file `g % 2` and synced, and is then copied to the other file without a sync.
-//! A crash can therefore tear only the file that does not hold the latest durable value, and damage to either file
-//! loses nothing. Replacing one file by a rename would need a second sync, of the directory.
+//! Generation `g` is written in place to file `g % 2` and synced, and then to the other file. A crash can therefore tear
+//! only one of them, and the loss of either file loses no update that has returned.
+//!
+//! The first release has the plain value in the file `KEY`, which [`build_version_marker`] replaces.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use bucketlog_fs::{create_directory, replace_locked_file, sync_directory};
+use bucketlog_fs::{create_directory, replace_locked_file};
 
-use crate::{Error, Source, StateStore, StoreError, UpdateFunction};
+use crate::{Error, Source, StateStore, StoreError, UnavailableCause, UpdateFunction};
+
+/// The longest wait for a lock. It is never broken, because a suspended holder would resume its write.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Keeps the state in a directory, which several processes may share.
 #[derive(Debug)]
@@ -37,68 +43,65 @@ impl DiskStore {
         self.directory.join(format!("{key}.{extension}"))
     }
 
-    /// Returns the valid contents of both files. It fails if a file exists and neither is valid.
+    /// Returns the valid contents of both files. It fails if a file may exist and neither is valid.
     fn read_versions(&self, key: &str) -> Result<[Option<Version>; 2], Error> {
-        let contents = [read_file(&self.get_path(key, 0))?, read_file(&self.get_path(key, 1))?];
-        let versions = contents.each_ref().map(|bytes| decode_version(bytes.as_deref()?));
-        if versions == [None, None] && contents != [None, None] {
+        let contents = [0, 1].map(|index| read_file(&self.get_path(key, index)));
+        let versions = contents.each_ref().map(|bytes| decode_version(bytes.as_ref().ok()?.as_deref()?));
+        let [first, second] = contents;
+        if versions == [None, None] && [first?, second?] != [None, None] {
             return Err(StoreError::Checksum { key: self.get_path(key, '*').display().to_string() }.into());
         }
         Ok(versions)
     }
 
-    /// Writes generation 0. The files appear by a rename, so that a crash leaves no torn one without a valid one.
-    fn create_files(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
-        for index in 0..2 {
-            replace_locked_file(&self.get_path(key, index), |mut file| file.write_all(bytes))?;
-        }
-        allow_missing(fs::remove_file(self.directory.join(key))).map(drop)
+    fn read_version_1(&self, key: &str) -> Result<Option<Vec<u8>>, Error> {
+        Ok(read_file(&self.directory.join(key))?.filter(|value| *value != build_version_marker()))
     }
 
-    /// Makes both files durable copies of the one at `latest_index`, after a crash or damage has made them differ.
-    fn repair_files(&self, key: &str, latest_index: usize, bytes: &[u8]) -> io::Result<()> {
-        File::options().write(true).open(self.get_path(key, latest_index))?.sync_data()?;
-        overwrite_file(&self.get_path(key, 1 - latest_index), bytes)?.sync_data()?;
-        sync_directory(&self.directory)
+    /// Replaces both files by renames, which tear neither and leave a bad sector or a failed sync behind.
+    fn replace_files(&self, key: &str, version: &Version) -> io::Result<()> {
+        let bytes = encode_version(version);
+        (0..2).try_for_each(|index| replace_file(&self.get_path(key, index), &bytes))
     }
 
     fn write_version(&self, key: &str, version: &Version) -> io::Result<()> {
-        let (bytes, index) = (encode_version(version), version.generation % 2);
         if version.generation == 0 {
-            return self.create_files(key, &bytes);
+            self.replace_files(key, version)?;
+        } else {
+            let (bytes, index) = (encode_version(version), version.generation % 2);
+            [index, 1 - index].into_iter().try_for_each(|index| overwrite_file(&self.get_path(key, index), &bytes))?;
         }
-        overwrite_file(&self.get_path(key, index), &bytes)?.sync_data()?;
-        overwrite_file(&self.get_path(key, 1 - index), &bytes).map(drop)
+        // The second release left no marker. A value that the first release has stored since then stays.
+        let marker_path = self.directory.join(key);
+        if version.generation == 0 || !marker_path.exists() {
+            replace_file(&marker_path, &build_version_marker())?;
+        }
+        Ok(())
     }
 }
 
 impl StateStore for DiskStore {
     fn read_value(&self, key: &str) -> Result<Option<Vec<u8>>, Error> {
         let lock_path = self.get_path(key, "lock");
-        let _lock = allow_missing(File::open(&lock_path).and_then(|file| file.lock_shared().map(|()| file)))
-            .map_err(|error| to_store_error("lock", &lock_path, error))?;
+        let lock = allow_missing(File::open(&lock_path)).map_err(|error| to_store_error("lock", &lock_path, error))?;
+        lock.as_ref().map_or(Ok(()), |file| wait_for_lock(&lock_path, || file.try_lock_shared()))?;
         match self.read_versions(key)?.into_iter().flatten().max() {
             Some(version) => Ok(Some(version.value)),
-            // Version 1 of the store has the plain value in a file without an extension.
-            None => read_file(&self.directory.join(key)),
+            None => self.read_version_1(key),
         }
     }
 
     fn update_value(&self, key: &str, update: &mut UpdateFunction<'_>) -> Result<(), Error> {
         let lock_path = self.get_path(key, "lock");
-        let _lock = File::options()
-            .append(true)
-            .read(true)
-            .create(true)
-            .open(&lock_path)
-            .and_then(|file| file.lock().map(|()| file))
-            .map_err(|error| to_store_error("lock", &lock_path, error))?;
+        let lock = File::options().append(true).read(true).create(true).open(&lock_path);
+        let lock = lock.map_err(|error| to_store_error("lock", &lock_path, error))?;
+        wait_for_lock(&lock_path, || lock.try_lock())?;
         let to_write_error = |error| to_store_error("write", &self.get_path(key, '*'), error);
         let [first, second] = self.read_versions(key)?;
         let version = match first.as_ref().max(second.as_ref()) {
             Some(latest) => {
                 if first != second {
-                    self.repair_files(key, (second > first).into(), &encode_version(latest)).map_err(to_write_error)?;
+                    self.replace_files(key, latest).map_err(to_write_error)?;
                 }
                 let value = update(Some(&latest.value))?;
                 if value == latest.value {
@@ -106,10 +109,38 @@ impl StateStore for DiskStore {
                 }
                 Version { generation: latest.generation.saturating_add(1), value }
             }
-            None => Version { generation: 0, value: update(read_file(&self.directory.join(key))?.as_deref())? },
+            None => Version { generation: 0, value: update(self.read_version_1(key)?.as_deref())? },
         };
         self.write_version(key, &version).map_err(to_write_error)
     }
+}
+
+/// Calls `try_lock` until it succeeds or [`LOCK_TIMEOUT`] has passed.
+fn wait_for_lock(path: &Path, try_lock: impl Fn() -> Result<(), TryLockError>) -> Result<(), Error> {
+    // Only the pauses count, so that a suspension of this process is no timeout.
+    let mut waited = Duration::ZERO;
+    loop {
+        match try_lock() {
+            Ok(()) => return Ok(()),
+            Err(TryLockError::Error(error)) => return Err(to_store_error("lock", path, error)),
+            Err(TryLockError::WouldBlock) if waited >= LOCK_TIMEOUT => {
+                return Err(UnavailableCause::StoreLocked { path: path.into(), timeout: LOCK_TIMEOUT }.into());
+            }
+            Err(TryLockError::WouldBlock) => {
+                std::thread::sleep(LOCK_POLL_INTERVAL);
+                waited += LOCK_POLL_INTERVAL;
+            }
+        }
+    }
+}
+
+/// Returns a value of format version 2 without contents, so that the first release refuses the directory.
+fn build_version_marker() -> Vec<u8> {
+    [blake3::hash(&[2]).as_bytes().as_slice(), &[2]].concat()
+}
+
+fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    replace_locked_file(path, |mut file| file.write_all(bytes)).map(drop)
 }
 
 /// Returns the encoding of `version` and then its BLAKE3 hash.
@@ -126,10 +157,10 @@ pub(crate) fn decode_version(bytes: &[u8]) -> Option<Version> {
     remainder.starts_with(blake3::hash(&bytes[..bytes.len() - remainder.len()]).as_bytes()).then_some(version)
 }
 
-/// Writes `bytes` at the start of `path`. The file never shrinks, so a sync rarely has metadata to write.
-fn overwrite_file(path: &Path, bytes: &[u8]) -> io::Result<File> {
-    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
-    file.write_all(bytes).map(|()| file)
+/// Writes `bytes` at the start of `path`, and syncs it. The file never shrinks, so that rarely has metadata to write.
+fn overwrite_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::options().write(true).open(path)?;
+    file.write_all(bytes).and_then(|()| file.sync_data())
 }
 
 fn read_file(path: &Path) -> Result<Option<Vec<u8>>, Error> {
@@ -206,6 +237,7 @@ mod tests {
         fs::write(directory.path().join("key"), [7]).unwrap();
         assert_eq!(store.read_value("key"), Ok(Some(vec![7])));
         append_byte(&store);
-        assert_eq!((store.read_value("key"), directory.path().join("key").exists()), (Ok(Some(vec![7, 1])), false));
+        assert_eq!(store.read_value("key"), Ok(Some(vec![7, 1])));
+        assert_eq!(fs::read(directory.path().join("key")).unwrap(), build_version_marker());
     }
 }

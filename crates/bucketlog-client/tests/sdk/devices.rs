@@ -140,3 +140,21 @@ async fn batch_keeps_its_order_while_an_upload_occupies_the_connection_to_a_foll
     assert_eq!(*world.append_indexes.lock(), [0, 1, 1, 1]);
     assert!(saved[0].sequence < saved[1].sequence);
 }
+
+#[tokio::test]
+async fn subscriptions_that_are_shorter_than_the_check_interval_leave_a_withholding_source() {
+    let world = World::start();
+    let config = ClientConfig { subscription_check_interval: SHORT_TIMEOUT, ..build_config(LONG_TIMEOUT) };
+    let (_, bucket) = world.create_device(config).await;
+    bucket.append(build_blob(0)).await.unwrap();
+    world.set_behavior(*world.append_indexes.lock().last().unwrap(), Behavior::RolledBack(1));
+    world.append_entries(1);
+    let restart_subscriptions = async {
+        loop {
+            if let Ok(entry) = tokio::time::timeout(SHORT_TIMEOUT / 4, bucket.subscribe(1).try_next()).await {
+                return entry.unwrap().unwrap();
+            }
+        }
+    };
+    assert_eq!(tokio::time::timeout(LONG_TIMEOUT, restart_subscriptions).await.unwrap().blob, build_blob(1));
+}

@@ -148,3 +148,72 @@ async fn checkpoint_of_a_failed_store_update_is_stored_before_any_later_result()
         assert_eq!(restarted.get_known_checkpoint().size, 1);
     }
 }
+
+#[cfg(unix)]
+#[test]
+fn unreadable_copy_loses_nothing_and_is_replaced() {
+    for index in 0..2 {
+        let directory = tempfile::tempdir().unwrap();
+        let store = DiskStore::open(directory.path()).unwrap();
+        store.update_value("key", &mut |_| Ok(vec![1])).unwrap();
+        // A link to itself cannot be read or overwritten.
+        let break_copy = |index: usize| {
+            let path = directory.path().join(format!("key.{index}"));
+            std::fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(&path, &path)).unwrap();
+        };
+        break_copy(index);
+        assert_eq!(store.read_value("key"), Ok(Some(vec![1])));
+        store.update_value("key", &mut |value| Ok([value.unwrap(), &[2]].concat())).unwrap();
+        break_copy(1 - index);
+        assert_eq!(store.read_value("key"), Ok(Some(vec![1, 2])));
+        break_copy(index);
+        assert!(matches!(store.read_value("key"), Err(Error::Store(StoreError::File { .. }))));
+        assert!(store.update_value("key", &mut |_| Ok(vec![3])).is_err());
+    }
+}
+
+#[test]
+fn lock_of_a_suspended_process_is_neither_awaited_forever_nor_broken() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Arc::new(DiskStore::open(directory.path()).unwrap());
+    store.update_value("key", &mut |_| Ok(vec![1])).unwrap();
+    let lock = std::fs::File::open(directory.path().join("key.lock")).unwrap();
+    lock.lock().unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    for is_update in [false, true] {
+        let (store, sender) = (store.clone(), sender.clone());
+        std::thread::spawn(move || match is_update {
+            true => sender.send(store.update_value("key", &mut |_| Ok(vec![2]))),
+            false => sender.send(store.read_value("key").map(drop)),
+        });
+    }
+    for _ in 0..2 {
+        let error = receiver.recv_timeout(LONG_TIMEOUT).unwrap().unwrap_err();
+        assert!(error.exit_code() == 4 && error.to_string().contains("key.lock"), "{error}");
+    }
+    drop(lock);
+    assert_eq!(store.read_value("key"), Ok(Some(vec![1])));
+}
+
+#[tokio::test]
+async fn first_release_finds_a_value_of_a_later_format() {
+    let world = World::start();
+    let profile = create_profile(&world).await;
+    let key = format!(
+        "{:.16}-bucket-{}",
+        world.genesis.network_id(),
+        bucketlog_proof::BucketId::derive(&world.owner.public_key(), 0)
+    );
+    // It reads the file `key`: a checksum, and then a body that starts with the version.
+    let check_version = || {
+        let contents = std::fs::read(profile.path().join(&key)).unwrap();
+        assert!(blake3::hash(&contents[32..]) == contents[..32] && contents[32] > 1);
+    };
+    check_version();
+    // The second release left no such file.
+    std::fs::remove_file(profile.path().join(&key)).unwrap();
+    open_profile(&world, profile.path(), LONG_TIMEOUT).await.unwrap().append(build_blob(0)).await.unwrap();
+    check_version();
+    (0..2).for_each(|index| std::fs::remove_file(profile.path().join(format!("{key}.{index}"))).unwrap());
+    assert_eq!(open_profile(&world, profile.path(), LONG_TIMEOUT).await.unwrap().get_known_checkpoint().size, 0);
+}

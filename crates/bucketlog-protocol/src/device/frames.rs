@@ -64,13 +64,19 @@ impl FrameEncoder {
             write_header(&mut self.whole_frames, FrameKind::Whole, length, id);
             write_value(&mut self.whole_frames, message);
         } else {
-            let mut bytes = Vec::with_capacity(length);
-            write_value(&mut bytes, message);
-            let queue = &mut self.queues[usize::from(length > MAX_MEDIUM_MESSAGE_BYTES)];
-            queue.push_back(ChunkedMessage { id, bytes, sent_length: 0 });
-            self.unsent_chunk_bytes += length;
+            self.push_chunked_message(id, message);
         }
         length
+    }
+
+    /// Queues `message` in chunks, even if it fits in one frame.
+    pub fn push_chunked_message(&mut self, id: u64, message: &impl BorshSerialize) {
+        let length = borsh::object_length(message).expect("counting bytes cannot fail");
+        let mut bytes = Vec::with_capacity(length);
+        write_value(&mut bytes, message);
+        let queue = &mut self.queues[usize::from(length > MAX_MEDIUM_MESSAGE_BYTES)];
+        queue.push_back(ChunkedMessage { id, bytes, sent_length: 0 });
+        self.unsent_chunk_bytes += length;
     }
 
     /// Drops the chunked message that has `id`. Returns false if there is none, so the other end may receive it.
@@ -115,7 +121,7 @@ impl FrameEncoder {
 
     /// Returns true if any part of a chunked message that has `id` is unsent.
     pub fn has_chunks(&self, id: u64) -> bool {
-        self.queues.iter().flatten().any(|message| message.id == id)
+        self.queues.iter().flatten().rev().any(|message| message.id == id)
     }
 
     pub fn count_unsent_bytes(&self) -> usize {
@@ -247,6 +253,11 @@ impl FrameDecoder {
         if let Ok(index) = self.find_message(id) {
             self.incomplete[index].bytes = None;
         }
+    }
+
+    /// Lists the messages that are started and not yet complete.
+    pub fn list_incomplete_ids(&self) -> impl Iterator<Item = u64> {
+        self.incomplete.iter().map(|message| message.id)
     }
 
     /// Returns the total length of the chunks received.

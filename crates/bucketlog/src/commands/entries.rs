@@ -128,7 +128,7 @@ async fn find_write(session: &Session, write: &UnconfirmedWrite) -> Result<Optio
     let checkpoint = bucket.head().await?.checkpoint;
     let blob_hash = bucket.sign_blob(write.write_id, write.blob.clone().into())?.entry.header.blob_hash;
     let match_entry = async |sequence| {
-        bucket.read_header(sequence).await.map(|header| (header.blob_hash == blob_hash).then_some(sequence))
+        bucket.read_header_or_zeros(sequence).await.map(|header| (header.blob_hash == blob_hash).then_some(sequence))
     };
     let sequences = write.origin.map_or(0, |(_, size)| size)..checkpoint.size;
     let mut matches = stream::iter(sequences).map(match_entry).buffered(HEADER_READ_CONCURRENCY);

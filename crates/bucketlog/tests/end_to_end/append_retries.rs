@@ -1,9 +1,11 @@
 //! An `append` of the same bytes as an earlier one that is not confirmed.
 
+use bucketlog::cluster::ClusterOptions;
 use bucketlog_client::generate_write_id;
 use bucketlog_proof::WriteId;
 use bucketlog_vault::{BlobCipher, Keys, Profile, UnconfirmedWrite};
 
+use crate::collapse::add_collapsed_run;
 use crate::harness::{Owner, TestCluster, block_on};
 use crate::migration_sdk::create_client;
 
@@ -50,4 +52,18 @@ fn append_that_may_be_a_retry_is_never_merged_silently() {
     assert!(result["sequence"] == 1 && result["is_retry"] == true, "{result}");
     owner.user.assert_failure(&["append", "-"], b"locked", 1, "already saved as entry 0");
     assert_eq!(owner.user.append_blob(b"locked"), 2);
+}
+
+#[test]
+fn expired_write_is_searched_across_a_collapsed_run_and_appended_again() {
+    let mut options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ..Default::default() };
+    options.provider_settings.insert("dispute_retention".into(), "2s".into());
+    let cluster = TestCluster::start_with(options);
+    let owner = cluster.create_owner();
+    store_unconfirmed_write(&cluster, &owner, b"unsent", generate_write_id(), false);
+    let keys = Keys::derive(&owner.phrase.parse().unwrap());
+    block_on(async {
+        add_collapsed_run(&create_client(&cluster).open_owned_bucket(keys.signing_key(), 0).await.unwrap()).await
+    });
+    assert_eq!(owner.user.read_blob(owner.user.append_blob(b"unsent")), b"unsent");
 }

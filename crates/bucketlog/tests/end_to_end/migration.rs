@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use bucketlog::cluster::ClusterOptions;
 use serde_json::{Value, json};
 
 use crate::harness::{Owner, TestCluster, User, wait_until};
@@ -90,4 +91,16 @@ fn migration_to_dead_providers_can_be_cancelled_while_writes_continue() {
     assert_eq!(user.get_json(&["migrate", "--cancel"])["cancelled_epoch"], 1);
     assert_eq!(user.get_json(&["migrate", "--cancel"])["cancelled_epoch"], Value::Null);
     assert_eq!((user.append_blob(b"after"), &user.get_json(&["head"])["providers"]), (2, &json!(primaries)));
+}
+
+#[test]
+fn entry_of_an_unknown_earlier_epoch_is_proven_without_the_ledger() {
+    let cluster = TestCluster::start_with(ClusterOptions { ledger_node_count: 1, ..Default::default() });
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    user.append_blob(b"first");
+    user.get_json(&["migrate", "--to", &list_other_providers(&user, &primaries).join(",")]);
+    let device = cluster.recover_user(&phrase);
+    device.append_blob(b"second");
+    cluster.kill_node("ledger-0");
+    device.get_stdout(&["verify", "-"], &device.get_stdout(&["--timeout", "30s", "prove", "0"], b""));
 }

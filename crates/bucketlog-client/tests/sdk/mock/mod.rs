@@ -4,6 +4,7 @@ mod ledger;
 mod log;
 mod provider;
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -20,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
 pub use self::log::Log;
-pub use self::provider::Behavior;
+pub use self::provider::{Behavior, MockConnection};
 
 /// For operations that are expected to succeed, also on a loaded machine.
 pub const LONG_TIMEOUT: Duration = Duration::from_secs(60);
@@ -35,6 +36,8 @@ pub struct World {
     pub is_ledger_paused: AtomicBool,
     /// Makes another device save an entry before each read.
     pub is_growing_on_read: AtomicBool,
+    /// While it is `Some`, plain reads get no answer, and it collects the sizes that they ask to be linked.
+    pub ignored_read_sizes: Mutex<Option<BTreeSet<u64>>>,
     /// The latest round that the ledger decided, or 0.
     pub decided_round: AtomicU64,
     /// The provider index of each append request.
@@ -84,6 +87,7 @@ impl World {
             log: Mutex::default(),
             is_ledger_paused: AtomicBool::default(),
             is_growing_on_read: AtomicBool::default(),
+            ignored_read_sizes: Mutex::default(),
             decided_round: AtomicU64::default(),
             append_indexes: Mutex::default(),
             connection_indexes: Mutex::default(),
@@ -137,6 +141,13 @@ impl World {
             let entry = Entry::new(BucketId::derive(&owner, 0), EntryKind::Blob, generate_write_id(), owner, blob);
             log.append_entry(entry.unwrap(), self.get_signers(), &self.network);
         }
+    }
+
+    /// Saves `blob` as another device would.
+    pub fn append_blob(&self, blob: Bytes) {
+        let owner = self.owner.public_key();
+        let entry = Entry::new(BucketId::derive(&owner, 0), EntryKind::Blob, generate_write_id(), owner, blob);
+        self.log.lock().append_entry(entry.unwrap(), self.get_signers(), &self.network);
     }
 
     /// Replaces the entries from `size` on by as many others, as two colluding primaries can.

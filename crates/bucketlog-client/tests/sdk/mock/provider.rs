@@ -40,6 +40,19 @@ pub enum Behavior {
 /// The next request and the credit of each subscription of a connection.
 type Subscriptions = BTreeMap<u64, (ReadRequest, u16)>;
 
+/// A provider's end of one connection.
+pub struct MockConnection {
+    index: usize,
+    decoder: FrameDecoder,
+    subscriptions: Subscriptions,
+}
+
+impl MockConnection {
+    pub fn new(index: usize) -> Self {
+        Self { index, decoder: FrameDecoder::new(MAX_REQUEST_BYTES), subscriptions: Subscriptions::new() }
+    }
+}
+
 impl World {
     pub(super) async fn serve_devices(self: Arc<Self>, index: usize, listener: TcpListener) {
         let identity = TlsIdentity::new(&self.provider_keys[index], self.network);
@@ -57,44 +70,50 @@ impl World {
     ) -> io::Result<()> {
         stream.set_nodelay(true)?;
         let mut stream = accept_device(&identity, stream).await?;
-        let (mut decoder, mut encoder) = (FrameDecoder::new(MAX_REQUEST_BYTES), FrameEncoder::default());
-        let (mut subscriptions, mut buffer) = (Subscriptions::new(), vec![0; 1 << 16]);
+        let (mut connection, mut buffer) = (MockConnection::new(index), vec![0; 1 << 16]);
         loop {
-            let mut input = match tokio::time::timeout(Duration::from_millis(10), stream.read(&mut buffer)).await {
+            let input = match tokio::time::timeout(Duration::from_millis(10), stream.read(&mut buffer)).await {
                 Ok(Ok(0) | Err(_)) => return Ok(()),
                 Ok(Ok(length)) => &buffer[..length],
                 Err(_) => &[],
             };
-            let behavior = self.get_behavior(index);
-            if behavior == Behavior::Down && !(input.is_empty() && subscriptions.is_empty()) {
-                return Ok(());
-            }
-            let (previous_count, mut responses) = (decoder.count_chunk_bytes(), Vec::new());
-            while let Some(decoded) = decoder.decode_next(&mut input).unwrap() {
-                if let Decoded::Message { id, message } = decoded {
-                    let new_responses = self.handle_request(index, (id, message), &mut subscriptions);
-                    responses.extend(new_responses.into_iter().map(|response| (id, response)));
-                }
-            }
-            if behavior == Behavior::Paused {
-                continue;
-            }
-            if decoder.count_chunk_bytes() > previous_count {
-                responses.push((0, Response::Received { chunk_byte_count: decoder.count_chunk_bytes() }));
-            }
-            for (id, (query, credit)) in &mut subscriptions {
-                if *credit > 0 && query.first_sequence < self.get_size(index) {
-                    responses.push((*id, self.push_entries(index, query, credit)));
-                }
-            }
-            let mut output = Vec::new();
-            for (id, response) in responses {
-                encoder.push_message(id, &response);
-                encoder.write_frames(&mut output, usize::MAX);
-            }
+            let Some(output) = self.exchange_bytes(&mut connection, input) else { return Ok(()) };
             stream.write_all(&output).await?;
             stream.flush().await?;
         }
+    }
+
+    /// Handles `input`, which may be empty. Returns the bytes to send, or `None` to close the connection.
+    pub fn exchange_bytes(&self, connection: &mut MockConnection, mut input: &[u8]) -> Option<Vec<u8>> {
+        let MockConnection { index, ref mut decoder, ref mut subscriptions } = *connection;
+        let behavior = self.get_behavior(index);
+        if behavior == Behavior::Down && !(input.is_empty() && subscriptions.is_empty()) {
+            return None;
+        }
+        let (previous_count, mut responses) = (decoder.count_chunk_bytes(), Vec::new());
+        while let Some(decoded) = decoder.decode_next(&mut input).unwrap() {
+            if let Decoded::Message { id, message } = decoded {
+                let new_responses = self.handle_request(index, (id, message), subscriptions);
+                responses.extend(new_responses.into_iter().map(|response| (id, response)));
+            }
+        }
+        if behavior == Behavior::Paused {
+            return Some(Vec::new());
+        }
+        if decoder.count_chunk_bytes() > previous_count {
+            responses.push((0, Response::Received { chunk_byte_count: decoder.count_chunk_bytes() }));
+        }
+        for (id, (query, credit)) in subscriptions {
+            if *credit > 0 && query.first_sequence < self.get_size(index) {
+                responses.push((*id, self.push_entries(index, query, credit)));
+            }
+        }
+        let (mut encoder, mut output) = (FrameEncoder::default(), Vec::new());
+        for (id, response) in responses {
+            encoder.push_message(id, &response);
+            encoder.write_frames(&mut output, usize::MAX);
+        }
+        Some(output)
     }
 
     fn handle_request(
@@ -119,7 +138,13 @@ impl World {
             }
             (_, Behavior::Refusing(refusal)) => Response::Refused(refusal),
             (Request::Append(signed), _) => return self.handle_append(index, signed.entry),
-            (Request::Read { query, .. }, _) => Response::Read(self.read_range(index, &query, &[index])),
+            (Request::Read { query, .. }, _) => {
+                if let Some(sizes) = &mut *self.ignored_read_sizes.lock() {
+                    sizes.extend(query.known_sizes);
+                    return vec![];
+                }
+                Response::Read(self.read_range(index, &query, &[index]))
+            }
             (Request::FreshRead { query, nonce, .. }, _) => self.relay_fresh_read(index, &query, nonce),
             (Request::Subscribe { query, credit, .. }, _) => {
                 let (query, credit) = subscriptions.entry(id).or_insert((query, credit));
