@@ -1,14 +1,18 @@
-# Concurrent offline `prepare_write` calls time out one after another
+# Concurrent offline `prepare_write` calls timed out one after another
 
-Status: open. Rank 3.
+Status: fixed. Rank 3.
 
 **Found by** an independent model-run test of the offline queue and cache.
 
-**Symptom.** An offline editor calls `prepare_write` for 30 keystrokes. The next `flush_queue` still waits after 65 s, and by the
-code fails after 310 s.
+**Symptom.** An offline editor called `prepare_write` for 30 keystrokes. The next `flush_queue` still waited after 65 s.
 
-**Cause.** `prepare_write` holds `key_lock` during its request, and waiters do not share a failure.
+**Cause.** Callers that waited for `key_lock` shared a success, but not a failure.
 
-**Fix.** None has been attempted yet.
+**Fix.** A caller that waits for another one's request gets its result. The confirmation of the policy and the upload of
+the reserve use the same code.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-queue/prepare-write-multiplies-timeout.py).
+**Failed attempts.** None.
+
+**Cost.** None.
+
+**Test.** `queue::concurrent_key_confirmations_share_a_failure`.

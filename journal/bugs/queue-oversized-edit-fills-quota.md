@@ -1,15 +1,19 @@
-# An oversized queued edit consumes the remaining quota
+# An oversized queued edit consumed the remaining quota
 
-Status: open. Rank 3. Promises: S9.
+Status: fixed. Rank 3. Promises: S9.
 
 **Found by** an independent model-run test of the offline queue and cache.
 
-**Symptom.** A queued attachment that exceeds the quota fails but leaves its packs. Other paths' edits then fail for lack of
-quota, and neither `discard_queued_edits` nor a default `collect_garbage` frees it.
+**Symptom.** A queued attachment that exceeded the quota failed but left its packs. Other paths' edits then failed for
+lack of quota.
 
-**Cause.** `upload_contents` uploads packs without first checking `fetch_free_bytes`, and `write_contents` indexes them as an
-unfinished upload.
+**Cause.** `upload_contents` uploaded packs without asking for the free space.
 
-**Fix.** None has been attempted yet.
+**Fix.** As in `put`, a file of several chunks is not begun if its missing chunks do not fit after compression.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-queue/queue-oversized-edit-fills-quota.py).
+**Failed attempts.** None.
+
+**Cost.** One request to the ledger per such file, of at most 3 s. During a ledger outage the upload starts without the
+check.
+
+**Test.** `queue::edit_that_exceeds_the_free_space_uploads_nothing`.

@@ -221,6 +221,10 @@ impl Replica {
             self.tail_bytes += length;
             match entry.kind {
                 _ if let Some(outline) = outline => self.apply_outline(outline),
+                // A collection has taken the part for that of an interrupted write, and may have deleted it.
+                EntryKind::Blob if !parts.is_empty() && self.has_closed_part(entry) => {
+                    self.record_entries.insert(entry.sequence..entry.sequence + 1);
+                }
                 EntryKind::Blob if parts.iter().chain([&entry.blob]).any(Bytes::is_empty) => {
                     self.lost_entries.push(entry.sequence)
                 }
@@ -293,6 +297,10 @@ impl Replica {
         for pack in chunks.list_pack_usage().filter(|pack| !pack.live_chunks.is_empty()) {
             entries.remove(pack.sequence..pack.sequence + 1);
         }
+        // A record may have been saved just before the closure of its parts. Only a compaction replaces it.
+        for run in self.record_entries.iter().flat_map(|run| chunks.authenticated.gaps(run)) {
+            entries.remove(run);
+        }
         // Readers need the records that a compaction has closed until a later entry points to it.
         if !self.is_compaction_linked() {
             entries.clear();
@@ -354,6 +362,11 @@ impl Replica {
             }
         }
         pages
+    }
+
+    fn has_closed_part(&self, entry: &StoredEntry) -> bool {
+        let body_kind = self.keyring.open_header(&entry.blob).map(|header| header.body_kind);
+        matches!(body_kind, Some(BodyKind::Record { parts }) if parts.iter().any(|part| self.catalog.chunks.closed.contains(part)))
     }
 
     fn verify_signer(&self, record: &Record, entry: &StoredEntry) -> Option<PublicKey> {

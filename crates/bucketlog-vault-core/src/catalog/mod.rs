@@ -6,7 +6,7 @@ mod replay;
 mod snapshot;
 mod summary;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -157,21 +157,14 @@ impl Catalog {
     /// Lists the live chunks of records, and of packs that are closed, partly used or share a chunk with another.
     ///
     /// The chunks of one pack are adjacent. So are the inline versions of one file, which then compress well.
-    /// With `keeps_inline_versions`, it omits each record whose own write is still a restorable version.
+    /// With `keeps_inline_versions`, it omits each record whose only change is a write that is still a restorable version.
     pub fn list_chunks_to_rewrite(&self, keeps_inline_versions: bool) -> Vec<(Digest, ChunkLocation)> {
-        // Such a record has the name of no other file. Conflict copies and implicit directories share its number.
-        let is_own_write = |version: &&Version| {
-            version.device != 0
-                && version.number == version.write_number
-                && version.node().is_some_and(|node| node.size() > 0)
-        };
-        let versions = self.versions.values().flatten().filter(|_| keeps_inline_versions).filter(is_own_write);
-        let kept_records: HashSet<u64> = versions.map(|version| version.number).collect();
+        let kept_records = if keeps_inline_versions { self.list_single_writes() } else { HashMap::new() };
         let is_final = |pack: &PackUsage| {
             let live_bytes: u64 = pack.live_chunks.iter().map(|(_, location)| u64::from(location.length)).sum();
             live_bytes == pack.info.byte_count
                 && match pack.info.is_inline {
-                    true => kept_records.contains(&pack.sequence),
+                    true => kept_records.contains_key(&pack.sequence),
                     false => !self.chunks.closed.contains(&pack.sequence),
                 }
                 && pack.live_chunks.iter().all(|(hash, _)| self.chunks.list_locations(hash).len() == 1)
@@ -181,6 +174,23 @@ impl Catalog {
         let hashes = self.versions.values().flatten().filter_map(Version::node).flat_map(|node| node.chunks());
         let chunks = hashes.filter_map(|hash| packs.remove(&self.chunks.get_location(hash)?.pack)).flatten();
         chunks.filter(|(hash, location)| self.chunks.get_location(hash) == Some(*location)).collect()
+    }
+
+    /// Lists the records that have written a restorable file, and name no path besides it and its ancestors.
+    fn list_single_writes(&self) -> HashMap<u64, &VaultPath> {
+        // Conflict copies share the number of the write that has caused them.
+        let versions = self.versions.iter().flat_map(|(path, versions)| versions.iter().map(move |item| (path, item)));
+        let versions = versions.filter(|(_, version)| version.device != 0);
+        let writes = versions.clone().filter(|(_, version)| {
+            version.number == version.write_number && version.node().is_some_and(|node| node.size() > 0)
+        });
+        let mut records: HashMap<_, _> = writes.map(|(path, version)| (version.number, path)).collect();
+        for (path, version) in versions {
+            if records.get(&version.number).is_some_and(|file| !file.list_ancestors().any(|other| other == *path)) {
+                records.remove(&version.number);
+            }
+        }
+        records
     }
 
     /// Returns the approximate length of [`Self::encode_current_pages`].

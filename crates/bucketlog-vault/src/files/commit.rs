@@ -118,39 +118,34 @@ impl Vault {
             if is_atomic && batch.len() < change_count {
                 batch.clear();
             }
-            let removals: Vec<_> =
-                batch.iter().filter(|item| matches!(item.1, Operation::Remove { .. })).cloned().collect();
-            let refusal = self.commit_batch(std::mem::take(&mut index), batch, id, &mut commit).await?;
-            if refusal.is_some_and(|error| error.is_quota_exceeded()) {
-                self.commit_batch(Vec::new(), removals, id, &mut commit).await?;
-            }
+            self.commit_batch(std::mem::take(&mut index), batch, id, &mut commit).await?;
             id = id.map(|id| EditId { index: id.index + 1, ..id });
         }
         Ok(commit)
     }
 
-    /// Sets the outcomes of `batch`, whose items have an index into them. Returns the refusal of the record, if any.
+    /// Sets the outcomes of `batch`, whose items have an index into them.
     async fn commit_batch(
         &self,
         index: Vec<Operation>,
         batch: Vec<(usize, Operation)>,
         id: Option<EditId>,
         commit: &mut Commit,
-    ) -> Result<Option<Arc<FileError>>> {
+    ) -> Result<()> {
         let get_rejection = |operation: &Operation| match operation {
             Operation::Write { .. } => Outcome::ContentMissing,
             _ => Outcome::Outdated,
         };
         let rejections: Vec<_> = batch.iter().map(|(index, operation)| (*index, get_rejection(operation))).collect();
-        let id = id.filter(|_| !batch.is_empty()).map(|id| self.0.to_commit_id(id).to_operation());
-        let operations: Vec<_> = batch.into_iter().map(|(_, operation)| operation).chain(index).chain(id).collect();
+        let commit_id = id.filter(|_| !batch.is_empty()).map(|id| self.0.to_commit_id(id).to_operation());
+        let operations: Vec<_> =
+            batch.into_iter().map(|(_, operation)| operation).chain(index).chain(commit_id).collect();
         if operations.is_empty() {
-            return Ok(None);
+            return Ok(());
         }
         match self.append_record(operations).await {
             Ok((_, outcome)) if outcome.is_rejected => {
                 rejections.iter().for_each(|(index, _)| commit.outcomes[*index] = Outcome::ContentMissing);
-                Ok(None)
             }
             Ok((version, outcome)) => {
                 for (operation_index, (index, rejection)) in rejections.into_iter().enumerate() {
@@ -159,15 +154,16 @@ impl Vault {
                 }
                 commit.conflicts.extend(outcome.conflicts);
                 commit.has_superseded_edit |= outcome.has_superseded_edit;
-                Ok(None)
             }
+            // The record's parts were collected, so the outcomes stay `ContentMissing`.
+            Err(FileError::ConcurrentCollection) if id.is_some_and(|id| self.0.find_applied_edit(id).is_none()) => {}
             Err(error) if error.is_refusal() => {
                 let error = Arc::new(error);
                 rejections.iter().for_each(|(index, _)| commit.outcomes[*index] = Outcome::Failed(error.clone()));
-                Ok(Some(error))
             }
-            Err(error) => Err(error),
+            Err(error) => return Err(error),
         }
+        Ok(())
     }
 
     /// Reads each pack from which `changes` copy chunks, so that no write succeeds with contents that are lost.

@@ -1,5 +1,6 @@
 //! Reads and writes one file from memory. A small edit is one entry, and takes one round trip.
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 
@@ -9,9 +10,9 @@ use futures::TryStreamExt;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use super::commit::{Change, CommitOptions};
-use super::envelope::PACK_BYTES;
+use super::envelope::{PACK_BYTES, compress_bytes};
 use super::error::{FileError, IoContext, Result, retry_after_collection};
-use super::packs::{ClaimedChunks, PackBuilder, Upload};
+use super::packs::{ClaimedChunks, PackBuilder, Upload, add_pack_overhead, fetch_free_bytes};
 use super::record::{Operation, hash_chunk};
 use super::vault::Shared;
 use super::window::run_transfers;
@@ -182,12 +183,32 @@ impl Vault {
         Ok(current.map_or(NEW_FILE_MODE, |(_, node)| node.mode))
     }
 
+    /// Fails if `contents` have several chunks and do not fit, because their first packs would fill the bucket.
+    async fn check_free_space(&self, contents: &Bytes) -> Result<()> {
+        if contents.len() <= PACK_BYTES {
+            return Ok(());
+        }
+        let (contents, free_bytes) = (contents.clone(), fetch_free_bytes(self.clone()).await);
+        let mut needed_bytes = add_pack_overhead(contents.len() as u64);
+        if needed_bytes > free_bytes {
+            let measure_chunks = move |shared: &Shared| {
+                let chunks: HashMap<_, _> =
+                    contents.chunks(PACK_BYTES).map(|chunk| (hash_chunk(chunk), chunk)).collect();
+                let missing = chunks.iter().filter(|(hash, _)| !shared.state.read().catalog.chunks.is_reusable(hash));
+                missing.map(|(_, chunk)| compress_bytes(chunk).len() as u64).sum()
+            };
+            needed_bytes = add_pack_overhead(self.run_blocking(measure_chunks).await);
+        }
+        if needed_bytes > free_bytes { Err(FileError::ExceedsFreeSpace { needed_bytes, free_bytes }) } else { Ok(()) }
+    }
+
     async fn upload_contents(&self, contents: &Bytes) -> Result<Upload<Digest>> {
         if (1..=MAX_INLINE_BYTES).contains(&contents.len()) {
             self.store_reserve().await?;
             let (outputs, operations) = (vec![hash_chunk(contents)], vec![Operation::InlineChunk(contents.to_vec())]);
             return Ok(Upload { outputs, operations, byte_count: 0, refusal: None });
         }
+        self.check_free_space(contents).await?;
         self.0.total_bytes.fetch_add(contents.len() as u64, Ordering::Relaxed);
         let claimed = ClaimedChunks::default();
         let create_job = |offset: usize| {

@@ -229,7 +229,10 @@ impl Search<'_> {
         let headers = source.scan_entries(sequences.clone()).await?;
         let entries = sequences.into_iter().flat_map(|run| source.entries.range(run)).map(|(_, entry)| entry);
         let entries = entries.chain(&headers).inspect(|entry| self.inspect_entry(source, entry));
-        Ok(entries.filter(|entry| source.is_metadata(entry)).map(|entry| entry.sequence).collect())
+        let (metadata, others): (Vec<_>, Vec<_>) = entries.partition(|entry| source.is_metadata(entry));
+        let deleted = others.into_iter().filter(|entry| entry.blob.is_empty()).map(|entry| entry.sequence).collect();
+        let lost = source.select_lost_metadata(deleted).await?;
+        Ok(metadata.into_iter().map(|entry| entry.sequence).chain(lost).collect())
     }
 
     fn list_snapshot_entries(&self) -> RangeSet<u64> {

@@ -101,7 +101,7 @@ impl Vault {
         }
         let mut report = GarbageReport::default();
         let range = self.select_unindexed_range(options);
-        let unindexed = self.find_unindexed_entries(range.clone()).await?;
+        let unindexed = self.find_unindexed_entries(range.clone(), options.includes_unfinished).await?;
         // Deleting comes first, because the other steps need free quota. In a full bucket, the first compaction frees
         // the room to rewrite packs.
         report.deleted_pack_count += self.delete_unused_entries(options, unindexed).await?;
@@ -206,7 +206,7 @@ impl Vault {
         if !head.has_initial_policy() {
             // A writer can call any entry a pack or a page.
             let doubtful = deletable.iter().flat_map(|range| authenticated.gaps(range)).collect();
-            deletable = &(&deletable & &authenticated) | &self.select_data_entries(doubtful).await?;
+            deletable = &(&deletable & &authenticated) | &self.select_data_entries(doubtful, true).await?;
         }
         let pack_count = self.list_packs(|pack| deletable.contains(&pack.sequence)).len();
         if !deletable.is_empty() {
@@ -261,21 +261,22 @@ impl Vault {
     }
 
     /// Finds the packs and pages in `range` that no record lists yet. It reads every entry that no record explains.
-    async fn find_unindexed_entries(&self, range: Range<u64>) -> Result<RangeSet<u64>> {
+    async fn find_unindexed_entries(&self, range: Range<u64>, includes_parts: bool) -> Result<RangeSet<u64>> {
         let unknown = {
             let state = self.0.state.read();
             let is_unknown = |item: &u64| {
                 !state.metadata_entries.contains(item)
+                    && !state.record_entries.contains(item)
                     && !state.page_entries.contains(item)
                     && !state.catalog.chunks.is_known_entry(*item)
             };
             collect_ranges(state.catalog.chunks.closed.gaps(&range).flatten().filter(is_unknown))
         };
-        self.select_data_entries(unknown).await
+        self.select_data_entries(unknown, includes_parts).await
     }
 
-    /// Reads `sequences`, and returns the packs and pages among them.
-    async fn select_data_entries(&self, sequences: RangeSet<u64>) -> Result<RangeSet<u64>> {
+    /// Reads `sequences`, and returns the packs and pages among them, and with `includes_parts` the parts.
+    async fn select_data_entries(&self, sequences: RangeSet<u64>, includes_parts: bool) -> Result<RangeSet<u64>> {
         let mut selected = RangeSet::new();
         let mut entries = stream::iter(sequences)
             .flat_map_unordered(READ_CONCURRENCY, |range| self.0.log.read_entries(range))
@@ -284,6 +285,7 @@ impl Vault {
             let range = entry.sequence..entry.sequence + 1;
             match self.0.initial_keyring.open_header(&entry.blob).map(|header| header.body_kind) {
                 Some(BodyKind::Pack | BodyKind::Page) => selected.insert(range),
+                Some(BodyKind::Part) if includes_parts => selected.insert(range),
                 None if entry.blob.is_empty() => self.0.state.write().catalog.chunks.mark_deleted(range),
                 _ => {}
             }

@@ -3,14 +3,17 @@
 use std::ops::Range;
 
 use bucketlog_client::{
-    Archive, Bucket, DamagedEntry, EntryStream, Error, InputError, LogEntry, is_import_of_granted_entry,
+    Archive, Bucket, DamagedEntry, EntryStream, Error, InputError, LogEntry, generate_write_id,
+    is_import_of_granted_entry,
 };
+use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::fresh::{REPLACED_POLICY_HASH, hash_policy};
-use bucketlog_proof::{BucketId, Digest, EntryKind, NetworkId, Policy, PublicKey, encode};
+use bucketlog_proof::{BucketId, Digest, EntryKind, NetworkId, Policy, PublicKey, WriteId, encode};
 use bytes::Bytes;
 use futures::future::{self, BoxFuture, FutureExt, TryFutureExt};
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 
+use super::record::hash_chunk;
 use super::{Author, StoredEntry};
 
 /// A fresh checkpoint of a log.
@@ -101,6 +104,16 @@ pub trait EntryLog: Send + Sync + 'static {
     /// Returns the sequence number once `blob` is saved.
     fn append_blob(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>>;
 
+    /// Like [`Self::append_blob`], and may mark the entry for [`Self::is_marked_metadata`].
+    fn append_metadata(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {
+        self.append_blob(blob)
+    }
+
+    /// Returns true if the entry `sequence` is known to be from [`Self::append_metadata`], even if it is deleted.
+    fn is_marked_metadata(&self, _sequence: u64) -> BoxFuture<'_, Result<bool, Error>> {
+        future::ok(false).boxed()
+    }
+
     /// Like [`Self::append_blob`], but dropping the future discards the unsent part of `blob`.
     fn append_cancellable(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {
         self.append_blob(blob)
@@ -171,6 +184,17 @@ impl EntryLog for Bucket {
         self.append(blob).map_ok(|saved| saved.sequence).boxed()
     }
 
+    fn append_metadata(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {
+        let write_id = mark_write_id(generate_write_id(), &hash_chunk(&blob));
+        async move { Ok(self.submit(self.sign_blob(write_id, blob)?).await?.await?.sequence) }.boxed()
+    }
+
+    fn is_marked_metadata(&self, sequence: u64) -> BoxFuture<'_, Result<bool, Error>> {
+        self.read_header(sequence)
+            .map_ok(|header| header.write_id == mark_write_id(header.write_id, &header.blob_hash))
+            .boxed()
+    }
+
     fn append_cancellable(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {
         Bucket::append_cancellable(self, blob).map_ok(|saved| saved.sequence).boxed()
     }
@@ -227,6 +251,12 @@ impl EntryLog for Archive {
     fn delete_entries(&self, _ranges: Vec<Range<u64>>) -> BoxFuture<'_, Result<(), Error>> {
         refuse_change()
     }
+}
+
+/// Replaces the random bytes of `write_id` with a function of `blob_hash`. Both stay in the header of a deleted entry.
+fn mark_write_id(write_id: WriteId, blob_hash: &Digest) -> WriteId {
+    let mark = hash_tagged("bucketlog/metadata-write/3", blob_hash);
+    WriteId::from_time(write_id.get_time_us(), *mark.0.first_chunk().expect("a hash has 32 bytes"))
 }
 
 fn convert_entries(entries: EntryStream, owner: PublicKey) -> BoxStream<'static, Result<StoredEntry, Error>> {

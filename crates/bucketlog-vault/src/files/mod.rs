@@ -19,6 +19,7 @@ mod log;
 mod packs;
 mod queue;
 mod refresh;
+mod request;
 mod reserve;
 mod snapshots;
 mod source;

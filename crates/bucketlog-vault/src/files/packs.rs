@@ -26,6 +26,8 @@ use super::{StoredEntry, Vault};
 /// An upload indexes its saved packs after this many, or after [`INDEX_INTERVAL`]. A later upload reuses those.
 const MAX_UNINDEXED_PACKS: usize = 64;
 const INDEX_INTERVAL: Duration = Duration::from_secs(2);
+/// The free space comes from the ledger, and an upload does not wait for a ledger outage.
+const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The most chunks in a pack, which bounds the size of its index.
 pub(super) const MAX_PACK_CHUNKS: usize = 4096;
 
@@ -280,6 +282,17 @@ impl Shared {
         drop(state);
         self.update_cache(false);
     }
+}
+
+/// Returns `u64::MAX` if the free space is unknown.
+pub(super) async fn fetch_free_bytes(vault: Vault) -> u64 {
+    let result = tokio::time::timeout(FREE_SPACE_TIMEOUT, vault.0.log.fetch_free_bytes()).await;
+    result.ok().and_then(Result::ok).unwrap_or(u64::MAX)
+}
+
+/// Adds a bound on the metadata of packs with `byte_count` bytes, which is 4 KiB per MiB.
+pub(super) fn add_pack_overhead(byte_count: u64) -> u64 {
+    byte_count + byte_count / 256
 }
 
 /// Groups consecutive `chunks` so that each group fits in one pack.

@@ -15,12 +15,11 @@ const RESERVE_BYTES: usize = 64 << 10;
 impl Vault {
     /// Stores a reserve if there is none.
     pub(super) async fn store_reserve(&self) -> Result<()> {
-        let _guard = self.0.reserve_lock.lock().await;
-        if self.0.state.read().catalog.chunks.reserves.is_empty() {
+        let request = async {
             let sequence = self.append_entry(BodyKind::Part, &vec![0; RESERVE_BYTES]).await?;
-            self.append_record(vec![Operation::AddReserve { sequence }]).await?;
-        }
-        Ok(())
+            self.append_record(vec![Operation::AddReserve { sequence }]).await.map(drop)
+        };
+        self.0.reserve_lock.run_request(|| self.0.state.read().catalog.chunks.reserves.is_empty(), request).await
     }
 
     /// Appends a record, and uses up the reserve if the record needs that and leads to a deletion.

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use bucketlog_client::DamagedEntry;
 use bucketlog_proof::EntryKind;
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{TryFutureExt, join_all, ready};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use rangemap::RangeSet;
 
@@ -107,6 +107,20 @@ impl<'a> EntrySource<'a> {
 
     fn expect_packs(&self) {
         self.vault.0.length_request_credit.store(LENGTH_REQUEST_CREDIT, Ordering::Relaxed);
+    }
+
+    /// Returns the metadata entries among the loaded and deleted `sequences`, after caching them.
+    pub async fn select_lost_metadata(&self, sequences: Vec<u64>) -> Result<Vec<u64>> {
+        let log = &self.vault.0.log;
+        let check_entry =
+            |sequence| log.is_marked_metadata(sequence).map_ok(move |is_lost| is_lost.then_some(sequence));
+        let checks = stream::iter(sequences).filter(|_| ready(!self.is_offline)).map(check_entry);
+        let results: Vec<_> = checks.buffered(READ_CONCURRENCY).boxed().try_collect().await?;
+        let lost: Vec<u64> = results.into_iter().flatten().collect();
+        for entry in lost.iter().map(|sequence| self.entries[sequence].clone()) {
+            self.vault.run_blocking(move |shared| shared.cache.store_entry(&entry)).await;
+        }
+        Ok(lost)
     }
 
     pub fn is_metadata(&self, entry: &StoredEntry) -> bool {

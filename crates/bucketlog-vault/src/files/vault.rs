@@ -20,6 +20,7 @@ use super::error::{FileError, IoContext, Result};
 use super::keyring::Keyring;
 use super::queue::Queue;
 use super::replica::Replica;
+use super::request::SharedRequest;
 use super::tree::StateStore;
 use super::writer::{KeyConfirmation, OwnEntries};
 use super::{EditId, EntryLog, Item, StoredEntry, VaultPath, Version, VersionState};
@@ -100,8 +101,8 @@ pub(super) struct Shared {
     /// Held while [`Replica::log_size`] advances.
     pub replay_lock: tokio::sync::Mutex<()>,
     /// These four make parallel operations share one key request, reserve, snapshot or collection.
-    pub key_lock: tokio::sync::Mutex<()>,
-    pub reserve_lock: tokio::sync::Mutex<()>,
+    pub key_lock: SharedRequest,
+    pub reserve_lock: SharedRequest,
     pub snapshot_lock: tokio::sync::Mutex<()>,
     pub collection_lock: tokio::sync::Mutex<()>,
 }
@@ -152,8 +153,8 @@ impl Vault {
             completed_bytes: AtomicU64::new(0),
             total_bytes: AtomicU64::new(0),
             replay_lock: tokio::sync::Mutex::default(),
-            key_lock: tokio::sync::Mutex::default(),
-            reserve_lock: tokio::sync::Mutex::default(),
+            key_lock: SharedRequest::default(),
+            reserve_lock: SharedRequest::default(),
             snapshot_lock: tokio::sync::Mutex::default(),
             collection_lock: tokio::sync::Mutex::default(),
         }));

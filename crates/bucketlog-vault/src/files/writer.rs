@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use bucketlog_client::{Error, POLICY_LEASE, Refusal};
 use bucketlog_proof::{Digest, EntryKind, Policy, encode};
 use bytes::Bytes;
+use futures::TryFutureExt;
 use rangemap::RangeSet;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -56,8 +57,7 @@ impl Vault {
     ///
     /// Call it on every keystroke. It sends a request only if the last confirmation is over a second old.
     pub async fn prepare_write(&self) -> Result<()> {
-        let _guard = self.0.key_lock.lock().await;
-        if self.0.is_recent(POLICY_LEASE / 2) { Ok(()) } else { self.refresh().await.map(drop) }
+        self.0.key_lock.run_request(|| !self.0.is_recent(POLICY_LEASE / 2), self.refresh().map_ok(drop)).await
     }
 
     /// Calls [`Self::refresh`] unless a write may use the key as it is.
@@ -105,14 +105,11 @@ impl Vault {
         }
         // After a slow reply it asks once more. If that is slow too, the link allows no more recent confirmation.
         for _ in 0..2 {
-            let get_request_time = || self.0.key_confirmation.lock().map(|confirmation| confirmation.request_time);
-            let previous_time = get_request_time();
-            let _guard = self.0.key_lock.lock().await;
-            // Concurrent callers share each reply.
-            if !self.0.is_key_confirmed(POLICY_LEASE) && get_request_time() == previous_time {
+            let request = async {
                 let confirmation = KeyConfirmation::start();
-                self.confirm_head(confirmation, self.0.log.fetch_head().await?).await?;
-            }
+                self.confirm_head(confirmation, self.0.log.fetch_head().await?).await
+            };
+            self.0.key_lock.run_request(|| !self.0.is_key_confirmed(POLICY_LEASE), request).await?;
         }
         Ok(())
     }
@@ -171,7 +168,7 @@ impl Vault {
             parts.push(self.append_entry(BodyKind::Part, piece).await?);
         }
         let sequence = self.append_entry(BodyKind::Record { parts }, last_piece).await?;
-        // Another device's snapshot has replaced the record if its outcome is missing.
+        // If the outcome is missing, another device has collected the parts, or its snapshot has replaced the record.
         let outcome = self.0.outcomes.lock().remove(&sequence);
         Ok((sequence, outcome.ok_or(FileError::ConcurrentCollection)?))
     }
@@ -230,7 +227,7 @@ impl Vault {
         let confirmation = KeyConfirmation::start();
         let log = &self.0.log;
         let result =
-            if is_metadata { log.append_blob(blob.clone()) } else { log.append_cancellable(blob.clone()) }.await;
+            if is_metadata { log.append_metadata(blob.clone()) } else { log.append_cancellable(blob.clone()) }.await;
         if matches!(result, Err(Error::Refused { refusal: Refusal::Unauthorized, .. }))
             && let Err(error @ FileError::BucketReplaced { .. }) = self.refresh().await
         {

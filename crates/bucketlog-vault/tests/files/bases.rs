@@ -368,3 +368,15 @@ async fn synchronized_directory_has_no_usable_state_of_version_2() {
     device.run_script("test -d profile/trees/*.v2; rm notes/plan");
     assert_eq!(device.sync_path("notes").await.removed_remotely, [parse_path("notes/plan")]);
 }
+
+#[tokio::test]
+async fn directory_that_a_nested_put_has_created_stays_deleted() {
+    let device = TestBucket::new().open_device().await;
+    device.write_local("notes/plan", "text");
+    device.sync_path("notes").await;
+    device.write_local("notes/new/draft", "text");
+    device.put_path("notes/new/draft").await;
+    device.run_script("rm -r notes/new");
+    device.sync_path("notes").await;
+    assert_eq!(device.list_remote().await, ["notes", "notes/plan"]);
+}

@@ -74,3 +74,16 @@ async fn put_is_one_version_although_a_reused_chunk_is_deleted_meanwhile() {
         assert_eq!(Vec::from_iter(items.iter().map(|item| item.version)), [items[0].version; 3]);
     }
 }
+
+#[tokio::test]
+async fn rename_that_the_quota_refuses_removes_nothing() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    (0..50).for_each(|index| device.write_local(&format!("home/notes/{index}"), generate_bytes(10)));
+    device.put_path("home").await;
+    let (paths, quota_bytes) = (device.list_remote().await, bucket.count_stored_bytes() + 1500);
+    device.log.control.send_modify(|control| control.quota_bytes = Some(quota_bytes));
+    device.run_script("mv home/notes home/renamed");
+    device.vault.put_tree(&device.get_path("home"), &parse_path("home")).await.unwrap_err();
+    assert_eq!(device.list_remote().await, paths);
+}

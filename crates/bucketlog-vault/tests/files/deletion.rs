@@ -1,8 +1,13 @@
 //! A deletion succeeds only when the contents are gone, and always has room.
 
-use bucketlog_vault::files::{EntryLog, FileError, GarbageOptions};
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::symlink;
 
-use crate::support::{FIRST_PACK, MIB, RESERVE_BYTES, TestBucket, generate_bytes, parse_path};
+use bucketlog_vault::files::{EntryLog, FileError, GarbageOptions};
+use futures::FutureExt;
+
+use crate::support::{Device, FIRST_PACK, MIB, RESERVE_BYTES, TestBucket, generate_bytes, parse_path};
 
 #[tokio::test]
 async fn repeated_deletion_finishes_an_interrupted_one() {
@@ -127,4 +132,63 @@ async fn version_that_lacks_a_dropped_path_is_reported() {
     assert_eq!(device.vault.list_tree(&root, versions[1]).await.unwrap().len(), 4);
     let transfer = device.vault.run_get(&root, &device.get_path("restored"), versions[0]).await.unwrap();
     assert!(transfer.report.file_count == 1 && matches!(transfer.error, Some(FileError::ContentDeleted { .. })));
+}
+
+/// Returns a device whose next `put` of `tree` has a record of two entries.
+async fn create_large_tree(bucket: &TestBucket) -> Device {
+    let device = bucket.open_device().await;
+    device.vault.write_file(&parse_path("first"), "text", None).await.unwrap();
+    std::fs::create_dir(device.get_path("tree")).unwrap();
+    for index in 0..300 {
+        let target = OsString::from_vec(generate_bytes(4000).into_iter().map(|byte| byte.max(1)).collect());
+        symlink(target, device.get_path(&format!("tree/{index}"))).unwrap();
+    }
+    device
+}
+
+#[tokio::test]
+async fn parts_of_an_unsaved_record_are_collected() {
+    let bucket = TestBucket::new();
+    let device = create_large_tree(&bucket).await;
+    device.log.fail_after(1);
+    device.vault.put_tree(&device.get_path("tree"), &parse_path("tree")).await.unwrap_err();
+    assert!(bucket.count_stored_bytes() > MIB);
+    let options = GarbageOptions { includes_unfinished: true, ..Default::default() };
+    bucket.open_device().await.vault.collect_garbage(&options).await.unwrap();
+    assert!(bucket.count_stored_bytes() < 2 * RESERVE_BYTES);
+}
+
+#[tokio::test]
+async fn record_is_saved_although_its_parts_are_collected_meanwhile() {
+    for append_count in 0..4 {
+        let bucket = TestBucket::new();
+        let (writer, collector) = (create_large_tree(&bucket).await, bucket.open_device().await);
+        writer.log.pause_after(1);
+        collector.log.pause_after(append_count);
+        let options = GarbageOptions { includes_unfinished: true, ..Default::default() };
+        let collect_garbage = async {
+            writer.log.wait_until_paused().await;
+            collector.vault.collect_garbage(&options).await.unwrap();
+        };
+        let put_tree = async {
+            let resume_writer = collector.log.wait_until_paused().map(|()| writer.log.resume());
+            tokio::join!(writer.put_path("tree"), resume_writer);
+            collector.log.resume();
+        };
+        tokio::join!(collect_garbage, put_tree);
+        let reader = bucket.open_device().await;
+        assert_eq!(reader.list_remote().await.len(), 302, "append_count {append_count}");
+        assert!(reader.vault.list_unreadable_entries().is_empty());
+    }
+}
+
+#[tokio::test]
+async fn deletion_includes_the_inline_record_of_another_file_that_has_the_name() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    device.run_script("mkdir tree; echo text > tree/note; ln -s secret tree/link");
+    let record = device.put_path("tree").await.version.unwrap();
+    device.vault.delete_tree(&parse_path("tree/link")).await.unwrap();
+    assert!(bucket.entries.lock()[record as usize].blob.is_empty());
+    assert_eq!(device.read_remote("tree/note").await, b"text\n");
 }

@@ -8,7 +8,7 @@ use bucketlog_vault::Keys;
 use bucketlog_vault::files::{Vault, VaultOptions, VaultPath};
 
 use crate::documents::{flush_queue, open_note, read_texts};
-use crate::support::{Device, TestBucket, describe_tree, generate_bytes, parse_path};
+use crate::support::{Device, MIB, TestBucket, describe_tree, generate_bytes, parse_path};
 
 /// Opens `bucket` with the key and the state directory of `device`, whose own bucket is `home_bucket`.
 async fn open_process(bucket: &TestBucket, home_bucket: &TestBucket, device: &Device, is_archive: bool) -> Device {
@@ -347,4 +347,28 @@ async fn removal_in_a_full_bucket_keeps_the_reserve() {
         assert!(device.vault.flush_queue().await.unwrap()[0].result.as_ref().unwrap_err().is_quota_exceeded());
         assert_eq!(bucket.count_stored_bytes(), byte_count);
     }
+}
+
+#[tokio::test]
+async fn edit_that_exceeds_the_free_space_uploads_nothing() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    device.log.control.send_modify(|control| (control.quota_bytes, control.reports_quota) = (Some(3 * MIB), true));
+    open_note(&device).await.queue_contents(generate_bytes(4 * MIB)).await.unwrap();
+    assert!(device.vault.flush_queue().await.unwrap()[0].result.is_err());
+    assert!(bucket.count_stored_bytes() < MIB / 8);
+    // These contents fit once they are compressed.
+    let contents: Vec<u8> = (0..4 * MIB).map(|index| (index / 1000) as u8).collect();
+    device.vault.write_file(&parse_path("other"), contents, None).await.unwrap();
+}
+
+#[tokio::test]
+async fn concurrent_key_confirmations_share_a_failure() {
+    let device = TestBucket::new().open_device().await;
+    device.log.control.send_modify(|control| (control.is_offline, control.delays_heads) = (true, true));
+    let results = futures::future::join_all((0..30).map(|_| device.vault.prepare_write())).await;
+    assert!(results.iter().all(Result::is_err));
+    assert_eq!(device.log.control.borrow().request_count, 1);
+    device.log.resume();
+    device.vault.prepare_write().await.unwrap();
 }

@@ -64,6 +64,9 @@ pub struct Control {
     pub delays_replies: bool,
     pub quota_bytes: Option<usize>,
     pub reports_policy_hash: bool,
+    pub reports_quota: bool,
+    /// True if a request for the head lets other tasks run before it returns.
+    pub delays_heads: bool,
 }
 
 pub struct Device {
@@ -226,7 +229,18 @@ impl EntryLog for MemoryLog {
             });
             LogHead { size: entries.len() as u64, policy_hash, successor_index: None }
         });
-        future::ready(head).boxed()
+        if self.control.borrow().delays_heads {
+            tokio::task::yield_now().map(|()| head).boxed()
+        } else {
+            future::ready(head).boxed()
+        }
+    }
+
+    fn fetch_free_bytes(&self) -> BoxFuture<'_, Result<u64, Error>> {
+        let Control { quota_bytes, reports_quota, .. } = *self.control.borrow();
+        let stored_bytes = self.entries.lock().iter().map(|entry| entry.blob.len()).sum();
+        let free_bytes = quota_bytes.filter(|_| reports_quota).map(|quota| quota.saturating_sub(stored_bytes) as u64);
+        future::ok(free_bytes.unwrap_or(u64::MAX)).boxed()
     }
 
     fn fetch_policy(&self) -> BoxFuture<'_, Result<Option<Policy>, Error>> {

@@ -9,10 +9,13 @@ use std::process::{Child, Stdio};
 use bucketlog::cluster::ClusterOptions;
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::market::{MarketConfig, Plan};
+use bucketlog_vault::Keys;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::harness::{Owner, TestCluster, User, generate_bytes, list_files, wait_until};
+use crate::access::invite_guest;
+use crate::harness::{Owner, TestCluster, User, block_on, generate_bytes, list_files, wait_until};
+use crate::migration_sdk::create_client;
 
 /// Creates the directory `tree`.
 fn create_tree(user: &User) {
@@ -198,4 +201,38 @@ fn full_bucket_refuses_a_put_and_can_be_freed() {
     user.get_json(&["rm", "first"]);
     user.get_json(&["put", "file", "second"]);
     assert_eq!(list_paths(&user.get_json(&["ls"])), ["second"]);
+}
+
+#[test]
+fn new_device_reports_a_deleted_last_record_but_no_other_deleted_blob() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    fs::write(user.get_path("file"), "text").unwrap();
+    let record = user.get_json(&["put", "file"])["version"].as_u64().unwrap();
+    let key = Keys::derive(&phrase.parse().unwrap()).signing_key().clone();
+    for is_record_deleted in [false, true] {
+        block_on(async {
+            let bucket = create_client(&cluster).open_owned_bucket(&key, 0).await.unwrap();
+            let blob = bucket.append("even").await.unwrap().sequence;
+            let sequences = is_record_deleted.then_some(record).into_iter().chain([blob]);
+            bucket.delete(sequences.map(|sequence| sequence..sequence + 1)).await.unwrap();
+        });
+        let output = cluster.recover_user(&phrase).run_command(&["ls"], b"");
+        assert_eq!(output.stderr.is_empty(), !is_record_deleted, "{output:?}");
+    }
+    cluster.recover_user(&phrase).assert_failure(&["gc"], b"", 1, "it is deleted");
+}
+
+#[test]
+fn guest_that_is_invited_to_a_full_bucket_reads_its_archive() {
+    let mut options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ..ClusterOptions::default() };
+    options.market.initial_plan.quota_bytes = 70 << 10;
+    let cluster = TestCluster::start_with(options);
+    let owner = cluster.create_owner().user;
+    fs::write(owner.get_path("note"), "text").unwrap();
+    owner.get_json(&["put", "note"]);
+    while owner.run_command(&["append", "-"], b"").status.success() {}
+    let guest = invite_guest(&cluster, &owner).0;
+    guest.get_json(&["export", "archive"]);
+    assert_eq!(guest.get_stdout(&["--archive", "archive", "get", "note", "-"], b""), b"text");
 }

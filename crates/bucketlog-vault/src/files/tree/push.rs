@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bucketlog_client::{Error, Refusal};
 use tokio_util::task::AbortOnDropHandle;
@@ -17,13 +16,10 @@ use crate::files::commit::{Change, Commit, CommitOptions, MAX_RECORD_CHANGES, Ou
 use crate::files::envelope::PACK_BYTES;
 use crate::files::error::{FileError, MAX_ATTEMPTS, Result};
 use crate::files::local::Fingerprint;
-use crate::files::packs::Upload;
+use crate::files::packs::{Upload, add_pack_overhead, fetch_free_bytes};
 use crate::files::record::Operation;
 use crate::files::vault::Shared;
 use crate::files::{Conflict, Node, NodeSummary, Vault, VaultPath};
-
-/// The free space comes from the ledger, and an upload does not wait for a ledger outage.
-const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Up to this total length, several files are uploaded without asking for the free space.
 const MAX_UNCHECKED_BYTES: u64 = 64 << 10;
@@ -51,12 +47,6 @@ impl SpaceCheck {
             None => fetch_free_bytes(vault.clone()).await,
         }
     }
-}
-
-/// Returns `u64::MAX` if the free space is unknown.
-async fn fetch_free_bytes(vault: Vault) -> u64 {
-    let result = tokio::time::timeout(FREE_SPACE_TIMEOUT, vault.0.log.fetch_free_bytes()).await;
-    result.ok().and_then(Result::ok).unwrap_or(u64::MAX)
 }
 
 #[derive(Default)]
@@ -193,9 +183,9 @@ impl Pass {
     }
 }
 
-/// Adds a bound on the metadata of a file with `byte_count` bytes, of which its packs take 4 KiB per MiB.
+/// Adds a bound on the metadata of a file with `byte_count` bytes.
 fn add_overhead(path: &VaultPath, byte_count: u64) -> u64 {
-    byte_count + byte_count / 256 + FILE_RECORD_BYTES + path.as_bytes().len() as u64
+    add_pack_overhead(byte_count) + FILE_RECORD_BYTES + path.as_bytes().len() as u64
 }
 
 impl Trees {
@@ -300,6 +290,12 @@ impl Trees {
                 else {
                     break;
                 };
+                // An ancestor of a nested target is not scanned, but exists locally.
+                if synced.get_base(&parent).is_none()
+                    && (&self.state.root.mapping.remote..&self.local.mapping.remote).contains(&&parent)
+                {
+                    synced.set_base(&parent, Some(Base::from_version(version, node.to_summary())));
+                }
                 let Some(base) = synced.get_base(&parent).filter(|base| base.version < version) else { continue };
                 synced.set_base(
                     &parent,

@@ -116,11 +116,9 @@ async fn run_on_vault(context: &Context, command: FileCommand) -> Result<()> {
     let mut opened_archive = None;
     let vault = match &context.archive {
         Some(path) => {
-            let ArchiveSession { archive, access, phrase } = open_archive(context, path)?;
-            let archive = opened_archive.insert(archive.allow_damage()).clone();
-            Vault::open(archive, &Keys::derive(&phrase), &access, VaultOptions::default())
-                .await
-                .map_err(convert_error)?
+            let session = open_archive(context, path)?;
+            let archive = opened_archive.insert(session.archive.allow_damage()).clone();
+            open_archived_vault(context, ArchiveSession { archive, ..session }).await?
         }
         None => open_vault(&context.open_session().await?).await?,
     };
@@ -174,6 +172,13 @@ pub async fn open_vault(session: &Session) -> Result<Vault> {
         tree_state_directory: Some(session.profile.directory().join("trees")),
     };
     Vault::open(session.bucket.clone(), &session.keys, &session.access, options).await.map_err(convert_error)
+}
+
+pub async fn open_archived_vault(context: &Context, session: ArchiveSession) -> Result<Vault> {
+    let ArchiveSession { archive, access, phrase } = session;
+    let file_keys = context.get_profile()?.load_file_keys(&archive.summary().network)?;
+    let options = VaultOptions { file_keys, ..VaultOptions::default() };
+    Vault::open(archive, &Keys::derive(&phrase), &access, options).await.map_err(convert_error)
 }
 
 /// Exposes an SDK error, which selects the exit code and the hint.
