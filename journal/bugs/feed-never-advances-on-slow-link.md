@@ -1,6 +1,6 @@
 # A ledger feed stalls when one batch takes over 1.5 s
 
-Status: open. Rank 3. Promises: W5.
+Status: fixed. Rank 3. Promises: W5.
 
 **Found by** an independent model-run test of the ledger nodes.
 
@@ -10,6 +10,11 @@ Status: open. Rank 3. Promises: W5.
 **Cause.** `Feed::receive_batch` allows a fixed 1.5 s per message regardless of progress, and then requests the same 2,048 records
 from the next node.
 
-**Fix.** None has been attempted yet.
+**Fix.** A node splits each batch into messages of 16 KiB, so the 1.5 s allow a link of about 100 kbit/s. That also helps
+providers of earlier releases.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-ledger/feed-never-advances-on-slow-link.py).
+**Failed attempts.** None.
+
+**Cost.** A backlog takes more messages, which the provider merges again.
+
+**Test.** `a_feed_catches_up_over_a_slow_link`. Without the fix no batch arrives in 120 s.

@@ -1,6 +1,6 @@
 # A ledger state copy restarts indefinitely on a slow link
 
-Status: open. Rank 3. Promises: L5.
+Status: fixed. Rank 3. Promises: L5.
 
 **Found by** an independent model-run test of the ledger nodes.
 
@@ -9,6 +9,12 @@ Status: open. Rank 3. Promises: L5.
 **Cause.** `send_snapshot` gives each 8 MiB chunk a fixed 30 s regardless of progress, and restarts from the first chunk after a
 timeout.
 
-**Fix.** None has been attempted yet.
+**Fix.** Chunks start at 64 KiB, and grow to what the link carries in 2 s, without the round trip and the receiver's own time. A
+failed chunk is sent up to four times, and the receiver accepts a repetition. An append's timeout grows with its size.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-ledger/state-copy-never-ends-on-slow-link.py).
+**Failed attempts.** None.
+
+**Cost.** A copy has a few more chunks at its start. The answer to a chunk has one more field.
+
+**Test.** `a_state_copy_ends_over_a_slow_link_whose_connections_fail`. Without the fix the node is not ready after 120 s. The
+longer timeout of appends has no test of its own.

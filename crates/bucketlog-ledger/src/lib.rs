@@ -7,4 +7,6 @@ mod raft;
 pub mod state;
 mod storage;
 
-pub use node::{LedgerConfig, NodeError, ResumeError, Resumption, resume_ledger, run_ledger};
+pub use node::{
+    GenesisLoader, LedgerConfig, NodeError, ResumeError, Resumption, resume_ledger, run_ledger, run_ledger_with,
+};

@@ -117,11 +117,14 @@ impl LedgerService for ScriptedNode {
         self.answer_call(None).await
     }
 
-    /// The leader sends one record and ends the stream. A follower has an empty history. Others are silent.
+    /// The leader sends two records and ends the stream. A follower has an empty history. Others are silent.
     fn follow(&self, _: ProviderId, index: u64) -> BoxStream<'static, Result<FeedBatch, LedgerError>> {
-        let record = Record::Decision(RoundValue { bucket: BUCKET, epoch: 0, round: index, proposal: Digest([0; 32]) });
+        let build_record = |index| {
+            let value = RoundValue { bucket: BUCKET, epoch: 0, round: index, proposal: Digest([0; 32]) };
+            FeedRecord { index, time_ms: 0, record: Record::Decision(value) }
+        };
         let (records, next_index) = match self.behavior {
-            Behavior::Leader => (vec![FeedRecord { index, time_ms: 0, record }], index + 1),
+            Behavior::Leader => (vec![build_record(index), build_record(index + 1)], index + 2),
             Behavior::Redirect(_) => (Vec::new(), 0),
             _ => return stream::pending().boxed(),
         };
@@ -223,11 +226,11 @@ async fn feed_has_no_gap_or_repeat_across_nodes() {
     let (client, _) = start_nodes(&[Leader, Dead, Redirect(0), Silent]);
     let mut batches = client.follow(PublicKey([0; 32]), 5);
     let mut indexes = Vec::new();
-    while indexes.len() < 2 {
+    while indexes.len() < 3 {
         let batch = batches.next().await.unwrap();
         assert_eq!(batch.is_current, !batch.records.is_empty(), "only the leader is current");
         indexes.extend(batch.records.iter().map(|record| record.index));
         assert_eq!(batch.next_index, 5 + indexes.len() as u64);
     }
-    assert_eq!(indexes, [5, 6]);
+    assert_eq!(indexes, [5, 6, 7]);
 }

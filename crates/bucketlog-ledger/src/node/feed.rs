@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bucketlog_proof::ProviderId;
 use bucketlog_rpc::LedgerError;
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Node;
@@ -14,8 +14,10 @@ use super::callers::Reader;
 use super::publisher::RecentFeed;
 use crate::state::FeedBatch;
 
-/// The most records in one message.
+/// The most records that are read at once.
 const MAX_BATCH_RECORDS: usize = 2048;
+/// The most bytes of records in one message, unless it has only one. A reader waits a fixed time for each message.
+const MAX_MESSAGE_BYTES: usize = 16 << 10;
 /// The longest that a feed is silent. Providers notice an outage after two intervals.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(200);
 /// The shortest interval between two messages of a current feed, so that their cost does not grow with the commit rate.
@@ -35,9 +37,26 @@ pub fn stream_feed(
         let batch = read_batch(&node, &reader, provider, from_index, period.end).await?;
         let (next_index, now) = (batch.next_index, Instant::now());
         let pause = if batch.is_current && !batch.records.is_empty() { MESSAGE_INTERVAL } else { Duration::ZERO };
-        Ok(Some((batch, (node, reader, next_index, now + pause..now + KEEPALIVE_INTERVAL))))
+        Ok::<_, LedgerError>(Some((batch, (node, reader, next_index, now + pause..now + KEEPALIVE_INTERVAL))))
     };
-    stream::try_unfold((node, reader, from_index, Instant::now()..Instant::now()), read_next).boxed()
+    let batches = stream::try_unfold((node, reader, from_index, Instant::now()..Instant::now()), read_next);
+    batches.map_ok(|batch| stream::iter(split_batch(batch)).map(Ok)).try_flatten().boxed()
+}
+
+fn split_batch(mut batch: FeedBatch) -> Vec<FeedBatch> {
+    let (mut parts, mut byte_count) = (Vec::new(), 0);
+    for item in std::mem::take(&mut batch.records) {
+        let length = borsh::object_length(&item.record).unwrap_or_default();
+        if byte_count > 0 && byte_count + length > MAX_MESSAGE_BYTES {
+            let records = std::mem::take(&mut batch.records);
+            parts.push(FeedBatch { records, next_index: item.index, is_current: false, is_pruned: batch.is_pruned });
+            byte_count = 0;
+        }
+        byte_count += length;
+        batch.records.push(item);
+    }
+    parts.push(batch);
+    parts
 }
 
 /// Returns the next records, or an empty batch at `deadline`. A waiting feed does not keep the storage open.

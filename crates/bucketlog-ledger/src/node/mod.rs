@@ -44,6 +44,7 @@ pub use self::config::LedgerConfig;
 use self::config::MAX_SNAPSHOT_INTERVAL_BYTES;
 use self::replica::Replica;
 pub use self::resume::{ResumeError, Resumption, resume_ledger};
+pub use crate::raft::addresses::GenesisLoader;
 use crate::raft::clock::ClusterClock;
 use crate::raft::network::Peer;
 use crate::raft::rejoin::{NodeReport, Survey, WaitReason};
@@ -114,10 +115,20 @@ enum Phase {
 }
 
 /// Runs a ledger node until the process receives SIGTERM or SIGINT. Requires a tokio runtime.
-pub async fn run_ledger(mut config: LedgerConfig, key: SigningKey, genesis: Genesis) -> Result<(), NodeError> {
+pub async fn run_ledger(config: LedgerConfig, key: SigningKey, genesis: Genesis) -> Result<(), NodeError> {
+    run_ledger_with(config, key, genesis, Arc::new(|| None)).await
+}
+
+/// Like [`run_ledger`], but takes another node's address from `load_genesis` each time that it connects.
+pub async fn run_ledger_with(
+    mut config: LedgerConfig,
+    key: SigningKey,
+    genesis: Genesis,
+    load_genesis: GenesisLoader,
+) -> Result<(), NodeError> {
     config.data_directory = std::path::absolute(&config.data_directory)?;
     let identity = TlsIdentity::new(&key, genesis.network_id());
-    let node = Arc::new(Node::new(config, key, genesis, &identity)?);
+    let node = Arc::new(Node::new(config, key, genesis, load_genesis, &identity)?);
     let lock = storage::lock_directory(&node.config.data_directory).map_err(|error| node.describe_directory(error))?;
     let listener = bind_listener(node.config.listen_address)?;
     let http_listener = bind_listener(node.config.http_address)?;
@@ -136,7 +147,13 @@ pub async fn run_ledger(mut config: LedgerConfig, key: SigningKey, genesis: Gene
 }
 
 impl Node {
-    fn new(config: LedgerConfig, key: SigningKey, genesis: Genesis, identity: &TlsIdentity) -> Result<Self, NodeError> {
+    fn new(
+        config: LedgerConfig,
+        key: SigningKey,
+        genesis: Genesis,
+        load_genesis: GenesisLoader,
+        identity: &TlsIdentity,
+    ) -> Result<Self, NodeError> {
         let keys: Vec<PublicKey> = genesis.ledger_nodes.iter().map(|node| node.key).collect();
         let has_duplicate = || keys.iter().enumerate().any(|(index, key)| keys[..index].contains(key));
         if !(1..=MAX_LEDGER_NODES).contains(&keys.len()) || has_duplicate() {
@@ -158,7 +175,10 @@ impl Node {
         let clock = Arc::new(ClusterClock::new(keys.len()));
         Ok(Self {
             network: identity.network(),
-            peers: Peer::list_all(identity, &genesis, &clock).into_iter().filter(|peer| peer.index != index).collect(),
+            peers: Peer::list_all(identity, &genesis, &load_genesis, &clock)
+                .into_iter()
+                .filter(|peer| peer.index != index)
+                .collect(),
             admission: Admission::new(bucketlog_rpc::Admission::new(&config.admission, config.threads)),
             forwarding: forwarding::Forwarding::new(),
             progress_quotas: Default::default(),

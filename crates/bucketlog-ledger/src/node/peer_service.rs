@@ -1,7 +1,7 @@
 //! Answers the other ledger nodes.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
 use bucketlog_proof::{PublicKey, decode};
@@ -60,7 +60,11 @@ impl Node {
         Ok(match request {
             Request::Append(append) => encode_reply(handle_append(&replica, append).await?),
             Request::Vote { vote, last_id, kind } => encode_reply(handle_vote(&replica, vote, last_id, kind).await?),
-            Request::Snapshot(chunk) => encode_reply(self.handle_snapshot_chunk(&replica, chunk).await?),
+            Request::Snapshot(chunk) => {
+                let start_time = Instant::now();
+                let vote = self.handle_snapshot_chunk(&replica, chunk).await?;
+                encode_reply((vote, start_time.elapsed().as_millis() as u64))
+            }
             Request::Report => encode_reply(replica.create_report()),
             Request::Resume(_) => encode_reply(()),
             Request::Root { applied_index, size } => encode_reply(compute_root(&replica, applied_index, size).await?),
@@ -158,7 +162,7 @@ mod tests {
             Genesis { ledger_nodes: ledger_nodes.collect(), window: Default::default(), market: Default::default() };
         let config = LedgerConfig::new(directory.path().into(), address.parse().unwrap(), address.parse().unwrap());
         let identity = TlsIdentity::new(&keys[0], genesis.network_id());
-        let node = Node::new(config, keys[0].clone(), genesis, &identity).unwrap();
+        let node = Node::new(config, keys[0].clone(), genesis, std::sync::Arc::new(|| None), &identity).unwrap();
         let (monitor, _failures) = Monitor::new(lock_directory(directory.path()).unwrap().into());
         let storage = Storage::open(directory.path(), node.network, 1 << 20, monitor).unwrap();
         let replica = Replica::start(&node, storage, Default::default(), Default::default()).await.unwrap();

@@ -8,6 +8,7 @@ use bucketlog_rpc::TlsIdentity;
 use futures::future::join_all;
 use tokio::time::sleep;
 
+use crate::raft::addresses::GenesisLoader;
 use crate::raft::clock::ClusterClock;
 use crate::raft::messages::Request;
 use crate::raft::network::Peer;
@@ -53,7 +54,8 @@ pub async fn resume_ledger(
     is_data_loss_accepted: bool,
 ) -> Result<Resumption, ResumeError> {
     let clock = Arc::new(ClusterClock::new(genesis.ledger_nodes.len()));
-    let nodes = Peer::list_all(&TlsIdentity::new(key, genesis.network_id()), genesis, &clock);
+    let load_genesis: GenesisLoader = Arc::new(|| None);
+    let nodes = Peer::list_all(&TlsIdentity::new(key, genesis.network_id()), genesis, &load_genesis, &clock);
     let start_time = Instant::now();
     while start_time.elapsed() < RESUME_TIMEOUT {
         let reports: Vec<Option<NodeReport>> =

@@ -18,7 +18,7 @@ pub enum Request {
     Append(Append),
     /// Answered with a [`VoteReply`], or with `None` by a node that abstains.
     Vote { vote: Vote, last_id: Option<LogId>, kind: VoteKind },
-    /// Answered with the receiver's [`Vote`].
+    /// Answered with the receiver's [`Vote`], and the milliseconds that it took, as a `u64`.
     Snapshot(SnapshotChunk),
     /// Answered with a [`NodeReport`](super::rejoin::NodeReport).
     Report,

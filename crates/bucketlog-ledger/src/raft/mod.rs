@@ -1,5 +1,6 @@
 //! Connects openraft to this ledger's storage and network.
 
+pub mod addresses;
 pub mod clock;
 pub mod machine;
 pub mod messages;

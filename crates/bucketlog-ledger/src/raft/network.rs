@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use bucketlog_proof::{Genesis, decode};
-use bucketlog_rpc::{RaftClient, TlsIdentity, connect, describe_status, encode_bytes};
+use bucketlog_rpc::{RaftClient, TlsIdentity, connect_through, describe_status, encode_bytes};
 use openraft::EmptyNode;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::v2::RaftNetworkV2;
@@ -18,6 +18,7 @@ use openraft::type_config::alias::{SnapshotOf, VoteOf};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::addresses::{GenesisLoader, NodeConnector};
 use super::clock::ClusterClock;
 use super::messages::{Append, AppendReply, PROTOCOL_VERSION, Request, VoteKind, VoteReply};
 use super::rejoin::NodeReport;
@@ -27,6 +28,7 @@ use crate::storage::Monitor;
 
 /// For a request that waits for the receiver's disk.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_BYTES_PER_SECOND: f64 = 64_000.0;
 /// A small request may take this long plus four round trips: its own, and those of a commit that waits for another.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A barrier takes a whole commit. A leader that cannot commit refuses it when it steps down.
@@ -56,11 +58,18 @@ struct Observations {
 
 impl Peer {
     /// Returns every node of `genesis`. Each connects on first use.
-    pub fn list_all(identity: &TlsIdentity, genesis: &Genesis, clock: &Arc<ClusterClock>) -> Vec<Self> {
+    pub fn list_all(
+        identity: &TlsIdentity,
+        genesis: &Genesis,
+        load_genesis: &GenesisLoader,
+        clock: &Arc<ClusterClock>,
+    ) -> Vec<Self> {
         (0..)
             .zip(&genesis.ledger_nodes)
             .map(|(index, node)| {
-                let create_client = || RaftClient::new(connect(identity, &node.address, node.key));
+                let connector = Arc::new(NodeConnector { key: node.key, load_genesis: load_genesis.clone() });
+                let create_client =
+                    || RaftClient::new(connect_through(connector.clone(), identity, &node.address, node.key));
                 Self {
                     index,
                     control_client: create_client(),
@@ -167,7 +176,8 @@ impl Connection {
         if first_entry.id.index <= self.network.purge_request_index.load(Ordering::Relaxed) {
             return Err(io::Error::other(format!("node {} lacks entries that are being purged", self.peer.index)));
         }
-        self.peer.send_data(&Request::Append(append), SYNC_TIMEOUT).await
+        let upload_time = estimate_upload_time(borsh::object_length(&append)?);
+        self.peer.send_data(&Request::Append(append), SYNC_TIMEOUT + upload_time).await
     }
 
     async fn send_vote(&self, request: Request) -> Result<VoteResponse<RaftTypes>, RPCError<RaftTypes>> {
@@ -220,6 +230,11 @@ impl RaftNetworkV2<RaftTypes> for Connection {
             }
         }
     }
+}
+
+/// Returns how long `byte_count` bytes take on the slowest supported link.
+fn estimate_upload_time(byte_count: usize) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND)
 }
 
 /// Returns the error after which openraft pauses before it retries.

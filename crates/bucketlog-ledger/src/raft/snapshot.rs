@@ -3,13 +3,15 @@
 //! Reading, sending and storing overlap, because the leader can keep the log that follows a snapshot only for so long.
 
 use std::io;
+use std::pin::Pin;
 use std::time::{Duration, Instant};
 
 use bucketlog_proof::random::generate_u64;
 use bucketlog_proof::{decode, encode};
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use super::messages::{Request, SnapshotChunk};
 use super::network::{Network, Peer};
@@ -17,6 +19,13 @@ use super::types::Vote;
 use crate::storage::tree::{Row, RowCursor, TreeDirectory, TreeStore};
 
 const CHUNK_BYTES: usize = 8 << 20;
+/// Chunks start at this size, and grow up to `CHUNK_BYTES` while the link carries each within `CHUNK_UPLOAD_TIME`.
+const MIN_CHUNK_BYTES: usize = 64 << 10;
+/// Keeps a slow link's queue shorter than the connection's keepalive timeout.
+const CHUNK_UPLOAD_TIME: Duration = Duration::from_secs(2);
+const MAX_GROWTH_FACTOR: usize = 8;
+const MAX_CHUNK_ATTEMPT_COUNT: u32 = 4;
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Allows for the rows' length prefixes, and for the row that crosses `CHUNK_BYTES`.
 const MAX_ENCODED_CHUNK_BYTES: usize = 4 * CHUNK_BYTES;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -38,24 +47,44 @@ pub async fn send_snapshot(network: &Network, peer: &Peer, vote: Vote, snapshot:
     let read_chunk = |mut cursor: RowCursor, max_bytes| {
         network.monitor.run_blocking(move || {
             let rows = cursor.read_rows(max_bytes)?;
-            Ok((zstd::bulk::compress(&encode(&rows), COMPRESSION_LEVEL)?, rows.is_empty(), cursor))
+            Ok((zstd::bulk::compress(&encode(&rows), COMPRESSION_LEVEL)?, rows.is_empty(), max_bytes, cursor))
         })
     };
     // The first chunk has one row, because the receiver may be down.
     let mut chunk = read_chunk(cursor, 1).await?;
-    let (transfer_id, mut chunk_index) = (generate_u64(), 0);
+    let (transfer_id, mut chunk_index, mut next_bytes) = (generate_u64(), 0, 1);
     loop {
-        let (compressed_rows, is_last, cursor) = chunk;
+        let (compressed_rows, is_last, byte_count, cursor) = chunk;
+        let compressed_length = compressed_rows.len();
         let request = Request::Snapshot(SnapshotChunk { vote, transfer_id, chunk_index, compressed_rows });
-        let send_chunk = peer.send_data::<Vote>(&request, CHUNK_TIMEOUT);
-        let next_bytes = if chunk_index == 0 { 1 } else { CHUNK_BYTES };
-        let peer_vote;
-        (peer_vote, chunk) = tokio::try_join!(send_chunk, read_chunk(cursor, next_bytes))?;
+        let attempt_count = if chunk_index == 0 { 1 } else { MAX_CHUNK_ATTEMPT_COUNT };
+        let (peer_vote, upload_time);
+        ((peer_vote, upload_time), chunk) =
+            tokio::try_join!(send_chunk(peer, &request, attempt_count), read_chunk(cursor, next_bytes))?;
+        // The next rows may not compress.
+        let link_bytes = (compressed_length as f64 * CHUNK_UPLOAD_TIME.div_duration_f64(upload_time)) as usize;
+        next_bytes = link_bytes.min(MAX_GROWTH_FACTOR * byte_count).clamp(MIN_CHUNK_BYTES, CHUNK_BYTES);
         *network.transfer_time.lock() = Some(Instant::now());
         if is_last || peer_vote > vote {
             return Ok(peer_vote);
         }
         chunk_index += 1;
+    }
+}
+
+/// Returns the receiver's vote, and the time that the link took for the request's bytes.
+async fn send_chunk(peer: &Peer, request: &Request, mut attempt_count: u32) -> io::Result<(Vote, Duration)> {
+    loop {
+        let start_time = Instant::now();
+        attempt_count -= 1;
+        match peer.send_data::<(Vote, u64)>(request, CHUNK_TIMEOUT).await {
+            Ok((vote, handling_ms)) => {
+                let latency = Duration::from_millis(handling_ms) + peer.get_round_trip();
+                return Ok((vote, start_time.elapsed().saturating_sub(latency)));
+            }
+            Err(error) if attempt_count == 0 => return Err(error),
+            Err(_) => sleep(RETRY_DELAY).await,
+        }
     }
 }
 
@@ -69,7 +98,7 @@ struct Transfer {
     id: u64,
     next_chunk_index: u64,
     /// Returns the tree once the earlier chunks are durable in it.
-    ingestion: BoxFuture<'static, io::Result<TreeStore>>,
+    ingestion: MaybeDone<BoxFuture<'static, io::Result<TreeStore>>>,
 }
 
 impl SnapshotReceiver {
@@ -82,16 +111,24 @@ impl SnapshotReceiver {
         let SnapshotChunk { transfer_id: id, chunk_index, compressed_rows, .. } = chunk;
         let rows = spawn_blocking(move || decode_rows(&compressed_rows)).await??;
         let (mut transfer, trees) = (self.transfer.lock().await, self.trees.clone());
+        if let Some(transfer) = transfer.as_mut().filter(|transfer| transfer.id == id) {
+            // The sender repeats a chunk whose answer it did not get, so a cancelled call must leave the transfer intact.
+            if transfer.next_chunk_index > chunk_index {
+                return Ok(None);
+            }
+            (&mut transfer.ingestion).await;
+        }
         let is_continued = |transfer: &mut Transfer| (transfer.id, transfer.next_chunk_index) == (id, chunk_index);
         let store = match transfer.take_if(is_continued) {
-            Some(transfer) => transfer.ingestion.await?,
+            Some(mut transfer) => Pin::new(&mut transfer.ingestion).take_output().expect("it was awaited")?,
             None if chunk_index == 0 => self.trees.monitor.run_blocking(move || trees.create_tree()).await?,
             None => return Err(io::Error::other(format!("snapshot chunk {chunk_index} is out of order"))),
         };
         if rows.is_empty() {
             return Ok(Some(store));
         }
-        let ingestion = self.trees.monitor.run_blocking(move || store.ingest_rows(rows).map(|()| store)).boxed();
+        let ingestion =
+            maybe_done(self.trees.monitor.run_blocking(move || store.ingest_rows(rows).map(|()| store)).boxed());
         let replaced = transfer.replace(Transfer { id, next_chunk_index: chunk_index + 1, ingestion });
         // Dropping an unfinished tree deletes its files.
         spawn_blocking(move || drop(replaced));

@@ -16,11 +16,11 @@ use bucketlog_proof::NetworkId;
 use super::OpenError;
 use super::files::{append_frame, list_numbered_files, read_frame};
 use crate::raft::types::{Entry, LogId, Vote};
-use crate::state::StoreError;
+use crate::state::{RulesVersion, StoreError};
 
-/// Version 2 has the layout of version 1. It keeps the first release, which would take later commands for corruption,
+/// All versions have one layout. The version keeps an earlier release, which would take later commands for corruption,
 /// from opening the log.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = RulesVersion::LATEST as u32;
 /// The header has its own block, so rewriting it cannot tear a record.
 const HEADER_BYTES: u64 = 4096;
 /// A segment is closed once it is this long.

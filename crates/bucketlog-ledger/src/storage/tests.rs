@@ -234,16 +234,32 @@ async fn a_missing_newest_segment_is_detected_after_an_interrupted_rotation() {
     };
     open_storage(directory.path(), fill_segment).await.unwrap();
     // A crash after segment 1 was created, and before segment 0 was sealed, leaves this header.
-    let mut bytes = fs::read(log_path.join("0")).unwrap();
-    let (mut fields, _) = files::read_frame::<(u32, NetworkId, u64, bool, Option<[u8; 32]>)>(&bytes).unwrap();
-    assert!(std::mem::take(&mut fields.3));
-    let mut header = Vec::new();
-    files::append_frame(&mut header, &fields);
-    bytes[..header.len()].copy_from_slice(&header);
-    fs::write(log_path.join("0"), bytes).unwrap();
+    edit_header(&log_path.join("0"), |(_, _, _, is_sealed, _)| assert!(std::mem::take(is_sealed)));
 
     let append_entry = async |mut storage: Storage| append_entries(&mut storage.log, 4..=4, 1).await;
     open_storage(directory.path(), append_entry).await.unwrap();
     fs::remove_file(log_path.join("1")).unwrap();
     assert!(is_corrupt(&open_storage(directory.path(), async |_: Storage| ()).await));
+}
+
+#[tokio::test]
+async fn an_opened_log_has_a_version_that_releases_with_earlier_rules_refuse() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("raft/log/0");
+    open_storage(directory.path(), async |_: Storage| ()).await.unwrap();
+    edit_header(&path, |(version, ..)| *version = 2);
+    open_storage(directory.path(), async |_: Storage| ()).await.unwrap();
+    edit_header(&path, |(version, ..)| assert!(*version >= crate::state::RulesVersion::LATEST as u32));
+}
+
+/// The fields of a segment's header. The fourth is `is_sealed`.
+type HeaderFields = (u32, NetworkId, u64, bool, Option<[u8; 32]>);
+
+fn edit_header(path: &Path, edit_fields: impl FnOnce(&mut HeaderFields)) {
+    let (mut bytes, mut header) = (fs::read(path).unwrap(), Vec::new());
+    let (mut fields, _) = files::read_frame(&bytes).unwrap();
+    edit_fields(&mut fields);
+    files::append_frame(&mut header, &fields);
+    bytes[..header.len()].copy_from_slice(&header);
+    fs::write(path, bytes).unwrap();
 }

@@ -11,6 +11,7 @@ mod load;
 mod reads;
 mod recovery;
 mod service;
+mod slow_links;
 mod wide_area;
 mod workload;
 

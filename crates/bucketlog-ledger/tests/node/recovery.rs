@@ -7,9 +7,12 @@ use std::process::Command;
 use std::time::Duration;
 
 use bucketlog_ledger::ResumeError;
-use tokio::time::sleep;
+use bucketlog_proof::Record;
+use bucketlog_rpc::ledger::FeedBatch;
+use futures::stream::{BoxStream, StreamExt};
+use tokio::time::{sleep, timeout};
 
-use crate::cluster::{Cluster, wait_until};
+use crate::cluster::{Cluster, TIMEOUT, wait_until};
 use crate::disk_faults::{
     FAILING_MARKER_SYNC, FAILING_SYNC, FULL_DISK, SLOW_SYNC, discard_unsynced_writes, list_files, make_unreadable,
 };
@@ -552,4 +555,44 @@ async fn corrupt_files_are_deleted_before_the_state_is_copied_from_a_running_maj
     let has_started = async || cluster.read_metric(2, "term").await.filter(|_| is_deleted());
     wait_until("the node runs without corrupt/", has_started).await;
     assert!(cluster.read_output(2).contains("sets its files aside"));
+}
+
+#[tokio::test]
+async fn a_feed_has_no_gap_or_repeat_after_an_accepted_loss() {
+    let mut cluster = Cluster::new(3, 3);
+    cluster.start_network().await;
+    let (client, parties) = (cluster.client.clone(), cluster.parties.clone());
+    let provider = parties.get_provider(0).public_key();
+    let create_buckets = async |indexes| client.submit(&parties.sign_creation(indexes)).await.unwrap();
+    let read_buckets = async |feed: &mut BoxStream<'static, FeedBatch>, indexes: std::ops::Range<u32>| {
+        let expected: Vec<_> = indexes.map(|index| parties.get_bucket_id(index)).collect();
+        let mut buckets = Vec::new();
+        while buckets.len() < expected.len() {
+            for item in feed.next().await.unwrap().records {
+                buckets.extend(if let Record::Bucket(record) = &item.record { Some(record.bucket) } else { None });
+            }
+            assert!(expected.starts_with(&buckets), "the feed skipped or repeated a bucket");
+        }
+    };
+    create_buckets(0..2).await;
+    cluster.connect_to_node(0).get_bucket(parties.get_bucket_id(1)).await.unwrap().unwrap();
+    let synced_bytes = find_synced_end(&cluster.configs[0].data_directory);
+    let is_synced = || find_synced_end(&cluster.configs[0].data_directory) > synced_bytes;
+    wait_until("node 0 has synced the buckets", async || is_synced().then_some(())).await;
+    cluster.kill_nodes(&[0]);
+    create_buckets(2..20).await;
+    let mut feeds = [(); 2].map(|()| client.follow(provider, 0));
+    for feed in &mut feeds {
+        timeout(TIMEOUT, read_buckets(feed, 0..20)).await.unwrap();
+    }
+    cluster.kill_nodes(&[1, 2]);
+    cluster.configs[1..].iter().for_each(|config| fs::remove_dir_all(&config.data_directory).unwrap());
+    cluster.start_nodes(&[0, 1, 2]);
+    cluster.resume_ledger(true).await.unwrap();
+
+    // The first feed resumes while the history is shorter than its cursor, and the second once it is longer.
+    create_buckets(100..101).await;
+    timeout(TIMEOUT, read_buckets(&mut feeds[0], 100..101)).await.unwrap();
+    create_buckets(101..150).await;
+    timeout(TIMEOUT, read_buckets(&mut feeds[1], 100..150)).await.unwrap();
 }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::Record;
+use bucketlog_proof::{Record, decode, encode};
 use bucketlog_protocol::Input;
 use bucketlog_protocol::feed::{FeedStep, plan_steps, to_bucket_input};
-use bucketlog_rpc::ledger::{FeedBatch, FeedRecord};
+use bucketlog_rpc::ledger::{FeedBatch, FeedCursor, FeedRecord};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -24,6 +24,9 @@ pub(super) const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The silence after which the ledger counts as late: two of its keepalive intervals, and a margin.
 const LATE_TIMEOUT: Duration = Duration::from_millis(450);
+
+/// A feed cursor and the time of the record before it. It applies only while that cursor is the saved one.
+const CURSOR_TIME_KEY: &str = "3/feed-cursor-time";
 
 /// No further batch is merged into one that has this many records.
 const MAX_MERGED_RECORD_COUNT: usize = 2048;
@@ -66,11 +69,16 @@ impl FeedState {
 }
 
 pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionError> {
-    let cursor = metadata::load_feed_cursor(&session.store)?;
+    let cursor = load_cursor(&session)?;
+    let mut batches = session.node.ledger.resume_feed(session.id(), cursor).peekable();
+    // After an accepted loss, the feed continues before the cursor.
+    let first_batch = std::pin::Pin::new(&mut batches).peek().await;
+    let first_index = first_batch.map(|batch| batch.records.first().map_or(batch.next_index, |item| item.index));
+    let cursor = cursor.next_index.min(first_index.unwrap_or(u64::MAX));
     restore_disputes(&session, cursor).await?;
     let mut scan = MissedRecordScan::load(&session);
     replay_damaged_buckets(&session, cursor, &mut scan).await?;
-    let mut batches = session.node.ledger.follow(session.id(), cursor);
+    let mut batches = batches.boxed();
     let mut is_connected = false;
     loop {
         let batch = timeout(LEDGER_TIMEOUT, receive_merged_batch(&mut batches)).await.ok().flatten();
@@ -93,6 +101,13 @@ pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionErro
             scan.advance(&session, next_index).await?;
         }
     }
+}
+
+fn load_cursor(session: &Session) -> Result<FeedCursor, SessionError> {
+    let next_index = metadata::load_feed_cursor(&session.store)?;
+    let saved = session.store.get_metadata(CURSOR_TIME_KEY).and_then(|bytes| decode::<(u64, u64)>(&bytes).ok());
+    let last_time_ms = saved.filter(|(index, _)| *index == next_index).map(|(_, time_ms)| time_ms);
+    Ok(FeedCursor { next_index, last_time_ms })
 }
 
 /// Applies the records before `cursor` again to the buckets whose damage may have undone them.
@@ -161,6 +176,8 @@ async fn apply_records(session: &Arc<Session>, mut records: &[FeedRecord]) -> Re
                 }
                 track_disputes(session, applied)?;
                 sequence = metadata::save_feed_cursor(&session.store, next_index, &providers)?;
+                let cursor_time = applied.last().map(|item| encode(&(next_index, item.time_ms)));
+                session.store.write_metadata(&[(CURSOR_TIME_KEY, cursor_time.as_deref())])?;
             }
             FeedStep::Sync => session.store.wait_until_durable(sequence).await?,
         }

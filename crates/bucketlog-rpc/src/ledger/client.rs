@@ -12,15 +12,16 @@ use bucketlog_proof::{
 };
 use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tonic::transport::Channel;
-use tonic::{Response, Status, Streaming};
+use tonic::{Response, Status};
 
+use super::feed::{Feed, FeedCursor};
 use super::{AuditStatus, BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, Outcome, ProviderEntry};
 use crate::wire::{decode_list, decode_optional};
 use crate::{Connector, DirectConnector, MAX_MESSAGE_BYTES, TlsIdentity, Wire, connect_through, encode_bytes, proto};
 
-type NodeClient = proto::ledger_client::LedgerClient<Channel>;
+pub(super) type NodeClient = proto::ledger_client::LedgerClient<Channel>;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a call waits, for each node that has not answered it, before it is also sent to another one.
@@ -37,8 +38,6 @@ const BACKOFF_DIVISOR: u32 = 5;
 const FORWARD_DELAY: Duration = Duration::from_secs(1);
 /// How long transactions are forwarded before that leader is tried first again.
 const FORWARD_PERIOD: Duration = Duration::from_secs(30);
-/// How long a feed may be silent before it moves to another node.
-const FEED_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Which nodes can answer a call.
 #[derive(Clone, Copy, PartialEq)]
@@ -227,9 +226,12 @@ impl LedgerClient {
     /// Streams the feed of `provider` from history index `from_index` on, without gaps or repeats across nodes.
     /// The stream never ends. It is silent while no node has a leader.
     pub fn follow(&self, provider: ProviderId, from_index: u64) -> BoxStream<'static, FeedBatch> {
-        // Providers start at different nodes, which spreads their feeds.
-        let node_index = usize::from(provider.0[0]);
-        let feed = Feed { nodes: self.nodes.clone(), node_index, provider, next_index: from_index, batches: None };
+        self.resume_feed(provider, FeedCursor { next_index: from_index, last_time_ms: None })
+    }
+
+    /// Like [`Self::follow`]. If the ledger has lost records before `cursor`, it starts with those that replace them.
+    pub fn resume_feed(&self, provider: ProviderId, cursor: FeedCursor) -> BoxStream<'static, FeedBatch> {
+        let feed = Feed::new(self.nodes.clone(), provider, cursor);
         stream::unfold(feed, |mut feed| async move { Some((feed.receive_batch().await, feed)) }).boxed()
     }
 
@@ -345,56 +347,10 @@ impl LedgerClient {
     }
 }
 
-struct Feed {
-    nodes: Arc<[NodeClient]>,
-    node_index: usize,
-    provider: ProviderId,
-    next_index: u64,
-    batches: Option<Streaming<proto::FeedBatch>>,
-}
-
-impl Feed {
-    async fn receive_batch(&mut self) -> FeedBatch {
-        loop {
-            for _ in 0..self.nodes.len() {
-                match timeout(FEED_TIMEOUT, self.receive_from_node()).await {
-                    Ok(Ok(mut batch)) => {
-                        // A node that is behind must not move the cursor back.
-                        batch.is_current &= batch.next_index >= self.next_index;
-                        batch.records.retain(|record| record.index >= self.next_index);
-                        batch.next_index = batch.next_index.max(self.next_index);
-                        self.next_index = batch.next_index;
-                        return batch;
-                    }
-                    Ok(Err(error)) => tracing::debug!(%error, "the ledger feed failed"),
-                    Err(_) => tracing::debug!("the ledger feed timed out"),
-                }
-                self.batches = None;
-                self.node_index += 1;
-            }
-            sleep(2 * RETRY_DELAY).await;
-        }
-    }
-
-    async fn receive_from_node(&mut self) -> Result<FeedBatch, LedgerError> {
-        let batches = match &mut self.batches {
-            Some(batches) => batches,
-            None => {
-                let mut node = self.nodes[self.node_index % self.nodes.len()].clone();
-                let request =
-                    proto::FollowRequest { provider: encode_bytes(&self.provider), from_index: self.next_index };
-                self.batches.insert(node.follow(request).await?.into_inner())
-            }
-        };
-        let batch = batches.message().await?.ok_or_else(|| LedgerError::Unavailable("the feed ended".into()))?;
-        FeedBatch::from_proto(batch).map_err(report_malformed)
-    }
-}
-
 fn decode_proof(response: proto::RecordProofResponse) -> Result<Option<RecordProof>, LedgerError> {
     decode_optional(response.proof).map_err(report_malformed)
 }
 
-fn report_malformed(error: VerifyError) -> LedgerError {
+pub(super) fn report_malformed(error: VerifyError) -> LedgerError {
     LedgerError::Unavailable(error.to_string())
 }

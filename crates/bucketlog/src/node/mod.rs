@@ -4,6 +4,7 @@ mod config;
 mod process;
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
 use bucketlog_ledger::LedgerConfig;
@@ -27,7 +28,14 @@ pub fn run_ledger_node(config_file: &Path) -> Result<()> {
         key.public_key(),
         config_file.display()
     );
-    Ok(build_runtime(config.threads)?.block_on(bucketlog_ledger::run_ledger(config, key, genesis))?)
+    let config_file = config_file.to_owned();
+    let load_genesis = Arc::new(move || Some(NodeSetup::<LedgerConfig>::load(&config_file).ok()?.genesis));
+    Ok(build_runtime(config.threads)?.block_on(bucketlog_ledger::run_ledger_with(
+        config,
+        key,
+        genesis,
+        load_genesis,
+    ))?)
 }
 
 /// Runs the provider of `config_file` until SIGTERM. Call it from the main thread, outside any runtime.

@@ -1,5 +1,7 @@
 //! The runbook's steps for a ledger that has stopped.
 
+use std::net::SocketAddr;
+
 use bucketlog::cluster::{ClusterOptions, Health};
 use serde_json::json;
 
@@ -80,4 +82,29 @@ fn ledger_without_its_volumes_starts_no_second_history() {
     std::fs::remove_dir_all(&directory).and_then(|()| std::fs::rename(unmounted, directory)).unwrap();
     cluster.start_all();
     user.get_json(&["status"]);
+}
+
+#[test]
+fn two_nodes_move_to_new_addresses_without_a_restart_of_the_others() {
+    let (cluster, owner) = start_cluster();
+    let (names, network_file) = (["ledger-0", "ledger-1"], owner.user.network_file.clone().unwrap());
+    for name in names {
+        cluster.kill_node(name);
+        let node = cluster.cluster.get_node(name).unwrap();
+        std::fs::remove_dir_all(node.data_directory()).unwrap();
+        let config: toml::Table = std::fs::read_to_string(node.config_file()).unwrap().parse().unwrap();
+        let old_address: SocketAddr = config["listen_address"].as_str().unwrap().parse().unwrap();
+        // The port is this cluster's, so no other test has it on any loopback address.
+        let new_address = SocketAddr::from(([127, 255, 255, 254], old_address.port()));
+        for path in [node.config_file(), network_file.clone()] {
+            let text = std::fs::read_to_string(&path).unwrap();
+            std::fs::write(path, text.replace(&format!("\"{old_address}\""), &format!("\"{new_address}\""))).unwrap();
+        }
+    }
+    for name in names {
+        cluster.cluster.spawn_node(name).unwrap();
+        let node = cluster.cluster.get_node(name).unwrap();
+        wait_until("the node has caught up", || (block_on(node.check_health()) == Health::Ready).then_some(()));
+    }
+    check_ledger(&cluster, &owner);
 }
