@@ -63,6 +63,9 @@ pub struct CommonOptions {
     /// Time after which a client gives up an operation
     #[arg(long, value_name = "DURATION", default_value = "45s", value_parser = parse_positive_duration)]
     pub timeout: Duration,
+    /// Do not count a timeout in a bucket with a quorum as a violation, because the load exceeds the network's capacity
+    #[arg(long)]
+    pub overload: bool,
     /// Time offline after which the ledger moves a provider's buckets [default: 5m, and 10s in scenario repair]
     #[arg(long, value_name = "DURATION", value_parser = parse_positive_duration)]
     pub repair_delay: Option<Duration>,

@@ -22,7 +22,7 @@ use crate::devices::Devices;
 use crate::devices::link::break_connections;
 use crate::devices::report::DeviceReport;
 use crate::devices::subscribers::Subscribers;
-use crate::evidence::EvidenceCollector;
+use crate::evidence::{EvidenceCollector, FaultHistory};
 use crate::faults::external::wait_for_external_faults;
 use crate::faults::injector::{InjectionResult, Injector};
 use crate::findings::write_findings;
@@ -159,6 +159,7 @@ async fn run_phases(
 
     report_progress!("checking {} operations", operations.len());
     let default_limit = if plan.has_faults() { usize::MAX } else { DEFAULT_READ_BACK_LIMIT };
+    let start_unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.saturating_sub(start.elapsed()).as_millis() as u64;
     let verification = Verification {
         buckets: buckets.clone(),
         bucket_numbers: plan.bucket_numbers.as_slice().into(),
@@ -166,13 +167,16 @@ async fn run_phases(
         statements: load_statements(cluster)?,
         equivocators: injection.equivocators,
         outages: injection.outages.clone(),
+        start_unix_ms,
+        is_overloaded: plan.common.overload,
         read_back_limit: plan.common.read_back_limit.unwrap_or(default_limit),
         thread_count: plan.common.get_thread_count(),
         catch_up_timeout: 2 * plan.common.timeout,
     };
     let mut checks = verification.check_buckets().await?;
     checks.violations.merge(injection.violations, "");
-    let evidence = collector.judge_evidence(&buckets, &operations, &injection.faults, &mut checks).await?;
+    let faults = FaultHistory { faults: &injection.faults, outages: &injection.outages, start_unix_ms };
+    let evidence = collector.judge_evidence(&buckets, &operations, faults, &mut checks).await?;
     if let Some(file) = findings_file {
         write_findings(file, buckets.providers(), &checks, &evidence).context("cannot write the findings")?;
     }

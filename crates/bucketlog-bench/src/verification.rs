@@ -15,11 +15,12 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::timeout;
 
-use crate::checker::epochs::{Epoch, check_epochs};
+use crate::checker::epochs::{Epoch, check_epochs, select_epochs};
 use crate::checker::statements::{SignedStatement, check_statements};
 use crate::checker::{
-    LogEntry, ReplicaLog, Run, ViolationKind, Violations, check_operations, check_receipts, check_replicas,
-    count_collapses, count_unexplained_entries, find_sequence, list_timeouts_with_quorum, list_unhonored_receipts,
+    LogEntry, RECEIPT_DEADLINE_US, ReplicaLog, Run, ViolationKind, Violations, check_operations, check_receipts,
+    check_replicas, count_collapses, count_unexplained_entries, find_sequence, list_timeouts_with_quorum,
+    list_unhonored_receipts,
 };
 use crate::faults::outages::Outages;
 use crate::history::{Operation, OperationKind, Outcome};
@@ -40,6 +41,8 @@ const MAX_UNREADABLE_COUNT_PER_PROVIDER: usize = 100;
 /// Once this many buckets per task have waited for a timeout, the others are not read back, so that a broken network
 /// ends the run.
 const MAX_TIMEOUT_COUNT_PER_TASK: usize = 3 * MAX_BUCKETS_PER_TASK;
+/// The difference that is allowed between ledger time and the generator's clock.
+const CLOCK_TOLERANCE_MS: u64 = 1000;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Verification {
@@ -51,6 +54,9 @@ pub struct Verification {
     pub statements: Vec<SignedStatement>,
     pub equivocators: BTreeSet<usize>,
     pub outages: Outages,
+    /// The start of the load, in milliseconds since the Unix epoch.
+    pub start_unix_ms: u64,
+    pub is_overloaded: bool,
     pub read_back_limit: usize,
     pub thread_count: usize,
     /// The time that a primary has to return a bucket.
@@ -69,7 +75,7 @@ pub struct CheckSummary {
     pub refused_replay_count: u64,
     /// Includes those that lapsed while their bucket had no quorum, which are not violations.
     pub lapsed_receipt_count: u64,
-    /// Writes and reads that timed out in a bucket with a quorum. They are no violations, because overload may cause them.
+    /// Writes and reads that timed out in a bucket with a quorum.
     pub timeout_with_quorum_count: u64,
     /// Buckets in which a provider that was told to equivocate signed conflicting statements.
     pub equivocated_bucket_count: u64,
@@ -78,6 +84,9 @@ pub struct CheckSummary {
     /// The writes that have a receipt and are not in the final log. Each needs evidence.
     #[serde(skip)]
     pub unhonored_receipts: Vec<Operation>,
+    /// The writes that are in the final log without an anchor within their receipt's deadline. Each needs evidence too.
+    #[serde(skip)]
+    pub late_saves: Vec<Operation>,
     #[serde(skip)]
     pub lapsed_writes: Vec<LateOperation>,
     #[serde(skip)]
@@ -191,11 +200,23 @@ impl Verification {
             check_epochs(&epochs, operations, &honest, &mut violations);
         }
         let has_quorum = |start_us, end_us| {
-            epochs.iter().all(|epoch| self.outages.has_quorum(epoch.provider_indexes, start_us..end_us))
+            select_epochs(&epochs, operations, start_us..end_us)
+                .all(|epoch| self.outages.has_quorum(epoch.provider_indexes, start_us..end_us))
         };
         let lapsed_writes =
             check_receipts(operations, |write| find_sequence(&replicas, write), has_quorum, &mut violations);
         let timeouts = list_timeouts_with_quorum(operations, has_quorum);
+        for Operation { kind, start_us, .. } in timeouts.iter().filter(|_| !self.is_overloaded) {
+            violations.add(ViolationKind::Timeout, format!("{kind:?} at {start_us} us timed out"));
+        }
+        let mut late_saves = Vec::new();
+        for write in &lapsed_writes {
+            if let Some(sequence) = find_sequence(&replicas, write)
+                && self.is_saved_late(&bucket, write, sequence).await
+            {
+                late_saves.push(*write);
+            }
+        }
         let mut equivocations = Violations::default();
         check_statements(&byzantine, &mut equivocations);
 
@@ -226,6 +247,7 @@ impl Verification {
         let has_timed_out = !violations.counts.is_empty() && start.elapsed() >= self.catch_up_timeout / 2;
         *timed_out_bucket_count += usize::from(has_timed_out);
         summary.unhonored_receipts.extend(unhonored_receipts);
+        summary.late_saves.extend(late_saves);
         summary.skipped_replica_count += if replicas.is_empty() { 0 } else { 3 - replicas.len() as u64 };
         summary.collapse_entry_count += count_collapses(&replicas);
         summary.refused_replay_count += u64::from(is_replay_refused);
@@ -243,6 +265,19 @@ impl Verification {
         summary
             .violations
             .merge(violations, format_args!("bucket {number} ({:?}) on {provider_indexes:?}: ", bucket.id()));
+    }
+
+    /// Returns true if no primary proves that `write`, which is entry `sequence`, was saved within its receipt's deadline.
+    /// A ledger outage pauses that deadline, so the write is then not judged.
+    async fn is_saved_late(&self, bucket: &Bucket, write: &Operation, sequence: u64) -> bool {
+        let receipt_us = write.start_us + u64::from(write.receipt_latency_us.unwrap_or(0));
+        let deadline_us = receipt_us + RECEIPT_DEADLINE_US;
+        let is_timely = async |provider| {
+            let anchor = bucket.pin_provider(provider).ok()?.prove(sequence).await.ok()?.anchor?;
+            Some(anchor.record.time_ms <= self.start_unix_ms + deadline_us / 1000 + CLOCK_TOLERANCE_MS)
+        };
+        self.outages.has_ledger_majority(receipt_us..deadline_us)
+            && !join_all(bucket.record().primaries.0.map(is_timely)).await.contains(&Some(true))
     }
 
     /// Sends a saved write again. It must keep its sequence number or, only if it is collapsed, be refused. Returns true in

@@ -23,6 +23,19 @@ pub struct Epoch {
     pub seal: Option<Boundary>,
 }
 
+/// Returns those of `epochs` that `operations` do not show to have ended before `period` or started after it.
+pub fn select_epochs<'a>(
+    epochs: &'a [Epoch],
+    operations: &[Operation],
+    period: std::ops::Range<u64>,
+) -> impl Iterator<Item = &'a Epoch> + use<'a> {
+    let earlier = operations.iter().filter(|operation| operation.has_checkpoint() && operation.end_us < period.start);
+    let later = operations.iter().filter(|operation| operation.is_saved() && operation.start_us > period.end);
+    let first = earlier.map(|operation| operation.epoch).max().unwrap_or(0);
+    let last = later.map(|operation| operation.epoch).min().unwrap_or(u32::MAX);
+    epochs.iter().filter(move |epoch| (first..=last).contains(&epoch.number))
+}
+
 /// Checks `epochs`, oldest first, against what clients verified and what honest providers signed.
 pub fn check_epochs(
     epochs: &[Epoch],

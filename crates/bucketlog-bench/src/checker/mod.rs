@@ -16,7 +16,9 @@ use std::collections::BTreeMap;
 use serde::{Serialize, Serializer};
 
 pub use self::log::{LogEntry, ReplicaLog, check_replicas, count_collapses, find_sequence, list_unhonored_receipts};
-pub use self::operations::{check_operations, check_receipts, count_unexplained_entries, list_timeouts_with_quorum};
+pub use self::operations::{
+    RECEIPT_DEADLINE_US, check_operations, check_receipts, count_unexplained_entries, list_timeouts_with_quorum,
+};
 pub use self::runs::Run;
 
 /// The most descriptions of one kind that are kept, and that a report shows.
@@ -44,13 +46,15 @@ pub enum ViolationKind {
     StalledBucket,
     /// A receipt whose write was not saved within 30 s although the bucket had a quorum.
     LapsedReceipt,
+    /// A write or read that timed out although the bucket had a quorum, unless the run is meant to overload it.
+    Timeout,
     /// Two first votes in one round and incarnation, or two conflicting co-signatures, by honest providers.
     Equivocation,
     /// Epochs that do not form one chain, or anything signed or saved outside it.
     BrokenMigration,
     /// A migration that does not end after all faults have, or a former primary that is not released.
     StalledMigration,
-    /// A receipt whose entry is not in the final log, and for which the client obtained no evidence.
+    /// A receipt whose entry is not in the final log or has no anchor within its deadline, and for which the client obtained no evidence.
     MissingEvidence,
     /// A provider that dropped blobs and was not evicted, or whose buckets were not repaired.
     UndetectedLoss,

@@ -6,7 +6,7 @@ use super::deletions::check_deleted_reads;
 use super::{ViolationKind, Violations};
 use crate::history::{Operation, OperationKind, Outcome};
 
-const RECEIPT_DEADLINE_US: u64 = 30_000_000;
+pub const RECEIPT_DEADLINE_US: u64 = 30_000_000;
 
 /// Checks the operations of one bucket that was empty before them, and to which primaries appended `collapse_count` entries.
 pub fn check_operations(operations: &[Operation], collapse_count: u64, violations: &mut Violations) {

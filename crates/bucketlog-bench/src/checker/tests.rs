@@ -1,6 +1,7 @@
 //! Each test corrupts a correct history in one way and expects the matching violation.
 
 use super::ViolationKind::*;
+use super::epochs::{Epoch, select_epochs};
 use super::log::list_prefix_roots;
 use super::statements::{SignedStatement, StatementKind, check_statements};
 use super::*;
@@ -417,4 +418,17 @@ fn collapsed_log_is_checked_for_replays_forks_and_early_reads() {
         (history.operations[READ_RANDOM].start_us, history.operations[READ_RANDOM].end_us) = (16, 17);
     };
     assert!(list_after_collapse(read_early).contains(&LostWrite));
+}
+
+#[test]
+fn only_the_epochs_of_a_period_can_excuse_its_timeouts() {
+    let epochs = [0, 1, 2].map(|number| Epoch { number, provider_indexes: [0, 1, 2], first: None, seal: None });
+    let operations = [(10, 1), (50, 1), (90, 2)].map(|(start_us, epoch)| Operation {
+        outcome: Outcome::Ok,
+        end_us: start_us + 1,
+        epoch,
+        ..Operation::new(OperationKind::Append, 0, 0, start_us)
+    });
+    let select = |period| Vec::from_iter(select_epochs(&epochs, &operations, period).map(|epoch| epoch.number));
+    assert_eq!([select(0..5), select(20..30), select(60..70)], [vec![0, 1], vec![1], vec![1, 2]]);
 }

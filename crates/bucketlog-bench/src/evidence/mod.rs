@@ -22,6 +22,7 @@ use tokio_util::task::TaskTracker;
 use self::abandoned::{AbandonedReport, AbandonedWrites};
 use self::statuses::{StatusChange, StatusWatcher};
 use crate::checker::{ViolationKind, Violations};
+use crate::faults::outages::Outages;
 use crate::faults::schedule::{Action, Fault, NodeName};
 use crate::history::Operation;
 use crate::load::buckets::BucketTable;
@@ -48,7 +49,7 @@ pub struct EvidenceReport {
     pub avoided_providers: Vec<String>,
     /// Receipts whose entry is not in the final log. Each one without evidence is a violation.
     pub unhonored_receipt_count: usize,
-    /// Each other lapsed receipt must have had a timely anchor that its client did not see until after the deadline.
+    /// Each other lapsed receipt is a violation, unless it has a timely anchor or a ledger outage paused its deadline.
     pub lapsed_receipt_with_evidence_count: usize,
     #[serde(skip)]
     pub status_changes: Vec<StatusChange>,
@@ -71,6 +72,15 @@ type WriteKey = (BucketId, Digest);
 
 fn get_write_key(buckets: &BucketTable, operation: &Operation) -> WriteKey {
     (buckets.get_bucket_id(operation.bucket_index), Digest(operation.blob_hash))
+}
+
+/// What the run did to the nodes.
+#[derive(Clone, Copy)]
+pub struct FaultHistory<'a> {
+    pub faults: &'a [Fault],
+    pub outages: &'a Outages,
+    /// The time from which `outages` counts, in milliseconds since the Unix epoch.
+    pub start_unix_ms: u64,
 }
 
 /// Follows the disputes and verdicts of one run.
@@ -154,10 +164,10 @@ impl EvidenceCollector {
         &self,
         buckets: &BucketTable,
         operations: &[Operation],
-        faults: &[Fault],
-        CheckSummary { violations, unhonored_receipts, lapsed_writes, .. }: &mut CheckSummary,
+        history @ FaultHistory { faults, .. }: FaultHistory<'_>,
+        CheckSummary { violations, unhonored_receipts, late_saves, lapsed_writes, .. }: &mut CheckSummary,
     ) -> Result<EvidenceReport> {
-        let has_faults = !faults.is_empty() || !unhonored_receipts.is_empty();
+        let has_faults = !faults.is_empty() || !unhonored_receipts.is_empty() || !late_saves.is_empty();
         let deadline = Instant::now() + EVIDENCE_DEADLINE;
         let has_open_dispute =
             || self.client.get_statistics().watched_receipt_count > 0 || !self.log.disputing_devices.is_empty();
@@ -172,10 +182,10 @@ impl EvidenceCollector {
             status_changes,
             ..EvidenceReport::default()
         };
-        for operation in unhonored_receipts {
+        for operation in unhonored_receipts.iter().chain(&*late_saves) {
             let key = get_write_key(buckets, operation);
             if self.log.get_arrival_time(&key).is_none() {
-                let description = format!("the write to {:?} at {} us has only a receipt", key.0, operation.start_us);
+                let description = format!("the write to {:?} at {} us has a lapsed receipt", key.0, operation.start_us);
                 violations.add(ViolationKind::MissingEvidence, description);
             }
         }
@@ -194,7 +204,7 @@ impl EvidenceCollector {
                 let Record::Verdict(verdict) = &item.record else { continue };
                 report.evidence_count += 1;
                 if self.are_faults_known {
-                    let reason = find_false_blame(verdict, buckets.providers(), faults);
+                    let reason = find_false_blame(verdict, buckets.providers(), history);
                     false_reasons.extend(reason.map(|reason| (item.index, reason)));
                 }
                 slashed_providers.extend(is_slash(verdict).then_some(verdict.provider));
@@ -253,12 +263,18 @@ impl EvidenceCollector {
     }
 }
 
-fn find_false_blame(verdict: &Verdict, providers: &[ProviderRecord], faults: &[Fault]) -> Option<String> {
+fn find_false_blame(verdict: &Verdict, providers: &[ProviderRecord], history: FaultHistory<'_>) -> Option<String> {
+    let FaultHistory { faults, outages, start_unix_ms } = history;
     let node = NodeName::Provider(providers.iter().position(|record| record.provider == verdict.provider)?);
     let mut actions = faults.iter().filter(|fault| fault.may_affect(node)).map(|fault| fault.action);
     let is_justified = match &verdict.fault {
         _ if is_slash(verdict) => actions.any(is_slashable),
+        // `check_receipts` requires that this bucket lacked a quorum at that time.
         ProviderFault::LapsedReceipt(lapse) if lapse.exemption.is_some() => !faults.is_empty(),
+        ProviderFault::LapsedReceipt(lapse) => {
+            let start_us = lapse.start_time_ms.saturating_sub(start_unix_ms) * 1000;
+            outages.is_faulty(node, start_us..start_us + RECEIPT_DEADLINE_MS * 1000)
+        }
         _ => actions.any(|action| !matches!(action, Action::ClockOffset { .. })),
     };
     (!is_justified).then(|| format!("blames {node}, whose faults do not explain {verdict:?}"))

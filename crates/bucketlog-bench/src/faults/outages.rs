@@ -55,18 +55,34 @@ impl Outages {
 
     /// Returns true if, at every time in `period`, three `primaries` or two and the ledger's majority were correct.
     pub fn has_quorum(&self, primaries: [usize; 3], period: Range<u64>) -> bool {
-        let start_times = self.intervals.values().flatten().map(|interval| interval.start);
-        start_times.filter(|time_us| period.contains(time_us)).chain([period.start]).all(|time_us| {
-            let is_faulty = |node: &NodeName| {
-                self.intervals.get(node).into_iter().flatten().any(|interval| interval.contains(&time_us))
-            };
-            let ledger_count = (0..self.ledger_node_count).map(NodeName::Ledger).filter(is_faulty).count();
+        self.list_fault_times(period).all(|time_us| {
+            let is_faulty = |node: &NodeName| self.is_faulty(*node, time_us..time_us + 1);
             match primaries.map(NodeName::Provider).into_iter().filter(is_faulty).count() {
                 0 => true,
-                1 => 2 * ledger_count < self.ledger_node_count,
+                1 => self.has_ledger_majority(time_us..time_us + 1),
                 _ => false,
             }
         })
+    }
+
+    /// Returns true if most ledger nodes were correct at every time in `period`.
+    pub fn has_ledger_majority(&self, period: Range<u64>) -> bool {
+        self.list_fault_times(period).all(|time_us| {
+            let nodes = (0..self.ledger_node_count).map(NodeName::Ledger);
+            2 * nodes.filter(|node| self.is_faulty(*node, time_us..time_us + 1)).count() < self.ledger_node_count
+        })
+    }
+
+    /// Returns true if `node` was faulty at some time in `period`.
+    pub fn is_faulty(&self, node: NodeName, period: Range<u64>) -> bool {
+        let mut intervals = self.intervals.get(&node).into_iter().flatten();
+        intervals.any(|interval| interval.start < period.end && period.start < interval.end)
+    }
+
+    /// Lists the start of `period`, and those of the faults in it.
+    fn list_fault_times(&self, period: Range<u64>) -> impl Iterator<Item = u64> {
+        let (first_us, start_times) = (period.start, self.intervals.values().flatten().map(|interval| interval.start));
+        start_times.filter(move |time_us| period.contains(time_us)).chain([first_us])
     }
 }
 

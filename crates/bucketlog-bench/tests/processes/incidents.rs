@@ -97,7 +97,8 @@ fn overload_lapses_no_receipt() {
     let own_cpus = nix::sched::sched_getaffinity(nix::unistd::Pid::from_raw(0)).unwrap();
     let cpu = (0..).find(|cpu| own_cpus.is_set(*cpu).unwrap()).unwrap();
     let shape = format!("--providers 3 --ledger-nodes 3 --buckets 2000 --server-cpus {cpu}");
-    let report = Fixture::new().run_bench(&format!("run {shape} --rate 15000 --duration 3s --blob-size 64..256"));
+    let report =
+        Fixture::new().run_bench(&format!("run {shape} --rate 15000 --duration 3s --blob-size 64..256 --overload"));
     assert_eq!(report["lapsed_receipt_count"], 0);
     assert!(get_count(&report, "receipt_count") > 0);
 }

@@ -3,7 +3,7 @@
 use bucketlog::cluster::{ClusterOptions, Role};
 use serde_json::Value;
 
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, block_on, wait_until};
 
 fn read_metric(cluster: &TestCluster, node: &str, name: &str) -> u64 {
     let metrics = cluster.fetch_page(node, "/metrics");
@@ -14,6 +14,15 @@ fn wait_for_pruning(cluster: &TestCluster) {
     let record_count = read_metric(cluster, "ledger-0", "ledger_records_total");
     let is_pruned = || read_metric(cluster, "ledger-0", "ledger_pruned_index") >= record_count;
     wait_until("the history is pruned", || is_pruned().then_some(()));
+    // A node serves its recent records from memory, whether or not they are pruned.
+    for node in cluster.cluster.get_nodes(Role::Ledger) {
+        block_on(cluster.cluster.stop_node(&node.name)).unwrap();
+    }
+    for node in cluster.cluster.get_nodes(Role::Ledger) {
+        cluster.cluster.spawn_node(&node.name).unwrap();
+    }
+    let user = cluster.create_user();
+    wait_until("the ledger has resumed", || user.run_command(&["providers"], b"").status.success().then_some(()));
 }
 
 #[test]
