@@ -165,18 +165,3 @@ class Proxy:
         for connection in [self.listener, *self.sockets]:
             with contextlib.suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
-
-
-def start_proxied_cluster(cluster, window):
-    """Starts three providers, each of which reaches the single ledger node through its own proxy."""
-    cluster.start_cluster("--providers", 3, "--ledger-nodes", 1, "--window", window)
-    cluster.run_cluster_command("down")
-    proxies = {f"provider-{index}": Proxy(cluster.nodes["ledger-0"]["address"]) for index in range(3)}
-    for name, proxy in proxies.items():
-        genesis = json.loads(cluster.network.read_text())
-        genesis["ledger_nodes"][0]["address"] = proxy.address
-        (cluster.cluster_directory / f"{name}.json").write_text(json.dumps(genesis))
-        path = cluster.cluster_directory / "nodes" / name / "provider.toml"
-        path.write_text(path.read_text().replace("network.json", f"{name}.json"))
-    cluster.start_cluster()
-    return proxies
