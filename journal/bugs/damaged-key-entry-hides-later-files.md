@@ -9,11 +9,11 @@ the archive, and the commands exit 3.
 
 **Cause.** That entry holds the only copy of the file key of the later records.
 
-**Fix.** The [copies of the frames](archive-frame-damage.md) include the blobs of metadata entries, which their first byte and even length identify
-without a key.
+**Fix.** The [copies of the frames](archive-frame-damage.md) include the blobs of metadata entries, which the exporter
+identifies by their headers.
 
-**Failed attempts.** None.
+**Failed attempts.** Selecting them by their even length, without a key, [missed pages](damaged-page-hides-earlier-files.md).
 
 **Cost.** File metadata takes twice its space in an archive. That includes files of up to 64 KiB that are stored inside their record.
 
-**Test.** `damaged_key_entry_leaves_later_files_readable` failed without the fix.
+**Test.** `damaged_key_entry_or_page_leaves_the_files_readable` failed without the fix.

@@ -11,7 +11,8 @@ Both released programs recover bucket 1. By the code, a user who upgraded to d96
 **Cause.** The first release names no successor: its current bucket is the last complete one. `find_current_bucket_index` and `resolve_lineage` in `bucketlog-client/src/successor.rs` now start at bucket 0, and
 look for unrecorded imports only if that bucket cannot be read. The remaining remedy, `switch --bucket-index 1`, gives bucket 1 the outdated grants of bucket 0, which restored a revoked key in a separate run. By the code, a new `import` replaces bucket 0 and leaves bucket 1 writable.
 
-**Fix.** While the ledger has no replacement step for the bucket, recovery looks for later complete imports, and selects the last if devices have written to it or it is no shorter. A plain `switch` records that on the ledger, which makes the earlier buckets read-only.
+**Fix.** While the ledger has no replacement step for the bucket, recovery looks for later complete imports, and selects the last if devices have written to it or it is no shorter, and
+otherwise [asks](first-release-restore-is-undone.md). A plain `switch` records that on the ledger, which makes the earlier buckets read-only.
 
 **Failed attempts.** None.
 

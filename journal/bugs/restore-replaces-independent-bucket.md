@@ -15,6 +15,6 @@ The data stays readable in bucket 1, but `replaced_index` names that as the old 
 
 **Failed attempts.** None.
 
-**Cost.** An import of an empty archive by an earlier release has no such entry. If its predecessor is deleted, recovery needs `--bucket-index`. An independent bucket whose first entry is collapsed is still mistaken for an import.
+**Cost.** An import of an empty archive by an earlier release has no such entry. If its predecessor is deleted, recovery needs `--bucket-index`. An independent bucket whose first entry is collapsed is still mistaken for an import if the bucket that is restored is deleted or lost.
 
 **Test.** `restore_of_a_deleted_bucket_leaves_an_independent_one_alone` failed without the fix.

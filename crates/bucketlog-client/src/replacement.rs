@@ -63,7 +63,9 @@ impl Client {
         }
         replacer.begin_replacement(ReplacementStep::BeginSwitch { target_index: bucket_index }).await?;
         let switch = async {
-            let grants = replacer.fence_source(true).await?.map(|fenced| fenced.grants);
+            // A candidate may have replaced the source, whose grants are then outdated.
+            let fenced = replacer.fence_source(true).await?.filter(|_| replacer.lineage.candidate_indexes.is_empty());
+            let grants = fenced.map(|fenced| fenced.grants);
             let has_grants = grants.is_some();
             replacer.fence_target(&target, bucket_index, &grants.unwrap_or_default()).await?;
             replacer.copy_delegation(&target, false).await?;
@@ -185,7 +187,7 @@ impl Replacer {
         {
             return Ok(());
         }
-        // The owner may have revoked that manager in a successor that the source's unreadable log names.
+        // The owner may have revoked that manager in a candidate that has replaced the source.
         let delegation = source_status.delegation.as_deref().filter(|_| self.lineage.candidate_indexes.is_empty());
         client.set_delegation(&target.key, target.id(), delegation.cloned()).await
     }

@@ -28,7 +28,7 @@ pub(crate) struct Lineage {
     pub current_index: u32,
     /// The buckets of the chain whose successors the ledger does not name. It has `current_index` if they form a cycle.
     pub unrecorded_indexes: Vec<u32>,
-    /// Complete imports that may have replaced `current_index`, whose log cannot be read.
+    /// Complete imports that may have replaced `current_index`, whose log does not say so or cannot be read.
     pub candidate_indexes: Vec<u32>,
 }
 
@@ -182,8 +182,8 @@ impl Client {
                 lineage.unrecorded_indexes.push(std::mem::replace(&mut lineage.current_index, last_index));
                 lineage.unrecorded_indexes.extend(indexes.into_iter().filter(|index| *index != last_index));
             }
-            Some(false) => {}
-            None => lineage.candidate_indexes = indexes,
+            // A restore of an older archive by version 1 equals an import that version 2 abandoned before its last step.
+            _ => lineage.candidate_indexes = indexes,
         }
         Ok(lineage)
     }

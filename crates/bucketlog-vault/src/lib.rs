@@ -12,3 +12,14 @@ pub use bucketlog_vault_core::{
     MAX_PLAINTEXT_BYTES, PhraseError, RecoveryPhrase, VaultError,
 };
 pub use profile::{LockedWrite, Profile, ProfileError, UnconfirmedWrite};
+
+/// Returns the `is_metadata` of [`bucketlog_client::Bucket::export_with_metadata`] for a bucket with files. It selects every
+/// entry that other entries may need.
+pub fn build_metadata_filter(keys: &Keys, access: &BucketAccess) -> impl Fn(&[u8]) -> bool + Send + use<> {
+    use bucketlog_vault_core::envelope::BodyKind;
+    let keyring = bucketlog_vault_core::keyring::Keyring::new(keys, access);
+    move |prefix| {
+        let is_data = |kind| matches!(kind, BodyKind::Pack | BodyKind::Blob { is_private: false, .. });
+        keyring.open_header(prefix).is_some_and(|header| !is_data(header.body_kind))
+    }
+}

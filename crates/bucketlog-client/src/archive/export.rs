@@ -47,6 +47,18 @@ impl Bucket {
         &self,
         path: &Path,
         options: ExportOptions,
+        report_progress: impl FnMut(CopyProgress),
+    ) -> Result<ArchiveSummary, Error> {
+        self.export_with_metadata(path, options, |_| false, report_progress).await
+    }
+
+    /// Like [`Self::export_archive`], but stores a blob twice if `is_metadata` returns true for its prefix, so that damage to
+    /// one copy affects no read. The prefix has up to 4,097 bytes, and an even length only if the blob has.
+    pub async fn export_with_metadata(
+        &self,
+        path: &Path,
+        options: ExportOptions,
+        is_metadata: impl Fn(&[u8]) -> bool + Send + 'static,
         mut report_progress: impl FnMut(CopyProgress),
     ) -> Result<ArchiveSummary, Error> {
         let time_ms = get_unix_ms();
@@ -99,7 +111,7 @@ impl Bucket {
             time_ms,
         };
         let (trailer, key) = (ArchiveTrailer::sign(claims, &self.key, self.client.network_id()), self.key.clone());
-        run_blocking(move || partial.write_tail(&tail.entries, &key)?.finish(trailer)).await
+        run_blocking(move || partial.write_tail(&tail.entries, &key)?.finish(trailer, is_metadata)).await
     }
 
     async fn select_source(&self, options: ExportOptions) -> Result<Source, Error> {

@@ -290,7 +290,7 @@ impl Client {
         };
         if first_index > 0 {
             // The import records the chain on the ledger, which must include the part that recovery starts with.
-            let whole = self.resolve_owner_lineage(owner).await?;
+            let whole = self.resolve_lineage(&owner.public_key(), 0, owner).await?;
             lineage = if whole.current_index == lineage.current_index { whole } else { lineage };
         }
         if !options.is_rollback {

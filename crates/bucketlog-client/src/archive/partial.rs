@@ -156,7 +156,7 @@ impl PartialArchive {
     }
 
     /// Recomputes the root, syncs the file and renames it.
-    pub fn finish(self, trailer: ArchiveTrailer) -> Result<ArchiveSummary, Error> {
+    pub fn finish(self, trailer: ArchiveTrailer, is_metadata: impl Fn(&[u8]) -> bool) -> Result<ArchiveSummary, Error> {
         let Self { writer, partial_path, final_path, genesis } = self;
         let log = writer.log();
         check_replaceable(&final_path, &genesis, log.bucket(), Some(log).filter(|_| !trailer.claims.is_fresh))?;
@@ -170,7 +170,8 @@ impl PartialArchive {
             error => VerificationCause::PartialArchive { path: partial_path.clone(), error: Source::new(error) }.into(),
         })?;
         let archive = File::open(&partial_path).map_err(|error| to_file_error(&partial_path, error))?;
-        write_copies(BufReader::new(archive), &mut output).map_err(|error| to_archive_error(&partial_path, error))?;
+        write_copies(BufReader::new(archive), &mut output, is_metadata)
+            .map_err(|error| to_archive_error(&partial_path, error))?;
         let output = output.get_mut();
         output.wait_for_sync().map_err(|error| to_file_error(&partial_path, error))?;
         let result = bucketlog_fs::commit_file(&output.file, &partial_path, &final_path);

@@ -61,7 +61,7 @@ pub enum UnavailableCause {
     )]
     BucketFenced { bucket: BucketId },
     #[error(
-        "bucket {bucket_index} cannot be read, and an import by an earlier release may have replaced it with one of the \
+        "an import by an earlier release may have replaced bucket {bucket_index} with one of the \
          buckets {candidate_indexes:?}; select one with --bucket-index"
     )]
     AmbiguousSuccessor { bucket_index: u32, candidate_indexes: Vec<u32> },

@@ -161,7 +161,7 @@ fn only_the_owner_can_add_unconfirmed_entries() {
 
 fn append_copies(archive: &[u8]) -> Vec<u8> {
     let mut bytes = archive.to_vec();
-    write_copies(std::io::Cursor::new(archive), &mut bytes).unwrap();
+    write_copies(std::io::Cursor::new(archive), &mut bytes, |prefix| prefix.len() % 2 == 0).unwrap();
     bytes
 }
 

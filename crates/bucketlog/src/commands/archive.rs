@@ -6,7 +6,7 @@ use anyhow::{Context as _, Result, ensure};
 use bucketlog_client::{Archive, Error, ExportOptions, Source, VerificationCause};
 use bucketlog_proof::Genesis;
 use bucketlog_proof::file::archive::ArchiveSummary;
-use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase};
+use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase, build_metadata_filter};
 
 use super::init::read_phrase;
 use super::switch::{open_current_session, open_selected_session, warn_if_replaced};
@@ -31,7 +31,8 @@ pub async fn export_bucket(context: &Context, path: &Path, options: ExportOption
     };
     let bar = create_byte_bar("exporting", None);
     let report_progress = |progress| set_copy_progress(&bar, progress);
-    let result = session.bucket.export_archive(path, options, report_progress).await;
+    let is_metadata = build_metadata_filter(&session.keys, &session.access);
+    let result = session.bucket.export_with_metadata(path, options, is_metadata, report_progress).await;
     drop(bar);
     let is_local_error = matches!(result, Err(Error::File { .. } | Error::InvalidInput(_)));
     let summary = result.with_context(|| match is_local_error {

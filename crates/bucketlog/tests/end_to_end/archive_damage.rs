@@ -138,13 +138,16 @@ fn damage_at_any_offset_affects_only_the_blobs_in_it() {
 }
 
 #[test]
-fn damaged_key_entry_leaves_later_files_readable() {
+fn damaged_key_entry_or_page_leaves_the_files_readable() {
     let cluster = TestCluster::start_minimal();
     let user = cluster.create_owner().user;
     put_files(&user, ["earlier"]);
     user.get_json(&["grant", cluster.create_user().get_json(&["key"])["key"].as_str().unwrap()]);
-    let [contents] = put_files(&user, ["later"]);
-    for entry in export_entries(&user).iter().filter(|entry| entry.blob.len() < contents.len()) {
+    let [contents, _] = put_files(&user, ["later", "removed"]);
+    // A compaction replaces the records with pages.
+    user.get_json(&["rm", "removed"]);
+    user.get_json(&["gc"]);
+    for entry in export_entries(&user).iter().filter(|entry| (1..contents.len()).contains(&entry.blob.len())) {
         let mut bytes = fs::read(user.get_path("intact.archive")).unwrap();
         let offset = find_blob_offsets(&bytes, entry)[0] + entry.blob.len() - 1;
         bytes[offset] ^= 1;

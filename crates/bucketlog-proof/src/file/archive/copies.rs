@@ -6,12 +6,12 @@ use std::io::{self, BufRead, Read, Seek, SeekFrom, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::frame::{Frame, MAGIC, MAX_COPY_BYTES, write_frame};
+use super::frame::{EntryFrame, Frame, MAGIC, MAX_COPY_BYTES, write_frame};
 use super::{ArchiveError, FrameReader, to_malformed};
-use crate::{EntryHeader, EntryKind, decode};
+use crate::{Entry, EntryKind, decode};
 
-/// The first byte of the file format's entries. See `docs/file-format.md`.
-const FILE_ENTRY_TAG: u8 = 2;
+/// [`write_copies`] selects a blob by this many bytes, and one more if its length is odd.
+const BLOB_PREFIX_BYTES: u32 = 4096;
 /// The length of a [`Frame::End`] with its length and checksum.
 const END_FRAME_BYTES: i64 = 17;
 /// The length of a [`Frame::Copy`] up to its `bytes`: the frame's length, its tag, `offset` and the length of `bytes`.
@@ -20,17 +20,11 @@ const COPY_TAG: u8 = 6;
 /// The unit in which a disk fails to read.
 const SECTOR_BYTES: u64 = 4096;
 
-/// What an undamaged archive has at `offset`: a frame, and its blob if [`is_copied`].
+/// What an undamaged archive has at `offset`: a frame, and optionally its blob.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct CopiedRange {
     pub offset: u64,
     pub bytes: Vec<u8>,
-}
-
-/// Returns true for the blobs of policies, deletions and collapses, and of the file format's metadata entries.
-pub(super) fn is_copied(header: &EntryHeader, blob_prefix: &[u8]) -> bool {
-    header.kind != EntryKind::Blob
-        || (header.blob_length.is_multiple_of(2) && blob_prefix.first() == Some(&FILE_ENTRY_TAG))
 }
 
 /// Lets one pass compare the copies with their originals.
@@ -46,7 +40,14 @@ impl RangeHasher {
 }
 
 /// Writes to `output` the bytes that follow `archive`, which ends with its trailer.
-pub fn write_copies(archive: impl BufRead + Seek, mut output: impl Write) -> Result<(), ArchiveError> {
+///
+/// It copies the blobs of policies, deletions and collapses, and those for whose prefix `is_metadata` returns true. That
+/// prefix has up to 4,097 bytes, and an even length only if the blob has.
+pub fn write_copies(
+    archive: impl Read + Seek,
+    mut output: impl Write,
+    is_metadata: impl Fn(&[u8]) -> bool,
+) -> Result<(), ArchiveError> {
     let mut frames = FrameReader::new(archive, 0, 0);
     frames.read_header()?;
     let bytes = [MAGIC, frames.get_frame_bytes()].concat();
@@ -54,12 +55,15 @@ pub fn write_copies(archive: impl BufRead + Seek, mut output: impl Write) -> Res
     loop {
         let (offset, frame) = (frames.offset(), frames.read_frame()?);
         let mut bytes = frames.get_frame_bytes().to_vec();
-        match &frame {
-            Frame::Entry(entry) if is_copied(&entry.header, frames.peek_bytes()?) => {
+        if let Frame::Entry(entry @ EntryFrame { header, deleted_by, .. }) = &frame {
+            let prefix_length = header.blob_length.min(BLOB_PREFIX_BYTES + header.blob_length % 2);
+            if deleted_by.is_none()
+                && (header.kind != EntryKind::Blob || is_metadata(&frames.peek_bytes(prefix_length)?))
+            {
                 bytes.extend_from_slice(&frames.read_blob(entry)?.unwrap_or_default());
+            } else {
+                frames.skip_blob(entry)?;
             }
-            Frame::Entry(entry) => frames.skip_blob(entry)?,
-            _ => {}
         }
         write_frame(&mut output, &Frame::Copy(CopiedRange { offset, bytes }))?;
         if matches!(frame, Frame::Trailer(_)) {
@@ -69,12 +73,12 @@ pub fn write_copies(archive: impl BufRead + Seek, mut output: impl Write) -> Res
     }
 }
 
-/// Checks that the trailer is followed by nothing, or by exactly the ranges of `originals`.
+/// Checks that the trailer is followed by nothing, or by exactly the frames of `originals` with any of their blobs.
 pub(super) fn verify_copies(frames: &mut FrameReader<impl Read>, originals: &RangeHasher) -> Result<(), ArchiveError> {
     let (start_offset, locate, mut copies) = (frames.offset(), frames.get_locator(), RangeHasher::default());
     loop {
         match frames.read_limited_frame(MAX_COPY_BYTES) {
-            Ok(Frame::Copy(CopiedRange { offset, bytes })) => copies.add_range(offset, &[&bytes]),
+            Ok(Frame::Copy(CopiedRange { offset, bytes })) => copies.add_range(offset, &[remove_intact_blob(&bytes)]),
             Ok(Frame::End { copies_offset })
                 if copies_offset == start_offset && copies.0.finalize() == originals.0.finalize() =>
             {
@@ -91,6 +95,18 @@ pub(super) fn verify_copies(frames: &mut FrameReader<impl Read>, originals: &Ran
             }
         }
     }
+}
+
+/// Returns the frame that `bytes` start with if its whole blob follows, and otherwise `bytes`.
+fn remove_intact_blob(bytes: &[u8]) -> &[u8] {
+    let split_frame = || {
+        let (frame, blob) = bytes.split_at_checked((decode::<u32>(bytes.get(..4)?).ok()? as usize).checked_add(8)?)?;
+        let Frame::Entry(EntryFrame { header, deleted_by: None, .. }) = decode(&frame[4..frame.len() - 4]).ok()? else {
+            return None;
+        };
+        Entry { header, blob: blob.to_vec().into() }.verify_blob().ok().map(|()| frame)
+    };
+    split_frame().unwrap_or(bytes)
 }
 
 /// Calls `visit` with each copy that is readable and has its checksum. Only the root authenticates them.

@@ -1,6 +1,6 @@
 //! The archive's framing: `length || Frame || CRC-32`, and after an entry's frame its blob.
 
-use std::io::{self, BufRead, ErrorKind, Read, Seek, Write};
+use std::io::{self, ErrorKind, Read, Seek, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -222,14 +222,14 @@ impl<R: Read> FrameReader<R> {
     }
 }
 
-impl<R: BufRead> FrameReader<R> {
-    /// Returns at least the next byte, if there is one, without consuming it.
-    pub(super) fn peek_bytes(&mut self) -> io::Result<&[u8]> {
-        self.source.fill_buf()
-    }
-}
-
 impl<R: Read + Seek> FrameReader<R> {
+    /// Returns the next `length` bytes without consuming them.
+    pub(super) fn peek_bytes(&mut self, length: u32) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length as usize];
+        self.source.read_exact(&mut bytes)?;
+        self.source.seek_relative(-i64::from(length)).map(|()| bytes)
+    }
+
     /// Moves past the blob that follows `frame`.
     pub fn skip_blob(&mut self, frame: &EntryFrame) -> Result<(), ArchiveError> {
         if frame.deleted_by.is_none() {

@@ -11,7 +11,7 @@ mod trailer;
 use std::io::{self, Read, Seek, Write};
 
 pub use self::copies::{CopiedRange, visit_copies, write_copies};
-use self::copies::{RangeHasher, is_copied, verify_copies};
+use self::copies::{RangeHasher, verify_copies};
 use self::frame::{ArchiveHeader, Frame, MAGIC, write_frame};
 pub use self::frame::{EntryFrame, FrameReader, LogFrame, RunFrame};
 pub use self::log::ArchivedLog;
@@ -86,13 +86,9 @@ impl<R: Read> ArchiveScanner<R> {
 
     /// Checks the next entry, or else the trailer and the end of the archive, after which it returns the summary.
     pub fn verify_next(&mut self) -> Result<Option<ArchiveSummary>, ArchiveError> {
-        let (offset, mut copied_blob) = (self.offset(), None);
-        let summary = self.scan_frame(|frames, frame| {
-            let blob = frames.read_blob(frame)?;
-            copied_blob = blob.clone().filter(|blob| is_copied(&frame.header, blob));
-            Ok(ScannedBlob::Intact(blob))
-        })?;
-        self.originals.add_range(offset, &[self.frames.get_frame_bytes(), &copied_blob.unwrap_or_default()]);
+        let offset = self.offset();
+        let summary = self.scan_frame(|frames, frame| frames.read_blob(frame).map(ScannedBlob::Intact))?;
+        self.originals.add_range(offset, &[self.frames.get_frame_bytes()]);
         summary.map(|summary| verify_copies(&mut self.frames, &self.originals).map(|()| summary)).transpose()
     }
 

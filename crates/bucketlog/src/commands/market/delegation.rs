@@ -33,17 +33,26 @@ pub async fn delete_bucket(context: &Context, bucket: BucketId, allows_current: 
     let phrase = context.get_profile()?.load_phrase()?.context("this profile has no key; check --profile")?;
     let (client, keys) = (context.create_transient_client()?, Keys::derive(&phrase));
     // A restore ends with the deletion of the previous bucket, which is still the current one if the import did nothing.
-    let (state, agreement) = client.get_replacement_state(bucket).await?;
-    let owner = keys.signing_key().public_key();
-    let is_replaced = agreement.successor_index.is_some_and(|index| BucketId::derive(&owner, index) != bucket);
-    ensure!(
-        allows_current || state.generation == 0 || state.is_unfinished_import || is_replaced || agreement.is_closed,
-        "bucket {bucket} is the current one, and no import has replaced it; pass --current to delete it with all its \
-         contents"
-    );
+    if !allows_current {
+        let advice = "pass --current to delete it with all its contents";
+        let result = is_current_after_import(&client, keys.signing_key(), bucket).await;
+        let is_protected = result.with_context(|| format!("bucket {bucket} may be the current one; {advice}"))?;
+        ensure!(!is_protected, "bucket {bucket} is the current one, and no import has replaced it; {advice}");
+    }
     client.delete_bucket(keys.signing_key(), bucket).await?;
     let text = format!("Bucket {bucket} is deleted. What was paid beyond the next day has been refunded.");
     context.print_result(json!({ "bucket": bucket, "is_deleted": true }), &text)
+}
+
+/// Returns true if `bucket` is the current one of `owner`, who has imported or switched.
+async fn is_current_after_import(client: &Client, owner: &SigningKey, bucket: BucketId) -> Result<bool> {
+    let (state, agreement) = client.get_replacement_state(bucket).await?;
+    let has_index = |index| BucketId::derive(&owner.public_key(), index) == bucket;
+    let is_replaced = agreement.successor_index.is_some_and(|index| !has_index(index));
+    if is_replaced || agreement.is_closed || state.is_unfinished_import || state.generation == 0 && has_index(0) {
+        return Ok(false);
+    }
+    Ok(client.find_current_bucket_index(owner).await?.is_some_and(has_index))
 }
 
 /// Prints the owner's consent to its first bucket, which a payer submits.

@@ -122,3 +122,55 @@ fn restore_of_a_deleted_bucket_leaves_an_independent_one_alone() {
         buckets[1].append("later").await.unwrap();
     });
 }
+
+#[test]
+fn unused_import_that_is_shorter_than_its_source_needs_a_choice_and_is_then_protected() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    super::invite_guest(&cluster, &user);
+    user.append_blob(b"later");
+    let owner = super::derive_key(&phrase);
+    let bucket = block_on(async {
+        let bucket = create_client(&cluster).create_bucket(&owner, 1, None).await.unwrap();
+        append_imported_entry(&bucket, &owner).await;
+        bucket.id().to_string()
+    });
+    // The first release would have restored it, and the second may have been interrupted before it switched.
+    user.assert_failure(&["switch"], b"", 4, "--bucket-index");
+    user.assert_failure(&["delete-bucket", &bucket], b"", 4, "--current");
+    user.get_json(&["switch", "--bucket-index", "1"]);
+    assert_eq!(user.get_json(&["grants"])["writers"], serde_json::json!([]));
+}
+
+#[test]
+fn current_bucket_that_an_earlier_release_imported_is_protected() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    let owner = super::derive_key(&phrase);
+    let [replaced, current] = block_on(async {
+        let client = create_client(&cluster);
+        let (replaced, current) =
+            (client.open_owned_bucket(&owner, 0).await.unwrap(), client.create_bucket(&owner, 1, None).await.unwrap());
+        append_imported_entry(&current, &owner).await;
+        let successor = Some(Successor { replaced_bucket: replaced.id(), bucket_index: 1 }.into());
+        replaced.set_policy(&Policy { successor, ..Policy::default() }).await.unwrap();
+        [replaced, current].map(|bucket| bucket.id().to_string())
+    });
+    user.assert_failure(&["delete-bucket", &current], b"", 1, "--current");
+    user.get_json(&["delete-bucket", &replaced]);
+}
+
+#[test]
+fn import_of_one_bucket_leaves_bucket_0_alone_whatever_its_first_entry_is() {
+    let (cluster, directory) = (TestCluster::start_minimal(), tempfile::tempdir().unwrap());
+    block_on(async {
+        let (client, path) = (create_client(&cluster), directory.path().join("archive"));
+        // A collapsed first entry cannot be told from an imported one either.
+        let (owner, buckets) = create_buckets(&client, &[None, None]).await;
+        buckets[1].export_archive(&path, ExportOptions::default(), |_| ()).await.unwrap();
+        let archive = Archive::open(&path).unwrap();
+        let imported = client.import_archive(&archive, &owner, ImportOptions::default(), |_| ()).await.unwrap();
+        assert_eq!(imported.replaced_index, Some(1));
+        assert_eq!(client.follow_successors(&owner.public_key(), 0, &owner).await, Ok(0));
+    });
+}
