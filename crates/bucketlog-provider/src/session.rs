@@ -51,6 +51,7 @@ pub(crate) struct Session {
     pub migration_steps: mpsc::Sender<MigrationStep>,
     pub claims: mpsc::Sender<BucketClaim>,
     pub disputes: OpenDisputes,
+    pub lookups: ledger::StoredLookups,
     pub counters: Counters,
     pub stuck_buckets: Mutex<Vec<BucketId>>,
     is_started: AtomicBool,
@@ -98,6 +99,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
         migration_steps,
         claims,
         disputes: OpenDisputes::default(),
+        lookups: ledger::StoredLookups::default(),
         counters: Counters::default(),
         stuck_buckets: Mutex::default(),
         is_started: AtomicBool::new(false),
@@ -138,6 +140,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
     session.spawn_task("migration steps", ledger::post_migration_steps(session.clone(), step_receiver));
     session.spawn_task("claims", ledger::post_claims(session.clone(), claim_receiver));
     session.spawn_task("fresh reads", service::fetch_ledger_statements(session.clone()));
+    session.spawn_task("stored lookups", ledger::store_lookups(session.clone()));
     session.spawn_task("disputes", ledger::answer_disputes(session.clone()));
     session.spawn_task("resume", resume_buckets(session.clone()));
     session.spawn_task("last batches", peer::persist_last_batches(session.clone()));

@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Archive, run_blocking};
 use crate::replacement::extract_grants;
-use crate::{Bucket, EntryStream, Error, LogEntry, Refusal, UnavailableCause};
+use crate::{Bucket, EntryStream, Error, LogEntry, UnavailableCause};
 
 /// The first bytes of the first imported entry's write ID. The rest is 6 bytes of the archive's root, and the number
 /// of entries that follow in the archive, so an unfinished import is recognizable.
@@ -202,7 +202,7 @@ pub(crate) async fn is_unfinished_import(bucket: &Bucket, state: &ReplacementSta
     if size == 0 || state.is_unfinished_import && !ends_with_device_write(bucket, size).await? {
         return Ok(state.is_unfinished_import);
     }
-    match get_remaining_count(read_header(bucket, 0).await?.write_id) {
+    match get_remaining_count(bucket.read_header_or_zeros(0).await?.write_id) {
         None | Some(0) => Ok(false),
         Some(last_sequence) if last_sequence >= size => Ok(true),
         Some(last_sequence) => {
@@ -214,14 +214,14 @@ pub(crate) async fn is_unfinished_import(bucket: &Bucket, state: &ReplacementSta
 
 /// Returns false unless `bucket`, which is not empty, starts with an imported or a collapsed entry.
 pub(crate) async fn may_start_with_import(bucket: &Bucket) -> Result<bool, Error> {
-    let write_id = read_header(bucket, 0).await?.write_id;
+    let write_id = bucket.read_header_or_zeros(0).await?.write_id;
     Ok(get_remaining_count(write_id).is_some() || write_id == Entry::for_collapsed(bucket.id()).header.write_id)
 }
 
 /// Returns true if the last write among the `size` entries of `bucket` is not imported.
 pub(crate) async fn ends_with_device_write(bucket: &Bucket, size: u64) -> Result<bool, Error> {
     for sequence in (0..size).rev() {
-        let header = read_header(bucket, sequence).await?;
+        let header = bucket.read_header_or_zeros(sequence).await?;
         if matches!(header.kind, EntryKind::Blob | EntryKind::Delete) {
             return Ok(is_device_write(&header));
         }
@@ -243,15 +243,7 @@ fn is_device_write(&EntryHeader { kind, write_id, .. }: &EntryHeader) -> bool {
 /// Returns true if an import of `archive` has written the first entry of `bucket`, which is not empty.
 pub(super) async fn is_import_of(bucket: &Bucket, archive: &Archive) -> Result<bool, Error> {
     let source = archive.checkpoint();
-    Ok(source.size > 0 && read_header(bucket, 0).await?.write_id == derive_write_id(&source, 0))
-}
-
-/// Like [`Bucket::read_header`], which needs no intact blob, but returns zeros for a collapsed entry, which has no proof.
-async fn read_header(bucket: &Bucket, sequence: u64) -> Result<EntryHeader, Error> {
-    match bucket.read_header(sequence).await {
-        Err(Error::Refused { refusal: Refusal::Invalid(_), .. }) => Ok(bucket.read(sequence).await?.header),
-        result => result,
-    }
+    Ok(source.size > 0 && bucket.read_header_or_zeros(0).await?.write_id == derive_write_id(&source, 0))
 }
 
 pub(super) async fn has_only_policies(entries: EntryStream) -> Result<bool, Error> {

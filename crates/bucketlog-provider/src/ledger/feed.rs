@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::disputes::{restore_disputes, track_disputes};
+use super::lookups::track_lookups;
 use super::missed_records::MissedRecordScan;
 use crate::error::SessionError;
 use crate::session::Session;
@@ -175,6 +176,7 @@ async fn apply_records(session: &Arc<Session>, mut records: &[FeedRecord]) -> Re
                     }
                 }
                 track_disputes(session, applied)?;
+                track_lookups(session, applied);
                 sequence = metadata::save_feed_cursor(&session.store, next_index, &providers)?;
                 let cursor_time = applied.last().map(|item| encode(&(next_index, item.time_ms)));
                 session.store.write_metadata(&[(CURSOR_TIME_KEY, cursor_time.as_deref())])?;

@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::RequestError;
 use super::costs::QUEUE_RETRY_DELAY;
 use crate::error::SessionError;
+use crate::ledger::load_lookup;
+use crate::node::run_blocking;
 use crate::session::Session;
 
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -63,8 +65,10 @@ pub(crate) async fn fetch_ledger_statements(session: Arc<Session>) -> Result<(),
 }
 
 /// Returns the ledger's unverified records of `epoch`, or of the active epoch, and of its primaries.
+///
+/// Without the ledger, it returns the stored ones. They may be outdated, but a device adopts only later epochs.
 pub(super) async fn locate_bucket(
-    session: &Session,
+    session: &Arc<Session>,
     bucket: BucketId,
     epoch: Option<u32>,
 ) -> Result<Option<BucketLookup>, RequestError> {
@@ -75,5 +79,11 @@ pub(super) async fn locate_bucket(
         None => ledger.lookup_bucket(bucket).await,
         Some(epoch) => ledger.lookup_epoch(bucket, epoch).await,
     };
-    result.map_err(|_| Refusal::NoQuorum.into())
+    if let Ok(lookup) = result {
+        return Ok(lookup);
+    }
+    let session = session.clone();
+    let stored = run_blocking(move || load_lookup(&session, &bucket)).await;
+    let stored = stored.filter(|(stored_epoch, _)| epoch.is_none_or(|epoch| epoch == *stored_epoch));
+    stored.map(|(_, lookup)| Some(lookup)).ok_or_else(|| Refusal::NoQuorum.into())
 }

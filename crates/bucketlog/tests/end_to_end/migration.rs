@@ -104,3 +104,30 @@ fn entry_of_an_unknown_earlier_epoch_is_proven_without_the_ledger() {
     cluster.kill_node("ledger-0");
     device.get_stdout(&["verify", "-"], &device.get_stdout(&["--timeout", "30s", "prove", "0"], b""));
 }
+
+#[test]
+fn device_that_missed_a_migration_follows_it_without_the_ledger() {
+    let cluster = TestCluster::start_with(ClusterOptions { ledger_node_count: 1, ..Default::default() });
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    user.append_blob(b"first");
+    let devices = [(); 2].map(|()| cluster.recover_user(&phrase));
+    user.get_json(&["migrate", "--to", &list_other_providers(&user, &primaries).join(",")]);
+    let get_directory = |name: &String| cluster.cluster.get_node(name).unwrap().data_directory().join("lookups");
+    let has_lookup = |name| {
+        let subdirectories = fs::read_dir(get_directory(name)).into_iter().flatten().flatten();
+        let mut files = subdirectories.flat_map(|entry| fs::read_dir(entry.path()).into_iter().flatten().flatten());
+        files.any(|file| file.path().extension().is_none())
+    };
+    for (device, is_lookup_lost) in devices.iter().zip([false, true]) {
+        if is_lookup_lost {
+            // The data directories of earlier releases have no lookups.
+            cluster.kill_all();
+            primaries.iter().for_each(|name| fs::remove_dir_all(get_directory(name)).unwrap());
+            cluster.start_all();
+        }
+        wait_until("the former primaries store the lookup", || primaries.iter().all(has_lookup).then_some(()));
+        cluster.kill_node("ledger-0");
+        assert_eq!(device.get_stdout(&["--timeout", "60s", "read", "0"], b""), b"first");
+        device.get_stdout(&["--timeout", "60s", "append", "-"], b"later");
+    }
+}

@@ -1,0 +1,143 @@
+//! Stores the ledger's signed lookup of each bucket that has moved, for devices that ask during a ledger outage.
+//!
+//! The files are a cache: a lookup is verified when it is loaded, and a missing directory is filled again.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_fs::{create_directory, replace_locked_file};
+use bucketlog_proof::migration::MigrationRecord;
+use bucketlog_proof::{BucketId, BucketLookup, DirectVerifier, Record, decode, encode};
+use bucketlog_protocol::storage::{LogReader, Role};
+use bucketlog_rpc::ledger::FeedRecord;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use crate::error::SessionError;
+use crate::node::run_blocking;
+use crate::session::Session;
+
+/// The pause after each lookup and each page of the scan, which bounds the load on the ledger and the disk.
+const STEP_INTERVAL: Duration = Duration::from_millis(10);
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const SCAN_PAGE_LENGTH: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct StoredLookups {
+    /// The buckets whose files are outdated, each with true if it is closed.
+    outdated: Mutex<BTreeMap<BucketId, bool>>,
+    wakeup: Notify,
+}
+
+fn get_directory(session: &Session) -> PathBuf {
+    session.node.config.data_directory.join("lookups")
+}
+
+/// This file exists while no lookup is outdated. Without it, the next start scans the buckets.
+fn get_marker_path(session: &Session) -> PathBuf {
+    get_directory(session).join("complete")
+}
+
+fn get_lookup_path(session: &Session, bucket: &BucketId) -> PathBuf {
+    get_directory(session).join(format!("{bucket:.2}/{bucket}"))
+}
+
+/// Queues the buckets that `records` activate or close. Call it before the feed cursor passes them.
+pub(super) fn track_lookups(session: &Session, records: &[FeedRecord]) {
+    for item in records {
+        let (bucket, is_closed) = match &item.record {
+            Record::Migration(MigrationRecord::Activated { target, .. }) => (target.bucket, false),
+            Record::Migration(MigrationRecord::Closed { bucket }) => (*bucket, true),
+            _ => continue,
+        };
+        let mut outdated = session.lookups.outdated.lock();
+        if outdated.is_empty() {
+            std::fs::remove_file(get_marker_path(session)).ok();
+        }
+        outdated.insert(bucket, is_closed);
+        session.lookups.wakeup.notify_one();
+    }
+}
+
+/// Returns the stored lookup of `bucket` and its epoch, unless it is missing or damaged. Blocks.
+pub(crate) fn load_lookup(session: &Session, bucket: &BucketId) -> Option<(u32, BucketLookup)> {
+    let lookup: BucketLookup = decode(&std::fs::read(get_lookup_path(session, bucket)).ok()?).ok()?;
+    let (record, _) = lookup.verify(bucket, &session.node.genesis, &DirectVerifier).ok()?;
+    Some((record.epoch, lookup))
+}
+
+pub(crate) async fn store_lookups(session: Arc<Session>) -> Result<(), SessionError> {
+    let is_complete = get_marker_path(&session).exists() || scan_buckets(&session).await;
+    let lookups = &session.lookups;
+    loop {
+        let next = lookups.outdated.lock().pop_first();
+        let Some((bucket, is_closed)) = next else {
+            if is_complete {
+                write_marker(&session).await;
+            }
+            lookups.wakeup.notified().await;
+            continue;
+        };
+        if let Err(error) = update_file(&session, bucket, is_closed).await {
+            tracing::debug!(%bucket, %error, "cannot store a bucket lookup");
+            lookups.outdated.lock().entry(bucket).or_insert(is_closed);
+            sleep(RETRY_INTERVAL).await;
+        } else if !is_closed {
+            sleep(STEP_INTERVAL).await;
+        }
+    }
+}
+
+/// A failure only costs a scan at the next start.
+async fn write_marker(session: &Arc<Session>) {
+    let session = session.clone();
+    run_blocking(move || {
+        create_directory(&get_directory(&session)).ok();
+        let outdated = session.lookups.outdated.lock();
+        outdated.is_empty().then(|| std::fs::File::create(get_marker_path(&session)));
+    })
+    .await
+}
+
+async fn update_file(session: &Arc<Session>, bucket: BucketId, is_closed: bool) -> io::Result<()> {
+    let lookup =
+        if is_closed { None } else { session.node.ledger.lookup_bucket(bucket).await.map_err(io::Error::other)? };
+    let path = get_lookup_path(session, &bucket);
+    run_blocking(move || {
+        let Some(lookup) = lookup else {
+            std::fs::remove_file(path).ok();
+            return Ok(());
+        };
+        create_directory(path.parent().expect("the file is in a directory"))?;
+        replace_locked_file(&path, |mut file| file.write_all(&encode(&lookup))).map(drop)
+    })
+    .await
+}
+
+/// Queues each bucket that may have moved and lacks a current lookup. Returns false if the store failed.
+async fn scan_buckets(session: &Arc<Session>) -> bool {
+    let mut after = None;
+    loop {
+        let session = session.clone();
+        let scan_page = move || {
+            let buckets = session.store.list_buckets(after.as_ref(), SCAN_PAGE_LENGTH)?;
+            for bucket in &buckets {
+                let Some(state) = session.store.load_bucket(bucket)? else { continue };
+                let min_epoch = state.info.record.epoch + u32::from(matches!(state.info.role, Role::Retired));
+                if min_epoch > 0 && load_lookup(&session, bucket).is_none_or(|(epoch, _)| epoch < min_epoch) {
+                    session.lookups.outdated.lock().entry(*bucket).or_insert(false);
+                }
+            }
+            Ok::<_, bucketlog_protocol::StorageError>(buckets.last().copied())
+        };
+        match run_blocking(scan_page).await {
+            Ok(Some(last)) => after = Some(last),
+            result => return result.is_ok(),
+        }
+        sleep(STEP_INTERVAL).await;
+    }
+}
