@@ -1,6 +1,6 @@
 # A resumed `rebalance --exclude` misses newer buckets
 
-Status: open. Rank 2. Promises: C10.
+Status: fixed. Rank 2. Promises: C10.
 
 **Found by** an independent model-run test of the ledger's rules.
 
@@ -10,6 +10,11 @@ bucket there.
 **Cause.** `load_or_create_plan` resumes a plan of any age, and `rebalance_buckets` does not check the excluded providers
 afterwards.
 
-**Fix.** None has been attempted yet.
+**Fix.** After its moves, `account rebalance` plans again for the avoided and excluded providers, and executes up to 3 plans. A
+bucket that still remains is a failure.
 
-**Test.** [An expected failure](../../tests/known-bugs/2-rules/rebalance-resumes-outdated-plan.py).
+**Failed attempts.** None.
+
+**Cost.** One more listing of those providers' buckets.
+
+**Test.** `resumed_rebalancing_also_moves_a_bucket_that_its_plan_lacks`.

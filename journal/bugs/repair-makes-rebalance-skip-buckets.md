@@ -1,6 +1,6 @@
 # A concurrent repair makes `rebalance --exclude` skip buckets
 
-Status: open. Rank 2. Promises: C10.
+Status: fixed. Rank 2. Promises: C10.
 
 **Found by** an independent model-run test of the ledger's rules.
 
@@ -10,6 +10,12 @@ provider.
 **Cause.** `OpenMove::handle_summary` returns `Superseded` even if the new primaries include the excluded one, and
 `rebalance_buckets` discards that outcome.
 
-**Fix.** None has been attempted yet.
+**Fix.** After its moves, `account rebalance` plans again for the avoided and excluded providers, and executes up to 3 plans. A
+bucket that still remains is a failure.
 
-**Test.** [An expected failure](../../tests/known-bugs/2-rules/repair-makes-rebalance-skip-buckets.py).
+**Failed attempts.** None.
+
+**Cost.** One more listing of those providers' buckets.
+
+**Test.** `resumed_rebalancing_also_moves_a_bucket_that_its_plan_lacks`, which covers the same check. The race with a repair was
+rerun with the bug's script only.

@@ -103,9 +103,18 @@ impl Client {
         payer: &SigningKey,
         requests: Vec<BucketRequest>,
     ) -> Result<Vec<Result<BucketRecord, Error>>, Error> {
+        self.submit_creations(payer, requests, Operation::CreateBuckets).await
+    }
+
+    pub(crate) async fn submit_creations(
+        &self,
+        payer: &SigningKey,
+        requests: Vec<BucketRequest>,
+        build_operation: impl Fn(Vec<BucketRequest>) -> Operation,
+    ) -> Result<Vec<Result<BucketRecord, Error>>, Error> {
         let submit_chunk = |first_index: usize| {
             let chunk = &requests[first_index..requests.len().min(first_index + MAX_BUCKETS_PER_TRANSACTION)];
-            self.submit_bucket_operation(Operation::CreateBuckets(chunk.to_vec()), chunk.len(), payer)
+            self.submit_bucket_operation(build_operation(chunk.to_vec()), chunk.len(), payer)
         };
         let first_indexes = stream::iter((0..requests.len()).step_by(MAX_BUCKETS_PER_TRANSACTION));
         first_indexes.map(submit_chunk).buffered(CREATION_PIPELINE_DEPTH).try_concat().await

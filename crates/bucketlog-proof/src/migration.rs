@@ -20,6 +20,8 @@ pub enum MigrationOperation {
     Request(Vec<MigrationRequest>),
     /// The sender is a provider.
     Report(Vec<MigrationStep>),
+    /// Like [`Self::Request`], but rejects each target whose offers cost the bucket more than the given credits per month.
+    RequestWithLimits(Vec<(MigrationRequest, crate::Credits)>),
 }
 
 /// A request to move a bucket, or to cancel a move.

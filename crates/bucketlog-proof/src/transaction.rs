@@ -27,6 +27,8 @@ pub enum Operation {
     Audit(crate::audit::AuditOperation),
     Management(crate::market::ManagementOperation),
     Recovery(crate::recovery::RecoveryOperation),
+    /// Like [`Self::CreateBuckets`], but rejects each new bucket that would cost more than the given credits per month.
+    CreateBucketsWithLimit(Vec<BucketRequest>, crate::Credits),
 }
 
 impl Canonical for Operation {

@@ -5,29 +5,30 @@
 
 use crate::Now;
 
-/// How far one reading can move the estimate back. It covers the drift of the monotonic clock.
-const MAX_CORRECTION_MS: u64 = 5;
+/// The estimate follows this many readings, so that a delayed one does not move it back, but slower ledger time does.
+const READING_COUNT: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct ReceiptClock {
-    /// The estimated ledger time at monotonic time 0.
-    origin_ms: Option<u64>,
+    /// The ledger time at monotonic time 0, according to each of the latest readings.
+    origins_ms: [Option<u64>; READING_COUNT],
 }
 
 impl ReceiptClock {
     /// Records a reading of the ledger's clock. A reading can only be late, so the highest estimate is the best.
     pub fn record_ledger_time(&mut self, time_ms: u64, now: Now) {
-        let lowest_ms = self.origin_ms.map_or(0, |origin_ms| origin_ms.saturating_sub(MAX_CORRECTION_MS));
-        self.origin_ms = Some(time_ms.saturating_sub(now.monotonic_us / 1000).max(lowest_ms));
+        self.origins_ms.rotate_right(1);
+        self.origins_ms[0] = Some(time_ms.saturating_sub(now.monotonic_us / 1000));
     }
 
     pub fn has_reading(&self) -> bool {
-        self.origin_ms.is_some()
+        self.origins_ms[0].is_some()
     }
 
     /// Returns the estimated ledger time, or the local time before the first reading.
     pub fn get_time_ms(&self, now: Now) -> u64 {
-        self.origin_ms.map_or(now.unix_ms, |origin_ms| origin_ms.saturating_add(now.monotonic_us / 1000))
+        let origin_ms = self.origins_ms.into_iter().flatten().max();
+        origin_ms.map_or(now.unix_ms, |origin_ms| origin_ms.saturating_add(now.monotonic_us / 1000))
     }
 }
 
@@ -43,6 +44,16 @@ mod tests {
         clock.record_ledger_time(500_000, at(1));
         assert_eq!(clock.get_time_ms(at(3)), 502_000);
         clock.record_ledger_time(501_000, at(60));
-        assert_eq!(clock.get_time_ms(at(60)), 559_000 - MAX_CORRECTION_MS);
+        assert_eq!(clock.get_time_ms(at(60)), 559_000);
+    }
+
+    #[test]
+    fn receipts_are_not_post_dated_after_ledger_time_has_stood_still() {
+        let at = |seconds: u64| Now { monotonic_us: seconds * 1_000_000, unix_ms: 7 };
+        let mut clock = ReceiptClock::default();
+        for (time_ms, seconds) in [(500_000, 0), (500_000, 25), (502_000, 27), (504_000, 29)] {
+            clock.record_ledger_time(time_ms, at(seconds));
+        }
+        assert_eq!(clock.get_time_ms(at(30)), 505_000);
     }
 }

@@ -8,6 +8,7 @@ use bucketlog_proof::market::{
 };
 use bucketlog_proof::{BucketId, BucketRecord, Credits, Operation, PublicKey, SigningKey, VerifyError};
 
+use super::selection::MAX_PRICE_FACTOR;
 use crate::{Client, Error};
 
 impl Client {
@@ -22,13 +23,29 @@ impl Client {
 
     /// Creates each request's bucket with its delegation and its quota, paid by `payer`, and returns each result.
     ///
-    /// A request for more than the initial quota and `max_quota_bytes` is refused. The call is idempotent.
+    /// A request for more than the initial quota and `max_quota_bytes` is refused. So is one whose providers cost over
+    /// twice the median. The call is idempotent.
     pub async fn sign_up_users(
         &self,
         payer: &SigningKey,
         requests: &[SignUpRequest],
         max_quota_bytes: u64,
     ) -> Result<Vec<Result<BucketRecord, Error>>, Error> {
+        self.sign_up_users_with_limit(payer, requests, max_quota_bytes, None).await
+    }
+
+    /// Like [`Self::sign_up_users`]. `max_monthly_cost` replaces its limit on the cost of a bucket's initial plan.
+    pub async fn sign_up_users_with_limit(
+        &self,
+        payer: &SigningKey,
+        requests: &[SignUpRequest],
+        max_quota_bytes: u64,
+        max_monthly_cost: Option<Credits>,
+    ) -> Result<Vec<Result<BucketRecord, Error>>, Error> {
+        let max_monthly_cost = match max_monthly_cost {
+            Some(limit) => limit,
+            None => self.get_median_cost().await? * 3 * MAX_PRICE_FACTOR,
+        };
         let initial_quota_bytes = self.genesis().market.initial_plan.quota_bytes;
         let limit = max_quota_bytes.max(initial_quota_bytes);
         let check_request = |request: &SignUpRequest| match request.quota_bytes {
@@ -36,8 +53,9 @@ impl Client {
             _ => request.delegation.iter().try_for_each(|(delegation, _)| delegation.check_limits()),
         };
         let creations = requests.iter().filter(|request| check_request(request).is_ok());
-        let mut records =
-            self.create_buckets(payer, creations.map(|item| item.creation.clone()).collect()).await?.into_iter();
+        let creations = creations.map(|item| item.creation.clone()).collect();
+        let build_operation = |chunk| Operation::CreateBucketsWithLimit(chunk, max_monthly_cost);
+        let mut records = self.submit_creations(payer, creations, build_operation).await?.into_iter();
         let take_result = |request: &SignUpRequest| match check_request(request) {
             Err(error) => Err(Error::from_input(error)),
             Ok(()) => records.next().expect("each creation has a result"),
@@ -71,6 +89,15 @@ impl Client {
             }
         }
         Ok(results)
+    }
+
+    /// Returns the median monthly cost of the initial plan at the providers that can take it.
+    async fn get_median_cost(&self) -> Result<Credits, Error> {
+        let (listings, config) = (self.list_listings().await?, &self.genesis().market);
+        let prices = listings.iter().filter_map(|listing| listing.quote_prices(config, &config.initial_plan).ok());
+        let mut costs: Vec<Credits> = prices.map(|prices| prices.get_monthly_cost(&config.initial_plan)).collect();
+        costs.sort_unstable();
+        Ok(costs.get(costs.len() / 2).copied().unwrap_or_default())
     }
 
     /// The ledger rejects a request that it has applied before, once the bucket has moved or its delegation has changed.

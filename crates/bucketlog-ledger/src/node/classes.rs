@@ -52,11 +52,14 @@ impl TransactionClass {
             |count| (if count > MAX_REGULAR_BUCKET_COUNT { Self::Bulk } else { Self::Client }, count);
         match operation {
             Operation::SubmitRounds(submissions) => (Self::Rounds, submissions.len()),
-            Operation::CreateBuckets(requests) => classify_buckets(requests.len()),
+            Operation::CreateBuckets(requests) | Operation::CreateBucketsWithLimit(requests, _) => {
+                classify_buckets(requests.len())
+            }
             Operation::Market(operation) => classify_buckets(operation.action.buckets().len()),
             Operation::Management(ManagementOperation::Delegate { requests, .. }) => classify_buckets(requests.len()),
             Operation::Management(ManagementOperation::DeleteBucket(_)) => (Self::Client, 1),
             Operation::Migration(MigrationOperation::Request(requests)) => classify_buckets(requests.len()),
+            Operation::Migration(MigrationOperation::RequestWithLimits(items)) => classify_buckets(items.len()),
             Operation::Migration(MigrationOperation::Report(steps)) => (Self::MigrationSteps, steps.len()),
             Operation::Audit(AuditOperation::OpenChallenges(requests)) => (Self::Client, requests.len()),
             Operation::Dispute(DisputeOperation::Open(disputes)) => (Self::Client, disputes.len()),

@@ -39,8 +39,9 @@ impl<S: Store> Ledger<S> {
         &mut self,
         payer: &PublicKey,
         requests: &[Result<VerifiedBucketRequest, InvalidOwner>],
+        max_monthly_cost: Option<bucketlog_proof::Credits>,
     ) -> Result<Outcome, StoreError> {
-        let mut purchase = self.start_initial_purchase(payer)?;
+        let mut purchase = self.start_initial_purchase(payer, max_monthly_cost)?;
         let results = requests.iter().map(|request| match request {
             Ok(request) => split_error(self.create_bucket(request, &mut purchase)),
             Err(InvalidOwner(signer)) => Ok(Err(VerifyError::InvalidSignature { signer: *signer }.into())),
@@ -162,7 +163,7 @@ impl<S: Store> View<'_, S> {
 /// Lists the store keys of the bucket rows that `command` reads.
 pub(crate) fn list_bucket_keys(command: &Command) -> Vec<Vec<u8>> {
     match command {
-        Command::CreateBuckets { requests, .. } => {
+        Command::CreateBuckets { requests, .. } | Command::CreateBucketsWithLimit { requests, .. } => {
             let buckets = requests.iter().flatten().map(|item| BucketId::derive(&item.owner, item.bucket_index));
             buckets.map(|bucket| BUCKETS.encode_key(&bucket)).collect()
         }

@@ -192,7 +192,10 @@ impl<S: Store> Ledger<S> {
             Command::SetRetention { retention_ms } => Ok(self.set_retention(*retention_ms)),
             Command::LimitRecovery { max_recovery_ms } => Ok(self.limit_recovery(*max_recovery_ms)),
             Command::RegisterProvider(registration) => self.register_provider(registration),
-            Command::CreateBuckets { payer, requests } => Ok(self.create_buckets(payer, requests)?),
+            Command::CreateBuckets { payer, requests } => Ok(self.create_buckets(payer, requests, None)?),
+            Command::CreateBucketsWithLimit { payer, requests, max_monthly_cost } => {
+                Ok(self.create_buckets(payer, requests, Some(*max_monthly_cost))?)
+            }
             Command::SubmitRounds { sender, submissions } => Ok(self.submit_rounds(sender, submissions)?),
             Command::Audit(command) => self.execute_audit(command),
             Command::PostAnchor(anchor) => self.post_anchor(anchor),

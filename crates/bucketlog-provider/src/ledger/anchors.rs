@@ -11,7 +11,7 @@ use bucketlog_rpc::LedgerError;
 use bucketlog_rpc::ledger::Outcome;
 use bucketlog_store::{Anchor, Store};
 use futures::FutureExt;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::registration::check_registration;
 use super::submit_operation;
@@ -21,7 +21,7 @@ use crate::node::run_blocking;
 use crate::session::{Session, StartupCheck};
 
 const ANCHOR_INTERVAL: Duration = Duration::from_secs(1);
-const CLOCK_INTERVAL: Duration = Duration::from_secs(10);
+const CLOCK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCheck) -> Result<(), SessionError> {
     // The first heartbeat would overwrite the position that this check needs.
@@ -82,7 +82,8 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
 async fn follow_ledger_clock(session: Arc<Session>) -> Result<(), SessionError> {
     loop {
         sleep(CLOCK_INTERVAL).await;
-        read_ledger_clock(&session).await;
+        // Several delayed readings in a row would backdate receipts.
+        timeout(CLOCK_INTERVAL, read_ledger_clock(&session)).await.ok();
     }
 }
 

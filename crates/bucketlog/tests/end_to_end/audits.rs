@@ -30,7 +30,7 @@ fn damage_large_blob(cluster: &TestCluster, name: &str) {
     fs::File::options().write(true).open(segment).unwrap().write_all_at(&[0; 64], 600_000).unwrap();
 }
 
-fn create_client(cluster: &TestCluster) -> Client {
+pub fn create_client(cluster: &TestCluster) -> Client {
     let config = ClientConfig { append_timeout: LONG_TIMEOUT, read_timeout: LONG_TIMEOUT, ..ClientConfig::default() };
     Client::new(cluster.cluster.genesis().clone(), config, Arc::new(MemoryStore::default())).unwrap()
 }

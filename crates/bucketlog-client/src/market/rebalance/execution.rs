@@ -77,7 +77,7 @@ impl OpenMove<'_> {
 impl Client {
     /// Executes `moves` as their buckets' `manager`, and passes each one's outcome to `report_outcome`.
     ///
-    /// Each move ends alone. The call fails only if the ledger is unavailable, and can then be repeated with the same
+    /// Each move ends alone, and fails if its target costs more than planned. The call fails only if the ledger is unavailable, and can then be repeated with the same
     /// moves.
     pub async fn execute_moves(
         &self,
@@ -109,15 +109,16 @@ impl Client {
         let (mut requested, mut requests) = (Vec::new(), Vec::new());
         for (open, status) in open_moves.iter_mut().zip(self.get_bucket_statuses(&buckets).await?) {
             if let Some(epoch) = open.handle_summary(status.map(|status| status.summary)) {
-                let Move { bucket, target, .. } = *open.item;
-                requests.push(MigrationRequest::sign(manager, self.network_id(), bucket, epoch, Some(target)));
+                let Move { bucket, target, target_monthly_cost, .. } = *open.item;
+                let request = MigrationRequest::sign(manager, self.network_id(), bucket, epoch, Some(target));
+                requests.push((request, target_monthly_cost));
                 requested.push(open);
             }
         }
         if requests.is_empty() {
             return Ok(());
         }
-        let operation = Operation::Migration(MigrationOperation::Request(requests));
+        let operation = Operation::Migration(MigrationOperation::RequestWithLimits(requests));
         let results = self.submit_bucket_operation(operation, requested.len(), manager).await?;
         for (open, result) in requested.into_iter().zip(results) {
             // A repair may have opened since the query, so only the last attempt's rejection is final.

@@ -11,7 +11,7 @@ use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, ProviderId, Pr
 use super::MarketRejection;
 use super::escrow::EscrowBatch;
 use super::listings::Load;
-use super::purchases::{PAYER_TERMS, get_monthly_cost};
+use super::purchases::{PAYER_TERMS, check_monthly_cost, get_monthly_cost};
 use super::reservations::Reservation;
 use crate::state::store::{Table, TableId};
 use crate::state::{ApplyError, Ledger, RulesVersion, Store, StoreError, Summary, View};
@@ -62,6 +62,7 @@ pub(in crate::state) struct InitialPurchase {
     payer: PublicKey,
     current_key: PublicKey,
     balance: Credits,
+    max_monthly_cost: Option<Credits>,
     batch: EscrowBatch,
 }
 
@@ -136,9 +137,13 @@ impl AgreementRow {
 }
 
 impl<S: Store> Ledger<S> {
-    pub(in crate::state) fn start_initial_purchase(&self, payer: &PublicKey) -> Result<InitialPurchase, StoreError> {
+    pub(in crate::state) fn start_initial_purchase(
+        &self,
+        payer: &PublicKey,
+        max_monthly_cost: Option<Credits>,
+    ) -> Result<InitialPurchase, StoreError> {
         let (current_key, balance) = (self.view().get_current_key(payer)?, self.view().get_balance(payer)?);
-        Ok(InitialPurchase { payer: *payer, current_key, balance, batch: EscrowBatch::default() })
+        Ok(InitialPurchase { payer: *payer, current_key, balance, max_monthly_cost, batch: EscrowBatch::default() })
     }
 
     /// Adds the network's initial plan for a new bucket to `purchase`.
@@ -147,7 +152,7 @@ impl<S: Store> Ledger<S> {
         purchase: &mut InitialPurchase,
         record: &BucketRecord,
     ) -> Result<(), ApplyError> {
-        let InitialPurchase { payer, current_key, balance, batch } = purchase;
+        let InitialPurchase { payer, current_key, balance, max_monthly_cost, batch } = purchase;
         // The successor's renewals would pay for the bucket.
         if payer != current_key {
             return Err(MarketRejection::RetiredKey { current: *current_key }.into());
@@ -155,6 +160,7 @@ impl<S: Store> Ledger<S> {
         let config = &self.summary.market.config;
         let plan = config.initial_plan;
         let prices = map_primaries(&record.primaries, |provider| self.quote_prices(batch, provider, &plan))?;
+        check_monthly_cost(record.bucket, get_monthly_cost(&prices, &plan), *max_monthly_cost)?;
         let mut row = AgreementRow {
             payer: *payer,
             plan,
@@ -179,6 +185,26 @@ impl<S: Store> Ledger<S> {
             self.update_account(&purchase.payer, |account| account.balance -= purchase.batch.cost)?;
         }
         self.commit_escrow(purchase.batch)
+    }
+
+    /// Checks that the offers of `target` cost the bucket of `source` at most `limit` per month.
+    pub(in crate::state) fn check_offered_cost(
+        &self,
+        source: &BucketRecord,
+        target: &Primaries,
+        limit: Credits,
+    ) -> Result<(), ApplyError> {
+        let (row, mut monthly_cost) = (self.view().load_agreement(&source.bucket)?, Credits::ZERO);
+        for provider in &target.0 {
+            self.get_provider_row(provider)?;
+            let offered = self.view().settle_listing(provider)?.row.offer.map(|offer| offer.prices);
+            let prices = offered.or_else(|| source.primaries.get_index(provider).ok().map(|index| row.prices[index]));
+            monthly_cost += prices.map_or(Credits::ZERO, |prices| prices.get_monthly_cost(&row.plan));
+        }
+        if monthly_cost > limit {
+            return Err(MarketRejection::TargetAboveLimit { monthly_cost, limit }.into());
+        }
+        Ok(())
     }
 
     /// Fixes the prices of the members that join in a migration to `target`, and reserves their capacity. It replaces

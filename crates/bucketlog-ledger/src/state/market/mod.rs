@@ -109,6 +109,10 @@ pub enum MarketRejection {
     MonthlyLimitRequired { bucket: BucketId },
     #[error("the delegation has version {actual}, but the owner has since signed version {current}")]
     OutdatedDelegation { current: u32, actual: u32 },
+    #[error(
+        "the target now costs {monthly_cost} credits a month, above the planned limit of {limit}; plan the move again"
+    )]
+    TargetAboveLimit { monthly_cost: Credits, limit: Credits },
     #[error("the target costs {monthly_cost} credits a month, and a manager may raise the cost only to {limit}")]
     TargetTooExpensive { monthly_cost: Credits, limit: Credits },
     #[error("bucket {bucket} is listed twice")]

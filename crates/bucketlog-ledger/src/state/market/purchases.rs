@@ -380,7 +380,11 @@ fn raise_plan(plan: Plan, min_plan: Plan) -> Plan {
     }
 }
 
-fn check_monthly_cost(bucket: BucketId, monthly_cost: Credits, limit: Option<Credits>) -> Result<(), MarketRejection> {
+pub(super) fn check_monthly_cost(
+    bucket: BucketId,
+    monthly_cost: Credits,
+    limit: Option<Credits>,
+) -> Result<(), MarketRejection> {
     match limit {
         Some(limit) if monthly_cost > limit => Err(MarketRejection::MonthlyCostTooHigh { bucket, monthly_cost, limit }),
         _ => Ok(()),

@@ -124,7 +124,8 @@ impl Migration {
 impl<S: Store> Ledger<S> {
     pub(super) fn execute_migration_command(&mut self, command: &MigrationCommand) -> Result<Outcome, StoreError> {
         match command {
-            MigrationCommand::Request(requests) => self.handle_migration_requests(requests),
+            MigrationCommand::Request(requests) => self.handle_migration_requests(requests, &[]),
+            MigrationCommand::RequestWithLimits(requests, limits) => self.handle_migration_requests(requests, limits),
             MigrationCommand::Report { sender, steps } => {
                 steps.iter().try_for_each(|step| self.handle_migration_step(sender, step))?;
                 Ok(Outcome::Applied)

@@ -2,7 +2,7 @@
 
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::migration::AbortReason;
-use bucketlog_proof::{BucketId, BucketRecord, Primaries, ProviderId, ProviderStatus, PublicKey, VerifyError};
+use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, ProviderId, ProviderStatus, PublicKey, VerifyError};
 
 use super::{Cause, Migration, MigrationRow, VerifiedMigrationRequest};
 use crate::state::allowances::Allowance;
@@ -38,13 +38,14 @@ impl<S: Store> Ledger<S> {
     pub(super) fn handle_migration_requests(
         &mut self,
         requests: &[Result<VerifiedMigrationRequest, InvalidOwner>],
+        max_monthly_costs: &[Credits],
     ) -> Result<Outcome, StoreError> {
         let mut results = Vec::with_capacity(requests.len());
-        for request in requests {
+        for (index, request) in requests.iter().enumerate() {
             let result = match request {
                 Ok(request @ VerifiedMigrationRequest { bucket, .. }) => self
                     .update_migration(bucket, |ledger, migration| {
-                        split_error(ledger.apply_request(migration, request))
+                        split_error(ledger.apply_request(migration, request, max_monthly_costs.get(index)))
                     })?
                     .unwrap_or(Err(Rejection::UnknownBucket { bucket: *bucket })),
                 Err(InvalidOwner(signer)) => Err(VerifyError::InvalidSignature { signer: *signer }.into()),
@@ -59,6 +60,7 @@ impl<S: Store> Ledger<S> {
         &mut self,
         migration: &mut Migration,
         request: &VerifiedMigrationRequest,
+        max_monthly_cost: Option<&Credits>,
     ) -> Result<BucketRecord, ApplyError> {
         let &VerifiedMigrationRequest { owner: signer, bucket, epoch, primaries } = request;
         let delegation = self.view().get_delegation(&bucket)?;
@@ -80,6 +82,9 @@ impl<S: Store> Ledger<S> {
             if delegation.as_ref().is_some_and(|delegation| !delegation.allows_operator(&operator)) {
                 return Err(Rejection::from(MigrationRejection::OperatorNotAllowed { provider, operator }).into());
             }
+        }
+        if let Some(limit) = max_monthly_cost {
+            self.check_offered_cost(&migration.active, &primaries, *limit)?;
         }
         let is_separate = cause != Cause::Owner && self.summary.rules >= RulesVersion::V3;
         let allowance = if is_separate { Allowance::ManagerMigrations } else { Allowance::Migrations };

@@ -56,8 +56,8 @@ pub async fn run_account_command(
         Some(AccountCommand::TakeOver { predecessor }) => {
             execute_and_print(context, &key, MarketAction::TakeOver { predecessor }).await
         }
-        Some(AccountCommand::CreateBuckets { file, max_quota }) => {
-            create_buckets(context, &key, &file, max_quota).await
+        Some(AccountCommand::CreateBuckets { file, max_quota, max_monthly_cost }) => {
+            create_buckets(context, &key, &file, max_quota, max_monthly_cost).await
         }
         Some(AccountCommand::Buckets { expiring_within, provider }) => {
             list_buckets(context, key.public_key(), provider, expiring_within).await
@@ -112,14 +112,21 @@ async fn transfer_credits(context: &Context, key: &SigningKey, recipient: Public
     print_balance(context, &client, key.public_key(), &format!("Sent {amount} credits to {recipient}.\n")).await
 }
 
-async fn create_buckets(context: &Context, payer: &SigningKey, file: &Path, max_quota: Option<u64>) -> Result<()> {
+async fn create_buckets(
+    context: &Context,
+    payer: &SigningKey,
+    file: &Path,
+    max_quota: Option<u64>,
+    max_monthly_cost: Option<Credits>,
+) -> Result<()> {
     let parse_request = |line: &str| line.parse().ok().context("expected the output of `bucketlog init --request`");
     let (requests, client): (Vec<SignUpRequest>, _) =
         (read_list(file, parse_request)?, context.create_transient_client()?);
     let (bar, mut created, mut rejected) =
         (create_count_bar("creating", requests.len()), Vec::new(), Failures::default());
     for chunk in requests.chunks(CREATION_CHUNK_LENGTH) {
-        for (request, result) in chunk.iter().zip(client.sign_up_users(payer, chunk, max_quota.unwrap_or(0)).await?) {
+        let results = client.sign_up_users_with_limit(payer, chunk, max_quota.unwrap_or(0), max_monthly_cost).await?;
+        for (request, result) in chunk.iter().zip(results) {
             match result {
                 Ok(record) => created.push(record.bucket.to_string()),
                 Err(error @ Error::InvalidInput(_)) if request.quota_bytes > max_quota.unwrap_or(0) => {

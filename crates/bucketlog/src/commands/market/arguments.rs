@@ -73,6 +73,9 @@ pub enum AccountCommand {
         /// The largest quota to buy for an import [default: the network's initial quota]
         #[arg(long, value_name = "SIZE", value_parser = parse_size)]
         max_quota: Option<u64>,
+        /// The most that one bucket's initial plan may cost per month [default: twice its cost at the median price]
+        #[arg(long, value_name = "CREDITS")]
+        max_monthly_cost: Option<Credits>,
     },
     /// Pay for some of the buckets that this account created or manages
     Fund {

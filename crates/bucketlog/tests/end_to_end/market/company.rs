@@ -1,5 +1,6 @@
 //! An application's company pays for and manages its users' buckets, as `docs/company-guide.md` describes.
 
+use bucketlog_client::{Goal, MoveOptions, MoveOutcome, RebalanceOptions};
 use serde_json::{Value, json};
 
 use super::{Market, QUOTA_BYTES, parse_credits};
@@ -182,4 +183,58 @@ fn interrupted_audit_resumes_and_pays_for_each_sample_once() {
     market.cluster.start_all();
     assert_eq!(run_as_company(&market, &arguments)["passed_sample_count"], 1000);
     assert_eq!(initial_balance - get_balance(), parse_credits(&json!("1")));
+}
+
+#[test]
+fn resumed_rebalancing_also_moves_a_bucket_that_its_plan_lacks() {
+    let market = start_market(4);
+    let _users: [User; 8] = sign_up_users(&market);
+    let excluded = market.get_provider_id(0);
+    let arguments = ["rebalance", "--exclude", &excluded, "--concurrency", "1"];
+    let mut child = market.treasury.build_command(&build_arguments(&arguments)).spawn().unwrap();
+    let (path, plan) = wait_until("the plan is stored", || {
+        let path = crate::harness::list_files(market.treasury.home.path())
+            .into_iter()
+            .find(|path| path.ends_with("rebalance-plan"))?;
+        Some((path.clone(), std::fs::read(path).ok()?))
+    });
+    child.kill().unwrap();
+    child.wait().unwrap();
+    std::fs::write(path, plan).unwrap();
+    let _later_user: [User; 1] = sign_up_users(&market);
+    assert_eq!(run_as_company(&market, &arguments)["move_count"], 9);
+    assert_eq!(run_as_company(&market, &["buckets", "--provider", &excluded])["bucket_count"], 0);
+}
+
+#[test]
+fn sign_up_at_expensive_providers_needs_the_payers_consent() {
+    let market = start_market(7);
+    let providers = [0, 1, 2].map(|index| market.get_provider_id(index)).join(",");
+    let request = market.cluster.create_user().get_stdout(&["init", "--request", "--providers", &providers], b"");
+    let balance = run_as_company(&market, &[])["balance"].take();
+    let output = market.treasury.run_command(&build_arguments(&["create-buckets", "-"]), &request);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--max-monthly-cost"), "{output:?}");
+    assert_eq!(run_as_company(&market, &[])["balance"], balance);
+    market.treasury.get_stdout(&build_arguments(&["create-buckets", "-", "--max-monthly-cost", "100"]), &request);
+    // A repeat pays nothing, so it needs no consent.
+    market.treasury.get_stdout(&build_arguments(&["create-buckets", "-"]), &request);
+}
+
+#[test]
+fn planned_move_fails_if_its_destination_has_raised_its_prices() {
+    let market = start_market(4);
+    let _users: [User; 1] = sign_up_users(&market);
+    let key = bucketlog::files::load_key(&market.treasury.get_path("payer.key")).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { crate::audits::create_client(&market.cluster) });
+    let options = RebalanceOptions { goal: Some(Goal::Cheapest), ..RebalanceOptions::default() };
+    let plan = runtime.block_on(client.plan_rebalance(key.public_key(), &options, || ())).unwrap();
+    market.run_operator_command(3, &["offer", "--write-price", "0.9"]);
+    let mut outcomes = Vec::new();
+    let add_outcome = |_: &_, outcome| outcomes.push(outcome);
+    runtime.block_on(client.execute_moves(&key, &plan.moves, MoveOptions::default(), add_outcome)).unwrap();
+    assert!(
+        matches!(&outcomes[..], [MoveOutcome::Failed(error)] if error.to_string().contains("limit")),
+        "{outcomes:?}"
+    );
 }
