@@ -7,14 +7,14 @@ use anyhow::{Context as _, Result, bail, ensure};
 use bucketlog_client::{Error, KeptReceipt, Refusal, generate_write_id};
 use bucketlog_proof::fresh::hash_policy;
 use bucketlog_proof::{Checkpoint, EntryKind, Policy, ProviderId};
-use bucketlog_vault::files::{EncryptedBlob, FileError, Vault, VaultOptions, is_file_entry};
-use bucketlog_vault::{BlobCipher, CipherError, Keys, LockedWrite, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
+use bucketlog_vault::files::{EncryptedBlob, FileError, is_file_entry};
+use bucketlog_vault::{BlobCipher, CipherError, LockedWrite, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
 use futures::stream::{self, StreamExt};
 use serde_json::json;
 
 use super::archive::open_archive;
 use super::evidence::write_receipt_file;
-use super::files::{convert_error, open_vault};
+use super::files::{convert_error, open_archived_vault, open_vault};
 use super::init::describe_bucket;
 use super::switch::{check_not_replaced, run_on_current_bucket};
 use super::{SignalGuard, read_input};
@@ -181,11 +181,11 @@ async fn print_plaintext(context: &Context, sequence: u64, provider: Option<Prov
     let (entry, access) = match (&context.archive, provider) {
         (Some(path), None) => {
             let session = open_archive(context, path)?;
-            let (entry, keys) = (session.archive.read(sequence).await?, Keys::derive(&session.phrase));
+            let (entry, access) = (session.archive.read(sequence).await?, session.access.clone());
             if is_file_entry(&entry.blob) {
-                vault = Some(Vault::open(session.archive, &keys, &session.access, VaultOptions::default()).await?);
+                vault = Some(open_archived_vault(context, session).await?);
             }
-            (entry, session.access)
+            (entry, access)
         }
         _ => {
             let session = context.open_session().await?;

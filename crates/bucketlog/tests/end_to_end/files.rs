@@ -231,8 +231,10 @@ fn guest_that_is_invited_to_a_full_bucket_reads_its_archive() {
     let owner = cluster.create_owner().user;
     fs::write(owner.get_path("note"), "text").unwrap();
     owner.get_json(&["put", "note"]);
+    let sequence = owner.append_blob(b"blob").to_string();
     while owner.run_command(&["append", "-"], b"").status.success() {}
     let guest = invite_guest(&cluster, &owner).0;
     guest.get_json(&["export", "archive"]);
     assert_eq!(guest.get_stdout(&["--archive", "archive", "get", "note", "-"], b""), b"text");
+    assert_eq!(guest.get_stdout(&["--archive", "archive", "read", &sequence], b""), b"blob");
 }
