@@ -14,4 +14,5 @@ mod snapshots;
 mod support;
 mod sync;
 mod transfer;
+mod turns;
 mod version_1;

@@ -25,12 +25,12 @@ pub async fn save_note(device: &Device, text: &str) {
     flush_queue(device).await;
 }
 
-fn read_files(root: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+pub fn read_files(root: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     let read_file = |name: PathBuf| Some((root.join(&name), fs::read(root.join(name)).ok()?));
     describe_tree(root).into_keys().filter_map(read_file).collect()
 }
 
-fn restore_files(files: &[(PathBuf, Vec<u8>)]) {
+pub fn restore_files(files: &[(PathBuf, Vec<u8>)]) {
     files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
 }
 

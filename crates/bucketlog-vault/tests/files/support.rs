@@ -168,6 +168,10 @@ impl MemoryLog {
         self.control.send_replace(Control::default());
     }
 
+    pub fn has_failed_blobs(&self) -> bool {
+        !self.failed_blobs.lock().is_empty()
+    }
+
     /// Saves the appends that have failed, as a primary does that returns after an outage.
     pub fn save_failed_blobs(&self) {
         let blobs = std::mem::take(&mut *self.failed_blobs.lock());

@@ -12,7 +12,7 @@ use crate::files::local::{LocalItem, LocalTree, is_same_time};
 use crate::files::{NodeSummary, VaultPath};
 
 /// Ends the intents whose effect the remote or local tree shows. A removal that is not in the log keeps its
-/// intent, because a request that timed out may still be saved.
+/// intent, because a request that timed out may still be saved. So does an upload, until its commit is cancelled.
 pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree) {
     let (mut bases, mut updates, mut modes) = (Vec::new(), Vec::new(), Vec::new());
     for (path, state) in synced.walk_tree(&local.mapping.remote) {
@@ -31,6 +31,9 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
                     ..base.clone()
                 };
                 let uploaded = find_upload(remote, path, base, *node).map(to_base);
+                if uploaded.is_none() && !synced.list_pending_commits(path).is_empty() {
+                    continue;
+                }
                 if let Some((previous, uploaded)) = state.base.as_ref().zip(uploaded.as_ref()) {
                     modes.extend(
                         find_overwritten_mode(remote, path, previous, uploaded, node.mode)

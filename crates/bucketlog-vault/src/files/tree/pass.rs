@@ -46,6 +46,8 @@ pub(super) struct Trees {
     pub report: SyncReport,
     /// The first error of an upload or download.
     pub error: Option<FileError>,
+    /// Set if the bucket has refused to cancel an interrupted commit.
+    pub cancellation_refusal: Option<FileError>,
     /// True if a side has changed during the pass, so that another pass has work to do.
     pub needs_next_pass: bool,
 }
@@ -108,6 +110,7 @@ impl Pass {
                 state,
                 report,
                 error: None,
+                cancellation_refusal: None,
                 needs_next_pass: false,
             };
             if command != Command::Put {

@@ -71,11 +71,14 @@ impl Pass {
         for id in ids {
             match self.vault.cancel_edit(id).await {
                 Ok(()) => self.trees.lock().state.tree.add_update(Update::PendingCommit(id, None)),
-                // The providers also refuse the commit, for as long as this key may not write.
-                Err(FileError::Client(Error::Refused { refusal: Refusal::Unauthorized, .. })) => break,
                 // The pass can still download.
                 Err(error) if error.is_refusal() => {
-                    self.trees.lock().fail_attributes(&root, error);
+                    let mut trees = self.trees.lock();
+                    // The providers also refuse the commit, for as long as this key may not write.
+                    if !matches!(error, FileError::Client(Error::Refused { refusal: Refusal::Unauthorized, .. })) {
+                        trees.fail_attributes(&root, error.clone());
+                    }
+                    trees.cancellation_refusal = Some(error);
                     break;
                 }
                 Err(error) => return Err(error),
@@ -88,6 +91,12 @@ impl Pass {
     pub async fn push_changes(&self, space: &mut SpaceCheck) -> Result<(Plan, PushSummary)> {
         let mut plan = self.plan_changes().await;
         let mut summary = PushSummary { unseen_count: plan.unseen_count, ..PushSummary::default() };
+        // New intents would replace those of the commit that may still be saved.
+        let refusal = self.trees.lock().cancellation_refusal.clone();
+        if let Some(error) = refusal {
+            self.trees.lock().fail_remote_changes(plan, &error);
+            return Ok((self.plan_changes().await, summary));
+        }
         for attempt in 1..=MAX_ATTEMPTS {
             if plan.uploads.is_empty() && plan.remote_changes.is_empty() && plan.repairs.is_empty() {
                 break;
@@ -304,6 +313,17 @@ impl Trees {
                 self.needs_next_pass = true;
             }
         }
+    }
+
+    fn fail_remote_changes(&mut self, plan: Plan, error: &FileError) {
+        for change in plan.remote_changes {
+            match change {
+                Change::SetAttributes { path, .. } => self.fail_attributes(&path, error.clone()),
+                Change::Remove { path, .. } | Change::Write { path, .. } => self.fail_path(&path, error.clone()),
+            }
+        }
+        let paths = plan.uploads.into_iter().map(|upload| upload.path).chain(plan.repairs);
+        paths.for_each(|path| self.fail_path(&path, error.clone()));
     }
 
     fn fail_refused_repairs(&mut self, shared: &Shared, repairs: &[VaultPath], refusal: &Option<Arc<FileError>>) {

@@ -199,6 +199,7 @@ impl SyncState {
             if nested.tree.enclosing_state().is_some_and(|name| name == self.file.name || self.is_put_state()) {
                 continue;
             }
+            nested.leave_enclosing_state(store)?;
             nested.recover_downloads()?;
             nested.save()?;
             // In version 2, a command on any path raised the first unsynced version of all others.
@@ -206,8 +207,8 @@ impl SyncState {
                 (tree.walk_bases(&path).map(|(_, base)| base.version).max(), tree.get_first_unsynced_version(&path))
             };
             let (progress, nested_progress) = (get_progress(&self.tree), get_progress(&nested.tree));
-            // A directory that has taken its bases back may have only removed some since.
-            if nested_progress > progress || self.is_put_state() && nested_progress.1 >= progress.1 {
+            // Removals and interrupted uploads add no later base.
+            if nested_progress > progress || nested_progress.1 >= progress.1 {
                 self.tree.copy_tree(&nested.tree, &path);
             }
             self.tree.copy_pending_commits(&nested.tree, &path);
