@@ -21,13 +21,41 @@ use crate::files::{Author, EntryLog, StoredEntry};
 pub(super) struct Bucket {
     pub entries: Vec<StoredEntry>,
     pub is_full: bool,
+    /// The appends whose senders have given up before they were saved.
+    pub late_blobs: Vec<Bytes>,
 }
 
 impl Bucket {
+    /// Returns the number of saved blobs.
+    pub fn save_late_blobs(&mut self) -> usize {
+        let blobs = if self.is_full { Vec::new() } else { std::mem::take(&mut self.late_blobs) };
+        blobs.into_iter().map(|blob| self.push_entry(EntryKind::Blob, blob)).count()
+    }
+
     fn push_entry(&mut self, kind: EntryKind, blob: Bytes) -> u64 {
         let sequence = self.entries.len() as u64;
         self.entries.push(StoredEntry { sequence, kind, blob, author: Author::Owner });
         sequence
+    }
+}
+
+/// An append that becomes one of [`Bucket::late_blobs`] if it is dropped with its blob.
+struct SentAppend {
+    bucket: Arc<Mutex<Bucket>>,
+    blob: Option<Bytes>,
+}
+
+impl SentAppend {
+    fn forget_blob(&mut self) {
+        self.blob = None;
+    }
+}
+
+impl Drop for SentAppend {
+    fn drop(&mut self) {
+        if let Some(blob) = self.blob.take() {
+            self.bucket.lock().late_blobs.push(blob);
+        }
     }
 }
 
@@ -80,7 +108,10 @@ impl EntryLog for Arc<Connection> {
 
     fn append_blob(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {
         self.append_count.fetch_add(1, Ordering::Relaxed);
-        let append = |bucket: &mut Bucket| {
+        let is_killed = get_machine().is_some_and(|machine| machine.is_killed.get());
+        let mut sent = SentAppend { bucket: self.bucket.clone(), blob: (!is_killed).then(|| blob.clone()) };
+        let append = move |bucket: &mut Bucket| {
+            sent.forget_blob();
             if bucket.is_full {
                 let refusal = Refusal::Limit(LimitError::QuotaExceeded { quota_bytes: 0 });
                 return Err(Error::Refused { bucket: BucketId([0; 32]), refusal });

@@ -38,6 +38,8 @@ pub(super) struct World {
     fault_random: StdRng,
     /// Draws the file systems without rename flags and the nested targets, for the same reason.
     variant_random: Option<StdRng>,
+    /// Draws the times at which the appends of interrupted processes are saved, for the same reason.
+    delivery_random: Option<StdRng>,
     /// True if a copy may be incomplete, have unstored edits, or lose files before its first pass.
     has_changed_copies: bool,
     bucket: Arc<Mutex<Bucket>>,
@@ -76,6 +78,7 @@ impl World {
             directory: tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap(),
             random,
             fault_random,
+            delivery_random: has_all_faults.then(|| StdRng::seed_from_u64(seed.rotate_left(32) ^ 2)),
             variant_random: has_all_faults.then(|| StdRng::seed_from_u64(seed.rotate_left(32) ^ 1)),
         };
         for index in 0..DEVICE_COUNT {
@@ -106,6 +109,10 @@ impl World {
             self.run_event(index)?;
             if self.fault_random.random_ratio(1, if self.devices[index].machine.is_killed.get() { 3 } else { 12 }) {
                 self.cut_power(index);
+            }
+            if self.delivery_random.as_mut().is_some_and(|random| random.random_ratio(1, 16)) {
+                let blob_count = self.bucket.lock().save_late_blobs();
+                (blob_count > 0).then(|| self.record_event("save late appends", index, blob_count));
             }
             self.check_single_editor()?;
         }
@@ -433,6 +440,8 @@ impl World {
             let remote_listing = self.list_remote_tree()?;
             self.users.borrow_mut().history.record_rollback(remote_listing, listings);
         }
+        // They were sent to the replaced bucket.
+        self.bucket.lock().late_blobs.clear();
         Ok(())
     }
 
