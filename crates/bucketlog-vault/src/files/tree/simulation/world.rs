@@ -250,6 +250,7 @@ impl World {
     /// Follows the advice for each path of a copy that `sync` cannot decide. Returns false if `report` has none.
     fn resolve_missing_paths(&mut self, index: usize, report: &SyncReport) -> Result<bool, String> {
         let (root, mut renames, mut has_paths) = (self.devices[index].get_directory(), Vec::new(), false);
+        let mut deleted_paths = Vec::new();
         for Skipped { path: local_path, reason } in &report.skipped {
             let path = local_path.strip_prefix(&root).unwrap().to_str().unwrap();
             let is_removed = self.users.borrow().history.has_removed(index, path) || local_path.exists();
@@ -263,6 +264,7 @@ impl World {
                 SkipReason::PossiblyRenamed | SkipReason::Deleted if is_renamed => {
                     let (text, source) = (fs::read_to_string(local_path).unwrap(), path.to_owned());
                     renames.push(TextEvent::Rename { destination: source.clone(), source, text });
+                    deleted_paths.extend((*reason == SkipReason::Deleted).then(|| path.to_owned()));
                 }
                 SkipReason::PossiblyRenamed => {
                     fs::remove_file(local_path).unwrap();
@@ -278,6 +280,7 @@ impl World {
             self.users.borrow_mut().history.record_action(index, renames, [&Listing::new(); 2]);
             self.bucket.lock().is_full = false;
             self.run_program(index, Program::Put)?;
+            deleted_paths.into_iter().try_for_each(|path| self.run_program(index, Program::PutPath(path)).map(drop))?;
         }
         Ok(has_paths)
     }
@@ -297,7 +300,7 @@ impl World {
     fn start_process(&mut self, index: usize, program: Program) {
         let name = match program {
             Program::Sync { .. } | Program::SyncPath(_) => "sync",
-            Program::Put => "put",
+            Program::Put | Program::PutPath(_) => "put",
             Program::Get | Program::GetPath(_) => "get",
             Program::CollectGarbage => "gc",
             Program::Remove { .. } => "rm",

@@ -173,3 +173,25 @@ fn removal_in_a_read_only_directory_is_finished_after_a_kill() {
         assert_eq!((directory.read_dir().unwrap().count(), directory.metadata().unwrap().mode() & 0o777), (0, 0o555));
     }
 }
+
+/// An expected failure. See `journal/bugs/deleted-download-returns-on-nfs.md`.
+#[test]
+#[should_panic(expected = "the deleted file has returned")]
+fn file_that_is_linked_before_a_kill_stays_deleted() {
+    for step_count in 0.. {
+        let devices =
+            Devices { machine: Rc::new(Machine { lacks_rename_flags: true, ..Machine::default() }), ..Devices::new() };
+        devices.write_file(0, "other", "other");
+        devices.run_passes(&[0, 1]);
+        devices.write_file(0, "note", "text");
+        devices.run_passes(&[0]);
+        let is_killed = run_with_action(&devices, step_count, |machine| machine.is_killed.set(true));
+        if fs::remove_file(devices.get_path(1, "note")).is_ok() {
+            devices.run_passes(&[1]);
+            assert_eq!(devices.list_texts(1, ""), ["other"], "the deleted file has returned");
+        }
+        if !is_killed {
+            break;
+        }
+    }
+}
