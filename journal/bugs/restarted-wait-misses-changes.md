@@ -12,7 +12,7 @@ The time of the last check is not kept per bucket.
 
 **Fix.** The bucket's state holds the time of the next check. A new subscription inherits it, and a check outlasts its
 subscription. If such a check fails, the next subscription starts at another primary. The vault's check for a successor, every
-300 s, still restarts with each wait.
+300 s, likewise outlasts a wait.
 
 **Failed attempts.** None.
 
@@ -20,3 +20,4 @@ subscription. If such a check fails, the next subscription starts at another pri
 
 **Test.** `subscriptions_that_are_shorter_than_the_check_interval_leave_a_withholding_source` in
 `crates/bucketlog-client/tests/sdk/devices.rs`.
+`restarted_waits_still_check_for_a_successor` in `crates/bucketlog-vault/tests/files/transfer.rs`.

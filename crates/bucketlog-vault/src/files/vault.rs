@@ -11,6 +11,7 @@ use bucketlog_proof::random::generate_u64;
 use bucketlog_proof::{BucketId, SigningKey};
 use parking_lot::{Mutex, RwLock};
 use tokio::task::JoinError;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::cache::Cache;
@@ -82,6 +83,8 @@ pub(super) struct Shared {
     pub has_owner_key: AtomicBool,
     pub cache: Cache,
     pub version_2_cache: Cache,
+    /// It outlasts a call of [`Vault::wait_for_change`], so that restarts do not delay the check.
+    successor_check_time: Mutex<Instant>,
     /// True while `state` is from `version_2_cache`. It serves offline reads, and the next replay starts anew.
     pub is_unverified: AtomicBool,
     /// The record of the latest snapshot whose entries are known to be cached.
@@ -142,6 +145,7 @@ impl Vault {
             has_owner_key: cache.has_owner_key().into(),
             cache,
             version_2_cache,
+            successor_check_time: Mutex::new(Instant::now() + SUCCESSOR_CHECK_INTERVAL),
             is_unverified: AtomicBool::new(false),
             cached_snapshot: Mutex::default(),
             depth: Mutex::new(ReplayDepth::Current),
@@ -215,8 +219,11 @@ impl Vault {
         let (log, log_size) = (&self.0.log, self.0.state.read().log_size);
         let wait_for_successor = async {
             loop {
-                tokio::time::sleep(SUCCESSOR_CHECK_INTERVAL).await;
-                if log.fetch_head().await.is_ok_and(|head| head.successor_index.is_some()) {
+                let check_time = *self.0.successor_check_time.lock();
+                sleep_until(check_time).await;
+                let head = log.fetch_head().await;
+                *self.0.successor_check_time.lock() = Instant::now() + SUCCESSOR_CHECK_INTERVAL;
+                if head.is_ok_and(|head| head.successor_index.is_some()) {
                     return None;
                 }
             }

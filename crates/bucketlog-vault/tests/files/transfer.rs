@@ -279,3 +279,16 @@ async fn put_of_a_note_beside_another_upload_is_one_entry_and_downloads_no_pack(
     assert_eq!((bucket.entries.lock().len(), phone.log.control.borrow().read_bytes), (entry_count + 1, 0));
     assert_eq!(laptop.read_remote("note").await, b"new");
 }
+
+#[tokio::test(start_paused = true)]
+async fn restarted_waits_still_check_for_a_successor() {
+    let device = TestBucket::new().open_device().await;
+    let get_request_count = || device.log.control.borrow().request_count;
+    let initial_count = get_request_count();
+    // Each wait makes one request for the next entry. The fourth is the first after 300 s, and also fetches the head.
+    for expected_count in [1, 2, 3, 5, 6] {
+        tokio::time::sleep(Duration::from_secs(90)).await;
+        assert!(futures::FutureExt::now_or_never(device.vault.wait_for_change()).is_none());
+        assert_eq!(get_request_count() - initial_count, expected_count);
+    }
+}
