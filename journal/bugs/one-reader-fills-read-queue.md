@@ -1,6 +1,6 @@
 # One address can fill the bulk read queue
 
-Status: open. Rank 3. Promises: I3, B11.
+Status: fixed. Rank 3. Promises: I3, B11.
 
 **Found by** an independent model-run test of the providers.
 
@@ -10,6 +10,12 @@ with "the provider's read queue is full".
 **Cause.** The read queue has no limit per source, and `is_full` refuses all sources alike. The rate limit charges these calls far
 less than their CPU time.
 
-**Fix.** None has been attempted yet.
+**Fix.** The read queues and the read quota serve source addresses in turn (`SourceQueue`). A read is refused for the delay
+of its own source, or if no source has been served for that long.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-protocol/one-reader-fills-read-queue.py).
+**Failed attempts.** None.
+
+**Cost.** One hash lookup for each queued read. Users behind one address share a turn.
+
+**Test.** `backlog_of_one_source_neither_refuses_nor_delays_another` and
+`waiting_reads_of_one_source_do_not_refuse_another`. Both fail if all reads count as one source.

@@ -11,6 +11,7 @@ mod read_queue;
 mod read_quota;
 mod relay;
 mod replies;
+mod source_queue;
 mod subscribe;
 
 use std::sync::Arc;

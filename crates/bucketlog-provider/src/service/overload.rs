@@ -3,9 +3,12 @@
 //! A longer queue adds no throughput. It makes clients time out and retry at other primaries, whose competing proposals
 //! then cost more than the writes themselves. See journal/overload.md.
 
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketlog_rpc::Source;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -36,6 +39,8 @@ struct State {
     limit: usize,
     /// The pending appends of the current generation, and those of the previous one.
     pending_counts: [usize; 2],
+    /// The pending appends of each source that has any, whatever their age.
+    source_counts: HashMap<Source, usize>,
     generation: usize,
     generation_start_time: Instant,
     interval: Interval,
@@ -55,6 +60,7 @@ struct Interval {
 /// One append's share of the limit, which is returned on drop.
 pub(super) struct AppendSlot {
     state: Arc<Mutex<State>>,
+    source: Source,
     weight: usize,
     generation: usize,
     start_time: Instant,
@@ -67,6 +73,7 @@ impl Default for State {
         Self {
             limit: INITIAL_LIMIT,
             pending_counts: [0; 2],
+            source_counts: HashMap::default(),
             generation: 0,
             generation_start_time: now,
             interval: Interval::new(now),
@@ -87,19 +94,27 @@ impl AppendLimiter {
     }
 
     /// Returns a slot for a stream that has `stream_append_count` pending appends, unless the provider is overloaded.
-    pub fn admit_append(&self, blob_length: usize, stream_append_count: usize, now: Instant) -> Option<AppendSlot> {
+    pub fn admit_append(
+        &self,
+        source: Source,
+        blob_length: usize,
+        stream_append_count: usize,
+        now: Instant,
+    ) -> Option<AppendSlot> {
         let (shared, weight) = if blob_length > MAX_SMALL_BLOB_BYTES {
             (&self.bulk, blob_length / BULK_UNIT_BYTES)
         } else {
             (&self.small, 1)
         };
         let state = &mut *shared.lock();
-        if !state.check_capacity(stream_append_count < LIGHT_STREAM_APPEND_COUNT, now) {
+        if !state.check_capacity(source, stream_append_count < LIGHT_STREAM_APPEND_COUNT, now) {
             return None;
         }
         state.pending_counts[0] += weight;
+        *state.source_counts.entry(source).or_default() += weight;
         Some(AppendSlot {
             state: shared.clone(),
+            source,
             weight,
             generation: state.generation,
             start_time: now,
@@ -109,16 +124,20 @@ impl AppendLimiter {
 
     /// Returns false if an upload should be refused before it is received. It leaves a light stream's margin unused, so
     /// that an accepted upload is rarely refused at its end.
-    pub fn check_upload(&self, length: usize, now: Instant) -> bool {
-        length <= MAX_SMALL_BLOB_BYTES || self.bulk.lock().check_capacity(false, now)
+    pub fn check_upload(&self, source: Source, length: usize, now: Instant) -> bool {
+        length <= MAX_SMALL_BLOB_BYTES || self.bulk.lock().check_capacity(source, false, now)
     }
 }
 
 impl State {
-    fn check_capacity(&mut self, is_light_stream: bool, now: Instant) -> bool {
+    fn check_capacity(&mut self, source: Source, is_light_stream: bool, now: Instant) -> bool {
         self.adjust_limit(now);
         self.advance_generation(now);
-        let has_capacity = self.count_pending() < if is_light_stream { self.limit / 2 * 3 } else { self.limit };
+        // One source can open any number of light streams, so a source below its equal share is admitted in any case.
+        let source_count = self.source_counts.get(&source).copied().unwrap_or(0);
+        let is_below_share = source_count < self.limit / (self.source_counts.len() + 1);
+        let has_capacity =
+            is_below_share || self.count_pending() < if is_light_stream { self.limit / 2 * 3 } else { self.limit };
         self.interval.has_refused |= !has_capacity;
         if is_light_stream && !has_capacity {
             self.light_refusal_time = Some(now);
@@ -173,6 +192,12 @@ impl Drop for AppendSlot {
         if let Some(count) = state.pending_counts.get_mut(state.generation - self.generation) {
             *count -= self.weight;
         }
+        if let Entry::Occupied(mut count) = state.source_counts.entry(self.source) {
+            *count.get_mut() -= self.weight;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
         if let Some(latency) = self.saved_latency {
             state.interval.saved_count += self.weight;
             state.interval.slow_counts[0] += self.weight * usize::from(latency > TARGET_LATENCY / 2);
@@ -186,12 +211,15 @@ mod tests {
     use std::collections::VecDeque;
 
     use super::*;
+    use crate::service::source_queue::build_source;
+
+    const SOURCE: Source = build_source(1);
 
     /// Offers unlimited load for 20 s to a queue that saves `rate` appends a second, and returns the queue.
     fn run_overload(limiter: &AppendLimiter, now: &mut Instant, rate: usize) -> VecDeque<AppendSlot> {
         let mut queue = VecDeque::new();
         for _ in 0..2000 {
-            queue.extend(std::iter::from_fn(|| limiter.admit_append(0, LIGHT_STREAM_APPEND_COUNT, *now)));
+            queue.extend(std::iter::from_fn(|| limiter.admit_append(SOURCE, 0, LIGHT_STREAM_APPEND_COUNT, *now)));
             *now += Duration::from_millis(10);
             queue.drain(..rate / 100).for_each(|slot| slot.record_saved(*now));
         }
@@ -199,9 +227,28 @@ mod tests {
     }
 
     #[test]
+    fn light_streams_of_one_source_leave_a_share_for_another() {
+        for blob_length in [0, 1 << 20] {
+            let (limiter, now) = (AppendLimiter::default(), Instant::now());
+            let fill_slots =
+                |source| Vec::from_iter(std::iter::from_fn(|| limiter.admit_append(source, blob_length, 0, now)));
+            let first_slots = fill_slots(SOURCE);
+            assert!(limiter.check_upload(build_source(2), blob_length, now));
+            let second_slots = fill_slots(build_source(2));
+            assert!(
+                (first_slots.len() / 5..first_slots.len() / 3).contains(&second_slots.len()),
+                "{}",
+                second_slots.len()
+            );
+            drop((first_slots, second_slots));
+            assert!(limiter.small.lock().source_counts.is_empty() && limiter.bulk.lock().source_counts.is_empty());
+        }
+    }
+
+    #[test]
     fn only_the_refusal_of_a_light_stream_restricts_new_devices() {
         let (limiter, now) = (AppendLimiter::default(), Instant::now());
-        let fill_slots = |count| Vec::from_iter(std::iter::from_fn(|| limiter.admit_append(1, count, now)));
+        let fill_slots = |count| Vec::from_iter(std::iter::from_fn(|| limiter.admit_append(SOURCE, 1, count, now)));
         let _bulk_slots = fill_slots(LIGHT_STREAM_APPEND_COUNT);
         assert!(!limiter.is_refusing_devices(now));
         let _light_slots = fill_slots(0);
@@ -220,20 +267,22 @@ mod tests {
     #[test]
     fn light_stream_is_admitted_while_a_bulk_writer_is_refused() {
         let (limiter, now) = (AppendLimiter::default(), Instant::now());
-        let slots: Vec<_> = std::iter::from_fn(|| limiter.admit_append(0, LIGHT_STREAM_APPEND_COUNT, now)).collect();
+        let slots: Vec<_> =
+            std::iter::from_fn(|| limiter.admit_append(SOURCE, 0, LIGHT_STREAM_APPEND_COUNT, now)).collect();
         assert_eq!(slots.len(), INITIAL_LIMIT);
-        assert!(limiter.admit_append(0, 0, now).is_some());
+        assert!(limiter.admit_append(SOURCE, 0, 0, now).is_some());
     }
 
     #[test]
     fn uploads_are_limited_by_their_bytes_and_apart_from_small_writes() {
         let (limiter, now) = (AppendLimiter::default(), Instant::now());
-        let admit_upload =
-            || limiter.check_upload(1 << 20, now).then(|| limiter.admit_append(1 << 20, 0, now).unwrap());
+        let admit_upload = || {
+            limiter.check_upload(SOURCE, 1 << 20, now).then(|| limiter.admit_append(SOURCE, 1 << 20, 0, now).unwrap())
+        };
         let slots: Vec<_> = std::iter::from_fn(admit_upload).collect();
         assert_eq!(slots.len(), 128);
-        assert!(limiter.admit_append(1 << 20, 0, now).is_some());
-        assert!(limiter.admit_append(MAX_SMALL_BLOB_BYTES, LIGHT_STREAM_APPEND_COUNT, now).is_some());
+        assert!(limiter.admit_append(SOURCE, 1 << 20, 0, now).is_some());
+        assert!(limiter.admit_append(SOURCE, MAX_SMALL_BLOB_BYTES, LIGHT_STREAM_APPEND_COUNT, now).is_some());
     }
 
     /// A quarter of 2,000 appends a second join a queue that saves 50 a second. The others are saved at once.
@@ -243,7 +292,7 @@ mod tests {
         let (mut waiting_slots, mut refused_count) = (VecDeque::new(), 0);
         for index in 0..120_000 {
             now += Duration::from_micros(500);
-            match limiter.admit_append(0, LIGHT_STREAM_APPEND_COUNT, now) {
+            match limiter.admit_append(SOURCE, 0, LIGHT_STREAM_APPEND_COUNT, now) {
                 None => refused_count += 1,
                 Some(slot) if index % 4 == 0 => waiting_slots.push_back(slot),
                 Some(slot) => slot.record_saved(now),
@@ -260,7 +309,8 @@ mod tests {
     #[test]
     fn appends_that_never_finish_do_not_block_others() {
         let (limiter, now) = (AppendLimiter::default(), Instant::now());
-        let _slots: Vec<_> = std::iter::from_fn(|| limiter.admit_append(0, LIGHT_STREAM_APPEND_COUNT, now)).collect();
-        assert!(limiter.admit_append(0, LIGHT_STREAM_APPEND_COUNT, now + STALL_INTERVAL).is_some());
+        let _slots: Vec<_> =
+            std::iter::from_fn(|| limiter.admit_append(SOURCE, 0, LIGHT_STREAM_APPEND_COUNT, now)).collect();
+        assert!(limiter.admit_append(SOURCE, 0, LIGHT_STREAM_APPEND_COUNT, now + STALL_INTERVAL).is_some());
     }
 }

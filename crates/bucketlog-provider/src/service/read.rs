@@ -21,6 +21,7 @@ use bucketlog_rpc::provider::{
 use bucketlog_rpc::{ConnectionBudget, Permit};
 use futures::future::OptionFuture;
 use futures::{FutureExt, TryFutureExt};
+use tokio::time::Instant;
 
 use super::clients::{relay_read, wait_for_round};
 use super::read_queue::ReadQueue;
@@ -238,7 +239,7 @@ impl ReadCall {
             let _rate_guard = OptionFuture::from(rate_wait).await;
             let (call, job_access, read) = (self.clone(), access.clone(), read.clone());
             let job = move |verifier: &CachingVerifier| call.read_store(&job_access, verifier, read);
-            match self.get_queue(access).run_read(access.grant, job).await {
+            match self.get_queue(access).run_read(self.budget.source(), access.grant, job).await {
                 Ok(None) => {}
                 Ok(Some(result)) => return Ok(result),
                 Err(ReadError::Storage(StorageError::DamagedEntry { bucket, sequence }))
@@ -293,7 +294,9 @@ impl ReadCall {
     }
 
     async fn admit_read(&self, access: &Access) -> Result<(), RequestError> {
-        let is_admitted = access.is_admitted || (!self.get_queue(access).is_full() && admit_read(&self.session).await);
+        let source = self.budget.source();
+        let is_admitted = access.is_admitted
+            || (!self.get_queue(access).is_full(source, Instant::now()) && admit_read(&self.session, source).await);
         if is_admitted { Ok(()) } else { Err(self.record_refusal(Refusal::Overloaded)) }
     }
 

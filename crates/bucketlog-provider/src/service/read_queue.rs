@@ -2,18 +2,20 @@
 //!
 //! Small and bulk reads have separate queues and threads, so each keeps a minimum share.
 
-use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::{CachingVerifier, SignedDigest};
+use bucketlog_rpc::Source;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::source_queue::SourceQueue;
+
 const CACHED_GRANT_COUNT: usize = 8192;
-/// New reads are refused while the oldest queued one has waited this long.
+/// New reads of a source are refused while its oldest queued one, or the next source to be served, has waited this long.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
 /// The reads that may be queued whatever their delay. A pause of the process must not look like a full queue.
 const MIN_QUEUE_LENGTH: usize = 256;
@@ -33,7 +35,7 @@ struct Shared {
 
 #[derive(Default)]
 struct State {
-    jobs: VecDeque<(Instant, Job)>,
+    jobs: SourceQueue<Job>,
     /// The grants of the jobs that were queued since a thread last took one.
     grants: Vec<SignedDigest>,
     thread_count: usize,
@@ -53,14 +55,15 @@ impl ReadQueue {
         Self(Arc::new(Shared { state: Mutex::default(), grant_verifier, max_thread_count, jobs_per_thread }))
     }
 
-    pub fn is_full(&self) -> bool {
+    pub fn is_full(&self, source: Source, now: Instant) -> bool {
         let jobs = &self.0.state.lock().jobs;
-        jobs.len() >= MIN_QUEUE_LENGTH && jobs.front().is_some_and(|(time, _)| time.elapsed() > MAX_QUEUE_DELAY)
+        jobs.len() >= MIN_QUEUE_LENGTH && jobs.get_wait_start(source).is_some_and(|time| now > time + MAX_QUEUE_DELAY)
     }
 
     /// Runs `read` with a verifier that probably has `grant` in its cache. Dropping the future cancels a queued read.
     pub async fn run_read<T: Send + 'static>(
         &self,
+        source: Source,
         grant: Option<SignedDigest>,
         read: impl FnOnce(&CachingVerifier) -> T + Send + 'static,
     ) -> T {
@@ -70,7 +73,7 @@ impl ReadQueue {
                 sender.send(catch_unwind(AssertUnwindSafe(|| read(verifier)))).ok();
             }
         };
-        self.push_job(grant, Box::new(job));
+        self.push_job(source, grant, Box::new(job));
         match receiver.await {
             Ok(result) => result.unwrap_or_else(|panic| resume_unwind(panic)),
             // The runtime is shutting down, and is about to drop the caller.
@@ -78,10 +81,10 @@ impl ReadQueue {
         }
     }
 
-    fn push_job(&self, grant: Option<SignedDigest>, job: Job) {
+    fn push_job(&self, source: Source, grant: Option<SignedDigest>, job: Job) {
         let mut state = self.0.state.lock();
         state.grants.extend(grant);
-        state.jobs.push_back((Instant::now(), job));
+        state.jobs.push_item(source, job);
         if state.thread_count < self.0.max_thread_count
             && state.jobs.len() > self.0.jobs_per_thread * state.thread_count
         {
@@ -97,7 +100,7 @@ impl Shared {
     fn run_jobs(&self) {
         loop {
             let mut state = self.state.lock();
-            let Some((_, job)) = state.jobs.pop_front() else { return state.thread_count -= 1 };
+            let Some(job) = state.jobs.pop_item() else { return state.thread_count -= 1 };
             let mut grants = std::mem::take(&mut state.grants);
             drop(state);
             if grants.len() > 1 {
@@ -105,5 +108,33 @@ impl Shared {
             }
             job(&self.grant_verifier);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::service::source_queue::build_source;
+
+    #[test]
+    fn backlog_of_one_source_neither_refuses_nor_delays_another() {
+        // No thread takes the jobs.
+        let (queue, (sender, receiver)) = (ReadQueue::new(0, 0), std::sync::mpsc::channel());
+        let push_job = |index| {
+            let sender = sender.clone();
+            queue.push_job(build_source(index), None, Box::new(move |_| sender.send(index).unwrap()));
+        };
+        let run_job = || {
+            queue.0.state.lock().jobs.pop_item().unwrap()(&queue.0.grant_verifier);
+            receiver.recv().unwrap()
+        };
+        (0..1000).for_each(|_| push_job(1));
+        std::thread::sleep(Duration::from_millis(1));
+        let now = Instant::now() + MAX_QUEUE_DELAY;
+        assert!(queue.is_full(build_source(2), now), "no source is being served");
+        run_job();
+        assert!(queue.is_full(build_source(1), now) && !queue.is_full(build_source(2), now));
+        push_job(2);
+        assert_eq!([run_job(), run_job(), run_job()], [1, 2, 1]);
     }
 }

@@ -3,14 +3,15 @@
 //! An idle provider steps at once, so the quota does not limit it. A busy one steps less often, so reads keep a share of
 //! it and cannot starve the rounds. See journal/overload.md.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketlog_rpc::Source;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::source_queue::SourceQueue;
 use crate::error::SessionError;
 use crate::session::Session;
 
@@ -24,7 +25,7 @@ pub(super) struct ReadQuota(Mutex<State>);
 struct State {
     /// The reads admitted since the quota was last renewed.
     used_count: usize,
-    waiters: VecDeque<oneshot::Sender<()>>,
+    waiters: SourceQueue<oneshot::Sender<()>>,
     step_duration: Duration,
     is_renewing: bool,
 }
@@ -36,7 +37,7 @@ enum Admission {
 }
 
 /// Returns false if the read is refused.
-pub(super) async fn admit_read(session: &Arc<Session>) -> bool {
+pub(super) async fn admit_read(session: &Arc<Session>, source: Source) -> bool {
     let quota = session.clients.append_limiter.get_read_quota();
     let admission = {
         let state = &mut *session.clients.read_quota.0.lock();
@@ -44,7 +45,7 @@ pub(super) async fn admit_read(session: &Arc<Session>) -> bool {
         if 2 * state.used_count >= quota && !std::mem::replace(&mut state.is_renewing, true) {
             session.spawn_task("read quota", renew_quota(session.clone()));
         }
-        state.add_read(quota)
+        state.add_read(source, quota)
     };
     match admission {
         Admission::Admitted => true,
@@ -68,22 +69,22 @@ async fn renew_quota(session: Arc<Session>) -> Result<(), SessionError> {
 }
 
 impl State {
-    fn add_read(&mut self, quota: usize) -> Admission {
+    fn add_read(&mut self, source: Source, quota: usize) -> Admission {
         if self.waiters.is_empty() && self.used_count < quota {
             self.used_count += 1;
             return Admission::Admitted;
         }
-        if self.step_duration * (self.waiters.len() / quota) as u32 > MAX_DELAY {
+        if self.step_duration * (self.waiters.count_preceding(source) / quota) as u32 > MAX_DELAY {
             return Admission::Refused;
         }
         let (sender, receiver) = oneshot::channel();
-        self.waiters.push_back(sender);
+        self.waiters.push_item(source, sender);
         Admission::Waiting(receiver)
     }
 
     fn finish_step(&mut self, quota: usize, duration: Duration) {
         (self.used_count, self.step_duration) = (self.waiters.len().min(quota), duration);
-        self.waiters.drain(..self.used_count).for_each(|waiter| _ = waiter.send(()));
+        std::iter::from_fn(|| self.waiters.pop_item()).take(self.used_count).for_each(|waiter| _ = waiter.send(()));
         self.is_renewing = !self.waiters.is_empty();
     }
 }
@@ -91,15 +92,29 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::service::source_queue::build_source;
 
     /// Offers `read_count` reads per step. Returns how many the last step refused, and how many then wait.
     fn run_steps(step_duration: Duration, read_count: usize) -> (usize, usize) {
         let (mut state, mut refused_count) = (State::default(), 0);
         for _ in 0..20 {
             state.finish_step(100, step_duration);
-            refused_count = (0..read_count).filter(|_| matches!(state.add_read(100), Admission::Refused)).count();
+            refused_count =
+                (0..read_count).filter(|_| matches!(state.add_read(build_source(1), 100), Admission::Refused)).count();
         }
         (refused_count, state.waiters.len())
+    }
+
+    #[test]
+    fn waiting_reads_of_one_source_do_not_refuse_another() {
+        let mut state = State::default();
+        state.finish_step(100, Duration::from_millis(100));
+        while !matches!(state.add_read(build_source(1), 100), Admission::Refused) {}
+        let Admission::Waiting(mut receiver) = state.add_read(build_source(2), 100) else {
+            panic!("the read is not queued")
+        };
+        state.finish_step(100, Duration::from_millis(100));
+        receiver.try_recv().unwrap();
     }
 
     #[test]
