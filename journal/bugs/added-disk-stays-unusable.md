@@ -1,6 +1,6 @@
 # The index fills the first disk although an added disk is empty
 
-Status: open. Rank 3. Promises: W9, W6.
+Status: fixed. Rank 3. Promises: W9, W6.
 
 **Found by** an independent model-run test of the store.
 
@@ -10,6 +10,11 @@ index fills the first disk.
 **Cause.** The index stays on the first disk, where `check_space` requires a quarter of `min_free_bytes`. No segment ever moves to
 another disk.
 
-**Fix.** None has been attempted yet.
+**Fix.** Compaction writes to the disk with the most free space. While the first disk has less than `min_free_bytes` plus
+the size of the index, it also rewrites the segments of that disk, which moves them.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-store/added-disk-stays-unusable.py).
+**Failed attempts.** None.
+
+**Cost.** A moved segment is read and written once. An index that alone outgrows the first disk still stops writes.
+
+**Test.** `segments_leave_the_disk_of_the_index_when_it_fills`.

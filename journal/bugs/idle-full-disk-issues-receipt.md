@@ -1,6 +1,6 @@
 # An idle provider accepts a write below `min_free_bytes`
 
-Status: open. Rank 4. Promises: W7.
+Status: fixed. Rank 4. Promises: W7.
 
 **Found by** an independent model-run test of the store.
 
@@ -10,6 +10,10 @@ ones are refused.
 **Cause.** `SyncWorker::wait_for_batch` has no timeout while `has_free_space` is true, so `check_space` runs only after the next
 batch.
 
-**Fix.** None has been attempted yet.
+**Fix.** The sync thread checks the free space every 500 ms while it is idle too.
 
-**Test.** [An expected failure](../../tests/known-bugs/4-store/idle-full-disk-issues-receipt.py).
+**Failed attempts.** None.
+
+**Cost.** Two wakeups a second on an idle provider.
+
+**Test.** `idle_store_notices_that_its_disk_has_filled`.

@@ -316,4 +316,10 @@ pub trait Storage: LogReader {
     fn has_reserve(&self) -> bool {
         self.has_capacity()
     }
+
+    /// Like [`Self::has_reserve`], but with a still lower bound on the free space. No entry of kind `Blob` may use that
+    /// margin, so that a full disk can still delete blobs and revoke keys.
+    fn has_deletion_reserve(&self) -> bool {
+        self.has_reserve()
+    }
 }

@@ -1,7 +1,6 @@
 //! The provider's process: runs one session after another.
 
 use std::convert::Infallible;
-use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use bucketlog_proof::{Genesis, SigningKey};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::{Admission, LedgerClient, TlsIdentity, bind_listener, serve_monitoring, wait_for_termination};
-use bucketlog_store::{OpenError, Store};
+use bucketlog_store::{OpenError, Store, is_disk_full};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -108,11 +107,19 @@ async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Re
         tracing::error!(%error, "the provider stopped serving");
         // Other errors may be consequences of the store's failure, which is the one that decides.
         let store_failure = store.get_failure().map(SessionError::from);
-        match (error, store_failure) {
-            (SessionError::Damaged(_) | SessionError::Fatal(RunError::Storage(_)), Some(SessionError::Damaged(_))) => {}
-            (SessionError::Fatal(error), _) | (_, Some(SessionError::Fatal(error))) => return Err(error),
-            (SessionError::Superseded(_), None) => metadata::forget_incarnation(&store).map_err(RunError::Storage)?,
-            _ => run_blocking(move || store.report_lost_state()).await.map_err(RunError::Storage)?,
+        let has_failed_store = store_failure.is_some();
+        let result = match (error, store_failure) {
+            (SessionError::Damaged(_) | SessionError::Fatal(RunError::Storage(_)), Some(SessionError::Damaged(_))) => {
+                Ok(())
+            }
+            (SessionError::Fatal(error), _) | (_, Some(SessionError::Fatal(error))) => Err(error),
+            (SessionError::Superseded(_), None) => metadata::forget_incarnation(&store).map_err(RunError::Storage),
+            _ => run_blocking(move || store.report_lost_state()).await.map_err(RunError::Storage),
+        };
+        match result {
+            // The next session starts once there is space, and repeats every check as after a crash.
+            Err(RunError::Storage(StorageError::Io(error))) if is_disk_full(&error) && !has_failed_store => {}
+            result => result?,
         }
         close_store(current_store).await;
         if start_time.elapsed() > MAX_RESTART_DELAY {
@@ -128,7 +135,7 @@ async fn open_store(node: &Node) -> Result<Store, OpenError> {
     loop {
         let config = node.config.to_store_config(node.tls.network(), node.key.public_key());
         match run_blocking(|| Store::open(config)).await {
-            Err(OpenError::Storage(StorageError::Io(error))) if error.kind() == ErrorKind::StorageFull => {
+            Err(OpenError::Storage(StorageError::Io(error))) if is_disk_full(&error) => {
                 tracing::warn!(%error, "cannot open the store until the disk has free space");
                 sleep(FULL_DISK_RETRY_DELAY).await;
             }

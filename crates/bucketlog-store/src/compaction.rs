@@ -22,6 +22,7 @@ use crate::progress::{is_data_unreadable, is_disk_full};
 use crate::retention::Retention;
 use crate::segment_check::SegmentChecks;
 use crate::store::Shared;
+use crate::usage::SegmentSize;
 
 /// Lets a burst of deletions finish before compaction starts.
 const START_DELAY: Duration = Duration::from_millis(250);
@@ -87,7 +88,9 @@ impl Shared {
         failure_times.retain(|_, time| time.elapsed() < FAILURE_DELAY);
         sizes.retain(|(positions, _)| !failure_times.contains_key(&positions.start));
         drop(failure_times);
-        let positions = self.state.global.read().summary.usage.select_segment(&self.config, &sizes, *is_running);
+        let spaces = journal.list_available_bytes(&self.config);
+        let directory_index = (0..spaces.len()).max_by_key(|&index| spaces[index]).unwrap_or(0);
+        let positions = self.select_segment(&sizes, spaces[0], spaces[directory_index], *is_running);
         *is_running = positions.is_some();
         let Some(positions) = positions else {
             self.flush_obsolete_rows();
@@ -110,7 +113,7 @@ impl Shared {
         let positions = Some(merged).filter(is_readable).unwrap_or(start..end);
         let earlier_usage = self.state.global.read().summary.usage.get_usage(&positions);
         let file_bytes = if is_readable(&positions) {
-            self.compact_segments(positions.clone()).inspect_err(|error| {
+            self.compact_segments(positions.clone(), directory_index).inspect_err(|error| {
                 if !matches!(error, StorageError::Io(error) if is_disk_full(error)) {
                     self.journal_compactor.failure_times.lock().insert(start, Instant::now());
                     self.journal_compactor.signal.request_work();
@@ -118,20 +121,50 @@ impl Shared {
             })?
         } else {
             tracing::error!(start, "a journal segment is unreadable, and is not compacted");
+            self.journal_compactor.failure_times.lock().insert(start, Instant::now());
             end - start
         };
         self.state.global.write().summary.usage.record_compaction(positions, earlier_usage, file_bytes);
         Ok(true)
     }
 
-    /// Replaces the segments at `positions`, and returns the length of their new file.
-    fn compact_segments(&self, positions: Range<u64>) -> Result<u64, StorageError> {
-        let (journal, path) = (&self.journal, self.journal.segments.get_temporary_path(positions.start));
+    /// Returns the positions of the segment to rewrite to the disk with the most free space, which is `max_free_bytes`.
+    fn select_segment(
+        &self,
+        sizes: &[SegmentSize],
+        first_free_bytes: u64,
+        max_free_bytes: u64,
+        is_running: bool,
+    ) -> Option<Range<u64>> {
+        let (config, segments) = (&self.config, &self.journal.segments);
+        let state = self.state.global.read();
+        let positions = match max_free_bytes < config.min_free_bytes {
+            true => state.summary.usage.select_segment_of_full_disk(config, sizes, max_free_bytes),
+            false => state.summary.usage.select_segment(config, sizes, is_running),
+        };
+        drop(state);
+        // The index cannot leave the first disk, and needs space there to grow and to be merged.
+        if positions.is_some() || first_free_bytes >= config.min_free_bytes.saturating_add(self.tree.get_disk_bytes()) {
+            return positions;
+        }
+        let is_movable = |(positions, file_bytes): &&SegmentSize| {
+            segments.get_directory_index(positions.start) == Some(0)
+                && segments.find_next_start(positions.start).is_some()
+                && max_free_bytes.saturating_sub(*file_bytes)
+                    > config.min_free_bytes.max(first_free_bytes.saturating_add(*file_bytes))
+        };
+        sizes.iter().find(is_movable).map(|(positions, _)| positions.clone())
+    }
+
+    /// Replaces the segments at `positions` with a file on disk `directory_index`, and returns its length.
+    fn compact_segments(&self, positions: Range<u64>, directory_index: usize) -> Result<u64, StorageError> {
+        let (journal, path) =
+            (&self.journal, self.journal.segments.get_temporary_path(positions.start, directory_index));
         let writer = CompactedWriter::new(self.config.file_layer.create_segment(&path)?);
         let result = self.copy_needed_records(positions.clone(), writer).and_then(|file_bytes| {
             // The deletions and checkpoints that made records unnecessary must survive a power loss.
             journal.block_until_durable(journal.get_end())?;
-            journal.segments.install_compacted(positions, file_bytes)?;
+            journal.segments.install_compacted(positions, directory_index, file_bytes)?;
             self.journal_compactor.written_bytes.fetch_add(file_bytes, Ordering::Relaxed);
             Ok(file_bytes)
         });

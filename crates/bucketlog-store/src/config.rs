@@ -67,6 +67,11 @@ impl StoreConfig {
         }
     }
 
+    /// Returns the space that a merge of the index may take. It leaves the reserve for the entries that are already accepted.
+    pub(crate) fn get_max_merge_bytes(&self) -> std::io::Result<u64> {
+        Ok(self.file_layer.get_available_bytes(&self.directory)?.saturating_sub(self.min_free_bytes / 2))
+    }
+
     pub(crate) fn get_block_cache_bytes(&self) -> u64 {
         self.cache_bytes / 8
     }

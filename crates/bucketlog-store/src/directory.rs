@@ -14,7 +14,7 @@ use bucketlog_protocol::StorageError;
 use parking_lot::Mutex;
 
 use crate::StoreConfig;
-use crate::journal::frame::HEADER_BYTES;
+use crate::journal::frame::{HEADER_BYTES, Header, RecordKind};
 use crate::journal::segments::Segments;
 
 /// A journal of version 1 is read as it is. Its index is rebuilt.
@@ -39,7 +39,7 @@ impl From<io::Error> for OpenError {
     }
 }
 
-/// Stored in the `identity` file, and again as the first record of each segment.
+/// Stored in the `identity` file, and again as the first record of most segments.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct DiskIdentity {
     version: u32,
@@ -67,13 +67,19 @@ impl DiskIdentity {
         format!("{:016x}-", siphasher::sip::SipHasher::new().hash(&self.secret))
     }
 
-    fn read(path: &Path, offset: usize) -> io::Result<Option<Self>> {
-        let mut bytes: EncodedIdentity = [0; _];
-        match File::open(path).and_then(|file| file.read_exact_at(&mut bytes, offset as u64)) {
+    /// Reads the identity that follows a record header of `header_length` bytes, which is 0 in the `identity` file.
+    fn read(path: &Path, header_length: usize) -> io::Result<Option<Self>> {
+        let mut record = vec![0; header_length + size_of::<EncodedIdentity>()];
+        match File::open(path).and_then(|file| file.read_exact_at(&mut record, 0)) {
             Err(error) if crate::progress::is_data_unreadable(&error) => return Ok(None),
             result => result?,
         }
-        let decoded = decode::<(Self, u32)>(&bytes).ok();
+        let (header, bytes) = record.split_at(header_length);
+        // A segment can start with an entry, whose bytes a client chooses.
+        if header_length > 0 && Header::parse_unverified_kind(header) != Some(RecordKind::Identity) {
+            return Ok(None);
+        }
+        let decoded = decode::<(Self, u32)>(bytes).ok();
         Ok(decoded.map(|(identity, _)| identity).filter(|identity| identity.to_bytes() == bytes))
     }
 

@@ -1,4 +1,4 @@
-//! The threads that flush and compact the index. They sleep without a timer until they have work.
+//! The threads that flush and compact the index.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -123,9 +123,11 @@ impl Shared {
             || tail_bytes.saturating_mul(100) >= self.config.replay_bytes.saturating_mul(percent)
     }
 
-    fn run_compactions(&self, signal: &Signal, compact_tree: fn(&Tree) -> Result<bool, StorageError>) {
-        while signal.wait_for_work() {
-            match self.retry_while_full(signal, || compact_tree(&self.tree)) {
+    fn run_compactions(&self, signal: &Signal, compact_tree: fn(&Tree, u64) -> Result<bool, StorageError>) {
+        // A merge that waits for space gets no signal.
+        while signal.wait_for_work_or(RETRY_INTERVAL) {
+            let compact = || compact_tree(&self.tree, self.config.get_max_merge_bytes().unwrap_or(0));
+            match self.retry_while_full(signal, compact) {
                 Ok(true) => self.compaction_signals.iter().for_each(Signal::request_work),
                 Ok(false) => (),
                 Err(error) => return self.stop_after_index_error(error),
@@ -172,12 +174,12 @@ impl Shared {
                 result => return result,
             };
             tracing::warn!(%error, "the index waits for free disk space");
-            // A failed attempt leaves a partial table until the next start, so it is repeated only with ample space.
             loop {
+                self.tree.remove_failed_tables()?;
                 if !signal.wait_for(RETRY_INTERVAL) {
                     return Err(error.into());
                 }
-                if file_layer.get_available_bytes(directory)? >= *min_free_bytes {
+                if file_layer.get_available_bytes(directory)? >= *min_free_bytes / 4 {
                     break;
                 }
             }

@@ -4,7 +4,9 @@ use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::mmr::prove_inclusion;
-use bucketlog_proof::{BucketId, Digest, EntryHeader, EntryProof, Leaf, NodeId, SignedCheckpoint, SignedEntry};
+use bucketlog_proof::{
+    BucketId, Digest, EntryHeader, EntryProof, Frontier, Leaf, NodeId, SignedCheckpoint, SignedEntry,
+};
 use bucketlog_protocol::storage::{BucketState, StagedId, StoredEntry, StoredRun};
 use bucketlog_protocol::{LogReader, StorageError};
 use bytes::Bytes;
@@ -197,6 +199,14 @@ impl Store {
             IndexedEntry::Packed(location) => {
                 let checkpoints = &shared.load_pack(bucket, *location)?.record.checkpoints;
                 if let Some(stored) = checkpoints.iter().find(|stored| stored.signed.checkpoint.size > sequence) {
+                    // The pack may have dropped the earlier checkpoint, whose peaks a run has kept in place of this one's.
+                    let size = stored.signed.checkpoint.size;
+                    let run = shared.list_runs(log_key, size..size + 1)?.pop().map(|row| row.record.run.bounds);
+                    if let Some(bounds) = run.filter(|bounds| bounds.splits_at(size))
+                        && ignore_damage(Frontier::load(size, |node| shared.get_node(bucket, log_key, node)))?.is_none()
+                    {
+                        return self.find_checkpoint_in_log(bucket, log_key, bounds.sequences.end);
+                    }
                     return Ok(Some(stored.clone()));
                 }
                 None

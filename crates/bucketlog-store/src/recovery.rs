@@ -38,11 +38,12 @@ pub(crate) struct Recovery<'a> {
     /// The gaps in the replayed part of the journal, reported or not.
     pub gaps: Vec<Range<u64>>,
     pub segments: &'a Segments,
+    config: &'a StoreConfig,
 }
 
 /// Replays the journal, and drops its torn tail. Rebuilds the index if it is damaged or does not fit the journal.
 pub(crate) fn recover_state<'a>(
-    config: &StoreConfig,
+    config: &'a StoreConfig,
     directory: &Directory,
     segments: &'a Segments,
     identity: &DiskIdentity,
@@ -65,7 +66,7 @@ pub(crate) fn recover_state<'a>(
 
 /// Returns [`StorageError::Damaged`] only if the index must be discarded.
 fn replay_journal<'a>(
-    config: &StoreConfig,
+    config: &'a StoreConfig,
     directory: &Directory,
     segments: &'a Segments,
     identity: &DiskIdentity,
@@ -96,6 +97,7 @@ fn replay_journal<'a>(
         truncated_buckets: Vec::new(),
         gaps: Vec::new(),
         segments,
+        config,
     };
     recovery.end = scan_journal(segments, seed, start..u64::MAX, |item| {
         match item {
@@ -217,7 +219,10 @@ impl Recovery<'_> {
                 self.tree.ingest_rows(&self.state.start_flush(|| Ok(id))?)?;
                 self.state.finish_flush();
                 if self.tree.is_compaction_behind() {
-                    while self.tree.compact_first_tier()? || self.tree.compact_later_tiers()? {}
+                    let get_max_bytes = || self.config.get_max_merge_bytes();
+                    while self.tree.compact_first_tier(get_max_bytes()?)?
+                        || self.tree.compact_later_tiers(get_max_bytes()?)?
+                    {}
                 }
             }
         }

@@ -12,6 +12,8 @@ const BUCKET_PAGE_LENGTH: usize = 256;
 const MAX_READ_BYTES: u64 = 1 << 20;
 /// Each bucket and each entry counts as at least one block, so that a step also bounds the number of disk reads.
 const MIN_ITEM_BYTES: u64 = 4096;
+/// The length of a write ID.
+const MIN_STORED_ENTRY_BYTES: u64 = 16;
 
 /// Where the next step of a scrub begins. It stays valid across restarts. The default is the start of a pass.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,9 +35,10 @@ pub struct ScrubStep {
 
 impl Store {
     /// Verifies about `max_bytes` of entries, and each of their buckets' latest checkpoint. A pass ends with the
-    /// index. The other records of as many journal bytes are checked in the background. Blocks.
+    /// index. The same share of the journal's other records is checked in the background. Blocks.
     pub fn scrub_entries(&self, cursor: &mut ScrubCursor, max_bytes: u64) -> Result<ScrubStep, StorageError> {
-        self.shared.scrub_segments(max_bytes);
+        let journal_share = self.get_statistics().journal_file_bytes as f64 / self.count_scrub_bytes().max(1) as f64;
+        self.shared.scrub_segments((max_bytes as f64 * journal_share).ceil() as u64);
         let (mut step, mut page) = (ScrubStep::default(), Vec::new().into_iter());
         loop {
             if let Some((bucket, sequence)) = &mut cursor.current {
@@ -57,6 +60,14 @@ impl Store {
                 return Ok(step);
             }
         }
+    }
+
+    /// Returns an upper bound of the bytes that [`Self::scrub_entries`] counts in one pass.
+    pub fn count_scrub_bytes(&self) -> u64 {
+        let statistics = self.get_statistics();
+        // The entries of runs are counted but not read. Each other entry takes some bytes of the journal, even in a pack.
+        let entry_count = statistics.entry_count.min(statistics.journal_file_bytes / MIN_STORED_ENTRY_BYTES);
+        statistics.journal_file_bytes + (statistics.bucket_count + entry_count) * MIN_ITEM_BYTES
     }
 
     /// Lists up to `max_count` buckets that follow `after`, in an order that is fixed for this disk. Blocks.

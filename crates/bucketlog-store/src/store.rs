@@ -339,7 +339,8 @@ impl Workers {
     fn start(shared: &Arc<Shared>) -> io::Result<Self> {
         let workers = Self { shared: Arc::clone(shared), threads: Mutex::default() };
         workers.spawn(SYNC_THREAD_NAME, |shared| {
-            SyncWorker::run(&shared.journal, &shared.config, || shared.state.count_pending_buckets())
+            let start_compaction = || shared.journal_compactor.signal.request_work();
+            SyncWorker::run(&shared.journal, &shared.config, || shared.state.count_pending_buckets(), &start_compaction)
         })?;
         workers.spawn("store-flush", Shared::run_flushes)?;
         workers.spawn("store-compact", Shared::run_first_tier_compactions)?;

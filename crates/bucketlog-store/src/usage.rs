@@ -10,7 +10,7 @@ use crate::index::IndexedEntry;
 use crate::journal::segments::Segments;
 
 /// A segment's positions, and the length of its file.
-type SegmentSize = (Range<u64>, u64);
+pub(crate) type SegmentSize = (Range<u64>, u64);
 
 /// By the start of each segment. An error costs disk space or a needless compaction, but never a record.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -120,6 +120,26 @@ impl JournalUsage {
         let size = select_by(&count_deleted, 5, config.min_deleted_bytes, is_running)
             .or_else(|| select_by(&count_garbage, 2, config.min_garbage_bytes, false))?;
         Some(size.0.clone())
+    }
+
+    /// Like [`Self::select_segment`], but while new entries are refused for lack of space. Any segment of which a twentieth
+    /// is garbage then qualifies, if the rest of it fits into `available_bytes`.
+    pub fn select_segment_of_full_disk(
+        &self,
+        config: &StoreConfig,
+        sizes: &[SegmentSize],
+        available_bytes: u64,
+    ) -> Option<Range<u64>> {
+        let count_garbage = |size: &SegmentSize| size.1.saturating_sub(self.get_usage(&size.0).needed_bytes);
+        let is_selectable = |size: &&SegmentSize| {
+            count_garbage(size) >= config.min_deleted_bytes.max(size.1 / 20).max(1)
+                && size.1 - count_garbage(size) <= available_bytes / 8 * 7
+        };
+        sizes
+            .iter()
+            .filter(is_selectable)
+            .max_by_key(|size| 1024 * count_garbage(size) / size.1)
+            .map(|size| size.0.clone())
     }
 
     fn get_usage_mut(&mut self, segments: &Segments, position: u64) -> &mut SegmentUsage {

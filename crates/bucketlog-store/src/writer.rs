@@ -77,8 +77,12 @@ impl Storage for Store {
     }
 
     fn has_reserve(&self) -> bool {
+        self.shared.journal.has_reserved_space.load(Ordering::Relaxed) && self.has_deletion_reserve()
+    }
+
+    fn has_deletion_reserve(&self) -> bool {
         let (shared, journal) = (&*self.shared, &self.shared.journal);
-        journal.has_reserved_space.load(Ordering::Relaxed)
+        journal.has_deletion_space.load(Ordering::Relaxed)
             && journal.get_unsynced_bytes() <= shared.config.max_unsynced_bytes
             && !journal.is_disk_full.load(Ordering::Relaxed)
             && !shared.is_index_behind()

@@ -1,6 +1,6 @@
 //! Accepts entries from clients and peers into a bucket's queue.
 
-use bucketlog_proof::{Digest, ProviderId, SignedEntry, VerifyError};
+use bucketlog_proof::{Digest, EntryKind, ProviderId, SignedEntry, VerifyError};
 
 use super::Bucket;
 use crate::api::{AppendReply, Refusal, load_later_peaks, prove_sequence};
@@ -166,6 +166,12 @@ impl Bucket {
         // A peer has admitted a delegated entry already. After a refusal it would take over, and compete with this primary.
         let (factor, has_space) =
             if is_delegated { (2, context.storage.has_reserve()) } else { (1, context.storage.has_capacity()) };
+        // A queued blob may be unable to start a round, and an entry behind it would wait as long.
+        let has_space = has_space
+            || fits_deletion_reserve(
+                context,
+                std::iter::once(entry).chain(self.queue.iter().map(|(_, queued)| &queued.entry)),
+            );
         // A bucket's own queue counts twice, so that one bucket never takes more than half of the space.
         if context.usage.queued_entries + self.queue.len() >= factor * context.config.max_queued_entries
             || context.usage.queued_bytes + self.queue.byte_count() >= factor * context.config.max_queued_bytes
@@ -183,6 +189,14 @@ impl Bucket {
         }
         queued.tokens.push(token);
     }
+}
+
+/// Returns true if `entries` may use the space that is kept from blobs.
+pub(super) fn fits_deletion_reserve<'a>(
+    context: &Context<impl Storage>,
+    mut entries: impl Iterator<Item = &'a SignedEntry>,
+) -> bool {
+    entries.all(|signed| signed.entry.header.kind != EntryKind::Blob) && context.storage.has_deletion_reserve()
 }
 
 fn to_refusal(error: VerifyError) -> Refusal {

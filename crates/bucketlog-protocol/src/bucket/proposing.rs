@@ -4,6 +4,7 @@ use bucketlog_proof::limits::{MAX_ROUND_BYTES, MAX_ROUND_DELETION_SEQUENCES, MAX
 use bucketlog_proof::{Canonical, Proposal, SignedEntry, Statement, SupportKind};
 
 use super::Bucket;
+use super::admission::fits_deletion_reserve;
 use super::quota::count_deleted_sequences;
 use crate::api::Refusal;
 use crate::ballot::Ballot;
@@ -112,7 +113,8 @@ impl Bucket {
             && self.decision.is_none()
             && self.phase.round().is_none_or(|round| round.ballot == Ballot::Open)
             && self.has_quorum(context)
-            && context.storage.has_reserve()
+            && (context.storage.has_reserve()
+                || fits_deletion_reserve(context, self.queue.iter().map(|(_, queued)| &queued.entry)))
     }
 
     /// Starts a seal round if one is due, or else a round with the oldest queued entries.

@@ -23,12 +23,12 @@ pub(super) async fn scrub_store(session: Arc<Session>) -> Result<(), SessionErro
     if interval.is_zero() {
         return Ok(());
     }
+    let pause = MAX_PAUSE_AFTER_PASS.min(interval / 2);
     let (mut ticker, mut cursor): (_, ScrubCursor) = (create_ticker(), metadata::load_scrub_cursor(&session.store)?);
     for tick_index in 1.. {
         ticker.tick().await;
         let store = session.store.clone();
-        let bytes_per_tick =
-            store.get_statistics().journal_file_bytes as f64 * TICK_INTERVAL.div_duration_f64(interval);
+        let bytes_per_tick = store.count_scrub_bytes() as f64 * TICK_INTERVAL.div_duration_f64(interval - pause);
         let max_bytes = (bytes_per_tick as u64).max(MIN_BYTES_PER_TICK);
         let step;
         (step, cursor) =
@@ -43,7 +43,7 @@ pub(super) async fn scrub_store(session: Arc<Session>) -> Result<(), SessionErro
             metadata::save_scrub_cursor(&session.store, &cursor)?;
         }
         if step.is_pass_complete {
-            sleep(MAX_PAUSE_AFTER_PASS.min(interval / 2)).await;
+            sleep(pause).await;
         }
     }
     Ok(())

@@ -7,6 +7,7 @@ mod cluster;
 mod collusion;
 mod device;
 mod device_service;
+mod disks;
 mod faults;
 mod ledger_route;
 mod limits;

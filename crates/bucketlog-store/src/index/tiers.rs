@@ -18,21 +18,22 @@ const LAST_TIER: usize = TIER_COUNT - 1;
 const ROWS_PER_OBSOLETE_ROW: u64 = 8;
 
 impl Tree {
-    /// Merges the flushed memtables if there are enough, and returns whether it did.
-    pub fn compact_first_tier(&self) -> Result<bool, StorageError> {
-        let is_due = self.is_tier_full(0);
+    /// Merges the flushed memtables if there are enough and they fit into `max_bytes`. Returns whether it did.
+    pub fn compact_first_tier(&self, max_bytes: u64) -> Result<bool, StorageError> {
+        let is_due = self.is_merge_due(0, max_bytes);
         if is_due {
             self.merge_tier(0)?;
         }
         Ok(is_due)
     }
 
-    /// Performs one merge of the later tiers, which can take minutes. Returns false if none was due.
-    pub fn compact_later_tiers(&self) -> Result<bool, StorageError> {
+    /// Performs one merge of the later tiers, which can take minutes. Returns false if none that fits into `max_bytes` was due.
+    pub fn compact_later_tiers(&self, max_bytes: u64) -> Result<bool, StorageError> {
         let (row_count, tombstone_count) = self.count_rows();
         // A restart resets the counter, but the tables know their tombstones.
         let obsolete_count = self.obsolete_count.load(Ordering::Relaxed).max(tombstone_count);
-        if obsolete_count * ROWS_PER_OBSOLETE_ROW > row_count || self.is_tier_full(LAST_TIER) {
+        let is_due = obsolete_count * ROWS_PER_OBSOLETE_ROW > row_count || self.is_tier_full(LAST_TIER);
+        if is_due && add_parity_bytes(self.get_disk_bytes()) <= max_bytes {
             self.obsolete_count.store(0, Ordering::Relaxed);
             (0..LAST_TIER - 1).try_for_each(|tier| self.merge_tier(tier))?;
             // Only a merge into the last level drops tombstones.
@@ -40,7 +41,7 @@ impl Tree {
             self.run_strategy(PullDown(get_level(LAST_TIER - 1), get_level(LAST_TIER)))?;
             return Ok(true);
         }
-        let Some(tier) = (1..LAST_TIER).find(|&tier| self.is_tier_full(tier)) else { return Ok(false) };
+        let Some(tier) = (1..LAST_TIER).find(|&tier| self.is_merge_due(tier, max_bytes)) else { return Ok(false) };
         self.merge_tier(tier).map(|()| true)
     }
 
@@ -52,6 +53,10 @@ impl Tree {
     /// Returns true if compaction is so far behind that reads have become slow.
     pub fn is_compaction_behind(&self) -> bool {
         self.count_runs(0) > 3 * MAX_RUN_COUNTS[0]
+    }
+
+    fn is_merge_due(&self, tier: usize, max_bytes: u64) -> bool {
+        self.is_tier_full(tier) && add_parity_bytes(self.count_level_bytes(get_level(tier))) <= max_bytes
     }
 
     fn is_tier_full(&self, tier: usize) -> bool {
@@ -77,4 +82,9 @@ impl Tree {
 
 fn get_level(tier: usize) -> u8 {
     2 * tier as u8
+}
+
+/// Returns an upper bound of the space that tables of `table_bytes` take with their parity files.
+fn add_parity_bytes(table_bytes: u64) -> u64 {
+    table_bytes + table_bytes / 16
 }

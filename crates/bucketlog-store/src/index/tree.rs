@@ -1,5 +1,6 @@
 //! The flushed part of the index: an `lsm-tree`, fjall's storage engine without its write-ahead log and threads.
 
+use std::collections::HashSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::ops::{Bound, RangeInclusive};
@@ -19,6 +20,7 @@ use super::repair::Repairer;
 use super::tiers::TIER_COUNT;
 use super::writeback::{TableDirectory, Writeback, WritebackFactory};
 use super::{Key, Memtable, Table};
+use crate::directory::ignore_missing;
 use crate::progress::is_data_unreadable;
 
 const COPIED_ROW_COUNT: usize = 128;
@@ -31,8 +33,11 @@ pub(crate) struct Tree {
     /// A copy of the tree's runs, by level, the newest first. The tree locks its own list during the five syncs that
     /// replace its manifest, and a write must not wait for those.
     levels: RwLock<Vec<Vec<Run>>>,
-    /// Held while `levels` is being replaced.
-    refresh_lock: Mutex<()>,
+    /// The tables that are in `levels`, or were and still have a file for their readers. It is locked while `levels` is being
+    /// replaced.
+    installed_ids: Mutex<HashSet<u64>>,
+    /// Shared by the running flushes and merges.
+    write_lock: RwLock<()>,
     /// Held while a tier is being merged.
     pub(super) tier_locks: [Mutex<()>; TIER_COUNT],
     /// The rows that flushes have deleted or replaced since the whole tree was last merged.
@@ -73,8 +78,9 @@ impl Tree {
         if let AnyTree::Standard(tree) = &tree {
             table_directory.id_counter.get_or_init(|| tree.table_id_counter.clone());
         }
-        let (levels, refresh_lock, tier_locks, obsolete_count) = Default::default();
-        let tree = Self { tree, levels, refresh_lock, tier_locks, obsolete_count, table_directory, repairer };
+        let (levels, installed_ids, write_lock, tier_locks, obsolete_count) = Default::default();
+        let tree =
+            Self { tree, levels, installed_ids, write_lock, tier_locks, obsolete_count, table_directory, repairer };
         tree.refresh_levels();
         Ok(tree)
     }
@@ -121,6 +127,7 @@ impl Tree {
 
     /// Adds all rows of `memtables`, atomically and durably. Within each table, their key ranges must ascend.
     pub fn ingest_rows(&self, memtables: &[Arc<Memtable>]) -> Result<(), StorageError> {
+        let _write_lock = self.write_lock.read();
         let mut writeback = Writeback::new(&self.table_directory);
         let mut ingestion = self.tree.ingestion().map_err(convert_error)?;
         for table_index in 0..Table::COUNT {
@@ -166,7 +173,33 @@ impl Tree {
         self.levels.read().get(usize::from(level)).map_or(0, Vec::len)
     }
 
+    pub(super) fn count_level_bytes(&self, level: u8) -> u64 {
+        self.levels
+            .read()
+            .get(usize::from(level))
+            .into_iter()
+            .flatten()
+            .flatten()
+            .map(|table| table.metadata.file_size)
+            .sum()
+    }
+
+    /// Removes the tables of failed flushes and merges, which `lsm-tree` keeps until its next start. Does nothing while
+    /// another one runs.
+    pub fn remove_failed_tables(&self) -> std::io::Result<()> {
+        let Some(_write_lock) = self.write_lock.try_write() else { return Ok(()) };
+        self.refresh_levels();
+        let (ids, installed_ids) = (self.list_table_files(), self.installed_ids.lock());
+        let mut failed_ids = ids.into_iter().filter(|id| !installed_ids.contains(id));
+        failed_ids.try_for_each(|id| ignore_missing(fs::remove_file(self.table_directory.path.join(id.to_string()))))
+    }
+
+    fn list_table_files(&self) -> HashSet<u64> {
+        self.repairer.list_file_numbers(lsm_tree::file::TABLES_FOLDER, "").into_iter().collect()
+    }
+
     pub(super) fn run_strategy(&self, strategy: impl CompactionStrategy + 'static) -> Result<(), StorageError> {
+        let _write_lock = self.write_lock.read();
         // No reader uses a snapshot, so every overwritten value may be dropped.
         let strategy: Arc<dyn CompactionStrategy> = Arc::new(strategy);
         let compact = || self.tree.compact(Arc::clone(&strategy), SeqNo::MAX).map_err(convert_error);
@@ -200,12 +233,15 @@ impl Tree {
     }
 
     fn refresh_levels(&self) {
-        let refresh_lock = self.refresh_lock.lock();
+        let mut installed_ids = self.installed_ids.lock();
         let version = self.tree.current_version();
         let levels = version.iter_levels().map(|level| level.iter().map(|run| run.to_vec()).collect()).collect();
         // Dropping the last reference to a table removes its file, so that happens after `levels` is unlocked.
         let _previous_levels = std::mem::replace(&mut *self.levels.write(), levels);
-        drop(refresh_lock);
+        let file_ids = self.list_table_files();
+        installed_ids.retain(|id| file_ids.contains(id));
+        installed_ids.extend(self.list_table_ids(|_| true));
+        drop(installed_ids);
         self.repairer.update_parity(|| self.list_table_ids(|_| true));
     }
 }

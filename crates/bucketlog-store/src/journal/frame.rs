@@ -89,10 +89,15 @@ impl Header {
     pub fn parse(bytes: &[u8], seed: u64, position: u64) -> Option<Self> {
         let bytes = bytes.first_chunk::<HEADER_BYTES>()?;
         let fields = u128::from_le_bytes(*bytes);
-        let kind = *RecordKind::ALL.get(((fields as u32 >> LENGTH_BITS) as usize).checked_sub(1)?)?;
+        let kind = Self::parse_unverified_kind(bytes)?;
         let body_length = fields as u32 & MAX_BODY_BYTES as u32;
         let header = Self { kind, body_length, body_checksum: (fields >> 32) as u32 };
         (header.to_bytes(seed, position) == *bytes).then_some(header)
+    }
+
+    pub fn parse_unverified_kind(bytes: &[u8]) -> Option<RecordKind> {
+        let kind = u32::from_le_bytes(*bytes.first_chunk()?) >> LENGTH_BITS;
+        RecordKind::ALL.get((kind as usize).checked_sub(1)?).copied()
     }
 
     /// Recomputes the damaged header of `record` from its intact body. Most of the stored XXH3 must confirm it.

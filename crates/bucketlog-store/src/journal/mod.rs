@@ -31,6 +31,7 @@ pub(crate) use self::encoded::{EncodedRecords, encode_boxed};
 use self::frame::{Header, Location, RecordKind};
 use self::recent::RecentBatches;
 use self::segments::Segments;
+use crate::StoreConfig;
 use crate::directory::{DiskIdentity, EncodedIdentity};
 use crate::progress::{Progress, is_data_unreadable};
 
@@ -49,6 +50,8 @@ pub(crate) struct Journal {
     pub has_free_space: AtomicBool,
     /// True while at least half of `min_free_bytes` is free.
     pub has_reserved_space: AtomicBool,
+    /// True while at least a quarter of it is free.
+    pub has_deletion_space: AtomicBool,
     /// True while a write is being repeated because the disk is full.
     pub is_disk_full: AtomicBool,
     identity: EncodedIdentity,
@@ -93,6 +96,7 @@ impl Journal {
             available_bytes: AtomicU64::new(0),
             has_free_space: AtomicBool::new(false),
             has_reserved_space: AtomicBool::new(false),
+            has_deletion_space: AtomicBool::new(false),
             is_disk_full: AtomicBool::new(false),
             identity,
             segments,
@@ -124,6 +128,15 @@ impl Journal {
 
     pub fn get_unsynced_bytes(&self) -> u64 {
         self.get_end().saturating_sub(self.progress.get_durable_sequence())
+    }
+
+    /// Returns the free space of each disk, or 0 where it cannot be read.
+    pub fn list_available_bytes(&self, config: &StoreConfig) -> Vec<u64> {
+        let results =
+            self.segments.directories().iter().map(|directory| config.file_layer.get_available_bytes(directory));
+        results
+            .map(|result| result.inspect_err(|error| tracing::warn!(%error, "cannot read the free space")).unwrap_or(0))
+            .collect()
     }
 
     pub fn request_sync(&self, sequence: JournalSequence) {

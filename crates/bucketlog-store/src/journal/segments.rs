@@ -107,8 +107,19 @@ impl Segments {
         self.build_path(start, self.segments.read()[&start])
     }
 
-    pub fn get_temporary_path(&self, start: u64) -> PathBuf {
-        self.get_path(start).with_extension(TEMPORARY_EXTENSION)
+    pub fn get_temporary_path(&self, start: u64, directory_index: usize) -> PathBuf {
+        self.build_path(start, Segment { directory_index, ..Segment::default() }).with_extension(TEMPORARY_EXTENSION)
+    }
+
+    pub fn get_directory_index(&self, start: u64) -> Option<usize> {
+        self.segments.read().get(&start).map(|segment| segment.directory_index)
+    }
+
+    /// Durably removes the file, if any, of the segment at `start`, which has no durable record.
+    pub fn remove_file(&self, start: u64) -> io::Result<()> {
+        let segment = self.segments.read()[&start];
+        ignore_missing(fs::remove_file(self.build_path(start, segment)))?;
+        sync_directory(&self.directories[segment.directory_index])
     }
 
     pub fn list_starts(&self) -> Vec<u64> {
@@ -177,25 +188,31 @@ impl Segments {
     pub fn add_segment(&self, start: u64, directory_index: usize) {
         let mut segments = self.segments.write();
         segments.insert(start, Segment { directory_index, ..Segment::default() });
+        self.open_files.remove(&start);
         self.last_start.store(segments.keys().next_back().copied().unwrap_or(start), Ordering::Relaxed);
     }
 
-    /// Durably replaces the segments at `positions` with the first one's temporary file, which is durable and has
-    /// `byte_count` bytes.
-    pub fn install_compacted(&self, positions: Range<u64>, byte_count: u64) -> io::Result<()> {
-        let first = self.segments.read()[&positions.start];
-        let compacted = Segment { compacted_bytes: Some(byte_count), end: Some(positions.end), ..first };
+    /// Durably replaces the segments at `positions` with their temporary file on disk `directory_index`, which is durable
+    /// and has `byte_count` bytes.
+    pub fn install_compacted(&self, positions: Range<u64>, directory_index: usize, byte_count: u64) -> io::Result<()> {
+        let compacted = Segment { directory_index, compacted_bytes: Some(byte_count), end: Some(positions.end) };
         let path = self.build_path(positions.start, compacted);
-        fs::rename(self.build_path(positions.start, first).with_extension(TEMPORARY_EXTENSION), &path)?;
+        fs::rename(self.get_temporary_path(positions.start, directory_index), &path)?;
         let mut segments = self.segments.write();
         let replaced: Vec<_> = segments.extract_if(positions.clone(), |_, _| true).collect();
         segments.insert(positions.start, compacted);
         // Closing the last descriptor of a large file is slow, so it happens after the lock is released.
         let _replaced_readers: Vec<_> = replaced.iter().map(|(start, _)| self.open_files.remove(start)).collect();
         drop(segments);
-        sync_directory(&self.directories[first.directory_index])?;
-        let replaced_paths = replaced.into_iter().map(|(start, segment)| self.build_path(start, segment));
-        replaced_paths.filter(|other| *other != path).try_for_each(|other| ignore_missing(fs::remove_file(other)))
+        sync_directory(&self.directories[directory_index])?;
+        let mut replaced_paths =
+            replaced.iter().map(|&(start, segment)| self.build_path(start, segment)).filter(|other| *other != path);
+        replaced_paths.try_for_each(|other| ignore_missing(fs::remove_file(other)))?;
+        // A start could prefer a file of the same name on another disk to the new one.
+        match replaced[0].1.directory_index {
+            index if index == directory_index => Ok(()),
+            index => sync_directory(&self.directories[index]),
+        }
     }
 
     /// Removes the bytes of the last segment from position `end` on.

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::mem;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -33,6 +32,9 @@ const MIN_SEGMENT_DURATION: Duration = Duration::from_secs(1);
 pub(crate) struct SyncWorker<'a> {
     journal: &'a Journal,
     config: &'a StoreConfig,
+    /// Called after each check that finds less than `min_free_bytes` on the first disk.
+    handle_low_space: &'a dyn Fn(),
+    segment_start: u64,
     file: Option<Box<dyn SegmentFile>>,
     file_length: u64,
     /// The length at which the current segment ends.
@@ -54,10 +56,17 @@ pub(crate) struct SyncWorker<'a> {
 
 impl<'a> SyncWorker<'a> {
     /// Runs until the journal is closed or a write fails.
-    pub fn run(journal: &'a Journal, config: &'a StoreConfig, count_pending_buckets: impl Fn() -> usize) {
+    pub fn run(
+        journal: &'a Journal,
+        config: &'a StoreConfig,
+        count_pending_buckets: impl Fn() -> usize,
+        handle_low_space: &'a dyn Fn(),
+    ) {
         let mut worker = Self {
             journal,
             config,
+            handle_low_space,
+            segment_start: 0,
             file: None,
             file_length: 0,
             segment_bytes: config.segment_bytes,
@@ -104,11 +113,9 @@ impl<'a> SyncWorker<'a> {
                 (self.spare_buffer, self.zeros) = Default::default();
                 journal.recent_batches.clear();
                 queue.is_idle = true;
-                if !journal.has_free_space.load(Ordering::Relaxed) {
-                    journal.work_available.wait_for(&mut queue, SYNC_INTERVAL);
+                // Another program may fill or free a disk.
+                if journal.work_available.wait_for(&mut queue, SYNC_INTERVAL).timed_out() {
                     MutexGuard::unlocked(&mut queue, || self.check_space());
-                } else {
-                    journal.work_available.wait(&mut queue);
                 }
                 queue.is_idle = false;
             }
@@ -137,16 +144,20 @@ impl<'a> SyncWorker<'a> {
     fn commit_batch(&mut self, batch: Arc<Batch>) -> io::Result<()> {
         let journal = self.journal;
         if batch.start == batch.segment_start {
-            (self.file, self.file_length, self.segment_start_time) = (None, 0, Instant::now());
-            self.directory_index = self.emptiest_directory_index;
-            journal.segments.add_segment(batch.segment_start, self.directory_index);
-            let share_bytes = journal.segments.count_bytes(batch.start) / SEGMENT_FRACTION;
-            self.segment_bytes = share_bytes.max(MIN_SEGMENT_BYTES).min(self.config.segment_bytes);
+            self.start_segment(batch.start, self.emptiest_directory_index);
         }
         self.mean_batch_bytes = (7 * self.mean_batch_bytes + (batch.get_end() - batch.start)) / 8;
+        let mut move_count = 0;
         // The batch is still in memory, so repeating the whole write is safe. Repeating a failed sync is not.
         while let Err(error) = self.write_batch(&batch) {
-            if !is_disk_full(&error) || journal.queue.lock().is_closing {
+            if !is_disk_full(&error) {
+                return Err(error);
+            }
+            if move_count + 1 < journal.segments.directories().len() && self.move_batch(&batch)? {
+                move_count += 1;
+                continue;
+            }
+            if journal.queue.lock().is_closing {
                 return Err(error);
             }
             if !journal.is_disk_full.swap(true, Ordering::Relaxed) {
@@ -154,6 +165,7 @@ impl<'a> SyncWorker<'a> {
                 journal.wake_blocked_threads();
             }
             std::thread::sleep(SYNC_INTERVAL);
+            move_count = 0;
         }
         journal.is_disk_full.store(false, Ordering::Relaxed);
         self.file.as_mut().expect("write_batch opens the file").sync()?;
@@ -174,14 +186,40 @@ impl<'a> SyncWorker<'a> {
         Ok(())
     }
 
+    fn start_segment(&mut self, start: u64, directory_index: usize) {
+        (self.file, self.file_length, self.segment_start_time) = (None, 0, Instant::now());
+        (self.segment_start, self.directory_index) = (start, directory_index);
+        self.journal.segments.add_segment(start, directory_index);
+        let share_bytes = self.journal.segments.count_bytes(start) / SEGMENT_FRACTION;
+        self.segment_bytes = share_bytes.max(MIN_SEGMENT_BYTES).min(self.config.segment_bytes);
+    }
+
+    /// Makes `batch` the start of a segment on the next disk that has space for it. Returns false if none has.
+    ///
+    /// Its checksums depend on its position, so that segment may lack an identity record. What the previous file holds of the
+    /// batch lies beyond that segment's end, where nothing reads it.
+    fn move_batch(&mut self, batch: &Batch) -> io::Result<bool> {
+        let spaces = self.journal.list_available_bytes(self.config);
+        let mut indexes = (1..spaces.len()).map(|offset| (self.directory_index + offset) % spaces.len());
+        let required_bytes = (batch.get_end() - batch.start).saturating_add(self.config.min_free_bytes / 4);
+        let Some(directory_index) = indexes.find(|&index| spaces[index] >= required_bytes) else { return Ok(false) };
+        if batch.start == self.segment_start {
+            self.journal.segments.remove_file(batch.start)?;
+        }
+        let open_batch = &mut self.journal.queue.lock().open_batch;
+        open_batch.segment_start = open_batch.segment_start.max(batch.start);
+        self.start_segment(batch.start, directory_index);
+        Ok(true)
+    }
+
     fn write_batch(&mut self, batch: &Batch) -> io::Result<()> {
         let segments = &self.journal.segments;
         let file = match &mut self.file {
             Some(file) => file,
-            None => self.file.insert(self.config.file_layer.create_segment(&segments.get_path(batch.segment_start))?),
+            None => self.file.insert(self.config.file_layer.create_segment(&segments.get_path(self.segment_start))?),
         };
-        file.write_at(batch.buffer.as_slice(), batch.start - batch.segment_start)?;
-        let end_offset = batch.get_end() - batch.segment_start;
+        file.write_at(batch.buffer.as_slice(), batch.start - self.segment_start)?;
+        let end_offset = batch.get_end() - self.segment_start;
         if end_offset <= self.file_length {
             return Ok(());
         }
@@ -203,19 +241,17 @@ impl<'a> SyncWorker<'a> {
     fn check_space(&mut self) {
         (self.space_check_time, self.space_check_position) = (Instant::now(), self.journal.get_end());
         let (journal, min_free_bytes) = (self.journal, self.config.min_free_bytes);
-        let read_space = |directory: &PathBuf| {
-            let available_bytes = self.config.file_layer.get_available_bytes(directory);
-            available_bytes.inspect_err(|error| tracing::warn!(%error, "cannot read the free space")).unwrap_or(0)
-        };
-        let spaces: Vec<u64> = journal.segments.directories().iter().map(read_space).collect();
+        let spaces = journal.list_available_bytes(self.config);
         self.emptiest_directory_index = (0..spaces.len()).max_by_key(|&index| spaces[index]).unwrap_or(0);
         // The first disk also holds the index, which grows after that disk has stopped taking segments.
         let has_free_space = spaces[self.emptiest_directory_index] >= min_free_bytes && spaces[0] >= min_free_bytes / 4;
         if has_free_space && spaces[self.directory_index] < min_free_bytes {
             journal.queue.lock().is_segment_ending = true;
         }
-        let has_reserved_space = spaces[self.directory_index] >= min_free_bytes / 2 && spaces[0] >= min_free_bytes / 8;
-        journal.has_reserved_space.store(has_free_space || has_reserved_space, Ordering::Relaxed);
+        let has_space =
+            |bytes: u64| has_free_space || (spaces[self.directory_index] >= bytes && spaces[0] >= bytes / 4);
+        journal.has_deletion_space.store(has_space(min_free_bytes / 4), Ordering::Relaxed);
+        journal.has_reserved_space.store(has_space(min_free_bytes / 2), Ordering::Relaxed);
         journal.has_free_space.store(has_free_space, Ordering::Relaxed);
         if !mem::replace(&mut self.is_space_low, !has_free_space) && !has_free_space {
             tracing::warn!(
@@ -224,6 +260,9 @@ impl<'a> SyncWorker<'a> {
                 "new entries are refused for lack of disk space: run `bucketlog provider prune`, or add a disk to \
                  extra_data_directories"
             );
+        }
+        if spaces[0] < min_free_bytes {
+            (self.handle_low_space)();
         }
         journal.available_bytes.store(spaces.into_iter().fold(0, u64::saturating_add), Ordering::Relaxed);
     }

@@ -263,3 +263,12 @@ fn long_range_of_small_entries_is_read_from_a_segment_and_from_its_compacted_fil
     assert!(store.get_statistics().journal_file_bytes < 1_600_000);
     bucket.verify(&store).unwrap();
 }
+
+#[test]
+fn scrub_pass_over_small_entries_takes_the_steps_that_its_size_predicts() {
+    let disk = TestDisk::new();
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    (0..10).for_each(|_| bucket.save(&mut store, &[100; 200]));
+    let (mut cursor, step_bytes) = (Default::default(), store.count_scrub_bytes() / 20);
+    assert!((0..21).any(|_| store.scrub_entries(&mut cursor, step_bytes).unwrap().is_pass_complete));
+}

@@ -22,6 +22,8 @@ pub struct Faults {
     pub available_bytes: Option<u64>,
     /// The directory whose disk has half of the required free space.
     pub full_disk: Option<PathBuf>,
+    /// The directory in which each write stores its first half and then fails, although free space is reported.
+    pub exhausted_disk: Option<PathBuf>,
 }
 
 /// Holds writes in memory until they are synced.
@@ -30,7 +32,8 @@ struct FaultLayer(Arc<Mutex<Faults>>);
 
 impl FileLayer for FaultLayer {
     fn create_segment(&self, path: &Path) -> io::Result<Box<dyn SegmentFile>> {
-        Ok(Box::new(FaultFile { file: DiskLayer.create_segment(path)?, faults: self.0.clone(), writes: Vec::new() }))
+        let (file, path) = (DiskLayer.create_segment(path)?, path.to_owned());
+        Ok(Box::new(FaultFile { file, path, faults: self.0.clone(), writes: Vec::new() }))
     }
 
     fn get_available_bytes(&self, directory: &Path) -> io::Result<u64> {
@@ -42,6 +45,7 @@ impl FileLayer for FaultLayer {
 
 struct FaultFile {
     file: Box<dyn SegmentFile>,
+    path: PathBuf,
     faults: Arc<Mutex<Faults>>,
     writes: Vec<(Vec<u8>, u64)>,
 }
@@ -50,6 +54,10 @@ impl SegmentFile for FaultFile {
     fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
         if let Some(kind) = self.faults.lock().unwrap().write_error {
             return Err(kind.into());
+        }
+        if self.faults.lock().unwrap().exhausted_disk.as_ref().is_some_and(|path| self.path.starts_with(path)) {
+            self.file.write_at(&bytes[..bytes.len() / 2], offset)?;
+            return Err(io::ErrorKind::StorageFull.into());
         }
         self.writes.push((bytes.to_vec(), offset));
         Ok(())

@@ -14,3 +14,4 @@ mod read_faults;
 mod replay;
 mod replay_model;
 mod runs;
+mod space;

@@ -1,11 +1,11 @@
-//! Makes reads fail with `EIO`, by replacing libc's `pread64` and `posix_fadvise` in this executable.
+//! Makes reads fail with `EIO` and writes with `ENOSPC`, by replacing functions of libc in this executable.
 #![allow(unsafe_code)]
 
 use std::ffi::{c_int, c_void};
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::RwLock;
+use std::sync::{Mutex, RwLock};
 
 use nix::libc;
 
@@ -69,4 +69,41 @@ extern "C" fn posix_fadvise(descriptor: c_int, offset: i64, length: i64, advice:
     // SAFETY: the call takes no pointer.
     let result = unsafe { libc::syscall(libc::SYS_fadvise64, descriptor, offset, length, advice) };
     if result == 0 { 0 } else { nix::errno::Errno::last_raw() }
+}
+
+/// Each directory in which `write` fails, and how often it has.
+static WRITE_FAULTS: Mutex<Vec<(PathBuf, usize)>> = Mutex::new(Vec::new());
+
+/// Until it is dropped, `write` fails for all files below a directory.
+pub struct WriteFault(PathBuf);
+
+impl WriteFault {
+    pub fn new(directory: &Path) -> Self {
+        let directory = directory.canonicalize().unwrap();
+        WRITE_FAULTS.lock().unwrap().push((directory.clone(), 0));
+        Self(directory)
+    }
+
+    pub fn count_failures(&self) -> usize {
+        WRITE_FAULTS.lock().unwrap().iter().filter(|(path, _)| *path == self.0).map(|(_, count)| count).sum()
+    }
+}
+
+impl Drop for WriteFault {
+    fn drop(&mut self) {
+        WRITE_FAULTS.lock().unwrap().retain(|(path, _)| *path != self.0);
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn write(descriptor: c_int, bytes: *const c_void, length: usize) -> isize {
+    for (path, count) in WRITE_FAULTS.lock().unwrap().iter_mut() {
+        if fs::read_link(format!("/proc/self/fd/{descriptor}")).is_ok_and(|actual| actual.starts_with(path)) {
+            *count += 1;
+            nix::errno::Errno::ENOSPC.set();
+            return -1;
+        }
+    }
+    // SAFETY: the arguments are the caller's.
+    unsafe { libc::syscall(libc::SYS_write, descriptor, bytes, length) as isize }
 }

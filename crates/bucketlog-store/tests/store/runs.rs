@@ -87,7 +87,7 @@ impl ModelBucket {
         for ((item, entry), deleted_by) in items.iter().zip(&self.entries).zip(list_deleting_sequences(&self.entries)) {
             let saved = store.prove_saved_entry(&self.id, &entry.header.id()).unwrap();
             if item.collapsed_run.is_some() {
-                assert!(saved.is_none() || self.has_deleted_log);
+                assert!(saved.is_none() || self.deleted_log_ids.contains(&entry.header.id()));
                 assert!(deleted_by.is_some() || entry.header.kind != EntryKind::Blob);
                 continue;
             }
@@ -294,4 +294,32 @@ fn only_policy_entries_and_renewals_are_permanent() {
         (measure_growth_per_period(true, false, 150), measure_growth_per_period(false, true, 150));
     println!("40 blobs leave {blob_bytes} bytes, a policy entry {policy_bytes} and a renewal {renewal_bytes}");
     assert!(blob_bytes < 40 && policy_bytes < 2100 && renewal_bytes < 450);
+}
+
+#[test]
+fn packed_entry_before_a_run_stays_provable_after_its_dispute_checkpoints_expire() {
+    let mut disk = TestDisk::without_flushes();
+    disk.config.min_deleted_bytes = 1;
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    // The write ID of entry 0 has no time, so it is never collapsed.
+    bucket.save(&mut store, &[8000]);
+    for _ in 0..2 {
+        store.seal_anchor().unwrap();
+        bucket.save_dated(&mut store, bucket.build_entries(&[8000; 40])).unwrap();
+    }
+    bucket.save_dated(&mut store, vec![bucket.build_deletion(0..41)]).unwrap();
+    store.compact_journal().unwrap();
+    // These blobs share a segment with the pack, so their deletion rewrites it.
+    let mut filler = ModelBucket::new(1);
+    filler.save(&mut store, &[500_000; 8]);
+    bucket.save_dated(&mut store, vec![bucket.build_deletion(41..81)]).unwrap();
+    assert!(bucket.vote_collapse(&mut store).unwrap());
+    bucket.commit_with_runs(&mut store).unwrap();
+    store.close();
+    disk.config.dispute_retention = Duration::ZERO;
+    let mut store = disk.open_store();
+    filler.delete(&mut store, 0..8).unwrap();
+    store.compact_journal().unwrap();
+    store.close();
+    assert!(bucket.verify_ranges(&disk.open_store(), 100) >= 80);
 }

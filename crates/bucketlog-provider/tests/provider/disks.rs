@@ -1,0 +1,114 @@
+//! Providers whose disks are full.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use bucketlog_proof::{Deletion, EntryKind};
+use bucketlog_store::{DiskLayer, FileLayer, SegmentFile};
+use tokio::net::TcpStream;
+
+use crate::bucket::Bucket;
+use crate::cluster::{Cluster, wait_until};
+
+const DISK_BYTES: u64 = 1 << 40;
+
+#[derive(Debug, Default)]
+struct DiskState {
+    is_quota_exceeded: AtomicBool,
+    failed_write_count: AtomicU64,
+    used_bytes: AtomicU64,
+}
+
+impl DiskState {
+    fn check_quota(&self) -> io::Result<()> {
+        if !self.is_quota_exceeded.load(Relaxed) {
+            return Ok(());
+        }
+        self.failed_write_count.fetch_add(1, Relaxed);
+        Err(io::ErrorKind::QuotaExceeded.into())
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct LimitedDisk(Arc<DiskState>);
+
+struct LimitedFile(Box<dyn SegmentFile>, Arc<DiskState>);
+
+impl FileLayer for LimitedDisk {
+    fn create_segment(&self, path: &Path) -> io::Result<Box<dyn SegmentFile>> {
+        Ok(Box::new(LimitedFile(DiskLayer.create_segment(path)?, self.0.clone())))
+    }
+
+    fn get_available_bytes(&self, _directory: &Path) -> io::Result<u64> {
+        Ok(DISK_BYTES - self.0.used_bytes.load(Relaxed))
+    }
+
+    /// The real layer creates a file for this.
+    fn get_write_alignment(&self, directory: &Path) -> io::Result<usize> {
+        self.0.check_quota().and_then(|()| DiskLayer.get_write_alignment(directory))
+    }
+}
+
+impl SegmentFile for LimitedFile {
+    fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.1.check_quota().and_then(|()| self.0.write_at(bytes, offset))
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+#[tokio::test]
+async fn provider_waits_for_disk_space_during_its_start_and_its_registration() {
+    for is_store_open in [false, true] {
+        let (mut cluster, disk) = (Cluster::new(), LimitedDisk::default());
+        cluster.configs[0].file_layer = Some(Arc::new(disk.clone()));
+        disk.0.is_quota_exceeded.store(!is_store_open, Relaxed);
+        cluster.spawn_provider(0);
+        if is_store_open {
+            wait_until("the store is open", async || TcpStream::connect(cluster.configs[0].listen_address).await.ok())
+                .await;
+            disk.0.is_quota_exceeded.store(true, Relaxed);
+        }
+        cluster.start_ledger();
+        wait_until("the provider is registered", async || {
+            let entry = cluster.ledger.get_provider(cluster.keys[0].public_key()).await.unwrap();
+            (entry.is_some() || !is_store_open).then_some(())
+        })
+        .await;
+        let expected_count = disk.0.failed_write_count.load(Relaxed) + 4;
+        let has_retried = async || (disk.0.failed_write_count.load(Relaxed) >= expected_count).then_some(());
+        wait_until("the write is repeated", has_retried).await;
+        disk.0.is_quota_exceeded.store(false, Relaxed);
+        wait_until("the provider is ready", async || cluster.is_ready(0).await.then_some(())).await;
+    }
+}
+
+#[tokio::test]
+async fn disks_that_refuse_blobs_still_save_a_deletion() {
+    let (mut cluster, disk, min_free_bytes) = (Cluster::new(), LimitedDisk::default(), 1 << 30);
+    for config in &mut cluster.configs {
+        config.file_layer = Some(Arc::new(disk.clone()));
+        config.min_free_bytes = Some(min_free_bytes);
+    }
+    cluster.start_all().await;
+    let (bucket, client) = (Bucket::create(&cluster).await, cluster.connect_provider(0));
+    bucket.append_blob(&client, "first").await;
+    for index in 0..3 {
+        cluster.wait_for_metric(index, "entries", 1).await;
+    }
+    // Accepted blobs have used up their part of the reserve.
+    let free_bytes = min_free_bytes / 3;
+    disk.0.used_bytes.store(DISK_BYTES - free_bytes, Relaxed);
+    for index in 0..3 {
+        cluster.wait_for_metric(index, "disk_available_bytes", free_bytes).await;
+    }
+    bucket.try_append(&client, &bucket.sign_blob("second")).await.unwrap_err();
+    let deletion = Deletion::split_ranges(std::iter::once(0..1)).remove(0);
+    let entry = bucket.sign_entry(&bucket.owner, EntryKind::Delete, deletion.to_blob());
+    assert_eq!(bucket.try_append(&client, &entry).await.unwrap(), 1);
+}

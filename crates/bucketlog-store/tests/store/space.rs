@@ -1,0 +1,135 @@
+//! Disks that run out of space.
+
+use std::fs;
+use std::path::Path;
+
+use bucketlog_protocol::Storage;
+use bucketlog_store::Store;
+
+use crate::disk::{TestDisk, wait_until};
+use crate::model::{ModelBucket, fill_buckets, verify_buckets};
+use crate::read_faults::WriteFault;
+
+#[test]
+fn idle_store_notices_that_its_disk_has_filled() {
+    let disk = TestDisk::new();
+    let store = disk.open_store();
+    // The last batch is the empty one. Its own check of the free space may still be to come.
+    wait_until(|| store.get_statistics().unsynced_bytes == 0 && store.get_statistics().sync_count >= 2);
+    for _ in 0..2 {
+        disk.lock_faults().available_bytes = Some(0);
+        wait_until(|| !store.has_capacity());
+        disk.lock_faults().available_bytes = None;
+        wait_until(|| store.has_capacity());
+    }
+}
+
+#[test]
+fn batch_that_does_not_fit_its_disk_continues_on_another() {
+    // With the smaller size, each batch starts a segment.
+    for segment_bytes in [1 << 30, 8 << 10] {
+        let mut disk = TestDisk::new();
+        (disk.config.segment_bytes, disk.config.zero_fill_bytes) = (segment_bytes, 0);
+        let second = disk.add_disk("second");
+        let mut store = disk.open_store();
+        let mut buckets = fill_buckets(&mut store, 2, 2);
+        for exhausted_disk in [&second, &disk.config.directory, &second] {
+            disk.lock_faults().exhausted_disk = Some(exhausted_disk.clone());
+            for _ in 0..2 {
+                buckets.iter_mut().for_each(|bucket| bucket.save(&mut store, &[20_000]));
+                store.sync_journal().unwrap();
+            }
+            verify_buckets(&buckets, &store).unwrap();
+        }
+        disk.cut_power(&store);
+        let store = disk.open_store();
+        verify_buckets(&buckets, &store).unwrap();
+        let store = disk.reopen_without_index(store);
+        assert!(!store.has_lost_state());
+        verify_buckets(&buckets, &store).unwrap();
+    }
+}
+
+#[test]
+fn segments_leave_the_disk_of_the_index_when_it_fills() {
+    let mut disk = TestDisk::new();
+    let buckets = fill_buckets(&mut disk.open_store(), 4, 30);
+    disk.add_disk("second");
+    let store = disk.open_store();
+    let (journal_path, old_files) = (disk.get_path("journal"), disk.back_up("journal"));
+    disk.lock_faults().full_disk = Some(disk.config.directory.clone());
+    wait_until(|| fs::read_dir(&journal_path).unwrap().next().is_none());
+    verify_buckets(&buckets, &store).unwrap();
+    let store = disk.reopen_without_index(store);
+    assert!(!store.has_lost_state());
+    verify_buckets(&buckets, &store).unwrap();
+    store.close();
+    // A crash can leave the files on both disks.
+    old_files.restore();
+    let store = disk.reopen_without_index(disk.open_store());
+    assert!(!store.has_lost_state());
+    verify_buckets(&buckets, &store).unwrap();
+}
+
+#[test]
+fn full_disk_frees_deleted_blobs_below_a_fifth_of_the_journal() {
+    let mut disk = TestDisk::new();
+    (disk.config.segment_bytes, disk.config.min_deleted_bytes) = (1 << 20, 100_000);
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    for _ in 0..30 {
+        bucket.save(&mut store, &[200_000]);
+        store.sync_journal().unwrap();
+    }
+    bucket.delete(&mut store, 3..4).unwrap();
+    store.compact_journal().unwrap();
+    assert_eq!(store.get_statistics().compacted_bytes, 0);
+    // The segment's remaining records would not fit.
+    disk.lock_faults().available_bytes = Some(500_000);
+    store.compact_journal().unwrap();
+    assert_eq!(store.get_statistics().compacted_bytes, 0);
+    disk.lock_faults().available_bytes = Some(disk.config.min_free_bytes - 1);
+    wait_until(|| store.get_statistics().compacted_bytes > 0);
+    assert!(!disk.contains_pattern(&bucket.entries[3].blob[..32]));
+    bucket.verify(&store).unwrap();
+}
+
+fn count_files(path: &Path) -> usize {
+    fs::read_dir(path).unwrap().count()
+}
+
+fn save_until(store: &mut Store, bucket: &mut ModelBucket, mut is_done: impl FnMut() -> bool) {
+    wait_until(|| {
+        bucket.save(store, &[10; 20]);
+        store.sync_journal().unwrap();
+        is_done()
+    });
+}
+
+#[test]
+fn index_merge_waits_until_its_output_fits() {
+    let mut disk = TestDisk::new();
+    disk.config.memtable_bytes = 4 << 10;
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    disk.lock_faults().available_bytes = Some(disk.config.min_free_bytes / 2 + 1000);
+    // The 16th flush would start a merge, and the 49th stops writes.
+    let tables_path = disk.get_path("index/tables");
+    save_until(&mut store, &mut bucket, || count_files(&tables_path) > 50);
+    disk.lock_faults().available_bytes = None;
+    wait_until(|| count_files(&tables_path) < 16 && store.has_capacity());
+    bucket.verify(&store).unwrap();
+}
+
+#[test]
+fn flush_that_finds_the_disk_full_leaves_no_table() {
+    let disk = TestDisk::new();
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    let tables_path = disk.get_path("index/tables");
+    let fault = WriteFault::new(&tables_path);
+    save_until(&mut store, &mut bucket, || fault.count_failures() > 0);
+    drop(fault);
+    wait_until(|| store.get_statistics().index_bytes > 0);
+    assert!(!tables_path.join("0").exists());
+    bucket.verify(&store).unwrap();
+    store.close();
+    bucket.verify(&disk.open_store()).unwrap();
+}

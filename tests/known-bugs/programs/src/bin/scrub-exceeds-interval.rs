@@ -1,1 +1,0 @@
-added-disk-stays-unusable.rs
