@@ -155,11 +155,12 @@ impl<S: Store> Ledger<S> {
     ///
     /// After an error the store holds part of the command's writes, and must be discarded.
     pub fn apply(&mut self, command: &Command, timestamp_ms: u64) -> Result<Applied, StoreError> {
+        let previous_uptime_ms = self.summary.clock.uptime_ms;
         self.advance_clock(timestamp_ms);
         let liveness = self.get_liveness(command);
         let result = split_error(self.execute_command(command))?;
         self.start_due_recovery(command, liveness)?;
-        self.expire_heartbeats()?;
+        self.expire_heartbeats(previous_uptime_ms)?;
         self.handle_due_deadlines()?;
         self.index_memberships();
         self.advance_repairs()?;

@@ -12,12 +12,15 @@ use super::allowances::Allowance;
 use super::standing::{Demotion, Standing};
 use super::store::{Table, TableId};
 use super::{
-    ApplyError, Audience, Clock, Ledger, Outcome, ProviderEntry, Rejection, Store, StoreError, VerifiedRegistration,
-    View,
+    ApplyError, Audience, Clock, Ledger, Outcome, ProviderEntry, Rejection, RulesVersion, Store, StoreError,
+    VerifiedRegistration, View,
 };
 
 /// The ledger uptime without an anchor or heartbeat after which a provider is offline.
 pub const HEARTBEAT_TIMEOUT_MS: u64 = 5_000;
+/// The silence that counts as an outage. A restart of 5 s also has the second since the previous heartbeat, and the
+/// time to commit the next one.
+const MIN_OUTAGE_MS: u64 = HEARTBEAT_TIMEOUT_MS + 1_500;
 /// The most registered providers.
 pub const MAX_PROVIDER_COUNT: usize = 4096;
 /// The registry never shrinks, so each further provider costs its operator a fee.
@@ -156,16 +159,27 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
-    /// Marks as offline each provider whose last heartbeat is older than [`HEARTBEAT_TIMEOUT_MS`].
-    pub(super) fn expire_heartbeats(&mut self) -> Result<(), StoreError> {
+    /// Marks as offline each provider whose last heartbeat is older than [`HEARTBEAT_TIMEOUT_MS`], and counts the
+    /// outages that began since `previous_uptime_ms`.
+    pub(super) fn expire_heartbeats(&mut self, previous_uptime_ms: u64) -> Result<(), StoreError> {
         let Some(cutoff_ms) = self.summary.clock.uptime_ms.checked_sub(HEARTBEAT_TIMEOUT_MS) else { return Ok(()) };
         let is_expired = |row: &&ProviderRow| !row.is_offline && row.heartbeat_uptime_ms < cutoff_ms;
         let providers: Vec<_> = self.providers.values().filter(is_expired).map(|row| row.record.provider).collect();
         for provider in providers {
             self.update_provider_row(&provider, |row| row.is_offline = true);
+        }
+        let (period_ms, min_outage_ms) = (previous_uptime_ms..self.summary.clock.uptime_ms, self.get_min_outage_ms());
+        let has_new_outage = |row: &&ProviderRow| period_ms.contains(&(row.heartbeat_uptime_ms + min_outage_ms));
+        let providers: Vec<_> = self.providers.values().filter(has_new_outage).map(|row| row.record.provider).collect();
+        for provider in providers {
             self.update_track_record(&provider, |record| record.outage_count += 1)?;
         }
         Ok(())
+    }
+
+    /// Returns the silence beyond which a provider's outage is recorded.
+    pub(super) fn get_min_outage_ms(&self) -> u64 {
+        if self.summary.rules >= RulesVersion::V3 { MIN_OUTAGE_MS } else { HEARTBEAT_TIMEOUT_MS }
     }
 
     /// Applies `update` to a registered provider's row, and appends a record if its status changes.

@@ -218,7 +218,7 @@ pub struct Finances {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct TrackRecord {
     pub registered_at_ms: u64,
-    /// The times that the ledger marked the provider as offline.
+    /// The times that the provider was silent for over 6.5 s, or 5 s before version 3 of the rules.
     pub outage_count: u64,
     /// The verdicts against the provider. Under version 1 of the rules, only those with a penalty were counted.
     pub verdict_count: u64,

@@ -108,3 +108,27 @@ fn two_nodes_move_to_new_addresses_without_a_restart_of_the_others() {
     }
     check_ledger(&cluster, &owner);
 }
+
+#[test]
+fn a_provider_whose_registration_was_lost_serves_after_the_loss_is_accepted() {
+    let (cluster, owner) = start_cluster();
+    cluster.kill_node("ledger-3");
+    cluster.kill_node("ledger-4");
+    let [replaced, stopped, _] = owner.primaries.each_ref().map(String::as_str);
+    restart_nodes(&cluster, &[replaced], 1);
+    let node = cluster.cluster.get_node(replaced).unwrap();
+    wait_until("the provider has registered", || (block_on(node.check_health()) == Health::Ready).then_some(()));
+    owner.user.append_blob(b"lost incarnation");
+    let get_incarnations = || {
+        let listing = owner.user.get_json(&["providers"]);
+        let providers = listing["providers"].as_array().unwrap().iter();
+        providers.map(|item| item["incarnation"].as_u64().unwrap()).max()
+    };
+    assert_eq!(get_incarnations(), Some(2));
+    restart_nodes(&cluster, &["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"], 3);
+    owner.user.get_stdout(&["ledger", "resume", "--config", &get_config_file(&cluster), "--accept-data-loss"], b"");
+    wait_until("the provider has registered again", || (get_incarnations() == Some(2)).then_some(()));
+    owner.user.append_blob(b"three primaries");
+    cluster.kill_node(stopped);
+    owner.user.append_blob(b"two primaries");
+}

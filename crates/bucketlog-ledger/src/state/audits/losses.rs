@@ -280,7 +280,7 @@ impl<S: Store> Ledger<S> {
             return Ok(());
         }
         let silence_ms = current.heartbeat_uptime_ms - previous.heartbeat_uptime_ms;
-        if silence_ms > HEARTBEAT_TIMEOUT_MS {
+        if silence_ms > self.get_min_outage_ms() {
             self.count_downtime(&current.provider, silence_ms)?;
         }
         if previous.boot_id.is_some() && current.boot_id != previous.boot_id {
