@@ -10,6 +10,8 @@ Status: open. Rank 3. Promises: U1, E7.
 **Cause.** Peer messages changed without a new `Hello::V1` or `LINK_PROTOCOL` version. The ledger accepts both releases, so
 `fail_challenge` sees no partition and counts each verdict.
 
-**Fix.** None has been attempted yet.
+**Fix.** None has been attempted yet. Only an upgrade from `678d78e` is affected: the script passes with `d96856e` as the old
+release. A fix needs the ledger to know each provider's release, and to cancel the verdicts that depend on a peer of another one
+for a bounded time.
 
 **Test.** [An expected failure](../../tests/known-bugs/3-ledger/first-upgraded-provider-avoided.py).
