@@ -223,9 +223,24 @@ pub(in crate::files) fn replace_file(
 /// Returns true if the item with `content_id` is no longer at `staged_path`, or is linked at `path`. A directory is never
 /// exchanged.
 pub(in crate::files) fn is_installed(staged_path: &Path, path: &Path, content_id: ContentId) -> io::Result<bool> {
-    let read_id = |path: &Path| path.symlink_metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()));
-    Ok(read_id(path).is_some_and(|id| Some(id) == read_id(staged_path))
+    Ok(read_inode(path).is_some_and(|inode| Some(inode) == read_inode(staged_path))
         || read_node(staged_path)?.is_none_or(|node| !node.is_directory() && node.content.compute_id() != content_id))
+}
+
+/// Gives `path` back to the file that [`replace_file`] has displaced without installing `staged_path`, if there is one.
+/// Returns false if the user has created another item there meanwhile.
+pub(in crate::files) fn undo_displacement(staged_path: &Path, path: &Path) -> io::Result<bool> {
+    let displaced_path = staged_path.with_extension(DISPLACED_EXTENSION);
+    match read_inode(&displaced_path) {
+        Some(inode) if Some(inode) != read_inode(path) && open_parent(path).is_ok() => {
+            install_item(&displaced_path, path)
+        }
+        _ => Ok(true),
+    }
+}
+
+fn read_inode(path: &Path) -> Option<(u64, u64)> {
+    path.symlink_metadata().ok().map(|metadata| (metadata.dev(), metadata.ino()))
 }
 
 fn generate_subdirectory_name() -> String {

@@ -16,7 +16,9 @@ pub(super) use self::disk::{
     rename_to_copy, restore_mode, set_mode, set_modified,
 };
 pub use self::displace::LocalCopy;
-pub(super) use self::displace::{Displacer, Replacement, begin_replacements, is_installed, replace_file};
+pub(super) use self::displace::{
+    Displacer, Replacement, begin_replacements, is_installed, replace_file, undo_displacement,
+};
 pub(super) use self::identity::{
     DirectoryId, Fingerprint, is_alias, is_same_time, is_within_resolution, read_change_time, read_clock,
 };

@@ -82,7 +82,7 @@ impl Pass {
                 state.save()?;
                 std::fs::remove_file(&path).ok();
             }
-            let pending_paths = state.recover_downloads()?;
+            let pending_paths = state.recover_downloads(true)?;
             let scan_directory = || {
                 LocalTree::scan(
                     &mapping,

@@ -25,7 +25,7 @@ use crate::files::error::{IoContext, Result};
 use crate::files::local::{
     Fingerprint, LocalItem, OWNER_ACCESS, StagedFile, StagingDirectory, UnflushedPaths, create_chunkless_item,
     install_item, is_alias, is_installed, is_temporary_name, is_unchanged, is_within_resolution, read_clock,
-    rename_to_copy, replace_file, restore_mode, set_mode, set_modified,
+    rename_to_copy, replace_file, restore_mode, set_mode, set_modified, undo_displacement,
 };
 use crate::files::record::MODE_MASK;
 use crate::files::vault::Shared;
@@ -69,8 +69,8 @@ impl Pass {
 
 impl SyncState {
     /// Undoes the temporary modes of a killed pass, and ends the intents whose staging directory exists. Returns the
-    /// staged paths of those intents.
-    pub fn recover_downloads(&mut self) -> Result<Vec<PathBuf>> {
+    /// staged paths of those intents. If it `precedes_scan`, it also returns the displaced files.
+    pub fn recover_downloads(&mut self, precedes_scan: bool) -> Result<Vec<PathBuf>> {
         let (mut bases, mut pending_paths) = (Vec::new(), Vec::new());
         for (path, state) in self.tree.walk_tree(&VaultPath::default()) {
             let Some(Intent::Download { base, staged_path }) = state.intent.as_deref() else { continue };
@@ -78,7 +78,16 @@ impl SyncState {
             if staged_path.parent().is_some_and(Path::is_dir) {
                 let local_path = self.root.mapping.to_local(path);
                 let is_renamed = is_installed(&staged_path, &local_path, base.content_id).with_path(&staged_path)?;
-                bases.push((path.clone(), if is_renamed { Some(base.clone()) } else { state.base.clone() }));
+                let base = match is_renamed {
+                    true => Some(base.clone()),
+                    false
+                        if precedes_scan && !undo_displacement(&staged_path, &local_path).with_path(&local_path)? =>
+                    {
+                        None
+                    }
+                    false => state.base.clone(),
+                };
+                bases.push((path.clone(), base));
                 pending_paths.push(staged_path);
             }
         }
@@ -310,6 +319,10 @@ impl Trees {
                 Some(Ok(false)) => self.fail_local_path(path, io::Error::other(SkipReason::Changing.to_string())),
                 Some(Err(error)) => self.fail_local_path(path, error),
                 None => {}
+            }
+            // An item that was created between the two renames does not derive from the displaced one.
+            if !undo_displacement(&download.file.path, &local_path).with_path(&local_path)? {
+                self.state.tree.set_base(path, None);
             }
             self.state.tree.set_cache(path, None);
             self.state.tree.set_intent(path, None);

@@ -200,7 +200,7 @@ impl SyncState {
                 continue;
             }
             nested.leave_enclosing_state(store)?;
-            nested.recover_downloads()?;
+            nested.recover_downloads(false)?;
             nested.save()?;
             // In version 2, a command on any path raised the first unsynced version of all others.
             let get_progress = |tree: &SyncedTree| {

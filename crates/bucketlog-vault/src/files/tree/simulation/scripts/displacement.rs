@@ -195,3 +195,40 @@ fn file_that_is_linked_before_a_kill_stays_deleted() {
         }
     }
 }
+
+/// Returns devices of which device 1 was killed after it had displaced `directory/note`, and before it replaced it.
+fn kill_between_renames(prepare: impl Fn(&Devices)) -> Devices {
+    let kill_pass = |step_count| {
+        let devices = create_devices(false, true);
+        prepare(&devices);
+        assert!(run_with_action(&devices, step_count, |machine| machine.is_killed.set(true)));
+        Some(devices).filter(|devices| !devices.get_path(1, "directory/note").exists())
+    };
+    (0..).find_map(kill_pass).unwrap()
+}
+
+#[test]
+fn file_that_is_created_between_two_renames_is_no_edit_of_the_displaced_one() {
+    let devices = kill_between_renames(|devices| {
+        devices.run_passes(&[1]);
+        devices.write_file(1, "directory/note", "displaced");
+        devices.write_file(0, "directory/note", "other");
+        devices.run_passes(&[1, 0]);
+        devices.machine.time.update(|time| time + Duration::from_secs(10));
+    });
+    devices.write_file(1, "directory/note", "created");
+    devices.run_passes(&[1, 0]);
+    assert_eq!(devices.list_texts(0, ""), ["created", "displaced", "other"]);
+}
+
+#[test]
+fn displaced_file_keeps_its_base_during_a_put_or_a_nested_sync() {
+    for program in [Program::Put, Program::SyncPath("directory".into())] {
+        let devices = kill_between_renames(|_| {});
+        fs::remove_file(devices.get_path(0, "directory/note")).unwrap();
+        devices.run_passes(&[0]);
+        devices.start_pass(1).continue_with(program).run_steps(ALL_MESSAGES).unwrap().unwrap();
+        devices.run_passes(&[1, 0]);
+        assert_eq!(devices.list_texts(0, ""), [""; 0]);
+    }
+}
