@@ -14,7 +14,8 @@ use super::packs::{Pack, PackBuilder, group_chunks};
 use super::record::Operation;
 use super::source::collect_ranges;
 use super::vault::Shared;
-use super::{Vault, VaultPath};
+use super::writer::PART_BYTES;
+use super::{StoredEntry, Vault, VaultPath};
 
 /// The most ranges that one record closes. Such a record is small enough for a bucket that has reached its quota.
 const MAX_CLOSED_RANGES_PER_RECORD: usize = 1024;
@@ -277,7 +278,10 @@ impl Vault {
 
     /// Reads `sequences`, and returns the packs and pages among them, and with `includes_parts` the parts.
     async fn select_data_entries(&self, sequences: RangeSet<u64>, includes_parts: bool) -> Result<RangeSet<u64>> {
-        let mut selected = RangeSet::new();
+        let (mut selected, keyring) = (RangeSet::new(), self.0.state.read().keyring.clone());
+        let is_collectable_part = |entry: &StoredEntry| {
+            keyring.decrypt_entry(entry.sequence, &entry.blob).is_ok_and(|(_, body)| body.len() <= PART_BYTES)
+        };
         let mut entries = stream::iter(sequences)
             .flat_map_unordered(READ_CONCURRENCY, |range| self.0.log.read_entries(range))
             .boxed();
@@ -285,7 +289,7 @@ impl Vault {
             let range = entry.sequence..entry.sequence + 1;
             match self.0.initial_keyring.open_header(&entry.blob).map(|header| header.body_kind) {
                 Some(BodyKind::Pack | BodyKind::Page) => selected.insert(range),
-                Some(BodyKind::Part) if includes_parts => selected.insert(range),
+                Some(BodyKind::Part) if includes_parts && is_collectable_part(&entry) => selected.insert(range),
                 None if entry.blob.is_empty() => self.0.state.write().catalog.chunks.mark_deleted(range),
                 _ => {}
             }

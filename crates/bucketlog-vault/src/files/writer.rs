@@ -20,6 +20,10 @@ use super::replica::Replica;
 use super::vault::Shared;
 use super::{Author, LogHead, StoredEntry, Timestamp, Vault};
 
+/// The length of a record's parts. Those of [`PACK_BYTES`] are from programs that do not repeat a record whose parts
+/// were closed, so no collection closes them.
+pub(super) const PART_BYTES: usize = PACK_BYTES - 1;
+
 /// The start of a request after which the replica had every policy entry that was saved before.
 #[derive(Clone, Copy)]
 pub(super) struct KeyConfirmation {
@@ -161,7 +165,7 @@ impl Vault {
             Ok(compress_bytes(&bytes))
         };
         let frame = self.run_blocking(compress_record).await?;
-        let mut pieces = frame.chunks(PACK_BYTES);
+        let mut pieces = frame.chunks(PART_BYTES);
         let last_piece = pieces.next_back().expect("a compression frame is not empty");
         let mut parts = Vec::new();
         for piece in pieces {

@@ -3,7 +3,7 @@
 use bucketlog_proof::{Policy, encode};
 use bucketlog_vault::files::{Author, Content, EditId, EntryLog, GarbageOptions, Node, Timestamp, VaultPath};
 use bucketlog_vault::{Keys, RecoveryPhrase};
-use bucketlog_vault_core::envelope::{BodyKind, Link, compress_bytes};
+use bucketlog_vault_core::envelope::{BodyKind, Link, PACK_BYTES, compress_bytes};
 use bucketlog_vault_core::keyring::Keyring;
 use bucketlog_vault_core::record::{
     Compaction, Operation, OutlinePage, PageReference, Record, RecordOutline, Snapshot, hash_chunk,
@@ -384,4 +384,16 @@ async fn edit_that_has_not_seen_the_edit_table_dropped_applies_in_its_first_reco
     let sequence = bucket.entries.lock().len() as u64;
     flush_queue(&laptop).await;
     assert_eq!(laptop.vault.read_versioned_file(&parse_path("note"), None).await.unwrap().1.number, sequence);
+}
+
+/// Release d96856e writes such parts, and would report their record as saved although they are closed.
+#[tokio::test]
+async fn collection_keeps_an_unlisted_part_of_full_length() {
+    let bucket = TestBucket::new();
+    let ([guest], owner) = (Guest::invite(&bucket).await, bucket.open_device().await);
+    save_note(&owner, "text").await;
+    let (keyring, body) = (guest.load_keyring(&bucket), generate_bytes(PACK_BYTES));
+    let part = guest.append_entry(&keyring, Link::default(), BodyKind::Part, &body).await;
+    owner.vault.collect_garbage(&GarbageOptions { includes_unfinished: true, ..Default::default() }).await.unwrap();
+    assert!(!bucket.entries.lock()[part as usize].blob.is_empty());
 }
