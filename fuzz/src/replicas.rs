@@ -136,6 +136,7 @@ impl<S: Storage> Replicas<S> {
             | Output::RoundReached { .. }
             | Output::Locate(_)
             | Output::Migrate(_)
+            | Output::Claim(_)
             | Output::Committed { .. } => {}
         }
         Ok(())
