@@ -1,4 +1,4 @@
-# Two full primaries refuse deletions and revocations
+# Two full primaries refuse `rm`
 
 Status: open. Rank 3. Promises: F19, D6, W9.
 
@@ -9,11 +9,9 @@ Status: open. Rank 3. Promises: F19, D6, W9.
 **Cause.** `has_reserve` applies one threshold to all entry kinds, so blobs leave no reserve for delete and policy entries.
 
 **Fix.** Partial. Delete, policy and collapse entries may now use the free space down to a quarter of `min_free_bytes`, which
-`disks_that_refuse_blobs_still_save_a_deletion` tests. That is not enough for this case:
-
-- `rm` and `revoke` write a blob first.
-- The primary with free space has voted for an upload that its peers refuse. Its queue holds that blob, and no entry may overtake it.
-- A primary below `min_free_bytes` does not catch up.
+`disks_that_refuse_blobs_still_save_a_deletion` tests. In the script, `revoke` now succeeds and the guest loses its access. `rm`
+still fails, because it writes a blob first. A primary below `min_free_bytes` also does not catch up, so one that has missed a round
+learns of no deletion.
 
 **Failed attempts.** Admitting small blobs to that reserve was rejected before it was built. Small writes would exhaust it, and a
 small blob could overtake a refused large one of its batch. A primary should instead learn that both peers are full, and refuse blobs

@@ -10,6 +10,7 @@ provider can then exit at the bucket's next write, after every restart.
 **Cause.** `correct_record` accepts a body by its CRC alone, and nothing verifies a corrected checkpoint against the log or its
 signatures.
 
-**Fix.** None has been attempted yet.
+**Fix.** None has been attempted yet. Comparing a corrected checkpoint with the log would pass the script, but leave the policy,
+the limits and the signatures of the same record unchecked. A correction needs a second, independent checksum, and so a new format.
 
 **Test.** [An expected failure](../../tests/known-bugs/3-store/known-miscorrected-record-stops-provider.py).

@@ -8,6 +8,7 @@ use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_protocol::{LogReader, StorageError};
 use bucketlog_store::Store;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::audit::{self, RepairMode};
@@ -29,6 +30,7 @@ pub(crate) struct Reader {
     pub peer_threads: ReadThreads,
     pub challenge_threads: ReadThreads,
     pub background_threads: ReadThreads,
+    repair_lock: Mutex<()>,
 }
 
 impl Default for Reader {
@@ -39,6 +41,7 @@ impl Default for Reader {
             peer_threads: create_threads(PEER_THREAD_COUNT),
             challenge_threads: create_threads(CHALLENGE_THREAD_COUNT),
             background_threads: create_threads(BACKGROUND_THREAD_COUNT),
+            repair_lock: Mutex::default(),
         }
     }
 }
@@ -137,10 +140,20 @@ impl ReadThreads {
         let primaries = self.read_bucket(session, bucket, |_, state| Ok(state.info.record.primaries)).await?;
         for peer in primaries.0.iter().filter(|primary| **primary != session.id()) {
             let Some(entry) = peer::fetch_entry(session, peer, bucket, sequence).await else { continue };
-            let store = session.store.clone();
-            if run_blocking(move || store.repair_entry(&bucket, sequence, &entry)).await? {
-                tracing::warn!(%bucket, sequence, %peer, "repaired a damaged entry");
-                session.counters.repaired_entries.add(1);
+            let (session, peer) = (session.clone(), *peer);
+            let replace_entry = move || {
+                let _repair_lock = session.reader.repair_lock.lock();
+                // A concurrent read or the scrub may have repaired the entry already. A hook only simulates damage.
+                let is_damaged = session.node.config.blob_hook.is_some()
+                    || session.store.read_entries(&bucket, sequence..sequence + 1, 0).is_err();
+                let is_replaced = session.store.repair_entry(&bucket, sequence, &entry)?;
+                if is_replaced && is_damaged {
+                    tracing::warn!(%bucket, sequence, %peer, "repaired a damaged entry");
+                    session.counters.repaired_entries.add(1);
+                }
+                Ok::<_, StorageError>(is_replaced)
+            };
+            if run_blocking(replace_entry).await? {
                 return Ok(true);
             }
         }

@@ -48,6 +48,10 @@ impl Store {
             {
                 let Some(row) = row.as_row().filter(|row| !row.blob.is_deletable) else { continue };
                 let stored = self.shared.read_intact_entries(&[row])?.pop();
+                if stored.is_none() {
+                    // The repair of a damaged entry restores its runs. One that the disk fails to read may never need a repair.
+                    self.shared.journal.read_bytes(row.location)?;
+                }
                 for bounds in stored.and_then(|stored| Collapse::from_entry(&stored.entry)).unwrap_or_default().runs {
                     ignore_damage(self.restore_run(bucket, bounds, sequence))?;
                 }

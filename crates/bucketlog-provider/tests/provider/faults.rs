@@ -240,6 +240,19 @@ async fn damaged_entry_is_repaired_from_a_peer() {
 }
 
 #[tokio::test]
+async fn concurrent_repairs_of_one_entry_are_counted_once() {
+    let cluster = Cluster::start().await;
+    let (bucket, client) = (Bucket::create(&cluster).await, cluster.connect_provider(0));
+    let blob = vec![1; 1000];
+    bucket.append_blob(&client, blob.clone()).await;
+    damage_blob(&cluster, 0, &blob).await;
+    for blobs in futures::future::join_all((0..16).map(|_| bucket.read_blobs(&client, 1))).await {
+        assert_eq!(blobs, [&blob[..]]);
+    }
+    assert_eq!(cluster.get_metric(0, "repaired_entries_total").await, Some(1));
+}
+
+#[tokio::test]
 async fn provider_moves_to_a_new_address() {
     let mut cluster = Cluster::start().await;
     let bucket = Bucket::create(&cluster).await;

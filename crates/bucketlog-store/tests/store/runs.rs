@@ -12,9 +12,10 @@ use bucketlog_store::Store;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::disk::TestDisk;
+use crate::disk::{TestDisk, wait_until};
 use crate::model::{ModelBucket, list_deleting_sequences};
 use crate::random_operations::run_seeds;
+use crate::read_faults::ReadFault;
 
 /// The model's checkpoints have no real signatures.
 struct AcceptingVerifier;
@@ -322,4 +323,26 @@ fn packed_entry_before_a_run_stays_provable_after_its_dispute_checkpoints_expire
     store.compact_journal().unwrap();
     store.close();
     assert!(bucket.verify_ranges(&disk.open_store(), 100) >= 80);
+}
+
+#[test]
+fn start_with_lost_state_does_not_skip_an_unreadable_collapse_entry() {
+    let mut disk = TestDisk::without_flushes();
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    bucket.save_dated(&mut store, bucket.build_entries(&[100; 40])).unwrap();
+    bucket.save_dated(&mut store, vec![bucket.build_deletion(0..40)]).unwrap();
+    assert!(bucket.vote_collapse(&mut store).unwrap());
+    let offset = bucket.staged.as_ref().unwrap().0.position as usize;
+    bucket.commit_with_runs(&mut store).unwrap();
+    store.report_lost_state().unwrap();
+    store.close();
+    // After a flush, the replay no longer reads the first segment.
+    disk.config.memtable_bytes = 16;
+    let store = disk.open_store();
+    wait_until(|| store.get_statistics().index_bytes > 0);
+    store.close();
+    let fault = ReadFault::for_block(&disk.list_segments()[0], offset);
+    Store::open(disk.config.clone()).unwrap_err();
+    drop(fault);
+    assert_eq!(bucket.verify_ranges(&disk.open_store(), 100), 41);
 }

@@ -1,0 +1,21 @@
+# Suspected faults of the provider's store
+
+| Lead | Result |
+|---|---|
+| Replay revives abandoned updates after a damaged pack, a lost deletion or a passing read error | Not reproduced. `replay_matches_the_running_store_*` damages random records and injects read errors, and passed with `STORE_TEST_SEEDS=24`. |
+| `ENOSPC` or `EMFILE` from `tempfile` deletes the index | Fixed earlier, by reading: `convert_error` goes by the error's kind. |
+| `EIO` on every copy of the identity replaces the secret | Fixed earlier. `start_that_can_read_no_copy_of_the_identity_keeps_it` passed without a change. |
+| A segment that cannot be opened once is never compacted | Fixed earlier, by reading: only a missing file or table counts as unreadable, and other errors are retried. |
+| A missing segment before the last flush; an extra disk without `journal/` | [Reproduced and fixed](../bugs/missing-segment-unnoticed-at-start.md). |
+| Extra directories have no lock | [Reproduced and fixed](../bugs/extra-disk-has-no-lock.md). |
+| `disks` and `disk-id` have no checksum | By reading: damage to either makes the IDs differ, and the start is refused without a change. |
+| After a disk's removal, entries stay missing until they are read | By reading: the scrub repairs them within its interval. Unchanged. |
+| A full disk or quota at the start ends the provider | [Reproduced and fixed](../bugs/full-disk-at-registration-exits.md). |
+| One flipped bit in the last commit record | [Reproduced and fixed](../bugs/flipped-commit-bit-looks-like-rollback.md). |
+| Deletions of metadata keys and rows of catch-up checkpoints stay forever | Not tested. By reading, the former do stay. Both cost space and lose nothing. |
+| The page cache hides damage from the scrub | [Reproduced with a simulated cache, and fixed](../bugs/page-cache-hides-damage-from-scrub.md). |
+| The scrub skips the rest of a bucket after `EIO` | [Reproduced and fixed](../bugs/scrub-skips-bucket-after-read-error.md). |
+| `restore_runs` skips a collapse entry after `EIO` | [Fixed](../bugs/start-skips-unreadable-collapse-entry.md). |
+| A damaged update cuts later entries from a salvage | [Reproduced, and open](../bugs/damaged-update-truncates-salvage.md). |
+| A salvage calls an entry lost after `EIO` | Not tested. By reading it does, if the checkpoint stays readable. The export then names the entry and needs `--allow-missing`; the provider discards nothing. |
+| Merges of the later tiers, tables over 64 MB, restarts with very many buckets | Not tested. |
