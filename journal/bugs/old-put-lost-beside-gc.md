@@ -13,6 +13,7 @@ and upgraded devices ignored the record.
 
 **Failed attempts.** Rejected: a mark in the write ID, which an import replaces.
 
-**Cost.** Parts that d96856e has left stay stored.
+**Cost.** Parts that d96856e has left stay stored. By reading, if an upgraded `gc` closes the parts of a record that has just
+been saved and is killed, a `gc` by d96856e deletes them, and new devices warn of a lost record until it has compacted.
 
 **Test.** `guests::collection_keeps_an_unlisted_part_of_full_length`.

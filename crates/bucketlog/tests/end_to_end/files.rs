@@ -238,3 +238,14 @@ fn guest_that_is_invited_to_a_full_bucket_reads_its_archive() {
     assert_eq!(guest.get_stdout(&["--archive", "archive", "get", "note", "-"], b""), b"text");
     assert_eq!(guest.get_stdout(&["--archive", "archive", "read", &sequence], b""), b"blob");
 }
+
+#[test]
+fn file_goes_into_a_new_directory_whose_name_ends_with_a_slash() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_owner().user;
+    for name in ["first", "second"] {
+        fs::write(user.get_path(name), name).unwrap();
+        assert_eq!(user.get_json(&["put", name, "inbox/"])["path"], format!("inbox/{name}"));
+    }
+    assert_eq!(user.get_stdout(&["get", "inbox/first", "-"], b""), b"first");
+}

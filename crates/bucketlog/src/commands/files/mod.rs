@@ -34,8 +34,8 @@ pub enum FileCommand {
         /// The file or directory to store
         local: PathBuf,
         /// Its path in the bucket [default: the name of LOCAL]
-        #[arg(value_parser = create_path_parser())]
-        remote: Option<VaultPath>,
+        #[arg(value_parser = OsStringValueParser::new().try_map(parse_put_target))]
+        remote: Option<PutTarget>,
     },
     /// Restore a file or directory tree
     Get {
@@ -100,12 +100,25 @@ pub enum FileCommand {
     },
 }
 
+#[derive(Clone)]
+pub struct PutTarget {
+    path: VaultPath,
+    /// True if the argument ends with `/`, so that a file goes into `path` even if that does not exist yet.
+    is_directory: bool,
+}
+
 fn create_path_parser() -> impl TypedValueParser<Value = VaultPath> {
-    OsStringValueParser::new().try_map(|text: OsString| -> Result<VaultPath> {
-        // An unset shell variable must not select the whole bucket.
-        ensure!(!text.is_empty(), "the path is empty; `/` is the bucket's root");
-        Ok(VaultPath::parse(text)?)
-    })
+    OsStringValueParser::new().try_map(parse_path)
+}
+
+fn parse_path(text: OsString) -> Result<VaultPath> {
+    // An unset shell variable must not select the whole bucket.
+    ensure!(!text.is_empty(), "the path is empty; `/` is the bucket's root");
+    Ok(VaultPath::parse(text)?)
+}
+
+fn parse_put_target(text: OsString) -> Result<PutTarget> {
+    Ok(PutTarget { is_directory: text.as_encoded_bytes().ends_with(b"/"), path: parse_path(text)? })
 }
 
 pub async fn run_file_command(context: &Context, command: FileCommand) -> Result<()> {
@@ -143,7 +156,13 @@ async fn run_on_vault(context: &Context, command: FileCommand) -> Result<()> {
 
 async fn dispatch_command(context: &Context, vault: &Vault, command: FileCommand) -> Result<()> {
     match command {
-        FileCommand::Put { local, remote } => transfer::put_tree(context, vault, &local, remote).await,
+        FileCommand::Put { local, remote } => {
+            let to_path = |PutTarget { path, is_directory }| match local.file_name() {
+                Some(name) if is_directory && local.is_file() => path.join(name.as_encoded_bytes()),
+                _ => Ok(path),
+            };
+            transfer::put_tree(context, vault, &local, remote.map(to_path).transpose()?).await
+        }
         FileCommand::Get { remote, local, version } => {
             transfer::get_tree(context, vault, &remote, &local, version).await
         }
