@@ -15,8 +15,8 @@ before it votes there. A returned volume still recovers every bucket. But if bot
 ballot, provided that it covers its own last position and that no other disk has claimed the bucket. One such primary suffices.
 See [the protocol](../../docs/protocol.md#a-disk-that-returns).
 
-The halt remains where another disk may have voted on all three primaries: in a bucket that began on those disks, and in one that they
-recovered one after another. Such a bucket resumes when those disks are mounted again. It also remains if the other disk ran `d96856e`,
+The halt remains where another disk may have voted on all three primaries: in a bucket that [began on those disks](epoch-begun-without-volumes-halts.md), and in one that they
+[recovered one after another](staggered-starts-without-volumes-halt.md). Such a bucket resumes when those disks are mounted again. It also remains if the other disk ran `d96856e`,
 which claims nothing.
 
 **Failed attempts.** None was built. Two designs were rejected:

@@ -33,31 +33,41 @@ impl Losses {
         Some(position.incarnation) >= self.intact_incarnation || self.held_incarnations.contains(&position.incarnation)
     }
 
+    /// Lists the incarnations about whose successors [`Self::to_successor`] needs the ledger's answer.
+    ///
+    /// If the disk's `last_incarnation` posted no position, another disk may have continued as if it had never run. The
+    /// disk then still holds the votes of `held_incarnations`.
+    pub fn list_last_incarnations(&self, last_incarnation: Option<u32>) -> Vec<u32> {
+        last_incarnation.into_iter().chain(self.held_incarnations.last().copied()).collect()
+    }
+
     /// Returns the losses in the newly registered `incarnation`, or `None` if the disk was rolled back.
     ///
-    /// `latest_position` is the ledger's. `later` is the disk's last incarnation, with the ledger's answer about it.
+    /// `latest_position` is the ledger's. `later` is [`Self::list_last_incarnations`], with the ledger's answers.
     pub fn to_successor(
         mut self,
         incarnation: u32,
         latest_position: Option<BatchPosition>,
-        later: Option<(u32, LaterIncarnations)>,
+        later: Vec<(u32, LaterIncarnations)>,
         covers_position: impl Fn(&BatchPosition) -> bool,
     ) -> Option<Self> {
         let intact_incarnation = self.intact_incarnation.filter(|intact| *intact < incarnation)?;
         let is_covered = |position: Option<BatchPosition>| {
             position.is_none_or(|position| !self.must_cover(&position) || covers_position(&position))
         };
-        match later {
-            // No other disk has signed anything.
-            _ if is_covered(latest_position) => Some(self),
-            Some((last_incarnation, LaterIncarnations::Declared { previous_position }))
-                if is_covered(previous_position) =>
-            {
-                self.held_incarnations.extend(intact_incarnation..=last_incarnation);
-                Some(Self { intact_incarnation: Some(incarnation), ..self })
-            }
-            _ => None,
+        // No other disk has signed anything.
+        if is_covered(latest_position) {
+            return Some(self);
         }
+        let (last_incarnation, previous_position) = later.into_iter().find_map(|(last, later)| match later {
+            LaterIncarnations::Declared { previous_position } => Some((last, previous_position)),
+            LaterIncarnations::Undeclared => None,
+        })?;
+        if !is_covered(previous_position) {
+            return None;
+        }
+        self.held_incarnations.extend(intact_incarnation..=last_incarnation);
+        Some(Self { intact_incarnation: Some(incarnation), ..self })
     }
 
     pub(crate) fn get_intact_incarnation(&self, bucket: &BucketId) -> u32 {

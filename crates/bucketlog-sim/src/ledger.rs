@@ -43,15 +43,16 @@ impl LedgerNode {
         self.state.view().get_provider(provider).expect(STORE_ERROR).map_or(0, |info| info.record.incarnation)
     }
 
-    /// Returns the latest position of `provider`, and what the ledger knows about its incarnations after `incarnation`.
+    /// Returns the latest position of `provider`, and what the ledger knows after each of `last_incarnations`.
     pub(crate) fn get_positions(
         &self,
         provider: &ProviderId,
-        incarnation: u32,
-    ) -> (Option<BatchPosition>, LaterIncarnations) {
+        last_incarnations: Vec<u32>,
+    ) -> (Option<BatchPosition>, Vec<(u32, LaterIncarnations)>) {
         let view = self.state.view();
         let position = view.get_provider(provider).expect(STORE_ERROR).and_then(|entry| entry.position);
-        (position, view.get_later_incarnations(provider, incarnation).expect(STORE_ERROR))
+        let examine = |last| (last, view.get_later_incarnations(provider, last).expect(STORE_ERROR));
+        (position, last_incarnations.into_iter().map(examine).collect())
     }
 
     pub(crate) fn get_history_size(&self) -> u64 {

@@ -38,6 +38,8 @@ pub struct Provider {
     pub process: Option<Process>,
     /// A paused process handles nothing, and finds its input waiting when it resumes.
     pub is_paused: bool,
+    /// True if a registration is not followed by a heartbeat at once, as when the process is killed between them.
+    pub skips_first_heartbeat: bool,
     index: usize,
     config: ShardConfig,
     is_powered: bool,
@@ -62,6 +64,7 @@ impl Provider {
             conditions: MachineConditions::default(),
             process: None,
             is_paused: false,
+            skips_first_heartbeat: false,
             index,
             config,
             is_powered: false,
@@ -118,10 +121,10 @@ impl Provider {
         let (provider, mut disk) = (env.topology.get_provider_id(self.index), self.disk.0.borrow_mut());
         let incarnation = ledger.register_incarnation(provider, env);
         let image = &disk.current;
-        let (position, later) = ledger.get_positions(&provider, image.incarnation);
-        let covers_position = |position: &_| image.covers_position(position);
+        let last_incarnations = image.losses.list_last_incarnations(Some(image.incarnation));
+        let (position, later) = ledger.get_positions(&provider, last_incarnations);
         let kept =
-            image.losses.clone().to_successor(incarnation, position, Some((image.incarnation, later)), covers_position);
+            image.losses.clone().to_successor(incarnation, position, later, |position| image.covers_position(position));
         let losses = kept.filter(|_| self.may_be_intact).unwrap_or(Losses::from_total_loss(incarnation));
         let intact_incarnation = losses.intact_incarnation.unwrap_or(incarnation);
         let declaration = RecoveryOperation::DeclareIncarnation { incarnation, intact_incarnation };
@@ -132,7 +135,9 @@ impl Provider {
         disk.complete_sync(journal_sequence);
         // A real provider holds its first signature until the ledger has a position.
         let position = BatchPosition { incarnation, boot_id: self.boot_count + 1, journal_sequence };
-        ledger.post_heartbeat(provider, position, env);
+        if !self.skips_first_heartbeat {
+            ledger.post_heartbeat(provider, position, env);
+        }
     }
 
     pub(crate) fn handle_envelope(&mut self, envelope: Envelope, env: &mut Environment) {

@@ -27,13 +27,12 @@ pub(crate) async fn register_incarnation(node: &Node, store: &Store) -> Result<u
     // The new incarnation's anchors replace this position, so it is checked first.
     let position = entry.as_ref().and_then(|entry| entry.position);
     register_provider(node, incarnation, entry).await?;
-    let later = match metadata::load_last_incarnation(store)? {
-        Some(last_incarnation) => Some((last_incarnation, fetch_later_incarnations(node, last_incarnation).await)),
-        None => None,
-    };
+    let (losses, mut later) = (metadata::load_losses(store)?, Vec::new());
+    for last_incarnation in losses.list_last_incarnations(metadata::load_last_incarnation(store)?) {
+        later.push((last_incarnation, fetch_later_incarnations(node, last_incarnation).await));
+    }
     let covers_position = |position: &_| store.covers_position(position);
-    match (store.get_loss(), metadata::load_losses(store)?.to_successor(incarnation, position, later, covers_position))
-    {
+    match (store.get_loss(), losses.to_successor(incarnation, position, later, covers_position)) {
         (Loss::Buckets(buckets), Some(losses)) => {
             let losses = declare_incarnation(node, incarnation, losses).await;
             metadata::save_bucket_loss(store, incarnation, losses, buckets)?;

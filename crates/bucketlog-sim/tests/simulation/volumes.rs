@@ -91,3 +91,19 @@ fn copies_of_disks_that_have_continued_do_not_pass_for_returned_volumes() {
     swap_all_disks(&mut script, copies);
     assert_halted(&mut script);
 }
+
+#[test]
+fn volumes_resume_after_a_start_that_ended_before_its_first_heartbeat() {
+    let mut script = Script::start_honest();
+    script.save_entry_at(A);
+    let volumes = swap_all_disks(&mut script, Default::default());
+    let later_disks = [X, A, B].map(|index| script.swap_disk(index, volumes[index].clone()));
+    for index in [X, A, B] {
+        script.providers[index].skips_first_heartbeat = true;
+        script.power_on(index);
+        script.providers[index].skips_first_heartbeat = false;
+    }
+    let volumes = swap_all_disks(&mut script, later_disks);
+    swap_all_disks(&mut script, volumes);
+    script.check_progress();
+}
