@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use super::Node;
 use super::replica::Replica;
+use super::resignation::BASE_STALL_TIMEOUT;
 use crate::raft::types::NodeIndex;
 
 /// After a leader's message, a follower refuses other candidates for this long plus two round trips. The leader sends
@@ -79,8 +80,10 @@ pub async fn run_election_timer(node: &Node, replica: &Replica) -> io::Result<In
         }
         let timeout = (BASE_ELECTION_TIMEOUT + 2 * node.get_majority_round_trip()) * (1 << doubling_count);
         sleep(timeout.mul_f64(rand::random_range(1.0..2.0))).await;
-        if replica.is_voter() && !replica.raft.is_leader() && !replica.is_apply_stalled() && get_activity() == activity
-        {
+        // A node that has just stepped down has the longest log, and would often be elected again.
+        let has_resigned = replica.resignation_time.lock().is_some_and(|time| time.elapsed() < BASE_STALL_TIMEOUT);
+        let is_eligible = replica.is_voter() && !has_resigned && !replica.is_apply_stalled();
+        if is_eligible && !replica.raft.is_leader() && get_activity() == activity {
             replica.raft.trigger().elect(true).await.map_err(io::Error::other)?;
         }
     }

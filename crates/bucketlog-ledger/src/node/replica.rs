@@ -55,6 +55,10 @@ pub struct Replica {
     pub leader_contact: LeaderContact,
     /// Why the bootstrap file still exists, which keeps the node from voting.
     pub bootstrap_error: Mutex<Option<String>>,
+    /// When this node last stepped down as the leader.
+    pub resignation_time: Mutex<Option<Instant>>,
+    /// True while this node leads, and its entries do not reach a majority.
+    pub is_commit_stalled: AtomicBool,
     read_barrier: ReadBarrier,
     peers: Vec<Peer>,
     clock: Arc<ClusterClock>,
@@ -102,6 +106,8 @@ impl Replica {
             proposal_time: Mutex::new(Instant::now()),
             leader_contact: LeaderContact::new(),
             bootstrap_error: Mutex::new(None),
+            resignation_time: Mutex::new(None),
+            is_commit_stalled: AtomicBool::new(false),
             clock: node.clock.clone(),
             is_voter: AtomicBool::new(false),
             follower_progress: Mutex::default(),
@@ -199,7 +205,8 @@ impl Replica {
     /// Returns true if this node has caught up, has a live leader, and lags it by at most [`MAX_STALENESS`].
     pub fn has_recent_state(&self) -> bool {
         let is_current_leader = || {
-            let has_majority = self.get_majority_delay().is_some_and(|delay| delay < MAX_STALENESS);
+            let has_majority = self.get_majority_delay().is_some_and(|delay| delay < MAX_STALENESS)
+                && !self.is_commit_stalled.load(Ordering::Relaxed);
             let is_working = has_majority && self.is_leader() && !self.is_apply_stalled();
             let metrics = self.raft.metrics();
             let metrics = metrics.borrow_watched();

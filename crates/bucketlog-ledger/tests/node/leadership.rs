@@ -2,12 +2,16 @@
 
 use std::collections::HashMap;
 use std::fs::{self, File};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bucketlog_proof::Operation;
 use bucketlog_rpc::{LedgerClient, LedgerError, TlsIdentity};
-use tokio::io::copy_bidirectional;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 
 use crate::cluster::{Cluster, TIMEOUT, wait_until};
 use crate::disk_faults::{HUNG_READ, HUNG_SYNC};
@@ -37,34 +41,30 @@ async fn a_caller_that_reaches_only_followers_commits() {
 #[tokio::test]
 async fn a_leader_without_a_majority_lets_three_connected_voters_elect_another() {
     let mut cluster = Cluster::new(5, 6);
-    let mut proxies = HashMap::new();
-    for (source, target) in (0..5).flat_map(|source| (0..5).map(move |target| (source, target))) {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        cluster.peer_addresses.insert((source, target), listener.local_addr().unwrap());
-        let address = cluster.configs[target].listen_address;
-        let relay_connections = async move {
-            let mut connections = JoinSet::new();
-            while let Ok((mut client, _)) = listener.accept().await {
-                connections.spawn(async move {
-                    let mut server = TcpStream::connect(address).await?;
-                    client.set_nodelay(true).and(server.set_nodelay(true))?;
-                    copy_bidirectional(&mut client, &mut server).await
-                });
-            }
-        };
-        proxies.insert((source, target), tokio::spawn(relay_connections));
-    }
+    let links = start_links(&mut cluster).await;
     cluster.start_network().await;
     let workload = Workload::start(&cluster);
     let leader = cluster.find_leader().await;
     let [stopped, first, second, third] = [1, 2, 3, 4].map(|offset| (leader + offset) % 5);
     cluster.kill_nodes(&[stopped]);
     for follower in [first, second] {
-        [(leader, follower), (follower, leader)].iter().for_each(|link| proxies[link].abort());
+        [(leader, follower), (follower, leader)].iter().for_each(|link| links[link].task.abort());
     }
     wait_for_resignation(&cluster, leader).await;
     workload.wait_for_progress().await;
     workload.check_nodes(&cluster, &[first, second, third]).await;
+}
+
+#[tokio::test]
+async fn a_leader_whose_heartbeats_arrive_without_its_entries_steps_down() {
+    let mut cluster = Cluster::new(5, 6);
+    let links = start_links(&mut cluster).await;
+    cluster.start_network().await;
+    let leader = cluster.find_leader().await;
+    let followers = [1, 2, 3, 4].map(|offset| (leader + offset) % 5);
+    followers.iter().for_each(|follower| links[&(leader, *follower)].max_read_bytes.store(4096, Ordering::Relaxed));
+    cluster.client.submit(&cluster.parties.sign_creation(0..256)).await.unwrap();
+    assert_ne!(cluster.find_leader().await, leader);
 }
 
 #[tokio::test]
@@ -99,4 +99,52 @@ async fn check_hung_disk(fault: &str) {
 async fn wait_for_resignation(cluster: &Cluster, index: usize) {
     let has_resigned = async || cluster.read_metric(index, "is_leader").await.filter(|is_leader| *is_leader == 0);
     wait_until("the leader steps down", has_resigned).await;
+}
+
+/// A proxy for the connections that one node opens to another.
+struct Link {
+    task: JoinHandle<()>,
+    /// A connection stalls once the caller sends more than this at once, as with a wrong MTU.
+    max_read_bytes: Arc<AtomicUsize>,
+}
+
+/// Returns the link of each caller and callee.
+async fn start_links(cluster: &mut Cluster) -> HashMap<(usize, usize), Link> {
+    let mut links = HashMap::new();
+    for (source, target) in (0..5).flat_map(|source| (0..5).map(move |target| (source, target))) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        cluster.peer_addresses.insert((source, target), listener.local_addr().unwrap());
+        let (address, max_read_bytes) =
+            (cluster.configs[target].listen_address, Arc::new(AtomicUsize::new(usize::MAX)));
+        let limit = max_read_bytes.clone();
+        let task = tokio::spawn(async move {
+            let mut connections = JoinSet::new();
+            while let Ok((client, _)) = listener.accept().await {
+                connections.spawn(relay_connection(client, address, limit.clone()));
+            }
+        });
+        links.insert((source, target), Link { task, max_read_bytes });
+    }
+    links
+}
+
+async fn relay_connection(mut client: TcpStream, address: SocketAddr, limit: Arc<AtomicUsize>) -> io::Result<()> {
+    let mut server = TcpStream::connect(address).await?;
+    client.set_nodelay(true).and(server.set_nodelay(true))?;
+    let ((mut client_reader, mut client_writer), (mut server_reader, mut server_writer)) =
+        (client.split(), server.split());
+    let relay_requests = async {
+        let (mut buffer, mut is_stalled) = (vec![0; 1 << 16], false);
+        while let length @ 1.. = client_reader.read(&mut buffer).await? {
+            is_stalled |= length > limit.load(Ordering::Relaxed);
+            if !is_stalled {
+                server_writer.write_all(&buffer[..length]).await?;
+            }
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = relay_requests => result,
+        result = copy(&mut server_reader, &mut client_writer) => result.map(drop),
+    }
 }
