@@ -1,7 +1,8 @@
 //! Applies the ledger's migration records to a bucket.
 //!
 //! After a restart the feed may repeat records that the stored state already reflects, so each is applied only if its
-//! epoch is new. A pruned feed omits records, so none requires an earlier one.
+//! epoch is new. A pruned feed omits records, so none requires an earlier one, except that a release follows the
+//! activation that it rests on. The ledger repeats both for a provider that has read a pruned feed.
 
 use bucketlog_proof::{BucketRecord, Checkpoint, LogPosition, MigrationRecord, Policy, SignedCheckpoint};
 
@@ -65,8 +66,9 @@ impl Bucket {
             {
                 self.is_released = true;
             }
+            // Only a later activation ends an active role. A ledger that has lost this epoch's may release its primaries.
             MigrationRecord::Released { epoch, provider, .. }
-                if provider == own_id && epoch >= self.info.latest_epoch =>
+                if provider == own_id && epoch >= self.info.latest_epoch && !self.is_active() =>
             {
                 self.retire(context);
                 self.is_released = true;

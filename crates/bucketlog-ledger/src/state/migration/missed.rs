@@ -27,19 +27,29 @@ impl<S: Store> View<'_, S> {
         &self,
         provider: ProviderId,
         migration: &Migration,
-    ) -> Result<Option<MigrationRecord>, StoreError> {
+    ) -> Result<Vec<MigrationRecord>, StoreError> {
         let Migration { active, active_index, row } = migration;
-        Ok(if active.primaries.0.contains(&provider) {
+        let (bucket, mut records) = (active.bucket, Vec::new());
+        if active.primaries.0.contains(&provider) {
             let is_confirmed = active.epoch > 0 && !row.unconfirmed.contains(&provider);
-            is_confirmed.then_some(MigrationRecord::Confirmed { bucket: active.bucket, epoch: active.epoch, provider })
-        } else if migration.list_joining().contains(&provider) {
-            None
-        } else if !row.retained.contains(&provider) {
-            Some(MigrationRecord::Released { bucket: active.bucket, epoch: row.latest_epoch, provider })
-        } else if let Record::Migration(activation) = get_record(self.store, active_index + 1)?.record {
-            Some(activation)
-        } else {
-            None
-        })
+            records.extend(is_confirmed.then_some(MigrationRecord::Confirmed {
+                bucket,
+                epoch: active.epoch,
+                provider,
+            }));
+        } else if !migration.list_joining().contains(&provider) {
+            if active.epoch > 0
+                && let Record::Migration(activation) = get_record(self.store, active_index + 1)?.record
+            {
+                records.push(activation);
+            }
+            let is_released = !row.retained.contains(&provider);
+            records.extend(is_released.then_some(MigrationRecord::Released {
+                bucket,
+                epoch: row.latest_epoch,
+                provider,
+            }));
+        }
+        Ok(records)
     }
 }

@@ -48,3 +48,21 @@ fn later_abort_does_not_hide_an_activation() {
     ];
     assert_eq!(apply_records(&mut script, records), Role::Retired);
 }
+
+#[test]
+fn release_without_a_later_activation_leaves_an_active_primary_its_copy() {
+    let mut script = Script::start_for_migration();
+    script.migrate_to([A, C, D]);
+    let (bucket, provider) = (script.bucket, script.env.topology.get_provider_id(A));
+    // A ledger that has lost the activation opens and aborts the same migration again, in this epoch or a later one.
+    for epoch in [1, 2] {
+        let (source, target) = (build_record(&script, 0, [X, B, E]), build_record(&script, epoch, [A, C, D]));
+        let records = [
+            MigrationRecord::Opened { source, target },
+            MigrationRecord::Aborted { bucket, epoch, reason: AbortReason::Cancelled },
+            MigrationRecord::Released { bucket, epoch, provider },
+        ];
+        assert!(matches!(apply_records(&mut script, records), Role::Active { .. }));
+        assert!(script.count_stored_entries(A, &bucket) > 0);
+    }
+}
