@@ -201,7 +201,8 @@ impl Catalog {
         }
     }
 
-    fn list_conflict_copies(&self, path: &VaultPath) -> impl Iterator<Item = (&VaultPath, &Version)> {
+    /// Lists the unchanged conflict copies of `path`, and of other paths whose names are shortened to the same.
+    pub fn list_conflict_copies(&self, path: &VaultPath) -> impl Iterator<Item = (&VaultPath, &Version)> {
         let current = self
             .versions
             .range(path.get_conflict_range())

@@ -71,6 +71,11 @@ impl Catalog {
         summaries
     }
 
+    /// Returns the contents of the version number `version` of `path`, also if it is discarded. It needs the history.
+    pub fn find_content_id(&self, path: &VaultPath, version: u64) -> Option<ContentId> {
+        Some(self.list_summaries(path).into_iter().rfind(|summary| summary.number == version)?.node?.content_id)
+    }
+
     /// Lists the directories at and below `root` that had a child as of `version` whose name a compaction has dropped.
     pub fn list_incomplete_directories(&self, root: &VaultPath, version: u64) -> Vec<VaultPath> {
         let paths = root.is_root().then_some(root).into_iter().chain(self.walk_tree(root).map(|(path, _)| path));

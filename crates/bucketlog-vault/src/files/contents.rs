@@ -16,7 +16,7 @@ use super::packs::{ClaimedChunks, PackBuilder, Upload, add_pack_overhead, fetch_
 use super::record::{Operation, hash_chunk};
 use super::vault::Shared;
 use super::window::run_transfers;
-use super::{Conflict, Content, ContentId, EditId, Item, Node, Timestamp, Vault, VaultPath};
+use super::{Conflict, Content, ContentId, EditId, Item, Node, Timestamp, Vault, VaultPath, Version};
 
 /// The largest file that is stored in its record. Every device downloads such a file with the metadata.
 const MAX_INLINE_BYTES: usize = 64 << 10;
@@ -144,7 +144,14 @@ impl Vault {
         let content = Content::File { size: contents.len() as u64, chunks: upload.outputs };
         let content_id = content.compute_id();
         let change = Change::Write { path: path.clone(), base, node: Node { content, mode, modified } };
-        let options = CommitOptions { id: Some(id), version_edit: is_document.then_some(id), is_atomic: true };
+        // The base is current, so a copy of that number is of another long name. An edit ID would remove it.
+        let is_base_copy = |(_, copy): (_, &Version)| copy.source_number == base;
+        let has_foreign_copy = self.0.state.read().catalog.list_conflict_copies(path).any(is_base_copy);
+        let options = CommitOptions {
+            id: Some(id),
+            version_edit: (is_document && !has_foreign_copy).then_some(id),
+            is_atomic: true,
+        };
         let mut commit = self.commit_edit(upload.operations, vec![change.clone()], options).await?;
         // Replay has found no later commit of this key, so another writer has copied the editor's ID into a version.
         if commit.has_superseded_edit {

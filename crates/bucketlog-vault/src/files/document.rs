@@ -218,6 +218,11 @@ impl Vault {
         if self.0.find_base(edit).is_none() {
             self.refresh().await?;
         }
+        // The history has the contents that the editor saved last.
+        let exists = self.0.state.read().catalog.get_current(&edit.path).is_some();
+        if exists && self.0.find_base(edit).is_none() && self.0.find_last_edit(edit.id).is_some() {
+            self.refresh_history().await?;
+        }
         if self.0.find_applied_edit(edit.id).is_none() && !self.is_in_history(edit).await? {
             match self.0.find_base(edit) {
                 Some(base) => return self.remove_version(&edit.path, base, Some(edit.id)).await,
@@ -303,7 +308,10 @@ impl Shared {
         let (version, node) = catalog.get_current(&edit.path)?;
         let content_id = Some(node.content.compute_id());
         let is_base = match last_edit {
-            Some(last_edit) => last_edit.sequence == version.write_number,
+            Some(last_edit) if last_edit.sequence == version.write_number => true,
+            Some(last_edit) => {
+                edit.contents.is_none() && catalog.find_content_id(&edit.path, last_edit.sequence) == content_id
+            }
             None => content_id == edit.base && !self.may_have_untracked_edit(catalog, edit),
         };
         (is_base || content_id == edit.removed).then_some(version.number).or(earlier_edit)

@@ -19,6 +19,8 @@ use super::{StoredEntry, Vault, VaultPath};
 
 /// The most ranges that one record closes. Such a record is small enough for a bucket that has reached its quota.
 const MAX_CLOSED_RANGES_PER_RECORD: usize = 1024;
+/// The name of a conflict copy is shortened to at least this length, and may then be that of several files.
+const MIN_SHORTENED_NAME_BYTES: usize = 252;
 /// The small entries that one task reads at once.
 const READ_CONCURRENCY: usize = 8;
 
@@ -303,8 +305,13 @@ fn list_discards(catalog: &Catalog, path: &VaultPath, log_size: u64, keep_count:
     let siblings =
         catalog.walk_tree(&path.parent().unwrap_or_default()).filter(|(copy, _)| catalog.get_current(copy).is_none());
     let copies = siblings.filter(|(copy, versions)| {
-        let mut versions = versions.iter().filter(|version| version.source_number.is_some());
-        versions.any(|version| **copy == path.to_conflict_path(&version.number.to_string()))
+        versions.iter().any(|version| {
+            let Some(source_number) = version.source_number else { return false };
+            let has_source =
+                || catalog.find_content_id(path, source_number) == catalog.find_content_id(copy, version.number);
+            **copy == path.to_conflict_path(&version.number.to_string())
+                && (copy.name().len() < MIN_SHORTENED_NAME_BYTES || has_source())
+        })
     });
     let paths = [path].into_iter().chain(copies.map(|(copy, _)| copy));
     paths.map(|path| Operation::DiscardVersions { path: path.clone(), log_size, keep_count }).collect()

@@ -7,6 +7,7 @@ use std::os::unix::fs::symlink;
 use bucketlog_vault::files::{EntryLog, FileError, GarbageOptions};
 use futures::FutureExt;
 
+use crate::documents::flush_queue;
 use crate::support::{Device, FIRST_PACK, MIB, RESERVE_BYTES, TestBucket, generate_bytes, parse_path};
 
 #[tokio::test]
@@ -191,4 +192,22 @@ async fn deletion_includes_the_inline_record_of_another_file_that_has_the_name()
     device.vault.delete_tree(&parse_path("tree/link")).await.unwrap();
     assert!(bucket.entries.lock()[record as usize].blob.is_empty());
     assert_eq!(device.read_remote("tree/note").await, b"text\n");
+}
+
+#[tokio::test]
+async fn conflict_copy_with_a_shortened_name_belongs_only_to_its_own_file() {
+    let device = TestBucket::new().open_device().await;
+    let names = ["1", "2"].map(|suffix| format!("tree/{}{suffix}", "n".repeat(250)));
+    names.iter().for_each(|name| device.write_local(name, name));
+    device.put_path("tree").await;
+    let [first, second] = names.each_ref().map(|name| parse_path(name));
+    let copy = device.vault.write_file(&first, "conflict", None).await.unwrap().conflicts.remove(0).copy;
+    device.vault.open_document(&second).await.unwrap().queue_contents("edit").await.unwrap();
+    flush_queue(&device).await;
+    let version = device.vault.read_versioned_file(&copy, None).await.unwrap().1.number;
+    device.vault.remove_tree(&copy).await.unwrap();
+    device.vault.delete_tree(&second).await.unwrap();
+    assert_eq!(device.vault.read_file(&copy, Some(version)).await.unwrap(), names[0].as_bytes());
+    device.vault.delete_tree(&first).await.unwrap();
+    assert!(matches!(device.vault.list_history(&copy).await, Err(FileError::NotFound { .. })));
 }

@@ -372,3 +372,17 @@ async fn concurrent_key_confirmations_share_a_failure() {
     device.log.resume();
     device.vault.prepare_write().await.unwrap();
 }
+
+#[tokio::test]
+async fn removal_that_replaces_an_edit_applies_to_the_last_saved_contents() {
+    let bucket = TestBucket::new();
+    let laptop = bucket.open_device().await;
+    let mut note = open_note(&laptop).await;
+    note.queue_contents("first").await.unwrap();
+    flush_queue(&laptop).await;
+    note.queue_contents("second").await.unwrap();
+    note.queue_removal().await.unwrap();
+    save_note(&bucket.open_device().await, "first").await;
+    flush_queue(&laptop).await;
+    assert_eq!(read_texts(&bucket).await, [""; 0]);
+}
