@@ -1,6 +1,6 @@
 # The explorer shows a wrong status for replaced, deleted and lost buckets
 
-Status: open. Rank 2.
+Status: fixed. Rank 2. Promises: B12.
 
 **Found by** an independent model-run test of the ledger nodes.
 
@@ -9,6 +9,11 @@ disks also appears active.
 
 **Cause.** The bucket page never reads the successor, and `render_agreement` tests `is_paid` before `is_closed`.
 
-**Fix.** None has been attempted yet.
+**Fix.** The page says Deleted or Replaced before it says Paid, and names the primaries that are recovering from a disk loss.
 
-**Test.** [An expected failure](../../tests/known-bugs/2-ledger/explorer-misstates-bucket.py).
+**Failed attempts.** None.
+
+**Cost.** None. The ledger knows of a recovery only per provider and until its allowance ends, so the page says that those
+primaries may not hold the bucket.
+
+**Test.** `explorer_names_replaced_and_deleted_buckets`. The notice of a disk loss has no test.

@@ -1,6 +1,6 @@
 # One brief full disk can get a provider avoided
 
-Status: open. Rank 3. Promises: E7, E9.
+Status: fixed. Rank 3. Promises: E7, E9.
 
 **Found by** an independent model-run test of the ledger's rules.
 
@@ -9,6 +9,12 @@ Status: open. Rank 3. Promises: E7, E9.
 
 **Cause.** `fail_challenge` counts each `uncommitted` verdict toward avoidance, so one incident counts once per bucket.
 
-**Fix.** None has been attempted yet.
+**Fix.** `uncommitted` verdicts and `undelivered` reports in one lag period a month do not count toward avoidance. They stay in
+the track record.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-rules/full-disk-gets-provider-avoided.py).
+**Failed attempts.** None.
+
+**Cost.** A cheating provider can delay its avoidance by one lag period, which is at most an hour. A disk that is full twice in a
+month, or for over an hour, still counts.
+
+**Test.** `uncommitted_verdicts_of_one_lag_period_a_month_lead_to_no_avoidance`.

@@ -9,6 +9,7 @@ the term again.
 
 **Cause.** `Clock::advance` accepts any forward step into `time_ms`, which determines billing periods.
 
-**Fix.** None has been attempted yet.
+**Fix.** None has been attempted. To the state machine, a step of most clocks looks like an outage. A bound on steps would make ledger
+time lag after real outages, which the SDK's check of receipts' dates does not allow for.
 
 **Test.** [An expected failure](../../tests/known-bugs/3-rules/known-clock-step-drains-escrow.py).

@@ -8,6 +8,7 @@ Status: open. Rank 3. Promises: C12.
 
 **Cause.** `close_agreement` computes the refund from time only.
 
-**Fix.** None has been attempted yet.
+**Fix.** None has been attempted. The ledger sees no written bytes, and only the providers can be trusted to report them. So the refund
+would have to wait for their checkpoints, also after moves and price cuts, or the allowance would have to grow with time.
 
 **Test.** [An expected failure](../../tests/known-bugs/3-rules/known-refund-after-write-allowance.py).

@@ -1,6 +1,6 @@
 # Explorer evidence links fail for disputes from the first release
 
-Status: open. Rank 4. Promises: V2, U1.
+Status: fixed. Rank 4. Promises: V2, U1.
 
 **Found by** an independent model-run test of the ledger nodes.
 
@@ -10,6 +10,11 @@ remains valid.
 **Cause.** The first release stored no receipt, so `find_disputed_receipt` returns `None`. The explorer links every verdict
 regardless.
 
-**Fix.** None has been attempted yet.
+**Fix.** The explorer offers a download only if the ledger has the receipt, and otherwise says that the disputer has the file.
 
-**Test.** [An expected failure](../../tests/known-bugs/4-ledger/upgraded-verdict-evidence-not-found.py).
+**Failed attempts.** None.
+
+**Cost.** None.
+
+**Test.** The bug's script passed after the fix. No test of `cargo test` covers it, because it needs a verdict of the first
+release.

@@ -2,6 +2,7 @@
 
 mod direct;
 pub(crate) mod ledger;
+mod recovery;
 
 use bucketlog_proof::file::EvidenceFile;
 use bucketlog_proof::{Checkpoint, ProviderId, SignedCheckpoint};
@@ -63,7 +64,8 @@ pub enum AuditOutcome {
         /// The verified evidence.
         evidence: Box<EvidenceFile>,
     },
-    /// The direct check failed, and the ledger gave no verdict. The audit is worth repeating.
+    /// The direct check failed and the ledger gave no verdict, or the primary may have fetched the blobs from its peers.
+    /// The audit is worth repeating.
     Inconclusive {
         /// How the direct check failed, and what happened on the ledger.
         reason: String,
@@ -85,6 +87,7 @@ impl Bucket {
         if signed.checkpoint.epoch != record.epoch || signed.checkpoint.is_sealed {
             return Err(UnavailableCause::ChangingPrimaries { bucket: self.id() }.into());
         }
+        let start_time_ms = self.client().wait_for_recoveries(&record.primaries.0).await;
         let mut checks =
             record.primaries.0.map(|provider| DirectCheck::new(self, record.primaries, provider, &signed, scope));
         let results = join_all(checks.iter_mut().map(DirectCheck::run_to_end)).await;
@@ -101,7 +104,17 @@ impl Bucket {
             };
             ProviderAudit { provider: check.provider, verified_count: check.verified_count, outcome }
         };
-        let providers = join_all(checks.into_iter().zip(results).map(finish)).await;
+        let mut providers = join_all(checks.into_iter().zip(results).map(finish)).await;
+        let serving: Vec<_> =
+            providers.iter().filter(|audit| audit.verified_count > 0).map(|audit| audit.provider).collect();
+        for audit in providers.iter_mut().filter(|audit| audit.outcome == AuditOutcome::Passed) {
+            let peers: Vec<_> = serving.iter().copied().filter(|peer| *peer != audit.provider).collect();
+            if let Some(reason) =
+                self.client().find_fetch_permission(audit.provider, &peers, start_time_ms.clone()).await
+            {
+                audit.outcome = AuditOutcome::Inconclusive { reason };
+            }
+        }
         Ok(AuditReport { checkpoint: head.checkpoint, providers })
     }
 

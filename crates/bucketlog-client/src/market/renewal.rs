@@ -57,8 +57,12 @@ impl Client {
         let mut budget = renewal.purchase.max_cost;
         // The minimum term of a larger plan or a late renewal counts from the purchase, which may be in a later billing
         // period than its quote.
-        let margin_ms = u64::from(self.genesis().market.billing_period_ms.get()) + MAX_QUOTE_AGE_MS;
-        let get_max_cost = |quote: &RenewalQuote| quote.cost + quote.monthly_cost * margin_ms / MONTH_MS;
+        let period_ms = u64::from(self.genesis().market.billing_period_ms.get());
+        let get_max_cost = |quote: &RenewalQuote| {
+            let is_longer = quote.paid_until_ms.saturating_sub(renewal.purchase.min_paid_until_ms) >= period_ms;
+            let margin_ms = if is_longer && quote.cost > Credits::ZERO { period_ms + MAX_QUOTE_AGE_MS } else { 0 };
+            quote.cost + quote.monthly_cost * margin_ms / MONTH_MS
+        };
         let renewals = self.stream_quotes(sender.public_key(), renewal).map_ok(|(buckets, quotes)| {
             let max_cost = quotes.iter().flatten().map(get_max_cost).sum::<Credits>().min(budget);
             budget -= max_cost;

@@ -1,6 +1,6 @@
 //! Audits one provider across an account's buckets, with ledger challenges, which need no access to the entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -31,6 +31,8 @@ const MAX_OVERSAMPLING_FACTOR: usize = 4;
 /// The result of [`Client::plan_audit`]. Store it to resume its execution after an interruption.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AuditPlan {
+    /// The ledger time before its first challenge.
+    start_time_ms: u64,
     bucket_count: usize,
     requests: Vec<ChallengeRequest>,
     /// The buckets that cannot be audited, each with the reason.
@@ -46,7 +48,7 @@ pub struct SampledAudit {
     pub passed_sample_count: u64,
     /// The verified evidence of each challenge that it failed.
     pub evidence: Vec<(BucketId, EvidenceFile)>,
-    /// The buckets that could not be audited.
+    /// The buckets that could not be audited, or whose blobs the provider may have fetched during a recovery period.
     pub errors: Vec<(BucketId, Error)>,
 }
 
@@ -79,6 +81,7 @@ impl Client {
         let (bucket_count, mut unread_buckets) = (buckets.len(), Vec::new());
         buckets.shuffle(&mut create_generator());
         buckets.truncate(sample_count.saturating_mul(BUCKETS_PER_SAMPLE).min(MAX_BUCKET_COUNT));
+        let start_time_ms = self.wait_for_recoveries(&[provider]).await?;
         let heads = self.read_heads(account, &buckets, &mut unread_buckets).await?;
         let requests =
             distribute_samples(&heads, sample_count, &mut unread_buckets).into_iter().map(|(index, count)| {
@@ -89,7 +92,7 @@ impl Client {
                     count,
                 )
             });
-        Ok(AuditPlan { bucket_count, requests: requests.collect(), unread_buckets })
+        Ok(AuditPlan { start_time_ms, bucket_count, requests: requests.collect(), unread_buckets })
     }
 
     /// Runs the challenges of `plan`. A repeated call pays only for those that were not opened, and returns all results.
@@ -110,15 +113,23 @@ impl Client {
         };
         let challenges = stream::iter(plan.requests.iter().cloned()).take_while(may_continue);
         let mut results = Box::pin(challenges.map(run_challenge).buffer_unordered(MAX_CONCURRENT_CHALLENGES));
-        let mut passed_count = 0.0;
+        let (mut passed_count, mut passed_buckets) = (0.0, BTreeSet::new());
         while let Some((bucket, sample_count, live_count, result)) = results.next().await {
             unpassed_count.fetch_add(usize::from(result != Ok(None)), Ordering::Relaxed);
             match result {
-                Ok(None) => passed_count += live_count,
+                Ok(None) => {
+                    passed_count += live_count;
+                    passed_buckets.insert(bucket);
+                }
                 Ok(Some(evidence)) => audit.evidence.push((bucket, evidence)),
                 Err(error) => audit.errors.push((bucket, error)),
             }
             report_progress(sample_count);
+        }
+        if let Some(request) = plan.requests.first()
+            && let Some(reason) = self.find_fetch_permission(request.provider, &[], Ok(plan.start_time_ms)).await
+        {
+            audit.errors.extend(passed_buckets.into_iter().map(|bucket| to_error((bucket, reason.clone()))));
         }
         SampledAudit { passed_sample_count: passed_count.round() as u64, ..audit }
     }

@@ -106,6 +106,8 @@ pub(crate) enum TableId {
     OverdueQueues = 66,
     OverdueCases = 67,
     CountedLosses = 79,
+    RecoveryFinishTimes = 78,
+    ExcusedLags = 77,
     ProvisionalEvictions = 68,
     Faults = 100,
     FaultOperators = 101,

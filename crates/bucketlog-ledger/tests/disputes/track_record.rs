@@ -156,3 +156,15 @@ fn entries_that_are_withheld_from_many_operators_cause_avoidance_and_no_fine() {
         assert_eq!(audits.harness.get_provider(ACCUSED).status, ProviderStatus::Deprioritized);
     }
 }
+
+#[test]
+fn uncommitted_verdicts_of_one_lag_period_a_month_lead_to_no_avoidance() {
+    let mut audits = AuditHarness::new();
+    for expected in [false, true] {
+        audits.execute_audit(ACCUSED, AuditOperation::DeclareLag).unwrap();
+        open_challenges(&mut audits, &UNCOVERED_PAIRS);
+        audits.run_seconds(31);
+        assert_eq!(is_avoided(&audits), expected);
+        audits.finish_recovery(ACCUSED);
+    }
+}

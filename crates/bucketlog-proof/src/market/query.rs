@@ -42,6 +42,8 @@ pub enum MarketQuery {
     Replacement(BucketId),
     /// Whether this provider's incarnations after this one have claimed the buckets in which they voted.
     LaterIncarnations(ProviderId, u32),
+    /// The ledger time since which the provider has had no recovery period. The answer is [`MarketAnswer::Time`].
+    RecoveryEnd(ProviderId),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bucketlog_proof::audit::{AuditOperation, AuditRecord, ByteRange, ChallengeRequest, RecoveryKind, SignedVote};
 use bucketlog_proof::random::generate_bytes;
-use bucketlog_proof::{BucketId, Digest, ProviderId, ProviderStatus, Record};
+use bucketlog_proof::{BucketId, Digest, DirectVerifier, ProviderId, ProviderStatus, Record};
 use bucketlog_protocol::LogReader;
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_protocol::storage::BucketState;
@@ -64,14 +64,22 @@ async fn confirm_failure(session: &Arc<Session>, mut failure: AuditFailure) -> O
     let AuditFailure { peer, bucket, .. } = failure;
     for _ in 0..RETRY_COUNT {
         let status = wait_for_heartbeat(session, peer, bucket).await.filter(|status| !status.is_joining)?;
+        let peer_checkpoint = crate::peer::fetch_checkpoint(session, &peer, bucket).await;
         let prepare = move |session: &Session, state: BucketState| {
+            let (network, primaries) = (&session.identity.network, &state.info.record.primaries);
+            // The peer may have released the entries for a delete entry that this provider lacks.
+            let is_behind = peer_checkpoint.is_some_and(|signed| {
+                signed.checkpoint.count_dead_bytes() > state.checkpoint.count_dead_bytes()
+                    && signed.verify(network, &bucket, primaries, &DirectVerifier).is_ok()
+            });
             let mut sequences = Vec::new();
             for (sequence, bytes) in failure.entries {
                 // A lag does not explain an entry that the peer has co-signed a checkpoint of.
                 let is_cosigned =
                     || find_cosigned_checkpoint(&session.store, &state, &peer, sequence).map(|found| found.is_some());
                 let has_lost_disk = status.recovery.is_some_and(|recovery| recovery.kind == RecoveryKind::DiskLoss);
-                let is_explained = sequence >= state.checkpoint.size
+                let is_explained = is_behind
+                    || sequence >= state.checkpoint.size
                     || status.losses.iter().any(|loss| loss.contains(bytes.start))
                     || (is_recoverable(status.recovery, get_entry_age(session, &bucket, sequence)?)
                         && (has_lost_disk || !is_cosigned()?));

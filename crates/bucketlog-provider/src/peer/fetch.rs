@@ -181,6 +181,17 @@ pub(crate) async fn fetch_entry(
     timeout(REPAIR_TIMEOUT, call_for_range(session, &peer, call, bucket)).await.ok()??.range?.entries.first().cloned()
 }
 
+/// Returns the peer's unverified latest checkpoint.
+pub(crate) async fn fetch_checkpoint(
+    session: &Session,
+    peer: &ProviderId,
+    bucket: BucketId,
+) -> Option<bucketlog_proof::SignedCheckpoint> {
+    let peer = session.peers.get_peer(peer)?;
+    let call = FetchCall::Repair(FetchRequest { bucket, first_sequence: u64::MAX, max_count: 0 });
+    timeout(REPAIR_TIMEOUT, call_for_range(session, &peer, call, bucket)).await.ok()??.checkpoint
+}
+
 async fn call_for_range(session: &Session, peer: &Peer, call: FetchCall, bucket: BucketId) -> Response {
     call_peer(session, peer, call, move |bytes| unpack_response(bytes, bucket)).await
 }

@@ -27,7 +27,7 @@ use tokio::sync::{Semaphore, watch};
 use self::audits::PeerAudits;
 pub(crate) use self::audits::call_audit;
 use self::fetch::{FetchSlots, PeerFetches};
-pub(crate) use self::fetch::{fetch_entry, start_fetch};
+pub(crate) use self::fetch::{fetch_checkpoint, fetch_entry, start_fetch};
 use self::link::Link;
 pub(crate) use self::link::accept_link;
 pub(crate) use self::outbox::{Outbox, QueueResult};

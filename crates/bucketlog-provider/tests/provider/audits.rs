@@ -412,3 +412,21 @@ async fn restarted_primary_still_refuses_old_entries() {
     wait_until("the adversary has asked the restarted primary", has_fetched).await;
     assert_eq!(adversary.repair_count.load(Ordering::Relaxed), 0);
 }
+
+#[tokio::test]
+async fn auditor_that_lacks_a_deletion_challenges_nobody() {
+    let mut cluster = start_without_audits(|cluster| cluster.configs[0].audit_samples_per_second = 20).await;
+    let (bucket, client) = (Bucket::create(&cluster).await, cluster.connect_provider(1));
+    bucket.append_blob(&client, vec![1; 3000]).await;
+    cluster.wait_for_metric(0, "entries", 1).await;
+    cluster.stop_provider(0);
+    cluster.configs[0].min_free_bytes = Some(1 << 60);
+    cluster.start_provider(0).await;
+    let deletion = Deletion::split_ranges(std::iter::once(0..1)).remove(0);
+    bucket.append_entry(&client, &bucket.sign_entry(&bucket.owner, EntryKind::Delete, deletion.to_blob())).await;
+    let count_failures = async || cluster.get_metric(0, "audit_failures_total").await.filter(|count| *count > 0);
+    wait_until("an audit has failed", count_failures).await;
+    // Two retries precede a challenge, after 2 s each.
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    assert_eq!(cluster.get_metric(0, "audit_escalations_total").await, Some(0));
+}

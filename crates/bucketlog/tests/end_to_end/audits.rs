@@ -218,3 +218,41 @@ fn former_primary_ends_an_overdue_challenge_of_a_damaged_blob() {
 fn continuing_primary_answers_an_overdue_challenge_of_an_earlier_epoch() {
     check_overdue_challenge_after_migration(false);
 }
+
+#[test]
+fn audits_are_inconclusive_while_a_primary_may_fetch_from_its_peers() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, primaries, .. } = cluster.create_owner();
+    user.append_blob(b"note");
+    user.get_json(&["audit"]);
+    let key = bucketlog::files::load_key(
+        &cluster.cluster.get_node(&primaries[0]).unwrap().config_file().with_file_name("node.key"),
+    )
+    .unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { create_client(&cluster) });
+    // The provider ends each period after a few seconds, and the next declaration starts another.
+    let declarations = runtime.spawn(async move {
+        loop {
+            let operation = Operation::Audit(AuditOperation::DeclareLag);
+            client.ledger().submit(&Transaction::sign(operation, &key, client.network_id())).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    });
+    let client = runtime.block_on(async { create_client(&cluster) });
+    let provider = primaries[0].parse().unwrap();
+    wait_until("the lag is declared", || {
+        runtime.block_on(client.ledger().get_audit_status(provider, None)).unwrap().recovery
+    });
+    let run_audit = |arguments: &[&str]| {
+        let output = user.run_command(arguments, b"");
+        assert_eq!(output.status.code(), Some(4), "{output:?}");
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()
+    };
+    assert_eq!(list_results(&run_audit(&["audit", "--json"]), "passed"), [false, true, true]);
+    assert_eq!(run_audit(&["account", "audit", &primaries[0], "--samples", "8", "--json"])["passed"], false);
+    declarations.abort();
+    wait_until("the audit passes", || user.run_command(&["audit"], b"").status.success().then_some(()));
+    cluster.kill_node("ledger-0");
+    assert_eq!(user.run_command(&["audit", "--timeout", "2s"], b"").status.code(), Some(4));
+}

@@ -73,12 +73,16 @@ fn render_bucket(
     let posted = view.list_posted_checkpoints(&active.bucket, MAX_ROW_COUNT)?.into_iter();
     let mut checkpoints: Vec<CheckpointRow> =
         posted.map(|(checkpoint, time_ms)| (checkpoint, "Posted", time_ms)).collect();
-    let mut offline_primaries = Vec::new();
+    let (mut offline_primaries, mut recovering_primaries) = (Vec::new(), Vec::new());
     for provider in active.primaries.0 {
         offline_primaries.extend((view.get_silence_ms(&provider)? > HEARTBEAT_TIMEOUT_MS).then_some(provider));
+        let is_recovering = !agreement.is_closed && view.is_recovering_since(&provider, 0)?;
+        recovering_primaries.extend(is_recovering.then_some(provider));
     }
     let (active_tone, active_state, consequence) = match offline_primaries.len() {
         _ if agreement.is_closed => ("neutral", "deleted", None),
+        0 if !recovering_primaries.is_empty() => ("warning", "recovering", None),
+        0 if find_successor(&active, agreement).is_some() => ("neutral", "replaced", None),
         0 => ("good", "active", None),
         1 => ("warning", "degraded", Some("Writes and fresh reads continue with the ledger's help.")),
         2 => ("bad", "unavailable", Some("No write is saved, and no read is fresh, until one returns.")),
@@ -109,6 +113,11 @@ fn render_bucket(
             @let links = html! { @for provider in &offline_primaries { " " (render_provider_link(provider)) } };
             (render_notice(active_tone, &format!("{} of 3 primaries offline", offline_primaries.len()), html! { (consequence) " Offline:" (links) }))
         }
+        @if !recovering_primaries.is_empty() {
+            @let title = format!("{} of 3 primaries recovering from a disk loss", recovering_primaries.len());
+            @let links = html! { @for provider in &recovering_primaries { " " (render_provider_link(provider)) } };
+            (render_notice("warning", &title, html! { "They may not hold this bucket:" (links) }))
+        }
         (render_agreement(&active, agreement))
         h2 { "Epochs" }
         (render_table(&["Epoch", "State", "Cause", "Primaries", "Started"], epochs, ""))
@@ -117,13 +126,20 @@ fn render_bucket(
     })
 }
 
+/// A fenced bucket names itself.
+fn find_successor(record: &BucketRecord, agreement: &Agreement) -> Option<BucketId> {
+    Some(BucketId::derive(&record.owner, agreement.successor_index?)).filter(|successor| *successor != record.bucket)
+}
+
 fn render_agreement(record: &BucketRecord, agreement: &Agreement) -> Markup {
     let Agreement { plan, limits, payer, escrow, kept_until_ms, .. } = agreement;
     let format_minute = |time_ms| format!("{:.16} UTC", format_time(time_ms).replace('T', " "));
-    let (state, term) = if agreement.is_paid() {
-        ("Paid", format!("Until {}", format_minute(limits.paid_until_ms)))
-    } else if agreement.is_closed {
+    let (state, term) = if agreement.is_closed {
         ("Deleted", "Its primaries no longer hold it".to_owned())
+    } else if let Some(successor) = find_successor(record, agreement) {
+        ("Replaced", format!("By bucket {successor:.12}; read-only, and kept until {}", format_minute(*kept_until_ms)))
+    } else if agreement.is_paid() {
+        ("Paid", format!("Until {}", format_minute(limits.paid_until_ms)))
     } else {
         ("Read-only", format!("Unpaid, and kept until {}", format_minute(*kept_until_ms)))
     };

@@ -10,7 +10,7 @@ use bucketlog_proof::file::{
     EquivocationEvidence, Evidence, EvidenceFile, FailedChallengeEvidence, LapsedReceiptEvidence,
 };
 use bucketlog_proof::market::Cause;
-use bucketlog_proof::verdict::{Fault, Sanction};
+use bucketlog_proof::verdict::{Fault, Sanction, Verdict};
 use bucketlog_rpc::LedgerError;
 use maud::{Markup, html};
 use serde::Deserialize;
@@ -36,7 +36,14 @@ pub struct Page {
 pub async fn show_verdicts(State(node): State<Arc<Node>>, Query(page): Query<Page>) -> Response {
     let render = move |view: View<'_, _>| {
         let records = view.list_latest_verdicts(page.until.unwrap_or(u64::MAX), PAGE_LENGTH + 1)?;
-        let rows = records.iter().take(PAGE_LENGTH).filter_map(|item| render_verdict(item, view.summary.clock.time_ms));
+        let mut rows = Vec::new();
+        for item in records.iter().take(PAGE_LENGTH) {
+            let Record::Verdict(verdict) = &item.record else { continue };
+            // The first release stored no receipts.
+            let has_evidence = !matches!(verdict.fault, Fault::LapsedReceipt(_))
+                || view.find_disputed_receipt(&verdict.case)?.is_some();
+            rows.push(render_verdict(item, verdict, has_evidence, view.summary.clock.time_ms));
+        }
         let content = html! {
             p.lead { "The ledger issues a verdict when a promise was broken. It charges a provider only if the provider's own signature shows that it is to blame." }
             (render_table(&HEADINGS, rows, "The ledger has issued no verdict."))
@@ -49,8 +56,7 @@ pub async fn show_verdicts(State(node): State<Arc<Node>>, Query(page): Query<Pag
     render_state(&node, Section::Verdicts, render).await
 }
 
-fn render_verdict(item: &FeedRecord, now_ms: u64) -> Option<Markup> {
-    let Record::Verdict(verdict) = &item.record else { return None };
+fn render_verdict(item: &FeedRecord, verdict: &Verdict, has_evidence: bool, now_ms: u64) -> Markup {
     let fault = match verdict.fault {
         Fault::LapsedReceipt(_) => "A receipt was not checkpointed in time",
         Fault::Equivocation(_) => "Signed two conflicting statements",
@@ -61,16 +67,16 @@ fn render_verdict(item: &FeedRecord, now_ms: u64) -> Option<Markup> {
         Sanction::Suspension => ("warning", "suspended"),
         Sanction::Eviction => ("bad", "evicted"),
     };
-    Some(html! { tr {
+    html! { tr {
         td { (render_age(item.time_ms, now_ms)) }
         td { (render_provider_link(&verdict.provider)) }
         td.sentence { (fault) div.note { (verdict.get_cause().map_or("A proof of a timely save may have been lost, so this counts against nobody", describe_cause)) } }
         td { span.badge.(tone) { (sanction) } }
         td.number { (verdict.amount) }
         td { (render_hash(verdict.case)) }
-        td { a href={ "/verdicts/" (item.index) "/evidence" } { "Download" } }
+        td { @if has_evidence { a href={ "/verdicts/" (item.index) "/evidence" } { "Download" } } @else { span.note { "Only the disputer has it" } } }
         td.number { (format_count(item.index)) }
-    } })
+    } }
 }
 
 pub fn describe_cause(cause: Cause) -> &'static str {

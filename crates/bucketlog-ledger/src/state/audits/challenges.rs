@@ -258,15 +258,18 @@ impl<S: Store> Ledger<S> {
         if is_deferred {
             self.add_overdue_challenge(audits, running);
         }
-        self.issue_challenge_verdict(running, failure, is_proven && !is_deferred)
+        let is_excused =
+            failure == ChallengeFailure::Uncommitted && self.excuse_lag(&provider, &audits.row.declarations)?;
+        self.issue_challenge_verdict(running, failure, is_proven && !is_deferred, is_excused)
     }
 
-    /// Slashes and evicts the provider if `is_proven`.
+    /// Slashes and evicts the provider if `is_proven`. The verdict does not count toward its avoidance if `is_excused`.
     pub(super) fn issue_challenge_verdict(
         &mut self,
         running: &RunningChallenge,
         failure: ChallengeFailure,
         is_proven: bool,
+        is_excused: bool,
     ) -> Result<(), StoreError> {
         self.refund_deposit(running)?;
         let challenge = STARTED.get_required(&self.store, &running.case)?;
@@ -290,7 +293,7 @@ impl<S: Store> Ledger<S> {
             ChallengeFailure::DiskLoss => {
                 !self.appended.iter().any(|item| matches!(item.record.record, Record::Verdict(_)))
             }
-            _ => !self.is_partition_recent(&provider, &primaries),
+            _ => !is_excused && !self.is_partition_recent(&provider, &primaries),
         };
         let context = Some(FaultContext { bucket: running.bucket, primaries, counts_toward_avoidance });
         let RunningChallenge { case, bucket_record_index, start_time_ms, .. } = *running;

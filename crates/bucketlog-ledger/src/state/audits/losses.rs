@@ -11,10 +11,16 @@ use bucketlog_rpc::ledger::Recovery;
 use super::challenges::RunningChallenge;
 use super::{ProviderAudits, STARTED};
 use crate::state::allowances::Allowance;
-use crate::state::faults::FaultContext;
+use crate::state::faults::{AVOIDANCE_MS, FaultContext};
+use crate::state::store::{Table, TableId};
 use crate::state::{
     ApplyError, Audience, Clock, Command, HEARTBEAT_TIMEOUT_MS, Ledger, Rejection, RulesVersion, Store, StoreError,
 };
+
+/// The ledger time at which each provider last finished a recovery period.
+pub(super) const FINISH_TIMES: Table<ProviderId, u64> = Table::new(TableId::RecoveryFinishTimes);
+/// The start uptime of each provider's latest lag period whose findings do not count toward avoidance.
+const EXCUSED_LAGS: Table<ProviderId, u64> = Table::new(TableId::ExcusedLags);
 
 const MINUTE_MS: u64 = 60_000;
 const HOUR_MS: u64 = 60 * MINUTE_MS;
@@ -102,6 +108,11 @@ impl Declarations {
         Some(Recovery { kind, record_index, age_ms: clock.time_ms - since_time_ms })
     }
 
+    /// Returns the latest ledger time in the last period, unless that was finished. Outages since make it later.
+    pub fn get_period_end_ms(&self, clock: &Clock) -> Option<u64> {
+        Some(clock.time_ms.saturating_sub(clock.uptime_ms.saturating_sub(self.period?.end_uptime_ms)))
+    }
+
     pub fn has_lost_disk(&self, clock: &Clock) -> bool {
         self.get_period(clock).is_some_and(|period| period.kind == RecoveryKind::DiskLoss)
     }
@@ -186,7 +197,8 @@ impl<S: Store> Ledger<S> {
         self.append_record(Record::Audit(AuditRecord::UndeliveredReported { provider, loss: *loss }), Audience::Nobody);
         self.schedule_replacement(provider, loss.bucket, epoch);
         if self.summary.rules >= RulesVersion::V2 {
-            let counts_toward_avoidance = !self.is_partition_recent(&provider, &primaries);
+            let counts_toward_avoidance = !self.is_partition_recent(&provider, &primaries)
+                && !self.excuse_lag(&provider, &audits.row.declarations)?;
             let context = FaultContext { bucket: loss.bucket, primaries, counts_toward_avoidance };
             self.count_fault(&provider, Cause::Undelivered, Some(context))?;
         }
@@ -217,6 +229,26 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
+    /// Returns true if the provider is in its one lag period a month in which lacking entries does not count toward its
+    /// avoidance. A full disk makes it lack entries in many buckets at once.
+    pub(super) fn excuse_lag(
+        &mut self,
+        provider: &ProviderId,
+        declarations: &Declarations,
+    ) -> Result<bool, StoreError> {
+        let period = declarations.get_period(&self.summary.clock).filter(|period| period.kind == RecoveryKind::Lag);
+        let Some(period) = period.filter(|_| self.summary.rules >= RulesVersion::V3) else { return Ok(false) };
+        match EXCUSED_LAGS.get(&self.store, provider)? {
+            Some(start_ms) if period.start_uptime_ms < start_ms + AVOIDANCE_MS => {
+                Ok(start_ms == period.start_uptime_ms)
+            }
+            _ => {
+                EXCUSED_LAGS.put(&mut self.store, provider, &period.start_uptime_ms);
+                Ok(true)
+            }
+        }
+    }
+
     pub(super) fn declare_lag(&mut self, audits: &mut ProviderAudits) -> Result<(), ApplyError> {
         if audits.row.declarations.get_period(&self.summary.clock).is_none() {
             if self.summary.rules >= RulesVersion::V3 {
@@ -237,6 +269,9 @@ impl<S: Store> Ledger<S> {
         let clock = self.summary.clock;
         let period = audits.row.declarations.get_period(&clock);
         audits.row.declarations.finish_recovery(record_index, &clock);
+        if self.summary.rules >= RulesVersion::V3 && period.is_some() {
+            FINISH_TIMES.put(&mut self.store, &audits.provider, &clock.time_ms);
+        }
         if let Some(period) = period.filter(|period| period.record_index == record_index)
             && period.kind == RecoveryKind::DiskLoss
             && self.summary.rules >= RulesVersion::V2

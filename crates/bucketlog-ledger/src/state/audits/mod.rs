@@ -145,10 +145,17 @@ impl<S: Store> View<'_, S> {
     }
 
     /// Returns true if `provider` is recovering from a disk loss that it declared after history index `record_index`.
-    pub(super) fn is_recovering_since(&self, provider: &ProviderId, record_index: u64) -> Result<bool, StoreError> {
+    pub fn is_recovering_since(&self, provider: &ProviderId, record_index: u64) -> Result<bool, StoreError> {
         let Some(row) = AUDITS.get(self.store, provider)? else { return Ok(false) };
         let recovery = row.declarations.describe_recovery(&self.summary.clock);
         Ok(recovery.is_some_and(|period| period.kind == RecoveryKind::DiskLoss && period.record_index > record_index))
+    }
+
+    /// Returns a ledger time since which `provider` has had no recovery period. It is the current time during one.
+    pub fn get_recovery_end_ms(&self, provider: &ProviderId) -> Result<u64, StoreError> {
+        let row = AUDITS.get(self.store, provider)?.unwrap_or_default();
+        let finish_time_ms = losses::FINISH_TIMES.get(self.store, provider)?;
+        Ok(row.declarations.get_period_end_ms(&self.summary.clock).or(finish_time_ms).unwrap_or(0))
     }
 
     /// Returns what `provider` must answer and what it may copy, with the declared losses of `bucket` only.

@@ -113,7 +113,7 @@ impl<S: Store> Ledger<S> {
         match self.check_allowance_units(Allowance::DamagedBytes, overdue.provider.0, damaged_bytes)? {
             Ok(units) => self.spend_allowance(units),
             Err(_) if self.is_permanently_evicted(&overdue.provider)? => {}
-            Err(_) => self.issue_challenge_verdict(&overdue.running, ChallengeFailure::DeclaredLoss, true)?,
+            Err(_) => self.issue_challenge_verdict(&overdue.running, ChallengeFailure::DeclaredLoss, true, false)?,
         }
         Ok(())
     }
@@ -140,7 +140,7 @@ impl<S: Store> Ledger<S> {
             if self.is_overdue_challenge_void(audits, overdue)? {
                 self.close_overdue_challenge(overdue)?;
             } else if elapsed_ms >= Some(self.summary.market.config.unbonding_period_ms) {
-                self.issue_challenge_verdict(&overdue.running, ChallengeFailure::Unanswered, true)?;
+                self.issue_challenge_verdict(&overdue.running, ChallengeFailure::Unanswered, true, false)?;
                 self.close_overdue_challenge(overdue)?;
             } else if elapsed_ms.is_some() {
                 self.evict_provisionally(&provider);

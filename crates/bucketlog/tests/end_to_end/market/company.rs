@@ -1,6 +1,8 @@
 //! An application's company pays for and manages its users' buckets, as `docs/company-guide.md` describes.
 
 use bucketlog_client::{Goal, MoveOptions, MoveOutcome, RebalanceOptions};
+use bucketlog_proof::market::{DAY_MS, Plan, Purchase, Renewal};
+use bucketlog_proof::{BucketRequest, Credits};
 use serde_json::{Value, json};
 
 use super::{Market, QUOTA_BYTES, parse_credits};
@@ -181,7 +183,14 @@ fn interrupted_audit_resumes_and_pays_for_each_sample_once() {
     child.kill().unwrap();
     child.wait().unwrap();
     market.cluster.start_all();
-    assert_eq!(run_as_company(&market, &arguments)["passed_sample_count"], 1000);
+    // If the restart has taken over 5 s, it starts a lag period, and the result is inconclusive.
+    let output = market.treasury.run_command(&build_arguments(&[&arguments[..], &["--json"]].concat()), b"");
+    let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&result["passed_sample_count"], &result["evidence"]), (&json!(1000), &json!([])));
+    assert!(
+        result["inconclusive"].as_array().unwrap().iter().all(|item| item.to_string().contains("recovery")),
+        "{result}"
+    );
     assert_eq!(initial_balance - get_balance(), parse_credits(&json!("1")));
 }
 
@@ -237,4 +246,42 @@ fn planned_move_fails_if_its_destination_has_raised_its_prices() {
         matches!(&outcomes[..], [MoveOutcome::Failed(error)] if error.to_string().contains("limit")),
         "{outcomes:?}"
     );
+}
+
+#[test]
+fn renewal_of_several_chunks_fits_a_limit_that_equals_its_quote() {
+    let market = start_market(3);
+    let key = bucketlog::files::load_key(&market.treasury.get_path("payer.key")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = crate::audits::create_client(&market.cluster);
+        let primaries = client.select_primaries().await.unwrap();
+        let requests: Vec<_> =
+            (0..1025).map(|index| BucketRequest::sign(&key, client.network_id(), index, primaries)).collect();
+        let buckets = requests.iter().map(BucketRequest::bucket).collect();
+        client.create_buckets(&key, requests).await.unwrap();
+        let min_paid_until_ms = client.get_ledger_time_ms().await.unwrap() + 31 * DAY_MS;
+        let purchase = Purchase { buckets, min_plan: Plan::default(), min_paid_until_ms, max_cost: Credits::ZERO };
+        let (mut renewal, mut cost) = (Renewal { purchase, max_monthly_cost: None }, Credits::ZERO);
+        client.quote_renewal(key.public_key(), &renewal, |_, quote| cost += quote.unwrap().cost).await.unwrap();
+        renewal.purchase.max_cost = cost;
+        client.renew_buckets(&key, &renewal, |_, quote| _ = quote.unwrap()).await.unwrap();
+    });
+}
+
+#[test]
+fn explorer_names_replaced_and_deleted_buckets() {
+    let market = start_market(3);
+    let user = market.create_owner();
+    let bucket = user.get_json(&["status"])["bucket"].as_str().unwrap().to_owned();
+    let wait_for_state = |state: &str| {
+        let fetch_page = || market.cluster.fetch_page("ledger-0", &format!("/buckets?id={bucket}"));
+        wait_until(state, || fetch_page().contains(&format!(">{state}<")).then_some(()));
+    };
+    wait_for_state("Paid");
+    user.append_blob(b"note");
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["import", "archive"]);
+    wait_for_state("Replaced");
+    user.get_json(&["delete-bucket", &bucket]);
+    wait_for_state("Deleted");
 }
