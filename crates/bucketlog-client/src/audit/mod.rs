@@ -78,6 +78,13 @@ impl Bucket {
     /// A primary that fails is challenged on the ledger, with deposits unless the key is the owner's. The call then takes
     /// about 35 s, because the primary has 30 s to answer.
     pub async fn audit(&self, scope: AuditScope) -> Result<AuditReport, Error> {
+        let mut may_repeat = false;
+        let report = self.audit_primaries(scope, &mut may_repeat).await?;
+        if may_repeat { self.audit_primaries(scope, &mut may_repeat).await } else { Ok(report) }
+    }
+
+    /// Sets `may_repeat` if all primaries answered, but one may have fetched blobs, as just after its restart.
+    async fn audit_primaries(&self, scope: AuditScope, may_repeat: &mut bool) -> Result<AuditReport, Error> {
         let head = self.head().await?;
         let record = self.refresh_record().await?;
         let Some(signed) = head.signed.filter(|signed| signed.checkpoint.byte_count > 0) else {
@@ -107,12 +114,14 @@ impl Bucket {
         let mut providers = join_all(checks.into_iter().zip(results).map(finish)).await;
         let serving: Vec<_> =
             providers.iter().filter(|audit| audit.verified_count > 0).map(|audit| audit.provider).collect();
+        let have_all_answered = providers.iter().all(|audit| audit.outcome == AuditOutcome::Passed);
         for audit in providers.iter_mut().filter(|audit| audit.outcome == AuditOutcome::Passed) {
             let peers: Vec<_> = serving.iter().copied().filter(|peer| *peer != audit.provider).collect();
             if let Some(reason) =
                 self.client().find_fetch_permission(audit.provider, &peers, start_time_ms.clone()).await
             {
                 audit.outcome = AuditOutcome::Inconclusive { reason };
+                *may_repeat = have_all_answered && start_time_ms.is_ok();
             }
         }
         Ok(AuditReport { checkpoint: head.checkpoint, providers })
