@@ -31,7 +31,9 @@ impl Bucket {
     /// fence lasts. Only a switch, which fences its target's log before the commit, still gets a confirmation.
     pub(super) fn withhold_if_fenced(&self, kind: EntryKind, reply: AppendReply) -> AppendReply {
         let is_exempt = kind == EntryKind::Policy && self.is_fenced_by_policy();
-        if self.is_replaced() && !is_exempt { AppendReply::Refused(Refusal::NoQuorum) } else { reply }
+        // The owner may still append a delete entry after the log's fence, and the successor then keeps the blobs.
+        let is_fenced = self.is_replaced() || (kind == EntryKind::Delete && self.is_fenced_by_policy());
+        if is_fenced && !is_exempt { AppendReply::Refused(Refusal::NoQuorum) } else { reply }
     }
 
     fn is_replaced(&self) -> bool {
