@@ -183,3 +183,21 @@ fn plan_from_free_providers_reserves_capacity_elsewhere_only_for_twice_the_paid_
     }
     assert!(harness.get_agreement(0).is_kept());
 }
+
+#[test]
+fn joining_provider_reserves_for_twice_the_days_that_the_escrow_pays_it() {
+    for is_activated in [false, true] {
+        let mut harness = Harness::with_bucket();
+        harness.advance_days(21);
+        // The escrow of 10 days pays this set for 5.
+        harness.publish_offer(3, create_offer(4, 10)).unwrap();
+        harness.request_migration(1, Some([3, 1, 2])).unwrap();
+        if is_activated {
+            harness.finish_migration(0);
+        }
+        for (day_count, expected) in [(0, GIB), (9, GIB), (1, 0)] {
+            harness.advance_days(day_count);
+            assert_eq!(harness.get_listing(3).reserved_bytes, expected);
+        }
+    }
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bucketlog_ledger::state::{BucketEntry, VerifiedMigrationRequest};
 use bucketlog_proof::market::{DAY_MS, MarketAction, MarketConfig};
-use bucketlog_proof::{Credits, MigrationStep, PublicKey};
+use bucketlog_proof::{BucketRecord, Credits, MigrationStep, Primaries, PublicKey};
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
@@ -243,7 +243,25 @@ fn advance_migration(harness: &mut Harness, random: &mut StdRng, bucket_index: u
         _ => (migration.latest_epoch + 1, Some(get_primaries(draw_providers(random)))),
     };
     let owner = if random.random_bool(0.2) { MANAGER } else { OWNER };
-    _ = harness.submit_request(VerifiedMigrationRequest { owner, bucket, epoch, primaries });
+    let result = harness.submit_request(VerifiedMigrationRequest { owner, bucket, epoch, primaries });
+    if let Some(target) = primaries.filter(|_| result.is_ok()) {
+        check_joining_reservations(harness, &record, &target);
+    }
+}
+
+/// Checks that the providers that have just joined reserve the quota exactly if the escrow pays `target` for a period.
+fn check_joining_reservations(harness: &Harness, record: &BucketRecord, target: &Primaries) {
+    let (view, period_ms) = (harness.view(), DAY_MS as u32);
+    let agreement = view.get_agreement(&record.bucket).unwrap().unwrap();
+    let get_prices = |provider: &PublicKey| match record.primaries.get_index(provider) {
+        Ok(index) => agreement.prices[index],
+        Err(_) => harness.get_listing(provider.0[0]).offer.unwrap().prices,
+    };
+    let rate: Credits = target.0.iter().map(|provider| get_prices(provider).get_rate(&agreement.plan, period_ms)).sum();
+    let reserving = view.list_reserving_providers(record).unwrap();
+    for provider in target.0.iter().filter(|provider| !record.primaries.0.contains(provider)) {
+        assert_eq!(reserving.contains(provider), agreement.is_paid() && agreement.escrow >= rate);
+    }
 }
 
 /// Compares each provider's incrementally maintained totals with a sum over all buckets.

@@ -336,7 +336,9 @@ impl ShardHook for LaggingBucket {
     fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
         inputs.retain(|input| match input {
             Input::Message { message: Message::Report(_), .. } => !self.1.load(Ordering::Relaxed),
-            Input::Message { message: message @ Message::Propose(_), .. } => message.bucket() != self.0,
+            Input::Message { message: message @ (Message::Propose(_) | Message::Forward { .. }), .. } => {
+                message.bucket() != self.0
+            }
             Input::Fetched { request, .. } => request.bucket != self.0,
             _ => true,
         });
