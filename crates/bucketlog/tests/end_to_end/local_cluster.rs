@@ -93,7 +93,7 @@ fn demo_succeeds_and_leaves_nothing() {
     for expected in ["All 4 saved writes read back", "continuity proof", "it declared that it had lost one of them"] {
         assert!(text.contains(expected), "expected {expected:?} in: {text}");
     }
-    assert!(!pids.iter().any(is_running));
+    assert!(!pids.iter().any(|pid| is_running(&user, pid)));
     assert_eq!(find_demo_directory(&user), None);
 }
 
@@ -103,7 +103,7 @@ fn interrupted_demo_leaves_nothing() {
     let (mut demo, pids) = start_demo(&user);
     kill_process(Pid::from_child(&demo), Signal::INT).unwrap();
     assert_eq!(demo.wait().unwrap().code(), Some(1));
-    assert!(!pids.iter().any(is_running));
+    assert!(!pids.iter().any(|pid| is_running(&user, pid)));
     assert_eq!(find_demo_directory(&user), None);
 }
 
@@ -114,7 +114,7 @@ fn nodes_exit_with_a_killed_demo() {
     let (mut demo, pids) = start_demo(&user);
     demo.kill().unwrap();
     demo.wait().unwrap();
-    wait_until("all nodes have exited", || (!pids.iter().any(is_running)).then_some(()));
+    wait_until("all nodes have exited", || (!pids.iter().any(|pid| is_running(&user, pid))).then_some(()));
 }
 
 /// Returns once the demo's cluster is ready, with the process IDs of its nodes.
@@ -127,6 +127,7 @@ fn start_demo(user: &User) -> (Child, Vec<u32>) {
     let read_pid = |node: &bucketlog::cluster::Node| fs::read_to_string(node.directory.join("node.pid")).unwrap();
     let pids: Vec<u32> = cluster.nodes().iter().map(|node| read_pid(node).trim().parse().unwrap()).collect();
     assert_eq!(pids.len(), 11);
+    assert!(pids.iter().any(|pid| is_running(user, pid)));
     (demo, pids)
 }
 
@@ -134,7 +135,8 @@ fn find_demo_directory(user: &User) -> Option<PathBuf> {
     user.home.path().read_dir().unwrap().map(|entry| entry.unwrap().path()).find(|path| path.is_dir())
 }
 
-/// A zombie has an empty command line.
-fn is_running(pid: &u32) -> bool {
-    fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|command_line| !command_line.is_empty())
+/// A zombie has an empty command line, and a process that has reused `pid` has none with the directory of `user`.
+fn is_running(user: &User, pid: &u32) -> bool {
+    let command_line = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    command_line.contains(user.home.path().to_str().unwrap())
 }
