@@ -219,13 +219,22 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | Test | Change | Independent check |
 |---|---|---|
 | `last_primary_restores_*` | Exports with `--salvage`, and imports with `--roll-back` after asserting the refusal. | `--salvage`: as strict |
-| Other tests that import an outdated archive | Pass `--roll-back`. | Not yet |
-| Exact sequence numbers after a grant, a first file or an import | Shifted by the new key and policy entries. | Not yet |
+| Other tests that import an outdated archive | Pass `--roll-back`. | As strict, except the last row's |
+| Exact sequence numbers after a grant, a first file or an import | Shifted by the new key and policy entries. | As strict |
+| `archive_and_phrase_restore_*` | The data key decrypts neither entry, where it decrypted the earlier one. | **Weaker**: it no longer shows that an import replaces the key. `data_key_decrypts_nothing_*` covers the data key. |
 | Challenges and collusion | The same verdict at the same deadline. The slash is asserted after the period for late answers, which their genesis shortens. | Follows the new rule |
-| `schedule_14_*`, `expired_bucket_releases_*`, `only_uptime_counts_*`, `successor_takes_over_*` | They asserted bugs, and now assert the fixes. | Not yet |
-| `only_the_owner_deletes_and_each_party_gets_its_payment_back` | Expects a proportional refund. | **Wrong**: it encodes [a new bug](bugs/consumed-term-is-refunded.md) |
-| `schedule_11_write_loses_the_last_of_the_quota_*` | Waits until the signer has dropped the entry, which it had assumed. | Not yet |
-| Store `runs.rs` | Accepts a proof of a collapsed entry once the bucket has had a deleted log. | **Weaker**: it also exempts later entries |
-| `read_synced_files` | Omits `.bucketlog-kept`. | Not yet |
-| Setups that empty a new ledger to change its genesis | Create `ledger.bootstrap`. | Not yet |
-| `bucket_that_an_import_replaced_without_a_majority_*` | Failed once under load with a timeout instead of a refusal, which is what a primary gives that admits the append before its feed has the fence. It now waits for the feeds. The simulator's `fence` tests cover that window. | Not yet |
+| `only_uptime_counts_*`, `successor_takes_over_*`, `clients_of_one_profile_merge_their_checkpoints` | They asserted bugs, and now assert the fixes. | As strict. The last no longer stores a lower checkpoint after a higher one. |
+| `schedule_14_*`, `expired_bucket_releases_*` | The first expects no eviction for a declared loss. `former_primaries_of_an_unpaid_bucket_*` replaces the second. | Follows a more lenient rule |
+| `schedule_11_write_loses_the_last_of_the_quota_*` | Waits until the signer has dropped the entry, which it had assumed. | As strict |
+| Store `runs.rs` | Accepts a proof of a collapsed entry only if a deleted log held its ID. | Stricter than its first change, which also exempted later entries |
+| `read_synced_files` | Omits `.bucketlog-kept`. | **Narrower**: it cannot see stray files there |
+| Setups that empty a new ledger to change its genesis | Create `ledger.bootstrap`. | As strict |
+| `damage_entry` of the archive tests | Damages both copies of a blob. | As strict |
+| `create_buckets` of the tests of earlier imports | Writes an import's write ID. | Not yet |
+| Market `check_totals` | A moved bucket reserves capacity only while its escrow pays for it. | **Weaker** at first: it took the expected reservations from the code that it checks |
+| `feed_has_no_gap_or_repeat_across_nodes` | Each stream starts with the last record received. The assertions are the same. | Not found weaker |
+| The script of `replacing-two-nodes-stops-ledger` | It restarted one of three running nodes, which the runbook no longer says. `two_nodes_move_to_new_addresses_*` replaces it. | Not yet |
+| `overload_lapses_no_receipt` | Passes `--overload`, because a timeout with a quorum is now a violation elsewhere. | Not yet |
+| `ledger_pruning` | Restarts the ledger after pruning, so that feeds are read from the pruned state. | Not yet |
+| `demo_*` | Failed once on a machine whose process IDs wrap within seconds. A node now counts as running only if its command line names the test's directory. The reuse of an ID is inferred. | Not yet |
+| `bucket_that_an_import_replaced_without_a_majority_*` | Failed once under load with a timeout instead of a refusal, which is what a primary gives that admits the append before its feed has the fence. It now waits for the feeds, and passes `--roll-back`. The simulator's `fence` tests cover that window. | **Narrower** |

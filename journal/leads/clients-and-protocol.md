@@ -1,0 +1,50 @@
+# Leads in rounds, migrations, imports, files and the SDK
+
+An independent model-run test examined these suspicions from reviews of `d96856e`. "By reading" means that nothing was run.
+
+| Lead | Result |
+|---|---|
+| Rounds and reads 1: unreachable ledger leader | Its trigger is fixed with [unreachable-ledger-leader-stalls-buckets](../bugs/unreachable-ledger-leader-stalls-buckets.md), by reading that report. `Clock::advance` still counts all uptime; not run. |
+| Rounds and reads 2: `/health` misses a missing decided round | `read_unfinished` still tests only recovery, the target and staged proposals, by reading; not run. |
+| Rounds and reads 6: a lost proposal is replaced by a shorter one | `keep_lost_proposal` still replaces the earlier one, by reading. Whether the handling of deferred entries covers the quota was not traced; not run. |
+| Rounds and reads 7: a known lag does not block a revoked reader | Cause still present by reading (`check_state` uses the stored policy); not run. |
+| Rounds and reads 8: an audit during a migration | Reproduced in 4 of 4 overlapping audits: each exits 4 with "3 of 3 primaries could not be audited". Not filed, because E17 allows an inconclusive result. |
+| Rounds and reads 9: a timely save marked `is_saved_late` | Cause still present by reading (`answer_dispute` sets it for an answer without a timely anchor); not run. |
+| Migration 1: confirmation from an unclaimed empty disk | Only a shard's signatures call `wait_until_claimed`, by reading. The effect on `Confirm` was not traced; not run. |
+| Migration 2: unprunable bucket | `find_closable` still requires no open migration, by reading. `update_migration` was not read; not run. |
+| Migration 3: final refusal from outdated limits | The state that it needs is fixed with [rejoin-stale-limits](../bugs/rejoin-stale-limits.md), by reading that report. |
+| Migration 4: receipt at the end of a term | `handle_forward` now resolves `Limit` only with current limits, by reading. The grace period was not traced; not run. |
+| Migration 5: `migrate` during a resumption | `check_next_epoch` still returns `AlreadyOpen` for a sealed bucket, by reading; the command was not run. |
+| Migration 6: creation retry after a move | Not reproduced: `account create-buckets` with the same request exits 0 after a `migrate`. The ledger's `create_bucket` still compares with the current primaries. |
+| Export: `switch` undoes the import of an empty archive | Not reproduced: after `export` and `import` of an empty bucket, `switch` selects bucket 1. |
+| Export: one damaged journal record cuts off a salvage | Reproduced with 8 inverted bytes in the journal of a lone primary with 40 entries: in 5 of 48 trials after SIGKILL (up to 23 entries), and 1 of 23 after SIGTERM. Each such salvage counted them as missing. In the trials after SIGKILL, the start left the segment's bytes unchanged. Not filed, because X1 and X4 allow a reported gap. |
+| Export: `export` replaces a symbolic link | Not reproduced: the link stays, and its target has the new entry. |
+| Import: a writer makes an unfinished import look complete | Fixed with [revoked-key-keeps-unfinished-import](../bugs/revoked-key-keeps-unfinished-import.md) for granted keys, by reading: every policy is copied inactive. For the owner's devices, see [import-in-place-drops-write](../bugs/import-in-place-drops-write.md). |
+| Import: a grant to the inverse of a key | Cause still present by reading (`Policy::to_inactive`, which fences now use too); not run. The owner must have granted the inverted key. |
+| Import: a writer's copy of a deleter's record becomes privileged | Cause still present by reading (`may_be_author` accepts any signer but the owner for an imported entry of a granted key); not run. |
+| Import: `replace_policy` overwrites a concurrent revocation | Fixed with [import-loses-concurrent-revoke](../bugs/import-loses-concurrent-revoke.md), by reading: each policy of a replacement names the version that it has read. |
+| Import: a kill during `switch` leaves two writable buckets | Fixed with [recover-selects-abandoned-import](../bugs/recover-selects-abandoned-import.md), by reading: the source is fenced first, and the target stays fenced until the ledger's commit. |
+| Import: an interruption after the final policy pays again | Fixed by reading: `Copier::can_resume` accepts the fences of earlier attempts. |
+| Export: `open_prefix` truncates a finished archive | Fixed with [export-truncates-finished-archive](../bugs/export-truncates-finished-archive.md), by reading that report. |
+| Import: a delete entry that was admitted before the fence is confirmed and not copied | Reproduced: [import-drops-confirmed-delete](../bugs/import-drops-confirmed-delete.md). |
+| Files: an empty file of mode 0200 | Reproduced once for a non-root user: neither a later `chmod` nor the removal applies, and `sync` exits 1 with "Permission denied" for that path. Not filed, because F12 covers a failed path. |
+| Files: one discarded version fails `get --version` of a tree | Reproduced once: after `gc --keep 0` of one file, `get --version` and `ls --version` of its directory exit 1, name that file and restore nothing. The other file is restorable by its own path. Not filed. |
+| Files: removing an ignore rule removes a locally deleted file from the bucket | Not reproduced: with the rule removed on the same device and on another, `sync` downloads the file again. |
+| Files: `set_base` with a profile from a backup | Not reproduced: after restoring the profile and a `get` of one file, `sync` downloads the other outdated file and uploads nothing. |
+| Files: an early `get` hides the enclosing `sync` state | Not reproduced: `get` of one file, `sync` of its directory, a remote edit, `sync`, then `put` of a local edit gave no conflict. See [sync-of-subdirectory-ignores-bases](../bugs/sync-of-subdirectory-ignores-bases.md). |
+| Files: a backup's last copy while the original is unplugged | Not reproduced: after `rm` and with the original directory renamed, `sync` of a copy keeps the file and lists it as skipped. No file system was unmounted. |
+| Files: the root's mode after a killed first `get` | Reproduced: [killed-get-keeps-default-root-mode](../bugs/killed-get-keeps-default-root-mode.md). |
+| Files: a colliding name on a case-insensitive file system | Fixed with [case-collision-is-silent](../bugs/case-collision-is-silent.md), by reading that report. |
+| Files: a kill before `reset_implicit_directories` | It still changes the bases only after the commit, by reading. Recovery after a kill was not traced; not run. |
+| Files: an in-place `write` of over 3 s | Cause still present by reading (`read_chunk` compares only the fingerprint); not run. |
+| Files: `rm` discards another long name's removed conflict copies | Reproduced: [rm-discards-copy-of-other-long-name](../bugs/rm-discards-copy-of-other-long-name.md). The same ambiguity in replay is reproduced as [save-removes-copy-of-other-long-name](../bugs/save-removes-copy-of-other-long-name.md). |
+| Queue: a removal is dropped after another editor saves identical contents | Not reproduced for a removal alone, with the `notes` example. Reproduced if it replaces a queued edit: [removal-dropped-after-identical-save](../bugs/removal-dropped-after-identical-save.md). |
+| SDK: requests to a deleted bucket end as "unavailable" | Not reproduced with the CLI: after `delete-bucket`, another device's `append` exits 1 and says that the bucket is deleted. The SDK was not run. |
+| SDK: the cache's name lacks the network | Fixed with [archive-cache-causes-gc-loss](../bugs/archive-cache-causes-gc-loss.md), by reading. |
+| SDK: a stale process overwrites the cache index | `set_unreadable` still writes this process's index, by reading. `Cache::store_index` was not read; not run. |
+| Queue: reads skip a damaged queued edit | Reproduced once with one flipped bit: the `notes` example shows the saved text, and each flush reports an error that names the damaged file. Not filed, because the flush reports it. |
+| Queue: long names fall outside `get_conflict_range` | Cause still present by reading; not run. Repeated edits are now also rejected by the edit table, which does not use that range. |
+| Others: a frozen ledger time that is far ahead | Time no longer freezes, with [corrected-clock-freezes-ledger-time](../bugs/corrected-clock-freezes-ledger-time.md), by reading. `Clock::advance` still accepts any step forward; its effect on collapse was not run. |
+| Others: a wrongly corrected entry ID | Its cause is the open [known-miscorrected-record-stops-provider](../bugs/known-miscorrected-record-stops-provider.md), by reading that report; not run. |
+| Others: the offline queue keeps an expired write ID | Not present, by reading: a queued edit stores no write ID, and each append generates one. |
+| Others: an `append` after `revoke` sends older ciphertext | Cause still present by reading; not run. docs/encryption.md states it. |
