@@ -236,5 +236,6 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | The script of `replacing-two-nodes-stops-ledger` | It restarted one of three running nodes, which the runbook no longer says. `two_nodes_move_to_new_addresses_*` replaces it. | Not yet |
 | `overload_lapses_no_receipt` | Passes `--overload`, because a timeout with a quorum is now a violation elsewhere. | Not yet |
 | `ledger_pruning` | Restarts the ledger after pruning, so that feeds are read from the pruned state. | Not yet |
+| `add_collapsed_run` | Timed out once. The stored log had one collapse entry, which fits a horizon between the blobs' times that leaves fewer than the 32 entries that a collapse needs. All 100 now have one time. | Not yet |
 | `demo_*` | Failed once on a machine whose process IDs wrap within seconds. A node now counts as running only if its command line names the test's directory. The reuse of an ID is inferred. | Not yet |
 | `bucket_that_an_import_replaced_without_a_majority_*` | Failed once under load with a timeout instead of a refusal, which is what a primary gives that admits the append before its feed has the fence. It now waits for the feeds, and passes `--roll-back`. The simulator's `fence` tests cover that window. | **Narrower** |

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bucketlog::cluster::ClusterOptions;
 use bucketlog_client::{Archive, Bucket, Error, ImportOptions, LogEntry, generate_write_id};
-use bucketlog_proof::{EntryKind, SignedEntry, SigningKey};
+use bucketlog_proof::{EntryKind, SignedEntry, SigningKey, WriteId};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_vault::Keys;
 use futures::TryStreamExt;
@@ -19,8 +19,10 @@ use crate::migration_sdk::create_client;
 
 /// Saves and deletes 100 blobs, waits until they are collapsed, and returns the last one.
 pub async fn add_collapsed_run(bucket: &Bucket) -> SignedEntry {
-    let entries: Vec<_> =
-        (0..100).map(|index| bucket.sign_blob(generate_write_id(), vec![index; 500].into()).unwrap()).collect();
+    // A horizon between their times would collapse only the earlier ones, and could leave too few for another collapse.
+    let time_us = generate_write_id().get_time_us();
+    let sign_blob = |index| bucket.sign_blob(WriteId::from_time(time_us, [index; _]), vec![index; 500].into()).unwrap();
+    let entries: Vec<_> = (0..100).map(sign_blob).collect();
     let saved = bucket.submit_batch(entries.clone()).await.unwrap();
     bucket.delete(saved.iter().map(|saved| saved.sequence..saved.sequence + 1)).await.unwrap();
     let wait_for_run = async {
