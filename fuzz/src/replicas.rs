@@ -132,6 +132,7 @@ impl<S: Storage> Replicas<S> {
                 }));
             }
             Output::Reply { .. }
+            | Output::CancelFetch { .. }
             | Output::Relay(_)
             | Output::RoundReached { .. }
             | Output::Locate(_)

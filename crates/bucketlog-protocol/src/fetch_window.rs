@@ -4,9 +4,12 @@ use std::collections::VecDeque;
 
 use bucketlog_proof::{BucketId, Entry, HashedRange, ProviderId};
 
+use crate::Output;
 use crate::api::{FetchRequest, FetchResponse, MAX_RANGE_BYTES, MAX_RANGE_ENTRIES};
+use crate::fetch_queue::{PROGRESS_INTERVAL_US, get_key};
 use crate::peers::PeerTable;
 use crate::storage::JournalSequence;
+use crate::timing::SLOW_SOURCE_FACTOR;
 
 /// The most ranges of one bucket that are in flight or wait for an earlier one.
 const MAX_WINDOW_LENGTH: usize = 16;
@@ -18,6 +21,8 @@ const MIN_SYNCED_RANGE_BYTES: u64 = 128 << 10;
 pub(crate) struct FetchWindow {
     /// The peers to ask, least recently asked first.
     sources: VecDeque<Source>,
+    /// They are asked again only if the last of `sources` is too slow.
+    removed_sources: Vec<Source>,
     /// In order of `request.first_sequence`.
     fetches: Vec<Fetch>,
     /// Grows while responses are prompt and halves when one is not, so a copy yields to other traffic.
@@ -54,10 +59,10 @@ impl MissingRange {
         self.entry_count > self.get_stripe_length()
     }
 
-    /// Returns the expected size of one response, or 0 if the log's size is unknown.
+    /// Returns the expected size of all responses, or 0 if the log's size is unknown.
     pub fn count_response_bytes(&self) -> usize {
         let header_bytes = self.entry_count.saturating_mul(size_of::<Entry>() as u64);
-        self.byte_count.saturating_add(header_bytes).min(MAX_RANGE_BYTES as u64) as usize
+        self.byte_count.saturating_add(header_bytes).try_into().unwrap_or(usize::MAX)
     }
 
     /// Returns a number of entries that rarely exceeds the bytes of one response.
@@ -70,7 +75,7 @@ impl MissingRange {
 impl FetchWindow {
     pub fn new(sources: Vec<ProviderId>) -> Self {
         let sources = sources.into_iter().map(|peer| Source { peer, max_count: MAX_RANGE_ENTRIES }).collect();
-        Self { sources, fetches: Vec::new(), max_length: 1 }
+        Self { sources, removed_sources: Vec::new(), fetches: Vec::new(), max_length: 1 }
     }
 
     /// Returns the number of ranges beyond the first.
@@ -80,22 +85,61 @@ impl FetchWindow {
 
     /// Returns the source of the earliest range that is in flight.
     pub fn get_awaited_source(&self) -> Option<ProviderId> {
-        self.fetches.iter().find(|fetch| fetch.response.is_none()).map(|fetch| fetch.peer)
+        self.get_awaited_fetch().map(|fetch| fetch.peer)
+    }
+
+    /// Returns true if the awaited source has sent nothing for `timeout_us`.
+    pub fn is_source_silent(&self, peers: &PeerTable, timeout_us: u64, now_us: u64) -> bool {
+        let get_idle_start_us =
+            |fetch: &Fetch| Some(peers.fetch_progress.get(&fetch.peer)?.get_idle_start_us(fetch.start_us));
+        self.get_awaited_fetch().and_then(get_idle_start_us).is_none_or(|start_us| start_us + timeout_us <= now_us)
+    }
+
+    /// Returns true if the awaited range has taken `timeout_us` longer than several calls to another source would.
+    ///
+    /// A Byzantine source can send at any low rate, and only another source's rate tells that from a slow link.
+    pub fn is_source_slow(&self, peers: &PeerTable, timeout_us: u64, now_us: u64) -> bool {
+        let Some(fetch) = self.get_awaited_fetch() else { return false };
+        let get_duration_us = |Source { peer, .. }: &Source| {
+            (*peer != fetch.peer && peers.get(peer).is_connected)
+                .then(|| peers.get_call_duration_us(peer, fetch.start_us))
+        };
+        let duration_us = self.sources.iter().filter_map(get_duration_us).min();
+        let duration_us = duration_us.or_else(|| self.removed_sources.iter().filter_map(get_duration_us).min());
+        let call_start_us = peers.get_call_start_us(&fetch.peer, get_key(&fetch.request));
+        let start_us = fetch.start_us.max(call_start_us.unwrap_or(0));
+        duration_us.is_some_and(|duration_us| start_us + timeout_us + SLOW_SOURCE_FACTOR * duration_us <= now_us)
     }
 
     /// Stops using `peer`, and forgets its ranges.
-    pub fn remove_source(&mut self, peer: &ProviderId) {
-        self.sources.retain(|source| source.peer != *peer);
+    pub fn remove_source(&mut self, peer: &ProviderId, outputs: &mut Vec<Output>) {
+        self.retain_sources(|other| other != peer);
+        self.cancel_fetches(|fetch| fetch.peer == *peer, outputs);
         self.fetches.retain(|fetch| fetch.peer != *peer);
     }
 
+    /// Leaves the awaited ranges of `peer` to the other sources. A response that is in transit may still come first.
+    pub fn bypass_source(&mut self, peer: &ProviderId, outputs: &mut Vec<Output>) {
+        self.cancel_fetches(|fetch| fetch.peer == *peer, outputs);
+        if self.sources.iter().all(|source| source.peer == *peer) {
+            self.sources.extend(self.removed_sources.drain(..));
+        }
+    }
+
+    /// Stops waiting for the fetches that `is_match` accepts.
+    pub fn cancel_fetches(&mut self, is_match: impl Fn(&Fetch) -> bool, outputs: &mut Vec<Output>) {
+        let cancelled = self.fetches.extract_if(.., |fetch| fetch.response.is_none() && is_match(fetch));
+        outputs.extend(cancelled.map(|Fetch { peer, request, .. }| Output::CancelFetch { peer, request }));
+    }
+
     pub fn retain_sources(&mut self, should_keep: impl Fn(&ProviderId) -> bool) {
+        self.removed_sources.extend(self.sources.iter().filter(|source| !should_keep(&source.peer)));
         self.sources.retain(|source| should_keep(&source.peer));
     }
 
     /// Adds a fetch for the first gap, if there is one that may be fetched now.
     ///
-    /// A source whose fetch has timed out recently is asked only if no other remains.
+    /// A source that is much slower than another, or whose fetch has timed out recently, is asked last.
     pub fn start_fetch(
         &mut self,
         missing: MissingRange,
@@ -116,7 +160,13 @@ impl FetchWindow {
         }
         let count_fetches =
             |peer| self.fetches.iter().filter(|fetch| fetch.peer == peer && fetch.response.is_none()).count();
-        let get_rank = |peer| (peers.get(&peer).last_source_until_us.max(now_us), count_fetches(peer));
+        let min_duration_us =
+            self.sources.iter().map(|source| peers.get_call_duration_us(&source.peer, now_us)).min()?;
+        let max_duration_us = 2 * PROGRESS_INTERVAL_US + SLOW_SOURCE_FACTOR * min_duration_us;
+        let get_rank = |peer| {
+            let excess_us = peers.get_call_duration_us(&peer, now_us).saturating_sub(max_duration_us);
+            (peers.get(&peer).last_source_until_us.max(now_us), excess_us, count_fetches(peer))
+        };
         let source_index = (0..self.sources.len()).min_by_key(|index| get_rank(self.sources[*index].peer))?;
         let source @ Source { peer, max_count } = self.sources.remove(source_index)?;
         self.sources.push_back(source);
@@ -133,8 +183,11 @@ impl FetchWindow {
 
     /// Removes a fetch that has finished. It was prompt if it began after `prompt_start_us`.
     pub fn finish_fetch(&mut self, peer: &ProviderId, request: &FetchRequest, prompt_start_us: u64) -> Option<Fetch> {
-        let is_match = |fetch: &Fetch| fetch.peer == *peer && fetch.request == *request && fetch.response.is_none();
-        let fetch = self.fetches.remove(self.fetches.iter().position(is_match)?);
+        let is_match = |fetch: &Fetch| {
+            fetch.peer == *peer && fetch.request.first_sequence == request.first_sequence && fetch.response.is_none()
+        };
+        // The driver may have answered with the call of an earlier request.
+        let fetch = Fetch { request: *request, ..self.fetches.remove(self.fetches.iter().position(is_match)?) };
         let max_length = if fetch.start_us >= prompt_start_us { self.max_length + 1 } else { self.max_length / 2 };
         self.max_length = max_length.clamp(1, MAX_WINDOW_LENGTH);
         Some(fetch)
@@ -162,6 +215,10 @@ impl FetchWindow {
     pub fn take_held_fetch(&mut self, size: u64) -> Option<Fetch> {
         let is_due = |fetch: &Fetch| fetch.response.is_some() && fetch.request.first_sequence <= size;
         Some(self.fetches.remove(self.fetches.iter().position(is_due)?))
+    }
+
+    fn get_awaited_fetch(&self) -> Option<&Fetch> {
+        self.fetches.iter().find(|fetch| fetch.response.is_none())
     }
 }
 
@@ -216,7 +273,7 @@ mod tests {
         };
         let mut window = FetchWindow::new(vec![silent, responsive]);
         assert_eq!([1, 2, 10].map(|now_us| run_fetch(&mut window, now_us)), [responsive, responsive, silent]);
-        window.remove_source(&responsive);
+        window.remove_source(&responsive, &mut Vec::new());
         assert_eq!(run_fetch(&mut window, 1), silent);
     }
 }

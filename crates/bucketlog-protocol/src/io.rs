@@ -44,6 +44,8 @@ pub enum Input {
     Message { sender: ProviderId, message: Message },
     /// The result of [`Output::Fetch`]: `None` if it failed.
     Fetched { peer: ProviderId, request: FetchRequest, response: Option<Box<FetchResponse<HashedRange>>> },
+    /// Bytes of fetches have arrived from `peer`. It lists the first request and the age of each open call.
+    FetchProgress { peer: ProviderId, call_ages_us: Vec<(FetchRequest, u64)> },
     /// Whether the link to `peer` is up. Links are initially down.
     PeerLink { peer: ProviderId, is_connected: bool },
     /// A secret that only this provider and `peer` know. It replaces the previous one.
@@ -92,8 +94,13 @@ pub enum Output {
     Fetch {
         peer: ProviderId,
         request: FetchRequest,
-        /// An estimate of the response's size, by which the driver batches fetches and limits its memory. 0 if unknown.
-        expected_bytes: usize,
+        /// An estimate of all that the log lacks, by which the driver batches and orders fetches. 0 if unknown.
+        missing_bytes: usize,
+    },
+    /// Withdraws a fetch whose call has not begun. One that is in transit is still answered.
+    CancelFetch {
+        peer: ProviderId,
+        request: FetchRequest,
     },
     /// Submits a round to the ledger. The driver may drop it; the shard repeats it.
     Submit(Box<Submission>),

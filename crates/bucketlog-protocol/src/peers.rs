@@ -3,6 +3,8 @@
 use bucketlog_proof::{Digest, ProviderId, ProviderRecord};
 use foldhash::HashMap;
 
+use crate::fetch_progress::FetchProgress;
+use crate::fetch_queue::FetchKey;
 use crate::timing::{PeerDelay, Timeouts};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -72,6 +74,7 @@ impl Peer {
 pub(crate) struct PeerTable {
     peers: indexmap::IndexMap<ProviderId, Peer, foldhash::fast::RandomState>,
     pub link_secrets: HashMap<ProviderId, crate::LinkSecret>,
+    pub fetch_progress: HashMap<ProviderId, FetchProgress>,
 }
 
 impl PeerTable {
@@ -81,6 +84,15 @@ impl PeerTable {
 
     pub fn get_mut(&mut self, provider: ProviderId) -> &mut Peer {
         self.peers.entry(provider).or_default()
+    }
+
+    /// Returns how long a fetch from `provider` is known to take at `time_us`, or 0.
+    pub fn get_call_duration_us(&self, provider: &ProviderId, time_us: u64) -> u64 {
+        self.fetch_progress.get(provider).map_or(0, |progress| progress.get_call_duration_us(time_us))
+    }
+
+    pub fn get_call_start_us(&self, provider: &ProviderId, key: FetchKey) -> Option<u64> {
+        self.fetch_progress.get(provider)?.get_call_start_us(key)
     }
 
     pub fn apply_record(&mut self, record: &ProviderRecord) {

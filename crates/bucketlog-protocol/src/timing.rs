@@ -36,10 +36,14 @@ const MAX_BACKOFF_US: u64 = RETRY_FACTOR * MAX_VOTE_TIMEOUT_US;
 pub(crate) const OVERDUE_INTERVAL_COUNT: u64 = 3;
 /// A primary with an overdue entry ignores competing proposals for this many retries of its own.
 pub(crate) const PRECEDENCE_RETRY_COUNT: u32 = 4;
-/// A fetch moves to the next source after this many retry intervals.
+/// A fetch moves to the next source after this many retry intervals in which no bytes arrive.
 pub(crate) const FETCH_INTERVAL_COUNT: u64 = 4;
 /// How long other sources are preferred after that.
 pub(crate) const FETCH_PENALTY_US: u64 = 30_000_000;
+/// A source whose calls take this many times as long as another's is slow by itself, and not through a shared link.
+pub(crate) const SLOW_SOURCE_FACTOR: u64 = 4;
+/// The shortest wait for a source that sends bytes, if no write or read is about to need them.
+pub const BULK_FETCH_TIMEOUT_US: u64 = 10_000_000;
 /// A read waits for this many retry intervals.
 pub(crate) const READ_INTERVAL_COUNT: u64 = 5;
 /// How long the winner of a contested round stays leader, and a recent proposer counts as active.

@@ -3,6 +3,7 @@
 use std::error::Error;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::PublicKey;
@@ -14,6 +15,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+use tokio_util::io::InspectReader;
 use tonic::Status;
 use tonic::transport::{Channel, Endpoint};
 
@@ -52,27 +54,53 @@ pub fn connect_through(
     address: &str,
     server: PublicKey,
 ) -> Channel {
-    let config = Arc::new(identity.build_client_config(server, HTTP2_PROTOCOL));
-    let address: Arc<str> = address.into();
-    let open_stream = move |_| {
-        let (connector, config, address) = (connector.clone(), config.clone(), address.clone());
-        async move { open_tls_stream(&*connector, config, &address, buffer_socket).await.map(TokioIo::new) }
-    };
+    let endpoint = build_endpoint().http2_keep_alive_interval(KEEPALIVE_INTERVAL).keep_alive_timeout(KEEPALIVE_TIMEOUT);
+    open_channel(endpoint, connector, identity.build_client_config(server, HTTP2_PROTOCOL), address, buffer_socket)
+}
+
+/// Like [`connect`], but without pings, whose answers would wait behind long responses on a slow link. The caller
+/// detects a silent server by `received_bytes`, which counts what the socket reads.
+pub fn connect_metered(
+    identity: &TlsIdentity,
+    address: &str,
+    server: PublicKey,
+    received_bytes: Arc<AtomicU64>,
+) -> Channel {
+    let count_bytes = move |bytes: &[u8]| _ = received_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+    let wrap_socket = move |socket| InspectReader::new(buffer_socket(socket), count_bytes);
+    let config = identity.build_client_config(server, HTTP2_PROTOCOL);
+    open_channel(build_endpoint(), Arc::new(DirectConnector), config, address, wrap_socket)
+}
+
+fn build_endpoint() -> Endpoint {
     // The connector performs TLS, so tonic sees a plaintext endpoint.
     Endpoint::from_static("http://bucketlog")
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(MAX_FRAME_BYTES)
-        .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
-        .keep_alive_timeout(KEEPALIVE_TIMEOUT)
-        .connect_with_connector_lazy(tower::service_fn(open_stream))
+}
+
+fn open_channel<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
+    endpoint: Endpoint,
+    connector: Arc<dyn Connector>,
+    config: ClientConfig,
+    address: &str,
+    wrap_socket: impl FnOnce(TcpStream) -> S + Clone + Send + 'static,
+) -> Channel {
+    let (config, address) = (Arc::new(config), Arc::<str>::from(address));
+    let open_stream = move |_| {
+        let (connector, config, address) = (connector.clone(), config.clone(), address.clone());
+        let wrap_socket = wrap_socket.clone();
+        async move { open_tls_stream(&*connector, config, &address, wrap_socket).await.map(TokioIo::new) }
+    };
+    endpoint.connect_with_connector_lazy(tower::service_fn(open_stream))
 }
 
 pub(crate) async fn open_tls_stream<S: AsyncRead + AsyncWrite + Unpin>(
     connector: &dyn Connector,
     config: Arc<ClientConfig>,
     address: &str,
-    wrap_socket: fn(TcpStream) -> S,
+    wrap_socket: impl FnOnce(TcpStream) -> S,
 ) -> io::Result<TlsStream<S>> {
     let handshake = async {
         let socket = connector.open_stream(address).await?;

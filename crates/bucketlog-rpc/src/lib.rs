@@ -31,7 +31,7 @@ pub use admission::{
 };
 pub use bucketlog_protocol::device::OverloadCause;
 pub use call::{AppendBatches, encode_stream, take_append_batches};
-pub use connection::{MAX_MESSAGE_BYTES, connect, connect_through, describe_status};
+pub use connection::{MAX_MESSAGE_BYTES, connect, connect_metered, connect_through, describe_status};
 pub use connector::{Connector, DirectConnector};
 pub use device::{DeviceConnector, accept_device};
 pub use handshake::wait_unless_zero;

@@ -5,6 +5,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use bucketlog_proof::PublicKey;
@@ -35,6 +36,7 @@ pub struct FrameReader {
     socket: Arc<Mutex<TlsSocket>>,
     /// The bytes after the last returned frame.
     plaintext: BytesMut,
+    has_received_bytes: Arc<AtomicBool>,
 }
 
 pub struct FrameWriter(Arc<Mutex<TlsSocket>>);
@@ -47,15 +49,24 @@ impl LinkStream {
     }
 
     pub(crate) fn new((socket, tls): (TcpStream, impl Into<Connection>), peer: PublicKey) -> io::Result<Self> {
+        // A send window measures a link by its writes, so the kernel must not hide a backlog.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(128 << 10)?;
         let tls: Connection = tls.into();
         let shared_secret = tls.export_keying_material([0; 32], EXPORTER_LABEL, None).map_err(io::Error::other)?;
         let socket = Arc::new(Mutex::new(TlsSocket::new((socket, tls))));
-        let reader = FrameReader { socket: socket.clone(), plaintext: BytesMut::new() };
+        let reader =
+            FrameReader { socket: socket.clone(), plaintext: BytesMut::new(), has_received_bytes: Arc::default() };
         Ok(Self { peer, shared_secret, reader, writer: FrameWriter(socket) })
     }
 }
 
 impl FrameReader {
+    /// Returns a flag that each read from the socket sets, also within a frame. The caller resets it.
+    pub fn get_activity_flag(&self) -> Arc<AtomicBool> {
+        self.has_received_bytes.clone()
+    }
+
     /// Returns the next frame. The link is unusable after an error or a cancellation.
     pub async fn read_frame(&mut self) -> io::Result<Bytes> {
         self.read_limited_frame(MAX_MESSAGE_BYTES).await
@@ -81,6 +92,7 @@ impl FrameReader {
     async fn fill_plaintext(&mut self, min_length: usize) -> io::Result<()> {
         while self.plaintext.len() < min_length {
             poll_fn(|context| self.socket.lock().poll_read(context, &mut self.plaintext, MAX_READ_BYTES)).await?;
+            self.has_received_bytes.store(true, Ordering::Relaxed);
         }
         Ok(())
     }

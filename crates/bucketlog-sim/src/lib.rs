@@ -13,6 +13,7 @@ pub mod collusion;
 pub mod cpu;
 mod deletion;
 pub mod disk;
+pub mod downlink;
 pub mod environment;
 mod faults;
 pub mod ledger;

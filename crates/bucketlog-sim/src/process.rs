@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bucketlog_proof::lookup::ProgressQuery;
 use bucketlog_proof::{BatchPosition, ProviderId};
-use bucketlog_protocol::api::{FetchRequest, authorize_fetch, read_range};
+use bucketlog_protocol::api::{FetchRequest, FetchResponse, authorize_fetch, read_range};
 use bucketlog_protocol::feed::{FeedStep, plan_steps};
 use bucketlog_protocol::relay::{RelayInput, RelayOutput};
 use bucketlog_protocol::storage::JournalSequence;
 use bucketlog_protocol::{Identity, Input, Now, Output, RequestToken, Shard, ShardConfig, Storage};
 
 use crate::disk::{JournalRecord, SharedDisk};
+use crate::downlink::Downlink;
 use crate::environment::{Environment, Event, ProviderEvent};
 use crate::ledger::LedgerNode;
 use crate::packet::{Envelope, Node, Packet};
@@ -32,6 +33,8 @@ struct Fetch {
 pub struct Process {
     pub shard: Shard<SharedDisk>,
     pub boot_id: u32,
+    /// Without one, each fetch is sent at once and its response needs no bandwidth.
+    pub downlink: Option<Downlink>,
     pub(crate) received: Vec<Envelope>,
     pub(crate) is_syncing: bool,
     /// True once the feed has shown a later incarnation of this provider, or a witness a position that the disk lacks.
@@ -75,6 +78,7 @@ impl Process {
             shard: Shard::with_verifier(config, identity.clone(), disk.clone(), env.verifier.clone()),
             boot_id,
             identity,
+            downlink: None,
             received: Vec::new(),
             is_syncing: false,
             has_lost_state: false,
@@ -131,6 +135,7 @@ impl Process {
             self.inputs.push(Input::LedgerLink { is_connected: can_reach_ledger });
             self.inputs.extend(can_reach_ledger.then(|| Input::LedgerTime { time_ms: env.get_unix_ms(0) }));
         }
+        self.inputs.extend(self.downlink.iter_mut().flat_map(|downlink| downlink.poll_inputs(env.now_us)));
         let expired = self.fetches.extract_if(.., |_, fetch| fetch.deadline_us <= env.now_us);
         self.inputs.extend(expired.map(|(_, Fetch { peer, request, .. })| Input::Fetched {
             peer,
@@ -197,6 +202,12 @@ impl Process {
             let max_count = self.max_queued_entries * (1 + env.topology.buckets.len());
             assert!(queued_count <= max_count, "unbounded state: {queued_count} queued entries");
         }
+        while let Some(downlink) = &mut self.downlink
+            && let Some((peer, packet)) = downlink.start_call(self.fetch_count + 1, env.now_us)
+        {
+            self.fetch_count += 1;
+            packets.push((Node::Provider(env.topology.get_provider_index(&peer)), packet, 0));
+        }
         self.update_journal(conditions, env);
         let sender = Node::Provider(self.index);
         packets
@@ -227,10 +238,7 @@ impl Process {
             (Node::Provider(sender), Packet::Peer(message)) => {
                 Input::Message { sender: env.topology.get_provider_id(sender), message }
             }
-            (_, Packet::FetchRefusal { request_id }) => {
-                let Fetch { peer, request, .. } = self.fetches.remove(&request_id)?;
-                Input::Fetched { peer, request, response: None }
-            }
+            (_, Packet::FetchRefusal { request_id }) => self.receive_fetched(request_id, None)?,
             (sender @ Node::Provider(index), Packet::Fetch { request_id, request }) => {
                 if authorize_fetch(&self.disk, &env.topology.get_provider_id(index), &request)
                     .expect(STORAGE_ERROR)
@@ -242,10 +250,7 @@ impl Process {
                 let response = Box::new(response.expect(STORAGE_ERROR));
                 return Some((sender, Packet::FetchReply { request_id, response }, 0));
             }
-            (_, Packet::FetchReply { request_id, response }) => {
-                let Fetch { peer, request, .. } = self.fetches.remove(&request_id)?;
-                Input::Fetched { peer, request, response: Some(Box::new(response.convert_range())) }
-            }
+            (_, Packet::FetchReply { request_id, response }) => self.receive_fetched(request_id, Some(response))?,
             (Node::Client(client), Packet::Append { request_id, entry, is_takeover }) => {
                 if is_takeover {
                     self.inputs.push(build_delegation(env.topology.get_provider_id(self.index), &entry));
@@ -272,6 +277,14 @@ impl Process {
         None
     }
 
+    fn receive_fetched(&mut self, request_id: u64, response: Option<Box<FetchResponse>>) -> Option<Input> {
+        let Some(Fetch { peer, request, .. }) = self.fetches.remove(&request_id) else {
+            self.downlink.as_mut()?.receive_response(request_id, response);
+            return None;
+        };
+        Some(Input::Fetched { peer, request, response: response.map(|response| Box::new(response.convert_range())) })
+    }
+
     /// Returns the recipient, the packet and its hold time.
     fn convert_output(&mut self, output: Output, env: &mut Environment) -> Option<(Node, Packet, u64)> {
         let get_client = |token: RequestToken| Node::Client(token.connection_id as usize);
@@ -294,7 +307,15 @@ impl Process {
                 let hold_us = if is_urgent { 0 } else { env.random.draw_below(MAX_HOLD_US) };
                 Some((Node::Provider(env.topology.get_provider_index(&peer)), Packet::Peer(message), hold_us))
             }
-            Output::Fetch { peer, request, .. } => {
+            Output::CancelFetch { peer, request } => {
+                self.downlink.as_mut()?.get_queue(peer).cancel_fetch(&request);
+                None
+            }
+            Output::Fetch { peer, request, missing_bytes } => {
+                if let Some(downlink) = &mut self.downlink {
+                    downlink.get_queue(peer).add_fetch(request, missing_bytes);
+                    return None;
+                }
                 self.fetch_count += 1;
                 let fetch = Fetch { peer, request, deadline_us: env.now_us + FETCH_TIMEOUT_US };
                 self.fetches.insert(self.fetch_count, fetch);

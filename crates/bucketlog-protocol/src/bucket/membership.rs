@@ -168,7 +168,8 @@ impl Bucket {
         self.info.set_role(record, role, context.get_feed_incarnation());
         self.keep_lost_proposal(None);
         (self.phase, self.decision, self.abandoned_checkpoint) = (Phase::Idle, None, None);
-        (self.catch_up, self.handover, self.is_released) = (None, None, false);
+        (self.handover, self.is_released) = (None, false);
+        self.end_catch_up(context);
         self.leadership = Default::default();
         self.queue.values_mut().for_each(|queued| queued.is_forwarded = [false; 3]);
     }

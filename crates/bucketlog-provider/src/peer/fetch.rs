@@ -2,41 +2,32 @@
 //!
 //! Short ranges of many buckets share one call. `journal/catch-up-limits.md` has the measurements.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{BucketId, Entry, HashedRange, PackedRange, ProviderId, VerifyError, decode};
 use bucketlog_protocol::Input;
-use bucketlog_protocol::api::{FetchRequest, FetchResponse, MAX_RANGE_BYTES};
-use bucketlog_rpc::proto::Payload;
-use bucketlog_rpc::proto::replication_client::ReplicationClient;
-use bucketlog_rpc::{Channel, describe_status, encode_bytes};
+use bucketlog_protocol::api::{FetchRequest, FetchResponse};
+use bucketlog_protocol::fetch_queue::{
+    BULK_FETCH_TIMEOUT_US, Call, FULL_BATCH_BYTES, FetchQueue, PROGRESS_INTERVAL_US,
+};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-use super::Peer;
+use super::{Peer, bulk};
 use crate::audit;
 use crate::error::SessionError;
 use crate::node::run_blocking;
 use crate::session::Session;
 
-/// A fetch takes one slot for each this many expected bytes.
-pub(super) const SLOT_BYTES: usize = MAX_RANGE_BYTES / 4;
-/// The slots for responses from all peers, and from one.
+/// The slots for responses from all peers. A call takes one for each `FULL_BATCH_BYTES` that it expects.
 const MAX_SLOTS: usize = 128;
-const MAX_SLOTS_PER_PEER: usize = 32;
-/// Separate from `FETCH_TIMEOUT`, because with one timeout a long queue would cancel each call just after it began.
 const SLOT_TIMEOUT: Duration = Duration::from_millis(1500);
-const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
-/// A range that is expected to be longer gets a call of its own.
-const MAX_BATCHED_RANGE_BYTES: usize = 64 << 10;
-pub(super) const MAX_BATCH_LENGTH: usize = 256;
-/// The most batches in flight to one peer.
-const MAX_BATCH_CALLS: usize = 2;
+/// A longer call continues without its slots, so that a few slow peers cannot take all of them.
+const MAX_SLOT_DURATION: Duration = Duration::from_secs(10);
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
 /// A longer response is hashed on a thread of its own, so that the ranges of one copy use several cores.
 const MAX_INLINE_RESPONSE_BYTES: usize = 32 << 10;
@@ -62,100 +53,77 @@ impl Default for FetchSlots {
 }
 
 pub(super) struct PeerFetches {
-    slots: Semaphore,
-    batch: Mutex<BatchQueue>,
-    /// The bulk connection and the address that it was opened for.
-    client: Mutex<Option<(String, ReplicationClient<Channel>)>>,
-}
-
-#[derive(Default)]
-struct BatchQueue {
-    /// Each request with its arrival time.
-    requests: VecDeque<(FetchRequest, Instant)>,
-    task_count: usize,
-}
-
-impl BatchQueue {
-    /// Returns a task's next batch, or ends the task.
-    fn take_batch(&mut self) -> Option<Vec<(FetchRequest, Instant)>> {
-        let length = self.requests.len().min(MAX_BATCH_LENGTH);
-        self.task_count -= usize::from(length == 0);
-        (length > 0).then(|| self.requests.drain(..length).collect())
-    }
+    queue: Mutex<FetchQueue>,
+    /// The origin of the queue's clock.
+    start_time: Instant,
+    next_report_us: Mutex<u64>,
 }
 
 impl Default for PeerFetches {
     fn default() -> Self {
-        Self { slots: Semaphore::new(MAX_SLOTS_PER_PEER), batch: Mutex::default(), client: Mutex::default() }
+        Self { queue: Mutex::default(), start_time: Instant::now(), next_report_us: Mutex::default() }
+    }
+}
+
+impl PeerFetches {
+    fn get_time_us(&self) -> u64 {
+        self.start_time.elapsed().as_micros() as u64
     }
 }
 
 /// Carries out a shard's `Output::Fetch`.
-pub(crate) fn start_fetch(session: &Arc<Session>, peer_id: ProviderId, request: FetchRequest, expected_bytes: usize) {
+pub(crate) fn start_fetch(session: &Arc<Session>, peer_id: ProviderId, request: FetchRequest, missing_bytes: usize) {
     let Some(peer) = session.peers.get_peer(&peer_id) else { return };
-    if expected_bytes > MAX_BATCHED_RANGE_BYTES {
-        return session.spawn_task("fetch", fetch_range(session.clone(), peer, request, expected_bytes));
+    peer.fetches.queue.lock().add_fetch(request, missing_bytes);
+    start_calls(session, &peer);
+}
+
+pub(crate) fn cancel_fetch(session: &Session, peer_id: &ProviderId, request: &FetchRequest) {
+    if let Some(peer) = session.peers.get_peer(peer_id) {
+        peer.fetches.queue.lock().cancel_fetch(request);
     }
-    let mut queue = peer.fetches.batch.lock();
-    queue.requests.push_back((request, Instant::now()));
-    if queue.task_count < MAX_BATCH_CALLS {
-        queue.task_count += 1;
-        session.spawn_task("batched fetches", fetch_batches(session.clone(), peer.clone()));
+}
+
+fn start_calls(session: &Arc<Session>, peer: &Arc<Peer>) {
+    let mut queue = peer.fetches.queue.lock();
+    while let Some(call) = queue.start_call(peer.fetches.get_time_us()) {
+        session.spawn_task("fetch", run_call(session.clone(), peer.clone(), call));
     }
 }
 
 type Response = Option<FetchResponse<HashedRange>>;
 
-async fn fetch_range(
-    session: Arc<Session>,
-    peer: Arc<Peer>,
-    request: FetchRequest,
-    expected_bytes: usize,
-) -> Result<(), SessionError> {
-    let slots = acquire_slots(&session, &peer, expected_bytes).await;
-    let response = if slots.is_some() {
-        call_for_range(&session, &peer, FetchCall::Range(request), request.bucket).await
-    } else {
-        None
-    };
-    deliver_responses(&session, peer.id, vec![(request, response)]).await;
-    Ok(())
-}
-
-async fn fetch_batches(session: Arc<Session>, peer: Arc<Peer>) -> Result<(), SessionError> {
-    let take_batch = || peer.fetches.batch.lock().take_batch();
-    while let Some(mut batch) = take_batch() {
-        while !batch.is_empty() {
-            // The shard has turned to another source for an old request.
-            let expired = batch.extract_if(.., |(_, arrival_time)| arrival_time.elapsed() > FETCH_TIMEOUT);
-            let mut results: Vec<_> = expired.map(|(request, _)| (request, None)).collect();
-            let slots = acquire_slots(&session, &peer, SLOT_BYTES).await;
-            let requests: Vec<_> = batch.iter().map(|(request, _)| *request).collect();
-            let responses = if slots.is_some() && !requests.is_empty() {
-                call_for_batch(&session, &peer, requests).await
-            } else {
-                None
-            };
-            let responses =
-                responses.filter(|responses| !responses.is_empty()).unwrap_or_else(|| vec![None; batch.len()]);
-            results.extend(batch.drain(..responses.len()).map(|(request, _)| request).zip(responses));
-            deliver_responses(&session, peer.id, results).await;
-        }
+async fn run_call(session: Arc<Session>, peer: Arc<Peer>, call: Call) -> Result<(), SessionError> {
+    let slot_count = call.expected_bytes.div_ceil(FULL_BATCH_BYTES) as u32;
+    let slots = timeout(SLOT_TIMEOUT, session.peers.fetch_slots.0.acquire_many(slot_count)).await;
+    let (has_slots, first) = (slots.is_ok(), call.requests[0]);
+    let mut transfer = std::pin::pin!(async {
+        let responses = match call.is_batch {
+            _ if !has_slots => None,
+            true => call_for_batch(&session, &peer, call.requests.clone()).await.filter(|batch| !batch.is_empty()),
+            false => Some(vec![call_for_range(&session, &peer, FetchCall::Range(first), first.bucket).await]),
+        };
+        let responses = responses.unwrap_or_else(|| vec![None; call.requests.len()]);
+        peer.fetches.queue.lock().finish_call(&call, responses.len(), peer.fetches.get_time_us());
+        start_calls(&session, &peer);
+        deliver_responses(&session, peer.id, call.requests.iter().copied().zip(responses).collect()).await;
+    });
+    if timeout(MAX_SLOT_DURATION, &mut transfer).await.is_err() {
+        drop(slots);
+        transfer.await;
     }
     Ok(())
 }
 
-async fn acquire_slots<'a>(
-    session: &'a Session,
-    peer: &'a Peer,
-    byte_count: usize,
-) -> Option<[SemaphorePermit<'a>; 2]> {
-    let slot_count = byte_count.div_ceil(SLOT_BYTES) as u32;
-    let acquire = async {
-        let peer_slots = peer.fetches.slots.acquire_many(slot_count).await.ok()?;
-        Some([peer_slots, session.peers.fetch_slots.0.acquire_many(slot_count).await.ok()?])
-    };
-    timeout(SLOT_TIMEOUT, acquire).await.ok()?
+/// Tells the shards that `peer` is sending, unless they have just been told or wait for nothing.
+fn report_progress(session: &Session, peer: &Peer) {
+    let (queue, mut next_report_us) = (peer.fetches.queue.lock(), peer.fetches.next_report_us.lock());
+    let now_us = peer.fetches.get_time_us();
+    if *next_report_us <= now_us && !queue.is_empty() {
+        *next_report_us = now_us + PROGRESS_INTERVAL_US;
+        let call_ages_us = queue.list_call_ages_us(now_us);
+        session.shards.broadcast_input(Input::FetchProgress { peer: peer.id, call_ages_us });
+    }
 }
 
 async fn deliver_responses(session: &Session, peer: ProviderId, results: Vec<(FetchRequest, Response)>) {
@@ -178,7 +146,15 @@ pub(crate) async fn fetch_entry(
 ) -> Option<Entry> {
     let peer = session.peers.get_peer(peer)?;
     let call = FetchCall::Repair(FetchRequest { bucket, first_sequence: sequence, max_count: 1 });
-    timeout(REPAIR_TIMEOUT, call_for_range(session, &peer, call, bucket)).await.ok()??.range?.entries.first().cloned()
+    call_for_range(session, &peer, call, bucket).await?.range?.entries.first().cloned()
+}
+
+/// Completes when a repair that waits for `peer` should also ask another one.
+pub(crate) async fn wait_until_overdue(session: &Session, peer: &ProviderId) {
+    if let Some(peer) = session.peers.get_peer(peer) {
+        let idle = peer.bulk.wait_until_idle(REPAIR_TIMEOUT, || ());
+        timeout(Duration::from_micros(BULK_FETCH_TIMEOUT_US), idle).await.ok();
+    }
 }
 
 /// Returns the peer's unverified latest checkpoint.
@@ -213,15 +189,14 @@ async fn call_peer<T: Send + 'static>(
     call: FetchCall,
     unpack: impl FnOnce(&[u8]) -> Result<T, VerifyError> + Send + 'static,
 ) -> Option<T> {
-    let mut client = get_bulk_client(session, peer);
-    let result = match timeout(FETCH_TIMEOUT, client.fetch(Payload { data: encode_bytes(&call) })).await.ok()? {
-        Ok(response) => {
-            let data = response.into_inner().data;
+    let result = match bulk::send_call(session, peer, &call, || report_progress(session, peer)).await {
+        Ok(data) => {
+            report_progress(session, peer);
             let is_short = data.len() <= MAX_INLINE_RESPONSE_BYTES;
             let unpack = move || unpack(&data).map_err(|error| error.to_string());
             if is_short { unpack() } else { run_blocking(unpack).await }
         }
-        Err(status) => Err(describe_status(&status)),
+        Err(error) => Err(error),
     };
     let response = result.inspect_err(|error| tracing::debug!(peer = ?peer.id, error, "a fetch failed")).ok()?;
     session.counters.fetches.add(1);
@@ -231,11 +206,4 @@ async fn call_peer<T: Send + 'static>(
 fn unpack_response(bytes: &[u8], bucket: BucketId) -> Result<FetchResponse<HashedRange>, VerifyError> {
     let FetchResponse::<PackedRange> { checkpoint, range } = decode(bytes)?;
     Ok(FetchResponse { checkpoint, range: range.map(|range| range.unpack(bucket)).transpose()? })
-}
-
-fn get_bulk_client(session: &Session, peer: &Peer) -> ReplicationClient<Channel> {
-    let mut cached = peer.fetches.client.lock();
-    let address = peer.address.borrow().clone();
-    cached.take_if(|(cached_address, _)| *cached_address != address);
-    cached.get_or_insert_with(|| (address, peer.create_client(session))).1.clone()
 }

@@ -4,7 +4,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -25,7 +25,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 pub(super) const MAX_INBOUND_HANDSHAKES: usize = 4;
 const MAX_HELLO_BYTES: usize = 1024;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(1500);
-/// A link closes after this many intervals without a frame.
+/// A link closes after this many intervals without a received byte.
 const MAX_SILENT_TICKS: u32 = 5;
 const REDIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), MAX_REDIAL_DELAY);
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
@@ -144,12 +144,12 @@ async fn run_link(
     stream: LinkStream,
     outbox: Arc<Outbox>,
 ) -> Result<(), SessionError> {
-    let silent_tick_count = AtomicU32::new(0);
+    let has_received_bytes = stream.reader.get_activity_flag();
     let result = tokio::select! {
         biased;
         result = outbox.send_frames(stream.writer) => result,
-        result = receive_frames(&session, &peer, &outbox, stream.reader, &silent_tick_count) => result,
-        error = keep_alive(&outbox, &silent_tick_count) => Err(error),
+        result = receive_frames(&session, &peer, &outbox, stream.reader) => result,
+        error = keep_alive(&outbox, &has_received_bytes) => Err(error),
     };
     outbox.close();
     peer.link.send_if_modified(|current| {
@@ -168,11 +168,9 @@ async fn receive_frames(
     peer: &Arc<Peer>,
     outbox: &Arc<Outbox>,
     mut reader: FrameReader,
-    silent_tick_count: &AtomicU32,
 ) -> io::Result<()> {
     loop {
         let frame = reader.read_frame().await?;
-        silent_tick_count.store(0, Ordering::Relaxed);
         if let Some((&AUDIT_FRAME_TAG, bytes)) = frame.split_first() {
             audits::handle_frame(session, peer, bytes)?;
             continue;
@@ -186,13 +184,15 @@ async fn receive_frames(
     }
 }
 
-/// Sends a frame in every interval, and returns once the peer has sent none for several.
+/// Sends a frame in every interval, and returns once the peer has sent no byte for several.
 ///
 /// It also ends a replaced link whose peer does not read, which blocks `send_frames` before that sees the closed outbox.
-async fn keep_alive(outbox: &Outbox, silent_tick_count: &AtomicU32) -> io::Error {
-    while !outbox.is_closed() && silent_tick_count.fetch_add(1, Ordering::Relaxed) < MAX_SILENT_TICKS {
+async fn keep_alive(outbox: &Outbox, has_received_bytes: &AtomicBool) -> io::Error {
+    let mut silent_tick_count = 0;
+    while !outbox.is_closed() && silent_tick_count < MAX_SILENT_TICKS {
         let flush_count = outbox.get_flush_count();
         sleep(KEEPALIVE_INTERVAL).await;
+        silent_tick_count = if has_received_bytes.swap(false, Ordering::Relaxed) { 0 } else { silent_tick_count + 1 };
         if outbox.get_flush_count() == flush_count {
             outbox.send_keepalive();
         }

@@ -1,6 +1,7 @@
 //! Other providers: one link to each for protocol messages and audits, and a separate connection for bulk copies.
 
 pub(crate) mod audits;
+mod bulk;
 mod fetch;
 pub(crate) mod link;
 pub(crate) mod messages;
@@ -17,8 +18,6 @@ use bucketlog_proof::audit::SignedVote;
 use bucketlog_proof::{ProviderId, ProviderRecord, SignedBatch};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::rollback::LastBatch;
-use bucketlog_rpc::proto::replication_client::ReplicationClient;
-use bucketlog_rpc::{Channel, MAX_MESSAGE_BYTES, connect};
 use bucketlog_store::Store;
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
@@ -26,8 +25,9 @@ use tokio::sync::{Semaphore, watch};
 
 use self::audits::PeerAudits;
 pub(crate) use self::audits::call_audit;
+use self::bulk::BulkClient;
 use self::fetch::{FetchSlots, PeerFetches};
-pub(crate) use self::fetch::{fetch_checkpoint, fetch_entry, start_fetch};
+pub(crate) use self::fetch::{cancel_fetch, fetch_checkpoint, fetch_entry, start_fetch, wait_until_overdue};
 use self::link::Link;
 pub(crate) use self::link::accept_link;
 pub(crate) use self::outbox::{Outbox, QueueResult};
@@ -64,6 +64,7 @@ struct Peer {
     hello_count: AtomicU32,
     /// True once a handshake has passed the rollback check in this session.
     has_confirmed_disk: AtomicBool,
+    bulk: BulkClient,
     fetches: PeerFetches,
     audits: PeerAudits,
     vote_sample: Mutex<VoteSample>,
@@ -151,6 +152,7 @@ impl Peer {
             last_batch: Mutex::new(LastBatch::new(last_batch)),
             hello_count: AtomicU32::new(0),
             has_confirmed_disk: AtomicBool::new(false),
+            bulk: BulkClient::default(),
             fetches: PeerFetches::default(),
             audits: PeerAudits::default(),
             vote_sample: Mutex::default(),
@@ -162,11 +164,5 @@ impl Peer {
         let mut last_batch = self.last_batch.lock();
         self.hello_count.fetch_add(1, Ordering::Relaxed);
         last_batch.get_batch()
-    }
-
-    /// Returns a client with a connection of its own.
-    fn create_client(&self, session: &Session) -> ReplicationClient<Channel> {
-        let channel = connect(&session.node.tls, &self.address.borrow(), self.id);
-        ReplicationClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES)
     }
 }

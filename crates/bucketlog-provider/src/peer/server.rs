@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bucketlog_proof::{PackedRange, PublicKey, decode};
 use bucketlog_protocol::api::{FetchRequest, authorize_fetch, read_range};
+use bucketlog_protocol::fetch_queue::{FULL_BATCH_BYTES, MAX_BATCH_LENGTH};
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::replication_server::{Replication, ReplicationServer};
 use bucketlog_rpc::provider::encode_refusal;
@@ -14,7 +15,7 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status};
 
 use super::PeerTable;
-use super::fetch::{FetchCall, MAX_BATCH_LENGTH, SLOT_BYTES};
+use super::fetch::FetchCall;
 use crate::audit;
 use crate::reader::ReadError;
 use crate::session::Session;
@@ -73,7 +74,7 @@ async fn serve_batch(session: &Arc<Session>, caller: PublicKey, mut requests: Ve
     let read_rest = move |session: &Session| {
         let mut byte_count: usize = responses.iter().flatten().map(Bytes::len).sum();
         for request in requests.into_iter().skip(1) {
-            if byte_count >= SLOT_BYTES {
+            if byte_count >= FULL_BATCH_BYTES {
                 break;
             }
             let Ok(true) = audit::is_fetch_unrestricted(session, caller, request) else { break };

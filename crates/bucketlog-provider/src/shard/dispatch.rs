@@ -43,9 +43,10 @@ impl Dispatcher {
                 Output::RoundReached { token, result } => self.session.clients.finish_round_wait(token, result),
                 Output::Relay(output) => self.session.clients.handle_relay_output(output),
                 Output::Send { .. } => {}
-                Output::Fetch { peer, request, expected_bytes } => {
-                    peer::start_fetch(&self.session, peer, request, expected_bytes)
+                Output::Fetch { peer, request, missing_bytes } => {
+                    peer::start_fetch(&self.session, peer, request, missing_bytes)
                 }
+                Output::CancelFetch { peer, request } => peer::cancel_fetch(&self.session, &peer, &request),
                 Output::Submit(submission) => self.session.submissions.add_submission(*submission),
                 Output::Migrate(step) => drop(self.session.migration_steps.try_send(step)),
                 Output::Claim(claim) => drop(self.session.claims.try_send(claim)),

@@ -16,3 +16,4 @@ mod migrations;
 mod ordering;
 mod sdk;
 mod service;
+mod slow_copies;

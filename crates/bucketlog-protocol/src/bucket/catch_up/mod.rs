@@ -11,7 +11,7 @@ use crate::attempts::{AttemptClass, AttemptCounts};
 use crate::context::Context;
 use crate::fetch_window::FetchWindow;
 use crate::message::Report;
-use crate::timing::{FETCH_INTERVAL_COUNT, FETCH_PENALTY_US, SIZE_PROOF_INTERVAL_US};
+use crate::timing::{FETCH_INTERVAL_COUNT, SIZE_PROOF_INTERVAL_US};
 use crate::{Message, Output, Storage, StorageError};
 
 /// One attempt to catch up and, if necessary, to recover or to confirm custody.
@@ -98,6 +98,12 @@ impl Bucket {
         self.report_custody(context)
     }
 
+    pub(super) fn end_catch_up(&mut self, context: &mut Context<impl Storage>) {
+        if let Some(mut catch_up) = self.catch_up.take() {
+            catch_up.window.cancel_fetches(|_| true, &mut context.outputs);
+        }
+    }
+
     pub(super) fn handle_request(
         &self,
         context: &mut Context<impl Storage>,
@@ -129,26 +135,25 @@ impl Bucket {
 
     pub(super) fn advance_catch_up(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         self.request_decided_proposal(context);
-        if let Some(catch_up) = self.catch_up.as_mut().filter(|catch_up| catch_up.deadline_us <= context.now_us()) {
+        if let Some(catch_up) = self.catch_up.as_ref().filter(|catch_up| catch_up.deadline_us <= context.now_us()) {
             if let Some(peer) = catch_up.window.get_awaited_source() {
-                context.peers.get_mut(peer).last_source_until_us = context.now_us() + FETCH_PENALTY_US;
-                catch_up.window.remove_source(&peer);
-                catch_up.extend_deadline(context);
+                self.check_awaited_source(context, peer);
             } else {
-                self.catch_up = None;
+                self.end_catch_up(context);
                 self.early_proposals.clear();
             }
         }
         // Writes wait for the tail, and the sources that an earlier attempt has given up on may have it now.
-        let is_seal_known = self.is_seal_known();
-        self.catch_up.take_if(|catch_up| is_seal_known && !catch_up.is_after_seal);
+        if self.is_seal_known() && self.catch_up.as_ref().is_some_and(|catch_up| !catch_up.is_after_seal) {
+            self.end_catch_up(context);
+        }
         let needs_entries = self.needs_entries();
         if !needs_entries
             && !self.is_recovering(context)
             && !self.needs_confirmation()
             && self.early_proposals.is_empty()
         {
-            self.catch_up = None;
+            self.end_catch_up(context);
             return Ok(());
         }
         // The shard starts the attempts of other buckets, a few at a time.

@@ -126,7 +126,7 @@ impl Bucket {
             reached_sources.push(source);
             // One source alone could pretend that the log is short.
             if reached_sources.len() == 2 {
-                self.catch_up = None;
+                self.end_catch_up(context);
                 self.finish_copy(context);
             }
         }

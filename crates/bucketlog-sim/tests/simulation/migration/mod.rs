@@ -6,6 +6,7 @@ mod failures;
 mod missed_records;
 mod receipts;
 mod requests;
+mod slow_copies;
 
 use std::cell::Cell;
 use std::rc::Rc;

@@ -1,5 +1,7 @@
 //! Reads the store off the shards' threads, and repairs damaged entries from peers.
 
+mod repair;
+
 use std::sync::Arc;
 
 use bucketlog_proof::BucketId;
@@ -8,12 +10,10 @@ use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_protocol::{LogReader, StorageError};
 use bucketlog_store::Store;
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::audit::{self, RepairMode};
+use self::repair::Repairs;
 use crate::node::run_blocking;
-use crate::peer;
 use crate::session::Session;
 
 /// The most threads that read for each purpose. Each has its own, so that none can starve another.
@@ -30,7 +30,7 @@ pub(crate) struct Reader {
     pub peer_threads: ReadThreads,
     pub challenge_threads: ReadThreads,
     pub background_threads: ReadThreads,
-    repair_lock: Mutex<()>,
+    repairs: Repairs,
 }
 
 impl Default for Reader {
@@ -41,7 +41,7 @@ impl Default for Reader {
             peer_threads: create_threads(PEER_THREAD_COUNT),
             challenge_threads: create_threads(CHALLENGE_THREAD_COUNT),
             background_threads: create_threads(BACKGROUND_THREAD_COUNT),
-            repair_lock: Mutex::default(),
+            repairs: Repairs::default(),
         }
     }
 }
@@ -113,51 +113,6 @@ impl ReadThreads {
             }
         }
         self.read_bucket(session, bucket, read).await
-    }
-
-    /// Copies an entry from a peer. Unless it is recent, peers supply it only after its loss is declared.
-    pub async fn repair_entry(
-        &self,
-        session: &Arc<Session>,
-        bucket: BucketId,
-        sequence: u64,
-    ) -> Result<bool, ReadError> {
-        let hook = session.node.config.blob_hook.as_ref();
-        let mode = hook.map_or(RepairMode::DeclareAndFetch, |hook| hook.get_repair_mode());
-        let mut is_repaired = mode != RepairMode::None && self.copy_entry(session, bucket, sequence).await?;
-        if !is_repaired && mode == RepairMode::DeclareAndFetch {
-            audit::declare_entry_loss(session, bucket, sequence).await;
-            is_repaired = self.copy_entry(session, bucket, sequence).await?;
-        }
-        if let Some(hook) = hook.filter(|_| is_repaired) {
-            hook.handle_repair(&bucket, sequence);
-        }
-        Ok(is_repaired)
-    }
-
-    /// Replaces an entry with the first peer's copy that matches the local leaf. Returns false if none does.
-    async fn copy_entry(&self, session: &Arc<Session>, bucket: BucketId, sequence: u64) -> Result<bool, ReadError> {
-        let primaries = self.read_bucket(session, bucket, |_, state| Ok(state.info.record.primaries)).await?;
-        for peer in primaries.0.iter().filter(|primary| **primary != session.id()) {
-            let Some(entry) = peer::fetch_entry(session, peer, bucket, sequence).await else { continue };
-            let (session, peer) = (session.clone(), *peer);
-            let replace_entry = move || {
-                let _repair_lock = session.reader.repair_lock.lock();
-                // A concurrent read or the scrub may have repaired the entry already. A hook only simulates damage.
-                let is_damaged = session.node.config.blob_hook.is_some()
-                    || session.store.read_entries(&bucket, sequence..sequence + 1, 0).is_err();
-                let is_replaced = session.store.repair_entry(&bucket, sequence, &entry)?;
-                if is_replaced && is_damaged {
-                    tracing::warn!(%bucket, sequence, %peer, "repaired a damaged entry");
-                    session.counters.repaired_entries.add(1);
-                }
-                Ok::<_, StorageError>(is_replaced)
-            };
-            if run_blocking(replace_entry).await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 }
 

@@ -1,0 +1,114 @@
+//! Transfers between providers that take longer than any fixed timeout.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bucketlog_proof::encode;
+use bucketlog_rpc::{LinkStream, TlsIdentity};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+
+use crate::bucket::Bucket;
+use crate::cluster::{Cluster, wait_until};
+use crate::faults::damage_blob;
+
+/// A blob takes 13 s.
+const BYTES_PER_SECOND: usize = 40_000;
+const BLOB_BYTES: usize = 512 << 10;
+const BLOB_START: [u8; 1000] = [7; 1000];
+
+#[derive(Default)]
+struct Throttle {
+    /// For each direction of each connection. 0 means no limit.
+    bytes_per_second: AtomicUsize,
+    /// Counted while there is a limit.
+    byte_count: AtomicUsize,
+}
+
+impl Throttle {
+    async fn relay_bytes(
+        self: Arc<Self>,
+        mut reader: OwnedReadHalf,
+        mut writer: OwnedWriteHalf,
+    ) -> std::io::Result<()> {
+        let mut buffer = [0; 4096];
+        while let length @ 1.. = reader.read(&mut buffer).await? {
+            if let rate @ 1.. = self.bytes_per_second.load(Ordering::Relaxed) {
+                self.byte_count.fetch_add(length, Ordering::Relaxed);
+                sleep(Duration::from_secs_f64(length as f64 / rate as f64)).await;
+            }
+            writer.write_all(&buffer[..length]).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Starts a cluster whose providers are behind proxies, with a bucket of one blob.
+async fn start_cluster() -> (Cluster, Bucket, Arc<Throttle>) {
+    let (mut cluster, throttle) = (Cluster::new(), Arc::new(Throttle::default()));
+    for config in &mut cluster.configs {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        (config.advertised_address, config.audit_samples_per_second) = (listener.local_addr().unwrap().to_string(), 0);
+        let (target, throttle) = (config.listen_address, throttle.clone());
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                let Ok(server) = TcpStream::connect(target).await else { continue };
+                let (client, server) = (client.into_split(), server.into_split());
+                tokio::spawn(throttle.clone().relay_bytes(client.0, server.1));
+                tokio::spawn(throttle.clone().relay_bytes(server.0, client.1));
+            }
+        });
+    }
+    cluster.start_all().await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket
+        .append_blob(&cluster.connect_provider(0), [&BLOB_START[..], &vec![1; BLOB_BYTES - BLOB_START.len()]].concat())
+        .await;
+    for index in 0..3 {
+        cluster.wait_for_metric(index, "entries", 1).await;
+    }
+    throttle.bytes_per_second.store(BYTES_PER_SECOND, Ordering::Relaxed);
+    (cluster, bucket, throttle)
+}
+
+#[tokio::test]
+async fn empty_disk_recovers_over_a_slow_link() {
+    let (mut cluster, _, throttle) = start_cluster().await;
+    cluster.stop_provider(0);
+    std::fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
+    cluster.spawn_provider(0);
+    cluster.wait_for_metric(0, "entries", 1).await;
+    assert!(throttle.byte_count.load(Ordering::Relaxed) < BLOB_BYTES * 5 / 2, "a peer has sent the blob twice");
+}
+
+#[tokio::test]
+async fn repair_over_a_slow_link_outlasts_the_reads_that_need_it() {
+    let (cluster, bucket, throttle) = start_cluster().await;
+    damage_blob(&cluster, 0, &BLOB_START).await;
+    let client = cluster.connect_provider(0);
+    let is_repaired = async || {
+        timeout(Duration::from_millis(500), client.read(bucket.build_read(0))).await.ok();
+        cluster.get_metric(0, "repaired_entries_total").await.filter(|count| *count == 1)
+    };
+    wait_until("the entry is repaired", is_repaired).await;
+    assert!(throttle.byte_count.load(Ordering::Relaxed) < BLOB_BYTES * 5 / 2, "a peer has sent the blob twice");
+}
+
+#[tokio::test]
+async fn link_stays_open_while_a_frame_arrives() {
+    let (mut cluster, _, _) = start_cluster().await;
+    cluster.stop_provider(1);
+    let identity = TlsIdentity::new(&cluster.keys[1], cluster.identity.network());
+    let (address, provider) = (&cluster.configs[0].advertised_address, cluster.keys[0].public_key());
+    let LinkStream { mut reader, mut writer, .. } = LinkStream::connect(&identity, address, provider).await.unwrap();
+    let hello = encode(&(0u8, 7u32, None::<u8>));
+    writer.write_frame(&hello).await.unwrap();
+    tokio::spawn(async move { writer.write_frame(&vec![0; 100 * BYTES_PER_SECOND]).await });
+    // A provider sends its `Hello` and at most 6 keepalives on a link that it finds silent.
+    for _ in 0..9 {
+        reader.read_frame().await.unwrap();
+    }
+}
