@@ -10,13 +10,12 @@ blobs on demand. A disk loss and a ledger outage permit the same.
 **Cause.** The commands checked the answers, and not whether the provider could have fetched them.
 
 **Fix.** The ledger tells when a provider's last recovery period ended. An audit waits up to 15 s for that, and is inconclusive if
-a period overlaps it or the ledger does not answer. `audit` is also inconclusive if another primary serves but is cut off from the
-ledger.
+a period overlaps it or the ledger does not answer.
 
 **Failed attempts.** None. Refusing signed entries during a lag was not tried: it needs each peer's signed round on disk, and a
 mistake would stall catch-ups.
 
-**Cost.** Audits need the ledger, and exit 4 for an honest provider that lags. Not detected: an outage of the ledger that begins
-and ends within one audit, and for `account audit` a peer that is cut off from the ledger.
+**Cost.** Audits need the ledger, and exit 4 for an honest provider that lags. The fix missed
+[fetches that the ledger does not see](audit-misses-unrecorded-fetches.md).
 
 **Test.** `audits_are_inconclusive_while_a_primary_may_fetch_from_its_peers`.

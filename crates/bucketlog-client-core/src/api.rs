@@ -117,6 +117,11 @@ pub enum Task {
     },
     /// Ends with [`Answer::Samples`].
     Sample(Box<Challenge>),
+    /// Ends with [`Answer::FetchCounter`].
+    GetFetchCounter {
+        /// The primary whose fetches are counted.
+        peer: ProviderId,
+    },
     /// Ends with [`Answer::Location`].
     Locate {
         /// `None` selects the active epoch.
@@ -208,6 +213,8 @@ pub enum Answer {
     Policy(Policy, u64),
     /// The number of verified live samples.
     Samples(u64),
+    /// An unverified value that changes whenever the provider lets the peer fetch old entries of the bucket.
+    FetchCounter(u64),
     /// Verified records, or a provider's unverified claim that there are none.
     Location(Option<Box<BucketLookup>>),
     /// The result of [`crate::ClientCore::start_ping`].

@@ -91,6 +91,7 @@ impl ResponseChecker<'_> {
             (Task::Sample(challenge), Response::Sample(answer)) => {
                 Answer::Samples(answer.verify(challenge, self.network, self.verifier)? as u64)
             }
+            (Task::GetFetchCounter { .. }, Response::FetchCounter(value)) => Answer::FetchCounter(value),
             (Task::Locate { epoch }, Response::Location(lookup)) => {
                 if let Some(lookup) = &lookup {
                     let (record, _) = lookup.verify(&self.bucket.id(), self.genesis, self.verifier)?;

@@ -129,6 +129,7 @@ impl ClientCore {
                 let (grant, challenge) = (get_grant(), (**challenge).clone());
                 Request::Sample(Box::new(bucketlog_protocol::device::SampleRequest { grant, challenge }))
             }
+            Task::GetFetchCounter { peer } => Request::GetFetchCounter { bucket, peer },
             Task::Locate { epoch } => Request::Locate { bucket, epoch },
         }
     }

@@ -92,7 +92,7 @@ impl<'a> DirectCheck<'a> {
             let Answer::Samples(count) = answer else { unreachable!("the task asks for samples") };
             Ok(count)
         };
-        self.retry_request(request_samples).await.map_err(|cause| {
+        retry_request(self.bucket, request_samples).await.map_err(|cause| {
             // Fresh positions would probably miss a small loss, so the ledger is asked for these.
             let ranges: Vec<_> =
                 challenge.list_positions().map(|start| (ByteRange { start, end: start + 1 }, 1)).collect();
@@ -114,7 +114,7 @@ impl<'a> DirectCheck<'a> {
         let max_count = MAX_RANGE_ENTRIES.min(checkpoint.size - first_sequence);
         // A primary may refuse a whole page for one entry, which single reads then find.
         let result = match read_entries(max_count).await {
-            Err(_) => self.retry_request(|| read_entries(1)).await,
+            Err(_) => retry_request(self.bucket, || read_entries(1)).await,
             result => result,
         };
         let cause = match result {
@@ -133,18 +133,18 @@ impl<'a> DirectCheck<'a> {
         let bytes = ByteRange { start, end: checkpoint.byte_count.min(start + u64::from(blob_length)) };
         Err(CheckFailure { cause, stages: vec![vec![(bytes, MAX_SAMPLE_COUNT)]] })
     }
+}
 
-    async fn retry_request<T, F: Future<Output = Result<T, Failure>>>(
-        &self,
-        request: impl Fn() -> F,
-    ) -> Result<T, Failure> {
-        let (deadline, mut retry_index) = (Instant::now() + RETRY_PERIOD, 0);
-        loop {
-            match request().await {
-                Err(_) if Instant::now() < deadline => sleep(get_backoff(retry_index, &self.bucket.id())).await,
-                result => return result,
-            }
-            retry_index += 1;
+pub(super) async fn retry_request<T, F: Future<Output = Result<T, Failure>>>(
+    bucket: &Bucket,
+    request: impl Fn() -> F,
+) -> Result<T, Failure> {
+    let (deadline, mut retry_index) = (Instant::now() + RETRY_PERIOD, 0);
+    loop {
+        match request().await {
+            Err(_) if Instant::now() < deadline => sleep(get_backoff(retry_index, &bucket.id())).await,
+            result => return result,
         }
+        retry_index += 1;
     }
 }

@@ -1,6 +1,7 @@
 //! Checks that each primary holds a bucket, first directly and then, to obtain evidence, on the ledger.
 
 mod direct;
+pub(crate) mod fetch_counters;
 pub(crate) mod ledger;
 mod recovery;
 
@@ -10,6 +11,7 @@ use bucketlog_protocol::api::Refusal;
 use futures::future::join_all;
 
 use self::direct::{CheckFailure, DirectCheck};
+use self::fetch_counters::FetchCounters;
 use crate::{Bucket, Error, Failure, UnavailableCause};
 
 /// How much of a bucket an audit checks.
@@ -95,6 +97,8 @@ impl Bucket {
             return Err(UnavailableCause::ChangingPrimaries { bucket: self.id() }.into());
         }
         let start_time_ms = self.client().wait_for_recoveries(&record.primaries.0).await;
+        let read_counters = |provider| FetchCounters::read_from_peers(provider, std::slice::from_ref(self));
+        let start_counters = join_all(record.primaries.0.map(read_counters)).await;
         let mut checks =
             record.primaries.0.map(|provider| DirectCheck::new(self, record.primaries, provider, &signed, scope));
         let results = join_all(checks.iter_mut().map(DirectCheck::run_to_end)).await;
@@ -112,14 +116,15 @@ impl Bucket {
             ProviderAudit { provider: check.provider, verified_count: check.verified_count, outcome }
         };
         let mut providers = join_all(checks.into_iter().zip(results).map(finish)).await;
-        let serving: Vec<_> =
-            providers.iter().filter(|audit| audit.verified_count > 0).map(|audit| audit.provider).collect();
+        let end_counters = join_all(record.primaries.0.map(read_counters)).await;
         let have_all_answered = providers.iter().all(|audit| audit.outcome == AuditOutcome::Passed);
-        for audit in providers.iter_mut().filter(|audit| audit.outcome == AuditOutcome::Passed) {
-            let peers: Vec<_> = serving.iter().copied().filter(|peer| *peer != audit.provider).collect();
-            if let Some(reason) =
-                self.client().find_fetch_permission(audit.provider, &peers, start_time_ms.clone()).await
-            {
+        for (index, audit) in providers.iter_mut().enumerate() {
+            if audit.outcome != AuditOutcome::Passed {
+                continue;
+            }
+            let permission = self.client().find_fetch_permission(audit.provider, start_time_ms.clone()).await;
+            let fetch = start_counters[index].find_fetch(&end_counters[index], audit.provider, &record);
+            if let Some(reason) = permission.or(fetch) {
                 audit.outcome = AuditOutcome::Inconclusive { reason };
                 *may_repeat = have_all_answered && start_time_ms.is_ok();
             }

@@ -1,4 +1,4 @@
-//! Tells whether a provider could have passed an audit with blobs that it fetched from its peers.
+//! Tells whether a recovery period let a provider fetch blobs from its peers during an audit.
 
 use std::time::Duration;
 
@@ -14,8 +14,6 @@ const RECOVERY_MEMORY_MS: u64 = 5_500;
 /// How long an audit waits for the short recovery period that follows a restart.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// A primary whose heartbeats have not arrived for this long counts as cut off from the ledger.
-const MAX_SILENCE_MS: u64 = 5_000;
 
 impl Client {
     /// Waits briefly until none of `providers` is in a recovery period. Returns the ledger time at which to start an audit.
@@ -32,23 +30,14 @@ impl Client {
     }
 
     /// Returns why the answers of `provider` since `start_time_ms` do not show that it holds the blobs, if they do not.
-    /// `serving_peers` are other primaries that are known to run.
     pub(crate) async fn find_fetch_permission(
         &self,
         provider: ProviderId,
-        serving_peers: &[ProviderId],
         start_time_ms: Result<u64, Error>,
     ) -> Option<String> {
         let find_reason = async {
-            if self.has_recovered_since(provider, start_time_ms?).await? {
-                return Ok(Some("it was in a recovery period".to_owned()));
-            }
-            for peer in serving_peers {
-                if self.ledger().get_audit_status(*peer, None).await?.silence_ms > MAX_SILENCE_MS {
-                    return Ok(Some(format!("primary {peer} is cut off from the ledger")));
-                }
-            }
-            Ok::<_, Error>(None)
+            let has_recovered = self.has_recovered_since(provider, start_time_ms?).await?;
+            Ok::<_, Error>(has_recovered.then(|| "it was in a recovery period".to_owned()))
         };
         let reason = find_reason.await.unwrap_or_else(|error| Some(format!("the ledger did not answer ({error})")))?;
         Some(format!("it answered, but {reason}, so it could fetch blobs from its peers"))

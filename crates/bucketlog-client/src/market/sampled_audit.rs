@@ -14,6 +14,7 @@ use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::SliceRandom;
 
+use crate::audit::fetch_counters::FetchCounters;
 use crate::audit::ledger::create_challenge_request;
 use crate::{Client, Error, Source, UnavailableCause};
 
@@ -35,6 +36,9 @@ pub struct AuditPlan {
     start_time_ms: u64,
     bucket_count: usize,
     requests: Vec<ChallengeRequest>,
+    /// The challenged buckets, and their primaries' counters before the first challenge.
+    records: Vec<BucketRecord>,
+    start_counters: FetchCounters,
     /// The buckets that cannot be audited, each with the reason.
     unread_buckets: Vec<(BucketId, String)>,
 }
@@ -48,7 +52,7 @@ pub struct SampledAudit {
     pub passed_sample_count: u64,
     /// The verified evidence of each challenge that it failed.
     pub evidence: Vec<(BucketId, EvidenceFile)>,
-    /// The buckets that could not be audited, or whose blobs the provider may have fetched during a recovery period.
+    /// The buckets that could not be audited, or whose blobs the provider may have fetched from its peers.
     pub errors: Vec<(BucketId, Error)>,
 }
 
@@ -82,7 +86,9 @@ impl Client {
         buckets.shuffle(&mut create_generator());
         buckets.truncate(sample_count.saturating_mul(BUCKETS_PER_SAMPLE).min(MAX_BUCKET_COUNT));
         let start_time_ms = self.wait_for_recoveries(&[provider]).await?;
-        let heads = self.read_heads(account, &buckets, &mut unread_buckets).await?;
+        let summaries = self.get_bucket_statuses(&buckets).await?.into_iter().flatten().map(|status| status.summary);
+        let mut records: Vec<_> = summaries.filter(|item| !item.agreement.is_closed).map(|item| item.record).collect();
+        let heads = self.read_heads(account, records.clone(), &mut unread_buckets).await;
         let requests =
             distribute_samples(&heads, sample_count, &mut unread_buckets).into_iter().map(|(index, count)| {
                 create_challenge_request(
@@ -92,7 +98,11 @@ impl Client {
                     count,
                 )
             });
-        Ok(AuditPlan { start_time_ms, bucket_count, requests: requests.collect(), unread_buckets })
+        let requests: Vec<_> = requests.collect();
+        let challenged_buckets: BTreeSet<_> = requests.iter().map(ChallengeRequest::bucket).collect();
+        records.retain(|record| challenged_buckets.contains(&record.bucket));
+        let start_counters = self.read_fetch_counters(account, provider, &records).await;
+        Ok(AuditPlan { start_time_ms, bucket_count, requests, records, start_counters, unread_buckets })
     }
 
     /// Runs the challenges of `plan`. A repeated call pays only for those that were not opened, and returns all results.
@@ -126,23 +136,34 @@ impl Client {
             }
             report_progress(sample_count);
         }
-        if let Some(request) = plan.requests.first()
-            && let Some(reason) = self.find_fetch_permission(request.provider, &[], Ok(plan.start_time_ms)).await
-        {
-            audit.errors.extend(passed_buckets.into_iter().map(|bucket| to_error((bucket, reason.clone()))));
+        if let Some(&ChallengeRequest { provider, .. }) = plan.requests.first() {
+            let end_counters = self.read_fetch_counters(account, provider, &plan.records).await;
+            let permission = self.find_fetch_permission(provider, Ok(plan.start_time_ms)).await;
+            for record in plan.records.iter().filter(|record| passed_buckets.contains(&record.bucket)) {
+                let reason = permission.clone().or(plan.start_counters.find_fetch(&end_counters, provider, record));
+                audit.errors.extend(reason.map(|reason| to_error((record.bucket, reason))));
+            }
         }
         SampledAudit { passed_sample_count: passed_count.round() as u64, ..audit }
     }
 
-    /// Returns the checkpoint of each of `buckets` that its primaries must keep, unless it is empty.
+    async fn read_fetch_counters(
+        &self,
+        account: &SigningKey,
+        provider: ProviderId,
+        records: &[BucketRecord],
+    ) -> FetchCounters {
+        let buckets: Vec<_> = records.iter().map(|record| self.attach_bucket(*record, account.clone(), None)).collect();
+        FetchCounters::read_from_peers(provider, &buckets).await
+    }
+
+    /// Returns the checkpoint of the bucket of each of `records`, unless it is empty.
     async fn read_heads(
         &self,
         account: &SigningKey,
-        buckets: &[BucketId],
+        records: Vec<BucketRecord>,
         errors: &mut Vec<(BucketId, String)>,
-    ) -> Result<Vec<SignedCheckpoint>, Error> {
-        let summaries = self.get_bucket_statuses(buckets).await?.into_iter().flatten().map(|status| status.summary);
-        let records: Vec<_> = summaries.filter(|item| !item.agreement.is_closed).map(|item| item.record).collect();
+    ) -> Vec<SignedCheckpoint> {
         let read_head = async |record: BucketRecord| {
             let bucket = self.attach_bucket(record, account.clone(), None);
             (bucket.head().await, bucket)
@@ -156,7 +177,7 @@ impl Client {
                 Err(error) => errors.push((bucket.id(), error.to_string())),
             }
         }
-        Ok(heads)
+        heads
     }
 }
 

@@ -71,6 +71,11 @@ pub enum Request {
     /// Ends the request that has this ID. It gets no response. A cancelled append may still be saved.
     Cancel,
     Ping,
+    /// Asks for a value that changes whenever the provider lets `peer` fetch old entries of `bucket`, or restarts.
+    GetFetchCounter {
+        bucket: BucketId,
+        peer: bucketlog_proof::ProviderId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -105,6 +110,7 @@ pub enum Response {
     Received {
         chunk_byte_count: u64,
     },
+    FetchCounter(u64),
 }
 
 /// A provider's unverified claim that it lacks capacity for a request.

@@ -38,6 +38,30 @@ pub(super) struct Gate {
     marks: Mutex<AgeMarks>,
     /// Each peer's lock is held during its query, so a peer has one at a time.
     statuses: Mutex<HashMap<ProviderId, Arc<tokio::sync::Mutex<Option<CachedStatus>>>>>,
+    fetch_counters: FetchCounters,
+}
+
+/// Counts the permitted fetches of old entries, from which a client learns whether an audit shows anything.
+struct FetchCounters {
+    /// Random, so that no value repeats after a restart.
+    initial_value: u64,
+    /// By peer and by the first byte of the bucket's ID, which bounds their number.
+    counts: Mutex<HashMap<(ProviderId, u8), u64>>,
+}
+
+impl Default for FetchCounters {
+    fn default() -> Self {
+        Self { initial_value: rand::random(), counts: Mutex::default() }
+    }
+}
+
+pub(crate) fn get_fetch_counter(session: &Session, peer: ProviderId, bucket: &BucketId) -> u64 {
+    let FetchCounters { initial_value, counts } = &session.audits.gate.fetch_counters;
+    initial_value.wrapping_add(counts.lock().get(&(peer, bucket.0[0])).copied().unwrap_or(0))
+}
+
+fn count_fetch(session: &Session, peer: ProviderId, bucket: &BucketId) {
+    *session.audits.gate.fetch_counters.counts.lock().entry((peer, bucket.0[0])).or_default() += 1;
 }
 
 struct CachedStatus {
@@ -79,6 +103,7 @@ pub(crate) async fn limit_fetch(
     let find = move |session: &Session, state| find_old_entry(session, &state, caller, request);
     let Some(entry) = threads.read_bucket(session, bucket, find).await? else { return Ok(max_count) };
     let Some(end_offset) = session.audits.gate.get_end_offset(session, caller, entry).await else {
+        count_fetch(session, caller, &bucket);
         return Ok(max_count);
     };
     let find_end = move |session: &Session, BucketState { checkpoint, .. }| match end_offset < checkpoint.byte_count {
@@ -89,11 +114,13 @@ pub(crate) async fn limit_fetch(
     if count == 0 {
         tracing::warn!(peer = %caller, %bucket, first_sequence, "refused a fetch of old entries with no declared loss");
         session.audits.counters.refused_fetches.add(1);
+    } else {
+        count_fetch(session, caller, &bucket);
     }
     Ok(count.min(max_count))
 }
 
-/// Returns true if `limit_fetch` would permit all of `request` without asking the ledger. Blocks.
+/// Returns true if `limit_fetch` would permit all of `request` without asking the ledger, and counts it likewise. Blocks.
 pub(crate) fn is_fetch_unrestricted(
     session: &Session,
     caller: ProviderId,
@@ -102,7 +129,12 @@ pub(crate) fn is_fetch_unrestricted(
     let Some(state) = session.store.load_bucket(&request.bucket)? else { return Ok(true) };
     let Some(entry) = find_old_entry(session, &state, caller, request)? else { return Ok(true) };
     let Some(cached) = session.audits.gate.statuses.lock().get(&caller).cloned() else { return Ok(false) };
-    Ok(cached.try_lock().is_ok_and(|cached| cached.as_ref().is_some_and(|cached| cached.permits_entry(entry))))
+    let is_permitted =
+        cached.try_lock().is_ok_and(|cached| cached.as_ref().is_some_and(|cached| cached.permits_entry(entry)));
+    if is_permitted {
+        count_fetch(session, caller, &request.bucket);
+    }
+    Ok(is_permitted)
 }
 
 fn find_old_entry(

@@ -25,7 +25,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 pub(crate) use self::answer::build_answer;
 pub(crate) use self::challenges::start_answer;
-pub(crate) use self::gate::{is_fetch_unrestricted, limit_fetch};
+pub(crate) use self::gate::{get_fetch_counter, is_fetch_unrestricted, limit_fetch};
 pub(crate) use self::hook::limit_read;
 pub use self::hook::{BlobHook, RepairMode};
 pub(crate) use self::recovery::{declare_entry_loss, report_refused_fetch};

@@ -18,7 +18,7 @@ use crate::cluster::{Cluster, wait_until};
 use crate::faults::damage_blob;
 
 /// Longer than the age up to which a peer serves any entry, with the interval at which it measures ages.
-const OLD_ENTRY_AGE: Duration = Duration::from_secs(13);
+pub const OLD_ENTRY_AGE: Duration = Duration::from_secs(13);
 
 /// Once armed, lacks entry 0 of every bucket until a peer supplies it.
 #[derive(Debug)]
@@ -56,7 +56,7 @@ pub async fn start_without_audits(configure: impl FnOnce(&mut Cluster)) -> Clust
 }
 
 /// Returns a cluster in which provider 0 lacks an entry that is too old to be fetched freely.
-async fn start_with_adversary(repair_mode: RepairMode, audit_rates: [u32; 2]) -> (Cluster, Bucket, Arc<Adversary>) {
+pub async fn start_with_adversary(repair_mode: RepairMode, audit_rates: [u32; 2]) -> (Cluster, Bucket, Arc<Adversary>) {
     let adversary = Arc::new(Adversary { repair_mode, is_armed: false.into(), repair_count: 0.into() });
     let cluster = start_without_audits(|cluster| {
         cluster.configs[0].blob_hook = Some(adversary.clone());

@@ -1,7 +1,7 @@
 //! The SDK's audits against a primary that drops a blob, and its sign-ups.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bucketlog_client::{AuditOutcome, AuditScope, Client, ClientConfig, MemoryStore};
@@ -9,7 +9,7 @@ use bucketlog_proof::market::{Delegation, GIB, SignUpRequest};
 use bucketlog_proof::{BucketId, Checkpoint, PublicKey, SigningKey};
 use bucketlog_provider::{BlobHook, RepairMode};
 
-use crate::audits::start_without_audits;
+use crate::audits::{OLD_ENTRY_AGE, start_with_adversary, start_without_audits};
 use crate::cluster::{Cluster, wait_until};
 
 /// Lacks the entry with this sequence number.
@@ -83,4 +83,75 @@ async fn invalid_sign_up_fails_alone_and_a_repeated_one_is_free() {
     let has_passed = async || client.get_ledger_time_ms().await.ok().filter(|time_ms| *time_ms > next_time_ms);
     wait_until("three billing periods have passed", has_passed).await;
     assert_eq!(sign_up_users().await, balance);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_is_inconclusive_after_a_fetch_in_a_short_ledger_outage() {
+    let (mut cluster, bucket, adversary) = start_with_adversary(RepairMode::FetchOnly, [0, 0]).await;
+    let client = create_client(&cluster);
+    let plan = client.plan_audit(&bucket.owner, cluster.keys[0].public_key(), 16).await.unwrap();
+    cluster.stop_ledger();
+    bucket.read_blobs(&cluster.connect_provider(0), 4).await;
+    assert_eq!(adversary.repair_count.load(Ordering::Relaxed), 1);
+    cluster.start_ledger();
+    let audit = client.execute_audit(&bucket.owner, &plan, |_| ()).await;
+    assert_eq!((audit.passed_sample_count, audit.errors.len()), (16, 1), "{audit:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_is_inconclusive_if_a_peer_restarts_or_does_not_answer() {
+    let mut cluster = start_without_audits(|_| ()).await;
+    let (client, owner, primaries) = (create_client(&cluster), SigningKey::generate(), cluster.get_primaries());
+    client.create_bucket(&owner, 0, Some(primaries)).await.unwrap().append(vec![1]).await.unwrap();
+    let plan = client.plan_audit(&owner, primaries.0[0], 16).await.unwrap();
+    let count_errors = async || client.execute_audit(&owner, &plan, |_| ()).await.errors.len();
+    assert_eq!(count_errors().await, 0);
+    cluster.stop_provider(1);
+    assert_eq!(count_errors().await, 1);
+    cluster.start_provider(1).await;
+    assert_eq!(count_errors().await, 1);
+}
+
+/// Once armed, discards entry 0 after each read.
+#[derive(Debug, Default)]
+struct OnDemandFetcher {
+    is_armed: AtomicBool,
+    has_entry: AtomicBool,
+}
+
+impl BlobHook for OnDemandFetcher {
+    fn is_blob_available(&self, _: &Checkpoint, sequence: u64) -> bool {
+        sequence > 0 || !self.is_armed.load(Ordering::Relaxed) || self.has_entry.swap(false, Ordering::Relaxed)
+    }
+
+    fn get_repair_mode(&self) -> RepairMode {
+        RepairMode::DeclareAndFetch
+    }
+
+    fn handle_repair(&self, _: &BucketId, _: u64) {
+        self.has_entry.store(true, Ordering::Relaxed);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_is_inconclusive_for_a_primary_that_declares_and_fetches_each_requested_blob() {
+    let hook = Arc::new(OnDemandFetcher::default());
+    let cluster = start_without_audits(|cluster| cluster.configs[0].blob_hook = Some(hook.clone())).await;
+    let client = create_client(&cluster);
+    let bucket = client.create_bucket(&SigningKey::generate(), 0, Some(cluster.get_primaries())).await.unwrap();
+    bucket.append(vec![1; 3000]).await.unwrap();
+    tokio::time::sleep(OLD_ENTRY_AGE).await;
+    hook.is_armed.store(true, Ordering::Relaxed);
+    let pinned_bucket = bucket.pin_provider(cluster.keys[0].public_key()).unwrap();
+    let count_losses = async || {
+        pinned_bucket.read(0).await.ok()?;
+        cluster.get_metric(0, "declared_losses_total").await.filter(|count| *count > 0)
+    };
+    wait_until("both peers treat the entry as old", count_losses).await;
+    let report = bucket.audit(AuditScope::Full).await.unwrap();
+    let outcomes: Vec<_> = report.providers.iter().map(|audit| &audit.outcome).collect();
+    assert!(
+        matches!(outcomes[..], [AuditOutcome::Inconclusive { .. }, AuditOutcome::Passed, AuditOutcome::Passed]),
+        "{outcomes:?}"
+    );
 }

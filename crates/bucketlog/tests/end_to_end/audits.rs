@@ -82,7 +82,8 @@ fn audit_of_a_killed_primary_yields_evidence_that_a_third_party_verifies() {
     let directory = user.get_path("evidence");
     let output = user.run_command(&["audit", "--json", "--evidence-dir", directory.to_str().unwrap()], b"");
     assert_eq!(output.status.code(), Some(3), "{output:?}");
-    assert_eq!(list_results(&serde_json::from_slice(&output.stdout).unwrap(), "passed"), [true, false, true]);
+    // The others are inconclusive, because a primary that only they reach could supply their blobs.
+    assert_eq!(list_results(&serde_json::from_slice(&output.stdout).unwrap(), "passed"), [false; 3]);
 
     cluster.start_all();
     wait_until("the restarted primary passes", || user.run_command(&["audit"], b"").status.success().then_some(()));

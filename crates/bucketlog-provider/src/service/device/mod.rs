@@ -258,7 +258,7 @@ fn get_cost(request: &Request) -> Duration {
         Request::FreshRead { .. } | Request::Locate { .. } | Request::Checkpoint(_) => REPLICATED_COST,
         Request::Read { .. } | Request::Subscribe { .. } | Request::Prove(_) | Request::GetPolicy(_) => READ_COST,
         Request::Sample(request) => costs::get_sample_cost(request),
-        Request::Credit(_) | Request::Cancel | Request::Ping => CONTROL_COST,
+        Request::Credit(_) | Request::Cancel | Request::Ping | Request::GetFetchCounter { .. } => CONTROL_COST,
     }
 }
 
