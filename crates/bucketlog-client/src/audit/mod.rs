@@ -14,6 +14,9 @@ use self::direct::{CheckFailure, DirectCheck};
 use self::fetch_counters::FetchCounters;
 use crate::{Bucket, Error, Failure, UnavailableCause};
 
+/// A primary's restart can void one attempt, and its catch-up the next.
+const MAX_ATTEMPT_COUNT: usize = 3;
+
 /// How much of a bucket an audit checks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AuditScope {
@@ -80,9 +83,14 @@ impl Bucket {
     /// A primary that fails is challenged on the ledger, with deposits unless the key is the owner's. The call then takes
     /// about 35 s, because the primary has 30 s to answer.
     pub async fn audit(&self, scope: AuditScope) -> Result<AuditReport, Error> {
-        let mut may_repeat = false;
-        let report = self.audit_primaries(scope, &mut may_repeat).await?;
-        if may_repeat { self.audit_primaries(scope, &mut may_repeat).await } else { Ok(report) }
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            let mut may_repeat = false;
+            let report = self.audit_primaries(scope, &mut may_repeat).await?;
+            if !may_repeat {
+                return Ok(report);
+            }
+        }
+        self.audit_primaries(scope, &mut false).await
     }
 
     /// Sets `may_repeat` if all primaries answered, but one may have fetched blobs, as just after its restart.
