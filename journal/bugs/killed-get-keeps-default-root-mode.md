@@ -1,6 +1,6 @@
 # A first `get` creates its root with the default mode, and keeps that after a kill
 
-Status: open. Rank 4. Promises: F1, F14.
+Status: fixed. Rank 4. Promises: F1, F14.
 
 **Found by** an independent model-run test of the open leads.
 
@@ -10,6 +10,11 @@ while it already held a restored file, so other local users can read that file u
 **Cause.** `run_get_pass` in `bucketlog-vault/src/files/tree/get.rs` creates the root with `PathMapping::create_directory` and the default mode. It sets the stored mode at the end, and only if `is_new`, which is
 not stored. The repeated command intersects both modes, as for any existing directory. d96856e has it too.
 
-**Fix.** None has been attempted.
+**Fix.** `get` and `sync` create a root with mode 1700, and give it the stored mode before anything else. An empty root
+with mode 1700 counts as new, which covers a kill between the two steps.
 
-**Test.** [An expected failure](../../tests/known-bugs/4-files/killed-get-keeps-default-root-mode.py).
+**Failed attempts.** None.
+
+**Cost.** None.
+
+**Test.** `displacement::new_root_has_its_stored_mode_before_any_file_and_after_a_kill`.

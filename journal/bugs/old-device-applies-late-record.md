@@ -2,7 +2,8 @@
 
 Status: open. Rank 2. Promises: F4, F6.
 
-**Found by** an independent test of the fixes of the queue, by reading.
+**Found by** an independent test of the fixes of the queue, by reading. It was then reproduced with a proxy that
+delays the record.
 
 **Symptom.** A provider saves a record after its successor, or a `put` names a pack that `gc` has just closed. The old
 device applies the record, or its other writes. Its `gc` then makes that the state of all devices, with the later edit
@@ -10,11 +11,33 @@ as a conflict copy.
 
 **Cause.** That release ignores commit IDs, and the record is sent before anyone knows that it will be late.
 
-**Fix.** None. The old device behaves as it does among devices of its own release.
+**Fix.** Partial. d96856e ignores the parts that a record lists at or above its own sequence number, and skips a record
+with any other entry as a part. Listing a future entry therefore makes a record expire in both releases. A commit
+expires 32 entries after the last one that its writer has seen. If its outcome stays unknown, the editor's next commit
+first pads the log to there (`files/expiry.rs`). A pass also replays the log after its upload, so it sends no record
+that names a pack which was closed by then. With the default quota, the script showed the bug before this change and
+passes after it.
 
-**Failed attempts.** Rejected: a guard that stops that release in every bucket that an upgraded device has written,
-which ends all mixed use for a rare fault.
+It stays open in these cases:
 
-**Cost.** None.
+- The bucket has less than 256 KiB free, so the log is not padded.
+- The record has no expiry. It repeats an expired one, or its handle has 8 others in flight or expired.
+- The note of the pending record is lost with the cache or in a power loss, or the vault has no `state_directory`.
+- `gc` closes a pack while the record that names it is in flight. The old device sees the other changes early.
 
-**Test.** None.
+**Failed attempts.** Rejected by reading:
+
+- Expiry at the first unseen entry, on every attempt. That covers all cases, but a commit never succeeds beside a
+  steady writer. Also, d96856e reports a lost record and refuses `gc` if the listed entry is deleted, which any save
+  during a `gc` could then cause.
+- Sending the same entry again, which the log holds only once. That stores edits that the user has since undone or
+  discarded, possibly under a revoked key.
+- A guard that stops that release in every bucket that an upgraded device has written, which ends all mixed use.
+
+**Cost.** 16 bytes and one unsynced file per commit. After an interruption, up to 33 small entries. A record that 32
+unseen entries overtake is sent twice. If the entry at which a record expired is deleted before the record, d96856e
+warns and refuses `gc` until an upgraded device has run it. If another key wrote that entry, its `gc` leaves the expired
+record stored. Both are by reading.
+
+**Test.** The tests of `expiry`, and [an expected
+failure](../../tests/known-bugs/2-files/old-device-applies-late-record.py) for the nearly full bucket.

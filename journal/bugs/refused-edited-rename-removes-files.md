@@ -1,6 +1,6 @@
 # In a nearly full bucket, a file that was renamed and edited is stored as a removal
 
-Status: open. Rank 3. Promises: F15, F12. It is another trigger of journal/bugs/refused-rename-removes-files.md.
+Status: fixed. Rank 3. Promises: F15, F12. It is another trigger of journal/bugs/refused-rename-removes-files.md.
 
 **Found by** an independent model-run test of the fixes to files.
 
@@ -12,6 +12,11 @@ neither name. The old versions stay in the history until `gc --keep 0`. d96856e 
 `commit_plan` still commits the plan's removals. 6efc109 keeps a rename whole only if the record itself is refused. docs/files.md says
 that a command finishes all other paths, so this may be accepted, but such removals free no quota.
 
-**Fix.** None. Holding back all removals of such a pass was rejected: it would keep a user from deleting files to make room.
+**Fix.** If an upload fails, `postpone_removals` fails the removal of each file that has its name, or between half and
+twice its length. A file that got another name and a very different length is not recognized.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-files/refused-edited-rename-removes-files.py).
+**Failed attempts.** Rejected: holding back all removals, so that one oversized file would stop every deletion.
+
+**Cost.** An unrelated removal of such a file waits too. `rm` still works.
+
+**Test.** `commits::rename_of_an_edited_file_that_does_not_fit_removes_nothing`.

@@ -35,14 +35,14 @@ An independent model-run test examined these suspicions from reviews of `d96856e
 | Files: a backup's last copy while the original is unplugged | Not reproduced: after `rm` and with the original directory renamed, `sync` of a copy keeps the file and lists it as skipped. No file system was unmounted. |
 | Files: the root's mode after a killed first `get` | Reproduced: [killed-get-keeps-default-root-mode](../bugs/killed-get-keeps-default-root-mode.md). |
 | Files: a colliding name on a case-insensitive file system | Fixed with [case-collision-is-silent](../bugs/case-collision-is-silent.md), by reading that report. |
-| Files: a kill before `reset_implicit_directories` | It still changes the bases only after the commit, by reading. Recovery after a kill was not traced; not run. |
-| Files: an in-place `write` of over 3 s | Cause still present by reading (`read_chunk` compares only the fingerprint); not run. |
+| Files: a kill before `reset_implicit_directories` | Reproduced: [interrupted-commit-widens-directory](../bugs/interrupted-commit-widens-directory.md). |
+| Files: an in-place `write` of over 3 s | Reproduced: [long-write-is-read-torn](../bugs/long-write-is-read-torn.md). |
 | Files: `rm` discards another long name's removed conflict copies | Reproduced: [rm-discards-copy-of-other-long-name](../bugs/rm-discards-copy-of-other-long-name.md). The same ambiguity in replay is reproduced as [save-removes-copy-of-other-long-name](../bugs/save-removes-copy-of-other-long-name.md). |
 | Queue: a removal is dropped after another editor saves identical contents | Not reproduced for a removal alone, with the `notes` example. Reproduced if it replaces a queued edit: [removal-dropped-after-identical-save](../bugs/removal-dropped-after-identical-save.md). |
 | SDK: requests to a deleted bucket end as "unavailable" | Not reproduced with the CLI: after `delete-bucket`, another device's `append` exits 1 and says that the bucket is deleted. The SDK was not run. |
 | SDK: the cache's name lacks the network | Fixed with [archive-cache-causes-gc-loss](../bugs/archive-cache-causes-gc-loss.md), by reading. |
-| SDK: a stale process overwrites the cache index | `set_unreadable` still writes this process's index, by reading. `Cache::store_index` was not read; not run. |
-| Queue: reads skip a damaged queued edit | Reproduced once with one flipped bit: the `notes` example shows the saved text, and each flush reports an error that names the damaged file. Not filed, because the flush reports it. |
+| SDK: a stale process overwrites the cache index | Fixed with [document-reverts-after-save](../bugs/document-reverts-after-save.md), by reading: `Cache::store_index` keeps a later index, under a lock. |
+| Queue: reads skip a damaged queued edit | Reproduced: [read-skips-damaged-edit](../bugs/read-skips-damaged-edit.md). |
 | Queue: long names fall outside `get_conflict_range` | Cause still present by reading; not run. Repeated edits are now also rejected by the edit table, which does not use that range. |
 | Others: a frozen ledger time that is far ahead | Time no longer freezes, with [corrected-clock-freezes-ledger-time](../bugs/corrected-clock-freezes-ledger-time.md), by reading. `Clock::advance` still accepts any step forward; its effect on collapse was not run. |
 | Others: a wrongly corrected entry ID | Its cause is the open [known-miscorrected-record-stops-provider](../bugs/known-miscorrected-record-stops-provider.md), by reading that report; not run. |

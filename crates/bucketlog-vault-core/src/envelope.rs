@@ -30,6 +30,9 @@ pub const MAX_HEADER_BYTES: usize = 2048;
 const HEADER_TAG: u8 = 2;
 /// The key that a guard names. No device has it, so a program that knows only version 1 stops and overwrites nothing.
 const GUARD_KEY: KeyId = [0; 8];
+const MAX_PART_COUNT: usize = MAX_RECORD_BYTES / PACK_BYTES + 2;
+/// Ends the parts of a record that has a last sequence number.
+const LAST_SEQUENCE_TAG: u64 = u64::MAX;
 const COMPRESSION_LEVEL: i32 = 1;
 
 thread_local! {
@@ -113,6 +116,33 @@ pub enum BodyKind {
 }
 
 impl BodyKind {
+    /// Returns the kind of a record that has no effect if it is saved after the entry `last_sequence`.
+    ///
+    /// Programs that predate this take each listed entry that precedes the record for a part. They therefore ignore
+    /// both numbers up to `last_sequence`, and beyond it skip the record as invalid.
+    pub fn create_record(mut parts: Vec<u64>, last_sequence: Option<u64>) -> Self {
+        parts.extend(last_sequence.into_iter().flat_map(|sequence| [sequence, LAST_SEQUENCE_TAG]));
+        Self::Record { parts }
+    }
+
+    /// Returns the `parts` of [`Self::create_record`], or `None` for another kind.
+    pub fn get_parts(&self) -> Option<&[u64]> {
+        let Self::Record { parts } = self else { return None };
+        Some(if let [parts @ .., _, LAST_SEQUENCE_TAG] = &parts[..] { parts } else { parts })
+    }
+
+    /// Lists the parts that count for a record at `sequence`.
+    pub fn list_parts(&self, sequence: u64) -> Vec<u64> {
+        let parts = self.get_parts().unwrap_or_default().iter().copied();
+        parts.take(MAX_PART_COUNT).filter(|part| *part < sequence).collect()
+    }
+
+    /// Returns the `last_sequence` of [`Self::create_record`].
+    pub fn get_last_sequence(&self) -> Option<u64> {
+        let Self::Record { parts } = self else { return None };
+        parts.get(self.get_parts()?.len()).copied()
+    }
+
     /// Returns true if every device must replay the entry.
     pub fn is_metadata(&self) -> bool {
         match self {

@@ -86,7 +86,7 @@ pub fn replay_entries(items: impl IntoIterator<Item = (u8, Vec<u8>, Vec<u8>)>) {
         let blob = keyring.encrypt_with_first_key(decode(&link).unwrap_or_default(), body_kind, &body);
         let entry = StoredEntry { sequence, kind: EntryKind::Blob, blob, author: Author::Owner };
         decode_outline_page(&keyring, &entry);
-        decode_pack(&keyring, &entry).ok();
+        decode_pack(&keyring, &entry, Vec::new()).ok();
         replica
             .apply_entries(&[MetadataEntry { entry, parts: Vec::new(), outline: None }], sequence + 1, 1)
             .expect("the owner lacks no key");

@@ -365,8 +365,9 @@ impl Replica {
     }
 
     fn has_closed_part(&self, entry: &StoredEntry) -> bool {
-        let body_kind = self.keyring.open_header(&entry.blob).map(|header| header.body_kind);
-        matches!(body_kind, Some(BodyKind::Record { parts }) if parts.iter().any(|part| self.catalog.chunks.closed.contains(part)))
+        let header = self.keyring.open_header(&entry.blob);
+        let parts = header.as_ref().and_then(|header| header.body_kind.get_parts()).unwrap_or_default();
+        parts.iter().any(|part| self.catalog.chunks.closed.contains(part))
     }
 
     fn verify_signer(&self, record: &Record, entry: &StoredEntry) -> Option<PublicKey> {
@@ -387,13 +388,18 @@ impl Replica {
     /// A record that does not decode has no effect on any device, so that a writer cannot block the others with one.
     fn apply_record(&mut self, item: &MetadataEntry, device: u64) -> Option<RecordOutcome> {
         let (sequence, header) = (item.entry.sequence, self.keyring.open_header(&item.entry.blob)?);
-        let BodyKind::Record { parts } = header.body_kind else { return None };
+        let parts = header.body_kind.get_parts()?;
         self.record_entries.insert(sequence..sequence + 1);
         if header.link.compaction == self.compaction {
             self.linked_compaction_record = header.link.compaction.map(|pointer| pointer.record);
         }
+        if header.body_kind.get_last_sequence().is_some_and(|last_sequence| sequence > last_sequence) {
+            // Only a compaction deletes its names and inline contents.
+            self.has_changes = true;
+            return None;
+        }
         let mut record = decode_record(&self.keyring, item).ok()?;
-        self.record_entries.extend(parts.into_iter().filter(|part| *part < sequence).map(|part| part..part + 1));
+        self.record_entries.extend(parts.iter().filter(|part| **part < sequence).map(|&part| part..part + 1));
         let signer = self.verify_signer(&record, &item.entry);
         let is_privileged = match header.is_version_1 {
             // The record names no author, and an import makes the owner the writer of every entry.
@@ -468,15 +474,15 @@ impl Replica {
     }
 }
 
-/// Returns the chunks of a pack, or the inline chunk of a record.
-pub fn decode_pack(keyring: &Keyring, entry: &StoredEntry) -> Result<Vec<u8>> {
+/// Returns the chunks of a pack, or the inline chunk of a record, whose parts have the blobs `parts`.
+pub fn decode_pack(keyring: &Keyring, entry: &StoredEntry, parts: Vec<Bytes>) -> Result<Vec<u8>> {
     let sequence = entry.sequence;
     let (header, frame) = keyring.decrypt_entry(sequence, &entry.blob)?;
-    let bytes = decompress_bytes(sequence, &frame, PACK_BYTES)?;
     if matches!(header.body_kind, BodyKind::Pack) {
-        return Ok(bytes);
+        return decompress_bytes(sequence, &frame, PACK_BYTES);
     }
-    let mut operations = decode::<Record>(&bytes).into_iter().flat_map(|record| record.operations);
+    let record = decode_record(keyring, &MetadataEntry { entry: entry.clone(), parts, outline: None })?;
+    let mut operations = record.operations.into_iter();
     let chunk =
         operations.find_map(|operation| if let Operation::InlineChunk(chunk) = operation { Some(chunk) } else { None });
     chunk.ok_or_else(|| VaultError::Malformed { sequence, reason: "it has no chunks".to_owned() })

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 
-use super::envelope::{BodyKind, Link, MAX_RECORD_BYTES, PACK_BYTES, SnapshotPointer};
+use super::envelope::{BodyKind, Link, SnapshotPointer};
 use super::error::Result;
 use super::keyring::Keyring;
 use super::record::{RecordOutline, clip_ranges};
@@ -21,7 +21,6 @@ use super::{Author, StoredEntry};
 const MAX_SCAN_LENGTH: u64 = 256;
 /// Up to this many new entries are requested at once, which is faster than following their links.
 const MAX_SHORT_TAIL_ENTRIES: usize = 8;
-const MAX_PART_COUNT: usize = MAX_RECORD_BYTES / PACK_BYTES + 2;
 /// A further request, for a snapshot or for the grants, is made only to skip this many entries.
 const MIN_SKIPPED_ENTRIES: u64 = 64;
 
@@ -112,15 +111,9 @@ impl Search<'_> {
             found.iter().find(is_version_2_record).inspect(|record| large_packs.remove(**record..u64::MAX));
             found.extend(self.scan_entries(source, large_packs).await?);
         }
-        let list_parts = |sequence: u64| match source
-            .keyring
-            .open_header(&source.entries[&sequence].blob)
-            .map(|header| header.body_kind)
-        {
-            Some(BodyKind::Record { parts }) => {
-                parts.into_iter().take(MAX_PART_COUNT).filter(|part| *part < sequence).collect()
-            }
-            _ => Vec::new(),
+        let list_parts = |sequence: u64| {
+            let header = source.keyring.open_header(&source.entries[&sequence].blob);
+            header.map(|header| header.body_kind.list_parts(sequence)).unwrap_or_default()
         };
         let found: Vec<(u64, Vec<u64>)> =
             found.range(self.get_start()..).map(|item| (*item, list_parts(*item))).collect();

@@ -73,7 +73,7 @@ impl Vault {
     pub async fn open_document(&self, path: &VaultPath) -> Result<Document> {
         let own_path = path.clone();
         let queued = self.run_blocking(move |shared| shared.load_edits(Some(&own_path))).await?;
-        let contents = match queued.into_iter().flatten().next_back() {
+        let contents = match queued.into_iter().collect::<Result<Vec<_>>>()?.pop() {
             Some(edit) => edit.contents,
             None => retry_after_collection(|| self.read_cached_file(path)).await?,
         };
@@ -121,7 +121,8 @@ impl Vault {
                 versions.last().and_then(Version::node).filter(|node| matches!(node.content, Content::File { .. }));
             documents.extend(node.map(|node| (path.clone(), node.content.compute_id())));
         }
-        for edit in queued.into_iter().flatten().filter(|edit| edit.path.list_ancestors().any(|path| path == *root)) {
+        let queued = queued.into_iter().collect::<Result<Vec<_>>>()?;
+        for edit in queued.into_iter().filter(|edit| edit.path.list_ancestors().any(|path| path == *root)) {
             documents.remove(&edit.path);
             documents.extend(edit.get_content_id().map(|content_id| (edit.path, content_id)));
         }

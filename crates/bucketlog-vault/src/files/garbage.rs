@@ -145,9 +145,9 @@ impl Vault {
             ));
         }
         _ = if discards_versions { self.check_deletion_grant().await? } else { self.refresh().await? };
-        match self.cancel_pending_puts(path).await {
+        match self.cancel_pending_passes(path).await {
             Err(error) if error.is_quota_exceeded() && discards_versions && self.delete_reserves().await? => {
-                self.cancel_pending_puts(path).await?
+                self.cancel_pending_passes(path).await?
             }
             result => result?,
         }

@@ -12,6 +12,7 @@ mod contents;
 mod discovery;
 mod document;
 mod error;
+mod expiry;
 mod frames;
 mod garbage;
 mod local;

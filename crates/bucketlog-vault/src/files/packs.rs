@@ -128,9 +128,13 @@ impl Vault {
                 self.0.state.write().catalog.chunks.mark_deleted(sequence..sequence + 1);
                 return Err(FileError::ConcurrentCollection);
             }
+            let (header, mut parts) = (self.0.initial_keyring.open_header(&entry.blob), Vec::new());
+            for part in header.map(|header| header.body_kind.list_parts(sequence)).unwrap_or_default() {
+                parts.push(read_entry(&*self.0.log, part).await?.blob);
+            }
             self.run_blocking(move |shared| {
                 let keyring = shared.state.read().keyring.clone();
-                let pack = Pack(decode_pack(&keyring, &entry)?);
+                let pack = Pack(decode_pack(&keyring, &entry, parts)?);
                 if uses_cache && is_new {
                     shared.cache_entry(&entry);
                 }

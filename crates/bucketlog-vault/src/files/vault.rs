@@ -18,6 +18,7 @@ use super::cache::Cache;
 use super::catalog::RecordOutcome;
 use super::discovery::ReplayDepth;
 use super::error::{FileError, IoContext, Result};
+use super::expiry::MAX_EXPIRING_RECORDS;
 use super::keyring::Keyring;
 use super::queue::Queue;
 use super::replica::Replica;
@@ -77,6 +78,8 @@ pub(super) struct Shared {
     pub queue: Option<Queue>,
     /// The last ID that this handle has used for each path, outside documents.
     pub editors: Mutex<BTreeMap<VaultPath, Arc<tokio::sync::Mutex<EditId>>>>,
+    /// See [`MAX_EXPIRING_RECORDS`].
+    pub expiry_permits: tokio::sync::Semaphore,
     /// The keyring of an empty log.
     pub initial_keyring: Keyring,
     /// True if a metadata entry of the log is known to have the owner key.
@@ -131,11 +134,12 @@ impl Vault {
             device = run_blocking(prepare).await?;
         }
         let vault = Self(Arc::new(Shared {
-            tree_states: StateStore::new(&options, &log),
+            tree_states: StateStore::new(&options, &log, &access.owner),
             log: Box::new(log),
             bucket,
             queue,
             editors: Mutex::default(),
+            expiry_permits: tokio::sync::Semaphore::new(MAX_EXPIRING_RECORDS),
             options,
             signing_key: keys.signing_key().clone(),
             device,

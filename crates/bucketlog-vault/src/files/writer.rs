@@ -152,6 +152,15 @@ impl Vault {
 
     /// Appends and replays a record, and returns its sequence number and its outcome.
     pub(super) async fn append_record(&self, operations: Vec<Operation>) -> Result<(u64, RecordOutcome)> {
+        self.append_expiring_record(operations, None).await
+    }
+
+    /// Like [`Self::append_record`]. If the record is saved after `last_sequence`, it is repeated without that limit.
+    pub(super) async fn append_expiring_record(
+        &self,
+        operations: Vec<Operation>,
+        last_sequence: Option<u64>,
+    ) -> Result<(u64, RecordOutcome)> {
         let compress_record = |shared: &Shared| {
             let mut record = Record { device: shared.device, time: Timestamp::now(), operations };
             record.sign_if_privileged(&shared.signing_key);
@@ -171,7 +180,10 @@ impl Vault {
         for piece in pieces {
             parts.push(self.append_entry(BodyKind::Part, piece).await?);
         }
-        let sequence = self.append_entry(BodyKind::Record { parts }, last_piece).await?;
+        let mut sequence = self.append_entry(BodyKind::create_record(parts.clone(), last_sequence), last_piece).await?;
+        if last_sequence.is_some_and(|last_sequence| sequence > last_sequence) {
+            sequence = self.append_entry(BodyKind::Record { parts }, last_piece).await?;
+        }
         // If the outcome is missing, another device has collected the parts, or its snapshot has replaced the record.
         let outcome = self.0.outcomes.lock().remove(&sequence);
         Ok((sequence, outcome.ok_or(FileError::ConcurrentCollection)?))

@@ -380,3 +380,20 @@ async fn directory_that_a_nested_put_has_created_stays_deleted() {
     device.sync_path("notes").await;
     assert_eq!(device.list_remote().await, ["notes", "notes/plan"]);
 }
+
+#[tokio::test]
+async fn restored_version_that_the_device_never_synchronized_is_stored() {
+    let bucket = TestBucket::new();
+    let (laptop, desktop) = (bucket.open_device().await, bucket.open_device().await);
+    laptop.write_local("notes/plan", "draft");
+    laptop.sync_path("notes").await;
+    for script in ["true", "echo final > notes/plan", "echo damaged > notes/plan"] {
+        desktop.run_script(script);
+        desktop.sync_path("notes").await;
+    }
+    let (remote, local) = (parse_path("notes/plan"), laptop.get_path("notes/plan"));
+    let version = laptop.vault.list_history(&remote).await.unwrap()[1].1.number;
+    laptop.vault.get_tree(&remote, &local, Some(version)).await.unwrap();
+    laptop.sync_path("notes").await;
+    assert_eq!(laptop.read_remote("notes/plan").await, b"final\n");
+}

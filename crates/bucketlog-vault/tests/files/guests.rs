@@ -3,10 +3,11 @@
 use bucketlog_proof::{Policy, encode};
 use bucketlog_vault::files::{Author, Content, EditId, EntryLog, GarbageOptions, Node, Timestamp, VaultPath};
 use bucketlog_vault::{Keys, RecoveryPhrase};
+use bucketlog_vault_core::catalog::ChunkLocation;
 use bucketlog_vault_core::envelope::{BodyKind, Link, PACK_BYTES, compress_bytes};
 use bucketlog_vault_core::keyring::Keyring;
 use bucketlog_vault_core::record::{
-    Compaction, Operation, OutlinePage, PageReference, Record, RecordOutline, Snapshot, hash_chunk,
+    Compaction, OWN_RECORD, Operation, OutlinePage, PageReference, Record, RecordOutline, Snapshot, hash_chunk,
 };
 
 use crate::documents::{flush_queue, open_note, read_texts};
@@ -396,4 +397,29 @@ async fn collection_keeps_an_unlisted_part_of_full_length() {
     let part = guest.append_entry(&keyring, Link::default(), BodyKind::Part, &body).await;
     owner.vault.collect_garbage(&GarbageOptions { includes_unfinished: true, ..Default::default() }).await.unwrap();
     assert!(!bucket.entries.lock()[part as usize].blob.is_empty());
+}
+
+/// Release d96856e writes such records.
+#[tokio::test]
+async fn inline_chunk_of_a_long_record_is_readable_and_survives_a_collection() {
+    for padding in [vec![0; 2 * MIB], generate_bytes(2 * MIB)] {
+        let bucket = TestBucket::new();
+        let ([guest], owner) = (Guest::invite(&bucket).await, bucket.open_device().await);
+        owner.vault.write_file(&parse_path("other"), "other", None).await.unwrap();
+        let content = Content::File { size: 4, chunks: vec![hash_chunk(b"text")] };
+        let node = Node { content, mode: 0o600, modified: Timestamp::default() };
+        let locations = vec![ChunkLocation { pack: OWN_RECORD, offset: 0, length: 4 }];
+        let write = Operation::Write { path: parse_path("plan"), base: None, node, locations, edit: None };
+        let operations = vec![write, Operation::InlineChunk(b"text".into()), Operation::InlineChunk(padding)];
+        let frame = compress_bytes(&encode(&Record { device: 1, time: Timestamp::default(), operations }));
+        let (keyring, mut pieces, mut parts) = (guest.load_keyring(&bucket), frame.chunks(PACK_BYTES), Vec::new());
+        let last_piece = pieces.next_back().unwrap();
+        for piece in pieces {
+            parts.push(guest.append_entry(&keyring, Link::default(), BodyKind::Part, piece).await);
+        }
+        guest.append_entry(&keyring, Link::default(), BodyKind::Record { parts }, last_piece).await;
+        assert_eq!(owner.read_remote("plan").await, b"text");
+        owner.vault.collect_garbage(&GarbageOptions::default()).await.unwrap();
+        assert_eq!(bucket.open_device().await.read_remote("plan").await, b"text");
+    }
 }

@@ -155,3 +155,16 @@ async fn put_reports_what_only_stored_rules_ignore_until_it_has_replaced_them() 
     assert_eq!(device.put_path("home").await.skipped[0].reason, SkipReason::IgnoredByOtherRules);
     assert_eq!(device.put_path("home").await.file_count, 2);
 }
+
+#[tokio::test]
+async fn local_conflict_copy_of_an_ignored_file_is_ignored() {
+    let [laptop, _] = create_devices(&TestBucket::new(), "echo template | tee .env keys.json").await;
+    laptop.run_script("printf '.env\\n/keys.json' > home/.bucketlogignore");
+    laptop.sync_path("home").await;
+    for _ in 0..2 {
+        laptop.run_script("echo secret | tee home/.env home/keys.json");
+        laptop.get_path_as("home", "home").await;
+        assert_eq!(laptop.sync_path("home").await, SyncReport::default());
+    }
+    assert!(!has_stored_secret(&laptop).await);
+}

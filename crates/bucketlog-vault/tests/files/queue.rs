@@ -11,7 +11,7 @@ use crate::documents::{flush_queue, open_note, read_texts};
 use crate::support::{Device, MIB, TestBucket, describe_tree, generate_bytes, parse_path};
 
 /// Opens `bucket` with the key and the state directory of `device`, whose own bucket is `home_bucket`.
-async fn open_process(bucket: &TestBucket, home_bucket: &TestBucket, device: &Device, is_archive: bool) -> Device {
+pub async fn open_process(bucket: &TestBucket, home_bucket: &TestBucket, device: &Device, is_archive: bool) -> Device {
     let Device { mut log, home, .. } = bucket.open_device_with(&home_bucket.phrase, tempfile::tempdir().unwrap()).await;
     log.bucket = log.bucket.filter(|_| !is_archive);
     let options = VaultOptions { state_directory: Some(device.get_path("profile")), ..Default::default() };
@@ -385,4 +385,17 @@ async fn removal_that_replaces_an_edit_applies_to_the_last_saved_contents() {
     save_note(&bucket.open_device().await, "first").await;
     flush_queue(&laptop).await;
     assert_eq!(read_texts(&bucket).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn read_of_a_path_with_a_damaged_edit_fails_until_that_is_discarded() {
+    let (device, path) = (TestBucket::new().open_device().await, parse_path("damaged"));
+    device.vault.write_file(&path, "old", None).await.unwrap();
+    device.vault.open_document(&path).await.unwrap().queue_contents("latest").await.unwrap();
+    device.run_script("truncate -s -1 profile/queue/*/*.edit");
+    assert!(device.vault.open_document(&path).await.is_err());
+    device.vault.list_documents(&VaultPath::default()).await.unwrap_err();
+    device.vault.open_document(&parse_path("other")).await.unwrap();
+    device.vault.discard_queued_edits(&path).await.unwrap();
+    assert_eq!(device.vault.open_document(&path).await.unwrap().contents().unwrap(), "old");
 }

@@ -67,6 +67,8 @@ pub struct Control {
     pub reports_quota: bool,
     /// True if a request for the head lets other tasks run before it returns.
     pub delays_heads: bool,
+    /// True if a request for the head waits before it returns.
+    pub holds_heads: bool,
 }
 
 pub struct Device {
@@ -236,7 +238,8 @@ impl EntryLog for MemoryLog {
         if self.control.borrow().delays_heads {
             tokio::task::yield_now().map(|()| head).boxed()
         } else {
-            future::ready(head).boxed()
+            async { self.control.subscribe().wait_for(|control| !control.holds_heads).await.map(|_| head).unwrap() }
+                .boxed()
         }
     }
 

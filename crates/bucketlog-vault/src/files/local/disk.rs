@@ -8,9 +8,10 @@ use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, ResolveFlags, Timespec, Timestamps, UTIME_OMIT};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, ResolveFlags, SeekFrom, Timespec, Timestamps, UTIME_OMIT};
 use rustix::io::Errno;
 
+use super::link::create_link_marker;
 use super::{Fingerprint, LocalItem, SkipReason};
 use crate::atomic_file::PRIVATE_MODE;
 use crate::files::envelope::PACK_BYTES;
@@ -20,6 +21,10 @@ use crate::files::{Content, Node, Timestamp, VaultPath};
 
 /// The permission bits with which a directory's owner can change its children.
 pub(in crate::files) const OWNER_ACCESS: u32 = 0o700;
+const STICKY_BIT: u32 = 0o1000;
+/// The umask applies to `mkdir`, so a root gets its mode in a second step. Until then, this otherwise useless mode
+/// shows that it is new, also after a kill.
+pub(super) const NEW_ROOT_MODE: u32 = STICKY_BIT | OWNER_ACCESS;
 /// Each `fsync` waits for the disk, so more paths than this take one `syncfs` per file system.
 const MAX_FSYNC_COUNT: usize = 32;
 
@@ -112,6 +117,12 @@ pub(in crate::files) fn flush_file(file: &File) -> io::Result<()> {
     file.sync_all()
 }
 
+/// Waits for a running `write` or truncation of `file`, whose times show only its start or its end. Unlike a read, this
+/// takes the inode's lock.
+pub(in crate::files) fn wait_for_writes(file: &File) {
+    rustix::fs::seek(file, SeekFrom::Data(i64::MAX as u64)).ok();
+}
+
 /// Reads the whole item at `path`, if it exists. Fails with [`ErrorKind::InvalidData`] if it is a special file or changes.
 pub(in crate::files) fn read_node(path: &Path) -> io::Result<Option<Node>> {
     let create_error = || io::Error::new(ErrorKind::InvalidData, SkipReason::Changing.to_string());
@@ -185,6 +196,7 @@ pub(super) fn rename_to_unused(source: &Path, destination: &Path) -> io::Result<
 /// link, which also cannot replace a file that is saved at the same moment.
 pub(in crate::files) fn install_item(source: &Path, destination: &Path) -> io::Result<bool> {
     let create_link = || {
+        create_link_marker(source);
         check_fault()?;
         let (source, destination) = (open_parent(source)?, open_parent(destination)?);
         io::Result::Ok(rustix::fs::linkat(source.0, source.1, destination.0, destination.1, AtFlags::empty()))
@@ -226,13 +238,27 @@ pub(in crate::files) fn set_mode(path: &Path, is_directory: bool, mode: u32) -> 
     set_file_mode(&file, mode)
 }
 
+/// Gives the directory `path` its `mode`, if it has [`NEW_ROOT_MODE`] and is empty.
+pub(super) fn initialize_root_mode(path: &Path, mode: u32) -> io::Result<()> {
+    if path.metadata()?.mode() & (STICKY_BIT | MODE_MASK) != NEW_ROOT_MODE || path.read_dir()?.next().is_some() {
+        return Ok(());
+    }
+    check_fault()?;
+    replace_mode_bits(&LocalItem::open(path)?, STICKY_BIT | MODE_MASK, mode)
+}
+
 pub(super) fn set_file_mode(file: &File, mode: u32) -> io::Result<()> {
+    replace_mode_bits(file, MODE_MASK, mode)
+}
+
+/// Clears the bits of `mask`, and sets the permission bits of `mode`.
+fn replace_mode_bits(file: &File, mask: u32, mode: u32) -> io::Result<()> {
     #[cfg(test)]
     let mode = crate::files::tree::simulation::get_machine()
         .filter(|machine| machine.lacks_modes.get())
         .map_or(mode, |_| MODE_MASK);
     let metadata = file.metadata()?;
-    match file.set_permissions(Permissions::from_mode(metadata.mode() & !MODE_MASK | mode & MODE_MASK)) {
+    match file.set_permissions(Permissions::from_mode(metadata.mode() & !mask | mode & MODE_MASK)) {
         // A file system without modes, such as FAT, refuses even the owner.
         Err(error)
             if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::Unsupported)

@@ -19,6 +19,7 @@ use super::disk::{
     create_directory, is_unchanged, open_parent, open_path, read_node, rename_to_copy, rename_to_unused, rename_with,
     unlink_path,
 };
+use super::link::was_linked;
 use super::{LocalItem, OWNER_ACCESS, UnflushedPaths, check_fault, install_item, read_clock};
 use crate::files::frames::{encode_frame, parse_frame};
 use crate::files::{ContentId, Node, VaultPath};
@@ -121,11 +122,12 @@ impl Displacer {
         for Replacement { staged_path, path, staged_id, expected_id, is_restorable } in replacements {
             let [staged_path, path] = [staged_path, path].map(|path| root.join(OsStr::from_bytes(path.as_bytes())));
             let (mut displaced_path, mut content_id) = (staged_path.clone(), read_content_id(&staged_path)?);
-            let is_installed = content_id != Some(staged_id);
-            if !is_installed || content_id.is_none() {
+            let is_staged = content_id == Some(staged_id);
+            if is_staged || content_id.is_none() {
                 displaced_path.set_extension(DISPLACED_EXTENSION);
                 content_id = read_content_id(&displaced_path)?;
             }
+            let is_installed = !is_staged || was_linked(&staged_path) || was_linked(&displaced_path);
             let has_parent = open_parent(&path).is_ok();
             match content_id {
                 Some(id) if id != expected_id && has_parent => {
@@ -220,20 +222,21 @@ pub(in crate::files) fn replace_file(
     Ok(true)
 }
 
-/// Returns true if the item with `content_id` is no longer at `staged_path`, or is linked at `path`. A directory is never
+/// Returns true if the item with `content_id` is no longer at `staged_path`, or was linked at `path`. A directory is never
 /// exchanged.
 pub(in crate::files) fn is_installed(staged_path: &Path, path: &Path, content_id: ContentId) -> io::Result<bool> {
     Ok(read_inode(path).is_some_and(|inode| Some(inode) == read_inode(staged_path))
+        || was_linked(staged_path)
         || read_node(staged_path)?.is_none_or(|node| !node.is_directory() && node.content.compute_id() != content_id))
 }
 
 /// Gives `path` back to the file that [`replace_file`] has displaced without installing `staged_path`, if there is one.
-/// Returns false if the user has created another item there meanwhile.
+/// Returns false if the user has created another item there or removed the parent meanwhile.
 pub(in crate::files) fn undo_displacement(staged_path: &Path, path: &Path) -> io::Result<bool> {
     let displaced_path = staged_path.with_extension(DISPLACED_EXTENSION);
     match read_inode(&displaced_path) {
-        Some(inode) if Some(inode) != read_inode(path) && open_parent(path).is_ok() => {
-            install_item(&displaced_path, path)
+        Some(inode) if Some(inode) != read_inode(path) && !was_linked(&displaced_path) => {
+            Ok(open_parent(path).is_ok() && install_item(&displaced_path, path)?)
         }
         _ => Ok(true),
     }

@@ -1,9 +1,10 @@
 //! What identifies the state of a file, a directory and a mount.
 
+use std::ffi::{OsStr, OsString};
 use std::fs::Metadata;
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
@@ -196,6 +197,23 @@ pub(in crate::files) fn is_alias(path: &Path) -> io::Result<bool> {
         return Ok(machine.alias.borrow().as_deref() == Some(path));
     }
     parent.read_dir()?.process_results(|mut entries| entries.all(|entry| entry.file_name() != name))
+}
+
+/// Returns the absolute `path` with each name as its directory lists it, on a file system that may ignore case.
+pub(in crate::files) fn correct_case(path: &Path) -> PathBuf {
+    let may_ignore_case = |path| DirectoryId::read(path).is_ok_and(|id| id.inode.is_none());
+    let Some((parent, name)) = path.parent().filter(|parent| may_ignore_case(parent)).zip(path.file_name()) else {
+        return path.into();
+    };
+    correct_case(parent).join(find_listed_name(parent, name))
+}
+
+/// Returns `name`, unless `directory` lists it only in another case.
+fn find_listed_name(directory: &Path, name: &OsStr) -> OsString {
+    let fold_case = |name: &OsStr| name.to_string_lossy().to_lowercase();
+    let names = directory.read_dir().into_iter().flatten().flatten().map(|entry| entry.file_name());
+    let variants = names.filter(|listed| fold_case(listed) == fold_case(name));
+    variants.max_by_key(|listed| listed == name).unwrap_or(name.into())
 }
 
 fn read_file_system_type(path: &Path) -> io::Result<u32> {

@@ -5,19 +5,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
+use std::fs::{File, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 
 use super::displace::KEPT_DIRECTORY_NAME;
-use super::{PathMapping, is_temporary_name};
+use super::{PathMapping, SkipReason, is_temporary_name, wait_for_writes};
 use crate::files::VaultPath;
 
 /// Its rules apply to its directory and all below, and override those of outer directories.
 pub(in crate::files) const IGNORE_FILE_NAME: &str = ".bucketlogignore";
 pub(in crate::files) const MAX_IGNORE_FILE_BYTES: u64 = 1 << 20;
+/// The longest expected pause between two steps of one save of an ignore file.
+pub(in crate::files) const MAX_SAVE_TIME: Duration = Duration::from_millis(500);
+const MAX_LOAD_ATTEMPTS: usize = 3;
 
 /// The swap, lock and backup files of Vim, Emacs, Kate, GNOME, JetBrains, Chromium, LibreOffice and Microsoft Office.
 static EDITOR_RULES: LazyLock<Gitignore> = LazyLock::new(|| {
@@ -95,6 +100,7 @@ impl IgnoreRules {
         let mut files = path.list_ancestors().skip(1).filter_map(|directory| self.files.get_key_value(&directory));
         let default_rules = Self { includes_editor_rules: self.includes_editor_rules, ..Self::default() };
         default_rules.is_ignored(path, is_directory)
+            || find_copy_source(path).is_some_and(|source| self.has_local_rule(&source, is_directory))
             || files.any(|(directory, files)| {
                 files.iter().any(|(file, rules)| {
                     file.is_some() && rules.matched(path.strip_ancestor(directory), is_directory).is_ignore()
@@ -137,12 +143,21 @@ impl IgnoreRules {
         }
     }
 
+    pub(super) fn has_local_file(&self, path: &VaultPath) -> bool {
+        let mut files = path.parent().and_then(|directory| self.files.get(&directory)).into_iter().flatten();
+        files.any(|(file, _)| file.as_ref() == Some(path))
+    }
+
     pub(super) fn add_local_file(&mut self, path: VaultPath, rules: Gitignore) {
         self.files.entry(path.parent().unwrap_or_default()).or_default().push((Some(path), rules));
     }
 
     fn is_ignored_without(&self, path: &VaultPath, is_directory: bool, removed_files: &BTreeSet<&VaultPath>) -> bool {
         if path.name() == KEPT_DIRECTORY_NAME || is_temporary_name(path.name()) {
+            return true;
+        }
+        // `get` also replaces ignored files, and keeps their contents in conflict copies.
+        if find_copy_source(path).is_some_and(|source| self.is_ignored_without(&source, is_directory, removed_files)) {
             return true;
         }
         for directory in (!self.files.is_empty()).then(|| path.list_ancestors().skip(1)).into_iter().flatten() {
@@ -167,18 +182,38 @@ impl IgnoreRules {
     }
 }
 
+/// Returns the path of which `path` is a local conflict copy.
+fn find_copy_source(path: &VaultPath) -> Option<VaultPath> {
+    const LABEL_PREFIX: &[u8] = b" (conflict local";
+    let name = path.name().as_encoded_bytes();
+    let start = name.windows(LABEL_PREFIX.len()).rposition(|window| window == LABEL_PREFIX)?;
+    let end = start + name[start..].iter().position(|byte| *byte == b')')?;
+    path.parent()?.join(&[&name[..start], &name[end + 1..]].concat()).ok()
+}
+
 /// Returns true also for a conflict copy, whose rules some device has relied on.
 pub(in crate::files) fn is_ignore_file_name(name: &OsStr) -> bool {
     let suffix = name.as_encoded_bytes().strip_prefix(IGNORE_FILE_NAME.as_bytes());
     suffix.is_some_and(|suffix| suffix.is_empty() || suffix.starts_with(b" (conflict ") && suffix.ends_with(b")"))
 }
 
+/// Waits for the end of a save that may be in progress, because a part of the rules would let ignored files through.
 pub(in crate::files) fn load_ignore_file(path: &Path) -> io::Result<Gitignore> {
-    let metadata = path.metadata()?;
-    if !metadata.is_file() || metadata.len() > MAX_IGNORE_FILE_BYTES {
-        return Err(io::Error::other(format!("expected a file of at most {MAX_IGNORE_FILE_BYTES} bytes")));
+    let get_state = |metadata: &Metadata| (metadata.len(), metadata.modified().ok());
+    for _ in 0..MAX_LOAD_ATTEMPTS {
+        let metadata = path.metadata()?;
+        if !metadata.is_file() || metadata.len() > MAX_IGNORE_FILE_BYTES {
+            return Err(io::Error::other(format!("expected a file of at most {MAX_IGNORE_FILE_BYTES} bytes")));
+        }
+        let age = metadata.modified()?.elapsed().unwrap_or_else(|error| error.duration());
+        std::thread::sleep(MAX_SAVE_TIME.saturating_sub(age));
+        let bytes = std::fs::read(path)?;
+        wait_for_writes(&File::open(path)?);
+        if get_state(&path.metadata()?) == get_state(&metadata) {
+            return parse_ignore_file(&bytes);
+        }
     }
-    parse_ignore_file(&std::fs::read(path)?)
+    Err(io::Error::other(SkipReason::Changing.to_string()))
 }
 
 pub(in crate::files) fn parse_ignore_file(bytes: &[u8]) -> io::Result<Gitignore> {
@@ -218,4 +253,16 @@ fn parse_rules<'a>(lines: impl Iterator<Item = &'a str>) -> io::Result<Gitignore
             .map_err(|error| io::Error::other(format!("line {number}: {error}")))?;
     }
     builder.build().map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rules_are_loaded_no_earlier_than_the_end_of_a_save() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        load_ignore_file(file.path()).unwrap();
+        assert!(file.path().metadata().unwrap().modified().unwrap().elapsed().unwrap() >= MAX_SAVE_TIME);
+    }
 }

@@ -4,26 +4,30 @@ mod disk;
 mod displace;
 mod identity;
 mod ignore;
+mod link;
 mod scan;
 mod staging;
 
 use std::fmt;
 use std::fs;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use self::disk::{NEW_ROOT_MODE, initialize_root_mode};
 pub(super) use self::disk::{
     OWNER_ACCESS, UnflushedPaths, check_fault, flush_file, install_item, is_unchanged, read_node, remove_directory,
-    rename_to_copy, restore_mode, set_mode, set_modified,
+    rename_to_copy, restore_mode, set_mode, set_modified, wait_for_writes,
 };
 pub use self::displace::LocalCopy;
 pub(super) use self::displace::{
     Displacer, Replacement, begin_replacements, is_installed, replace_file, undo_displacement,
 };
 pub(super) use self::identity::{
-    DirectoryId, Fingerprint, is_alias, is_same_time, is_within_resolution, read_change_time, read_clock,
+    DirectoryId, Fingerprint, correct_case, is_alias, is_same_time, is_within_resolution, read_change_time, read_clock,
 };
 pub(super) use self::ignore::{
-    IGNORE_FILE_NAME, IgnoreRules, MAX_IGNORE_FILE_BYTES, is_ignore_file_name, load_ignore_file, parse_ignore_file,
+    IGNORE_FILE_NAME, IgnoreRules, MAX_IGNORE_FILE_BYTES, MAX_SAVE_TIME, is_ignore_file_name, load_ignore_file,
+    parse_ignore_file,
 };
 pub(super) use self::scan::{LocalItem, LocalTree, Selection};
 pub(super) use self::staging::{StagedFile, StagingDirectory, create_chunkless_item, is_temporary_name};
@@ -47,6 +51,16 @@ impl PathMapping {
         }
         fs::create_dir_all(directory).with_path(directory)?;
         Ok(Self { local: fs::canonicalize(directory).with_path(directory)?, remote: remote.clone() })
+    }
+
+    /// Like [`Self::create_directory`]. A new `directory` gets `mode`, if there is one, with [`OWNER_ACCESS`].
+    pub fn create_root(directory: &Path, remote: &VaultPath, mode: Option<u32>) -> Result<Self> {
+        let Some(mode) = mode else { return Self::create_directory(directory, remote) };
+        // `create_directory` reports the errors.
+        directory.parent().map(fs::create_dir_all);
+        fs::DirBuilder::new().mode(NEW_ROOT_MODE).create(directory.components().as_path()).ok();
+        let mapping = Self::create_directory(directory, remote)?;
+        initialize_root_mode(&mapping.local, mode | OWNER_ACCESS).with_path(directory).map(|()| mapping)
     }
 
     /// `path` must be `self.remote` or a descendant.

@@ -164,6 +164,11 @@ impl LocalTree {
             && !path.list_ancestors().any(|ancestor| self.skipped.contains_key(&ancestor))
     }
 
+    /// Returns true if the scan applies ignore rules, and has loaded none from `path`.
+    pub fn lacks_ignore_file(&self, path: &VaultPath) -> bool {
+        matches!(self.selection, Selection::Unignored { .. }) && !self.rules.has_local_file(path)
+    }
+
     /// Lists those of `removed_files` without which an existing path would not be ignored.
     pub fn list_required_ignore_files(&self, removed_files: &BTreeSet<&VaultPath>) -> BTreeSet<&VaultPath> {
         let paths = self.skipped.keys().filter(|_| !removed_files.is_empty());

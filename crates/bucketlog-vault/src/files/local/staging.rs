@@ -15,6 +15,7 @@ use rustix::fs::{Advice, OFlags};
 
 use super::disk::{create_directory, open_parent, open_path, set_file_mode, to_timestamps};
 use super::displace::{MANIFEST_NAME, parse_removal_name};
+use super::link::get_marker_path;
 use super::{LocalItem, OWNER_ACCESS, check_fault, set_mode, set_modified};
 use crate::files::{Content, Node};
 
@@ -98,7 +99,8 @@ impl StagingDirectory {
         let subdirectories =
             self.path.read_dir()?.flatten().filter(is_directory).flat_map(|entry| entry.path().read_dir());
         let paths = subdirectories.flatten().flatten().map(|entry| entry.path());
-        let pending_paths: HashSet<&PathBuf> = self.pending_paths.iter().collect();
+        let marker_paths: Vec<_> = self.pending_paths.iter().filter_map(|path| get_marker_path(path)).collect();
+        let pending_paths: HashSet<&PathBuf> = self.pending_paths.iter().chain(&marker_paths).collect();
         paths.filter(|path| !pending_paths.contains(path)).try_for_each(|path| remove_path(&path))
     }
 }

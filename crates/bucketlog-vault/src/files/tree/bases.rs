@@ -13,8 +13,10 @@ use crate::files::{NodeSummary, VaultPath};
 
 /// Ends the intents whose effect the remote or local tree shows. A removal that is not in the log keeps its
 /// intent, because a request that timed out may still be saved. So does an upload, until its commit is cancelled.
-pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree) {
-    let (mut bases, mut updates, mut modes) = (Vec::new(), Vec::new(), Vec::new());
+///
+/// Returns the path and version number of each upload that is in the log.
+pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree) -> Vec<(VaultPath, u64)> {
+    let (mut bases, mut updates, mut modes, mut uploads) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     for (path, state) in synced.walk_tree(&local.mapping.remote) {
         let Some(intent) = state.intent.as_deref() else { continue };
         let item = local.items.get(path);
@@ -23,6 +25,7 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
             | Intent::ConfirmRename { .. }
             | Intent::RestoreRemoteMode(_)
             | Intent::ConfirmRemoval
+            | Intent::Removed
             | Intent::RestoredVersion(_) => continue,
             Intent::Upload { base, node } => {
                 let to_base = |version| Base {
@@ -40,6 +43,7 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
                             .map(|mode| (path.clone(), mode)),
                     );
                 }
+                uploads.extend(uploaded.as_ref().map(|base| (path.clone(), base.version)));
                 uploaded.or(state.base.clone())
             }
             Intent::RemoveRemote { version } => {
@@ -72,6 +76,7 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
     bases.into_iter().for_each(|(path, base)| synced.set_base(&path, base));
     updates.into_iter().for_each(|update| synced.add_update(update));
     modes.into_iter().for_each(|(path, mode)| synced.set_intent(&path, Some(Intent::RestoreRemoteMode(mode))));
+    uploads
 }
 
 /// Returns the mode of the version that an edit of `previous` has replaced, if it differs from `uploaded_mode` although
@@ -189,6 +194,9 @@ pub(super) fn infer_bases(
             None => synced.get_first_unsynced_version(path),
         };
         let is_in_copy = !copies.is_empty() && path.list_ancestors().any(|path| copies.contains(&path));
+        if !is_in_copy && synced.get_intent(path) == Some(&Intent::RestoredVersion(item.node.content.compute_id())) {
+            continue;
+        }
         // Equal contents alone must not revert an edit, remove a new file, or keep `put` from storing it.
         let needs_time = (!is_in_copy || current.is_none() && !item.node.is_directory() || command == Command::Put)
             && !inferred_parents.contains(path);

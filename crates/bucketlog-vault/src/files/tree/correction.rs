@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use itertools::iproduct;
 
 use super::Command;
-use super::bases::{infer_bases, remove_unknown_bases, resolve_intents};
+use super::bases::{infer_bases, remove_unknown_bases};
 use super::copies::{check_mounts, inherit_bases, mark_missing_paths, resolve_missing_paths, update_uncompared_paths};
 use super::disks::{find_older_images, has_files, is_replaced_directory, may_be_other_disk, precedes_base};
 use super::pass::Trees;
@@ -25,8 +25,8 @@ impl Trees {
         // This comes first, because another disk shows nothing about the intents below it.
         let mut copies = self.find_copies(remote)?;
         self.remove_ignored_bases();
+        self.resolve_intents(remote);
         let (local, synced) = (&self.local, &mut self.state.tree);
-        resolve_intents(remote, local, synced);
         remove_unknown_bases(remote, local, synced);
         let has_remote_tree = root.is_root() || remote.get_current(&root).is_some();
         let is_first_pass = synced.get_first_unsynced_version(&root) == 0;
@@ -53,6 +53,11 @@ impl Trees {
                 }
                 compared_roots.iter().for_each(|root| synced.copy_tree(&compared_tree, root));
                 resolve_missing_paths(remote, local, synced, self.command);
+            }
+            // The tree was removed after another state had stored this directory's files.
+            Command::Sync if !is_first_pass && synced.get_intent(&root) == Some(&Intent::Compare) => {
+                let copies = update_uncompared_paths(local, synced, &BTreeSet::new());
+                infer_bases(remote, local, synced, self.command, &copies);
             }
             Command::Put => synced.clear_tree(&root),
             // The directory may be an outdated copy, whose other paths the next `sync` must not store as new.

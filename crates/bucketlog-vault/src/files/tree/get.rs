@@ -63,11 +63,15 @@ impl Vault {
         let items = self.0.state.read().list_tree(remote, version)?;
         let is_directory = remote.is_root() || items[0].node.is_directory();
         let (is_new, is_link) = (!local.exists(), local.is_symlink() && !local.is_dir());
+        let mode = items.first().filter(|item| item.path == *remote).map(|item| item.node.mode);
         let mapping =
-            if is_directory { PathMapping::create_directory(local, remote)? } else { map_file(remote, local)? };
+            if is_directory { PathMapping::create_root(local, remote, mode)? } else { map_file(remote, local)? };
         let command = if version.is_some() { Command::GetVersion } else { Command::Get };
+        let state = Pass::open_state(self, command, &mapping, is_directory).await?;
+        // The bases may be later than the first list.
+        let items = self.0.state.read().list_tree(remote, version)?;
         let selection = Selection::Paths(items.iter().map(|item| item.path.clone()).collect());
-        let pass = Pass::start(self, command, mapping, is_directory, selection).await?;
+        let pass = Pass::start(self, command, mapping, state, selection).await?;
         pass.prepare_trees().await?;
         let mut plan = pass
             .run_step(|trees, shared| {
@@ -82,6 +86,7 @@ impl Vault {
         if is_directory {
             pass.trees.lock().check_root()?;
         }
+        // Some file systems store no sticky bit.
         if let Some((item, mode)) = plan.local_attributes.last_mut().filter(|_| is_new) {
             *mode = item.node.mode;
         }

@@ -18,6 +18,7 @@ mod push;
 mod put;
 mod read;
 mod removal;
+mod renames;
 mod rules;
 #[cfg(test)]
 pub(super) mod simulation;

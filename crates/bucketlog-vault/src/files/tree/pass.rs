@@ -53,31 +53,42 @@ pub(super) struct Trees {
 }
 
 impl Pass {
-    /// Opens the state and scans `mapping.local`. The catalog must be fresh.
-    pub async fn start(
+    /// Waits for the state of `mapping`, and brings the catalog, which must be fresh, up to the passes that have used it.
+    pub async fn open_state(
         vault: &Vault,
         command: Command,
-        mapping: PathMapping,
+        mapping: &PathMapping,
         is_directory: bool,
-        selection: Selection,
-    ) -> Result<Self> {
+    ) -> Result<SyncState> {
         let root = mapping.clone();
         let open_state = move |shared: &Shared| SyncState::open(&shared.tree_states, &root, is_directory, command);
         let mut state = vault.run_blocking(open_state).await?;
         state.tree.compared_root = mapping.remote.clone();
-        let version_1_file =
-            vault.0.options.state_directory.as_ref().and_then(|path| find_version_1_file(path, &state));
         // Another process may have advanced the state while this one waited for its lock.
+        vault.update_catalog().await?;
         let log_size = vault.0.state.read().log_size;
-        if version_1_file.is_some() || !state.tree.list_roots_above(&VaultPath::default(), log_size).is_empty() {
+        if vault.0.find_version_1_file(&state).is_some()
+            || !state.tree.list_roots_above(&VaultPath::default(), log_size).is_empty()
+        {
             state.tree.lower_first_unsynced_version(&VaultPath::default(), vault.refresh_history().await?);
         }
+        Ok(state)
+    }
+
+    /// Scans `mapping.local`. `state` is from [`Self::open_state`].
+    pub async fn start(
+        vault: &Vault,
+        command: Command,
+        mapping: PathMapping,
+        mut state: SyncState,
+        selection: Selection,
+    ) -> Result<Self> {
         let (rules, known_ignore_files) = match selection {
             Selection::Unignored { .. } => vault.load_ignore_rules(&state, &mapping, command).await?,
             Selection::Paths(_) => Default::default(),
         };
         let scan_tree = move |shared: &Shared| {
-            if let Some(path) = version_1_file {
+            if let Some(path) = shared.find_version_1_file(&state) {
                 migrate_state(&path, &mut state, &shared.state.read().catalog).with_path(&path)?;
                 state.save()?;
                 std::fs::remove_file(&path).ok();
@@ -120,6 +131,7 @@ impl Pass {
                 trees.local = scan_directory()?;
                 trees.state.root.check_identity()?;
             }
+            trees.check_missing_ignore_files();
             Ok::<_, FileError>(trees)
         };
         Ok(Self { vault: vault.clone(), trees: Arc::new(Mutex::new(vault.run_blocking(scan_tree).await?)) })
@@ -152,6 +164,12 @@ impl Pass {
             plan
         })
         .await
+    }
+}
+
+impl Shared {
+    fn find_version_1_file(&self, state: &SyncState) -> Option<PathBuf> {
+        find_version_1_file(self.options.state_directory.as_ref()?, state)
     }
 }
 

@@ -231,6 +231,10 @@ impl Trees {
             _ if is_temporary_name(item.path.name()) && item.path != self.local.mapping.remote => {
                 "its name is reserved for temporary files".to_owned()
             }
+            // Only the root is scanned without listing its directory.
+            (_, Some(_)) if item.path == self.local.mapping.remote && is_alias(&self.local.mapping.local)? => {
+                "this file system takes another name in its directory for the same".to_owned()
+            }
             _ if self.deferred_removals.contains_key(&item.path) => return Ok(()),
             (_, Some(local)) if local.node.is_directory() => "a directory has the name of a file to restore".to_owned(),
             (_, Some(_)) if item.node.is_directory() && self.command != Command::Sync => {

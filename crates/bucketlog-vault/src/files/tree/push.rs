@@ -12,17 +12,21 @@ use super::pass::{Pass, Trees};
 use super::plan::{Plan, PlannedUpload};
 use super::read::ReadMode;
 use super::synced::{Base, Intent, Update};
+use crate::files::catalog::Catalog;
 use crate::files::commit::{Change, Commit, CommitOptions, MAX_RECORD_CHANGES, Outcome};
 use crate::files::envelope::PACK_BYTES;
 use crate::files::error::{FileError, MAX_ATTEMPTS, Result};
-use crate::files::local::Fingerprint;
+use crate::files::local::{Fingerprint, LocalItem};
 use crate::files::packs::{Upload, add_pack_overhead, fetch_free_bytes};
 use crate::files::record::Operation;
 use crate::files::vault::Shared;
-use crate::files::{Conflict, Node, NodeSummary, Vault, VaultPath};
+use crate::files::{Conflict, Node, NodeSummary, SkipReason, Vault, VaultPath, Version};
 
 /// Up to this total length, several files are uploaded without asking for the free space.
 const MAX_UNCHECKED_BYTES: u64 = 64 << 10;
+/// The most changes and chunks in a record with an inline file. Earlier releases cannot read that from a record of more
+/// than [`PACK_BYTES`].
+const MAX_INLINE_RECORD_ITEMS: usize = 64;
 /// A bound on what a small file adds to the records, besides its path.
 const FILE_RECORD_BYTES: u64 = 160;
 
@@ -102,7 +106,21 @@ impl Pass {
                 break;
             }
             let paths = plan.uploads.iter().map(|upload| &upload.path).chain(&plan.repairs).rev().cloned().collect();
-            let Upload { operations, byte_count, refusal, .. } = self.upload_files(paths, space).await?;
+            let sizes = self.trees.lock().list_upload_sizes(&plan);
+            let chunk_count = sizes.iter().map(|(_, size)| size / PACK_BYTES as u64).sum::<u64>() as usize;
+            let item_count = plan.uploads.len() + plan.remote_changes.len() + chunk_count;
+            let mode = ReadMode::Upload { allows_inline: item_count <= MAX_INLINE_RECORD_ITEMS };
+            let Upload { operations, byte_count, refusal, .. } = self.upload_files(paths, mode, space).await?;
+            self.vault.update_catalog().await?;
+            {
+                let (mut trees, catalog) = (self.trees.lock(), &self.vault.0.state.read().catalog);
+                trees.skip_superseded_uploads(catalog, &plan, self.vault.0.device);
+                let failed_uploads = trees.select_failed_uploads(catalog, sizes, &operations, refusal.is_some());
+                if let Some(error) = refusal.as_ref().filter(|_| !failed_uploads.is_empty()) {
+                    trees.record_error(FileError::clone(error));
+                }
+                trees.postpone_removals(catalog, &mut plan, &failed_uploads);
+            }
             summary.uploaded_bytes += byte_count;
             let repairs = std::mem::take(&mut plan.repairs);
             let (changes, commit) = self.commit_plan(operations, plan, refusal.is_none()).await?;
@@ -159,14 +177,14 @@ impl Pass {
 
     /// Uploads the chunks that the vault lacks, of small files first. A file that exceeds the free space is not begun,
     /// because its packs would fill the bucket, or leave no room for the record of the others.
-    async fn upload_files(&self, paths: Vec<VaultPath>, space: &mut SpaceCheck) -> Result<Upload<u64>> {
+    async fn upload_files(&self, paths: Vec<VaultPath>, mode: ReadMode, space: &mut SpaceCheck) -> Result<Upload<u64>> {
         let mut files = self.run_step(|trees, shared| trees.list_files_to_upload(shared, paths)).await;
         let total_bytes: u64 = files.iter().map(|(path, fingerprint)| add_overhead(path, fingerprint.size)).sum();
         let max_unchecked_bytes =
             if files.len() == 1 { add_overhead(&files[0].0, PACK_BYTES as u64) } else { MAX_UNCHECKED_BYTES };
         let list_paths = |files: &[(VaultPath, Fingerprint)]| files.iter().map(|(path, _)| path.clone()).collect();
         if total_bytes <= max_unchecked_bytes || total_bytes <= space.fetch_free_bytes(&self.vault).await {
-            return self.read_files(list_paths(&files), ReadMode::Upload).await;
+            return self.read_files(list_paths(&files), mode).await;
         }
         files.sort_by_key(|(_, fingerprint)| fingerprint.size);
         let mut lengths = std::mem::take(&mut space.measured_lengths);
@@ -188,7 +206,7 @@ impl Pass {
                 }
             }
         }
-        self.read_files(fitting_paths, ReadMode::Upload).await
+        self.read_files(fitting_paths, mode).await
     }
 }
 
@@ -208,6 +226,21 @@ impl Trees {
         let mut files: Vec<_> = paths.into_iter().filter_map(to_file).collect();
         files.sort_by_key(|(_, fingerprint)| fingerprint.size.max(PACK_BYTES as u64));
         files
+    }
+
+    /// Skips each upload whose file has changed since the scan, if another command of `device` has stored the path.
+    fn skip_superseded_uploads(&mut self, remote: &Catalog, plan: &Plan, device: u64) {
+        for PlannedUpload { path, base, .. } in plan.uploads.iter().filter(|_| self.state.is_put_state()) {
+            let is_stored = |(current, _): (&Version, _)| current.device == device && Some(current.number) > *base;
+            let has_changed = |item: &LocalItem| {
+                let metadata = self.local.mapping.to_local(path).symlink_metadata();
+                !item.node.is_directory()
+                    && !metadata.is_ok_and(|metadata| Fingerprint::new(&metadata) == item.fingerprint)
+            };
+            if remote.get_current(path).is_some_and(is_stored) && self.local.items.get(path).is_some_and(has_changed) {
+                self.local.skip_path(path.clone(), SkipReason::Changing);
+            }
+        }
     }
 
     /// Returns the changes of `plan` in the order of their record, without those of files that were skipped since.
@@ -263,8 +296,7 @@ impl Trees {
         refusal: &Option<Arc<FileError>>,
         is_repeated: bool,
     ) {
-        resolve_intents(&shared.state.read().catalog, &self.local, &mut self.state.tree);
-        self.reset_implicit_directories(shared, &changes, &commit);
+        self.resolve_intents(&shared.state.read().catalog);
         self.report.conflicts.extend(commit.conflicts);
         for (change, outcome) in changes.into_iter().zip(commit.outcomes) {
             let is_attribute_change = matches!(change, Change::SetAttributes { .. });
@@ -288,12 +320,16 @@ impl Trees {
         }
     }
 
+    pub fn resolve_intents(&mut self, remote: &Catalog) {
+        let uploads = resolve_intents(remote, &self.local, &mut self.state.tree);
+        self.reset_implicit_directories(remote, uploads);
+    }
+
     /// Replay gives a default mode to a parent that was removed just before a write below it. This makes the local mode
     /// count as a change, so that a private directory stays private.
-    fn reset_implicit_directories(&mut self, shared: &Shared, changes: &[Change], commit: &Commit) {
-        let (remote, synced) = (&shared.state.read().catalog, &mut self.state.tree);
-        for (change, outcome) in changes.iter().zip(&commit.outcomes) {
-            let (Change::Write { path, .. }, &Outcome::Applied { version }) = (change, outcome) else { continue };
+    fn reset_implicit_directories(&mut self, remote: &Catalog, uploads: Vec<(VaultPath, u64)>) {
+        let synced = &mut self.state.tree;
+        for (path, version) in uploads {
             for parent in path.list_ancestors().skip(1) {
                 let Some((_, node)) = remote.get_current(&parent).filter(|(current, _)| current.number == version)
                 else {

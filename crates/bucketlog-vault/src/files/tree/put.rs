@@ -56,7 +56,8 @@ impl Vault {
             mapping.remote = remote.join(local.file_name().unwrap_or_default().as_encoded_bytes())?;
         }
         let selection = Selection::Unignored { includes_editor_rules: false };
-        let pass = Pass::start(self, Command::Put, mapping, is_directory, selection).await?;
+        let state = Pass::open_state(self, Command::Put, &mapping, is_directory).await?;
+        let pass = Pass::start(self, Command::Put, mapping, state, selection).await?;
         let other_count = pass.run_step(Trees::check_source).await?;
         pass.prepare_trees().await?;
         let (plan, summary) = pass.push_changes(&mut space).await?;
@@ -80,10 +81,10 @@ impl Vault {
         .await
     }
 
-    /// Keeps an interrupted `put` from restoring `root` after its removal.
-    pub(in crate::files) async fn cancel_pending_puts(&self, root: &VaultPath) -> Result<()> {
+    /// Keeps an interrupted `put` or `sync` from restoring `root` after its removal.
+    pub(in crate::files) async fn cancel_pending_passes(&self, root: &VaultPath) -> Result<()> {
         let root = root.clone();
-        for id in self.run_blocking(move |shared| shared.tree_states.list_pending_puts(&root)).await? {
+        for id in self.run_blocking(move |shared| shared.tree_states.list_pending_commits(&root)).await? {
             self.cancel_edit(id).await?;
         }
         Ok(())

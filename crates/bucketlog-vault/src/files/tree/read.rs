@@ -11,7 +11,7 @@ use super::Command;
 use super::pass::{Pass, Trees};
 use crate::files::envelope::{PACK_BYTES, compress_bytes};
 use crate::files::error::Result;
-use crate::files::local::{Fingerprint, LocalItem};
+use crate::files::local::{Fingerprint, LocalItem, wait_for_writes};
 use crate::files::packs::{ClaimedChunks, PackBuilder, Upload, group_chunks, hash_chunk};
 use crate::files::vault::Shared;
 use crate::files::{Content, SkipReason, VaultPath};
@@ -25,7 +25,10 @@ pub(super) enum ReadMode {
     Hash,
     /// Adds up their compressed lengths.
     Measure,
-    Upload,
+    /// With `allows_inline`, a single small file goes into the record.
+    Upload {
+        allows_inline: bool,
+    },
 }
 
 struct SourceFile {
@@ -73,7 +76,8 @@ impl Pass {
                 }
             });
         let mut jobs: Box<dyn Iterator<Item = _> + Send> = Box::new(jobs);
-        let is_inline = matches!(&files[..], [file] if file.fingerprint.size <= MAX_INLINE_FILE_BYTES);
+        let is_inline = mode != ReadMode::Upload { allows_inline: false }
+            && matches!(&files[..], [file] if file.fingerprint.size <= MAX_INLINE_FILE_BYTES);
         let Upload { outputs, operations, byte_count, refusal } = match is_inline.then(|| jobs.next()).flatten() {
             Some(job) => self.vault.upload_inline(job.await?).await?,
             None => self.vault.upload_packs(jobs).await?,
@@ -132,8 +136,11 @@ fn read_slices(
         }
         buffer.resize(slice.length, 0);
         read_chunk(file, slice.chunk_index as u64 * PACK_BYTES as u64, &mut buffer)?;
-        let hash =
-            if mode == ReadMode::Upload { claimed.add_chunk(shared, &mut pack, &buffer) } else { hash_chunk(&buffer) };
+        let hash = if matches!(mode, ReadMode::Upload { .. }) {
+            claimed.add_chunk(shared, &mut pack, &buffer)
+        } else {
+            hash_chunk(&buffer)
+        };
         if expected_hash.is_some_and(|expected| expected != hash) {
             return Err(SkipReason::Changing);
         }
@@ -149,9 +156,33 @@ fn read_slices(
 /// Fills `chunk` from a file that must have its fingerprint afterwards, so that all chunks belong to one state.
 fn read_chunk(source: &SourceFile, offset: u64, chunk: &mut [u8]) -> Result<(), SkipReason> {
     let file = LocalItem::open(&source.local_path)?;
+    wait_for_writes(&file);
     let result = file.read_exact_at(chunk, offset);
     if Fingerprint::new(&file.metadata()?) != source.fingerprint {
         return Err(SkipReason::Changing);
     }
     Ok(result?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_includes_a_write_that_started_before_the_scan() {
+        const FILE_BYTES: usize = 64 << 20;
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().write_all_at(&vec![1; FILE_BYTES], 0).unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| file.as_file().write_all_at(&vec![2; FILE_BYTES], 0).unwrap());
+            let (local_path, mut chunk) = (file.path().canonicalize().unwrap(), [1]);
+            while chunk == [1] {
+                file.as_file().read_exact_at(&mut chunk, 0).unwrap();
+            }
+            let fingerprint = Fingerprint::new(&local_path.metadata().unwrap());
+            let source = SourceFile { local_path, fingerprint, chunks: Vec::new() };
+            read_chunk(&source, FILE_BYTES as u64 - 1, &mut chunk).unwrap();
+            assert_eq!(chunk, [2]);
+        });
+    }
 }

@@ -14,8 +14,8 @@ use super::state::SyncState;
 use crate::files::catalog::Catalog;
 use crate::files::error::{FileError, IoContext, Result};
 use crate::files::local::{
-    IGNORE_FILE_NAME, IgnoreRules, MAX_IGNORE_FILE_BYTES, PathMapping, is_ignore_file_name, load_ignore_file,
-    parse_ignore_file, read_node,
+    IGNORE_FILE_NAME, IgnoreRules, MAX_IGNORE_FILE_BYTES, MAX_SAVE_TIME, PathMapping, is_ignore_file_name,
+    load_ignore_file, parse_ignore_file, read_node,
 };
 use crate::files::{Content, ContentId, Item, SkipReason, Vault, VaultPath};
 
@@ -85,6 +85,24 @@ impl Vault {
 }
 
 impl Trees {
+    /// Skips each directory whose ignore file the scan has missed because an editor had renamed it during a save.
+    pub fn check_missing_ignore_files(&mut self) {
+        let paths = self.state.tree.walk_bases(&self.local.mapping.remote).map(|(path, _)| path);
+        let is_missing = |path: &&VaultPath| {
+            is_ignore_file_name(path.name())
+                && path.parent().is_some_and(|parent| self.local.items.contains_key(&parent))
+                && self.local.lacks_ignore_file(path)
+        };
+        for (index, path) in Vec::from_iter(paths.filter(is_missing)).into_iter().enumerate() {
+            if index == 0 {
+                std::thread::sleep(MAX_SAVE_TIME);
+            }
+            if self.local.mapping.to_local(path).exists() {
+                self.local.skip_path(path.parent().unwrap_or_default(), SkipReason::Changing);
+            }
+        }
+    }
+
     /// Returns true if another device has stored rules since the scan.
     pub fn has_outdated_rules(&self, remote: &Catalog) -> bool {
         let stored_rules = list_stored_rules(remote, &self.state, &self.local.mapping.remote);

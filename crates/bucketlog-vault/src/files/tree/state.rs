@@ -14,7 +14,7 @@ use super::store::{PUT_STATE_NAME, StateFile, StateStore, get_state_name};
 use super::synced::{Base, Intent, PutSource, SyncedTree, Update};
 use crate::files::VaultPath;
 use crate::files::error::{FileError, IoContext, Result};
-use crate::files::local::{DirectoryId, LocalTree, PathMapping, UnflushedPaths, is_alias};
+use crate::files::local::{DirectoryId, LocalTree, PathMapping, UnflushedPaths, correct_case, is_alias};
 use crate::files::packs::hash_chunk;
 
 /// A pair of a local and a remote path that can have a state.
@@ -34,8 +34,11 @@ impl StateRoot {
         let directory = local.parent().filter(|_| !is_directory).unwrap_or(local).to_owned();
         let directory_id = DirectoryId::read(&directory).with_path(&directory)?;
         let name = local.strip_prefix(&directory).ok().filter(|_| directory_id.is_unique()).unwrap_or(local);
-        let [key, version_2_key] = [directory_id, directory_id.to_version_2(&directory).with_path(&directory)?]
-            .map(|id| hash_chunk(&encode(&(id, name.as_os_str().as_encoded_bytes(), &mapping.remote))));
+        let hash_key =
+            |id, name: &Path| hash_chunk(&encode(&(id, name.as_os_str().as_encoded_bytes(), &mapping.remote)));
+        let listed_name = (is_directory && !directory_id.is_unique()).then(|| correct_case(local));
+        let key = hash_key(directory_id, listed_name.as_deref().unwrap_or(name));
+        let version_2_key = hash_key(directory_id.to_version_2(&directory).with_path(&directory)?, name);
         Ok(Self { mapping, directory, directory_id, key, version_2_key })
     }
 
@@ -131,7 +134,14 @@ impl SyncState {
             if root.has_state(store)? {
                 let mut state = Self::load(store, root.clone(), command)?;
                 state.leave_enclosing_state(store)?;
-                if includes_target(root, &state.tree)? {
+                // A nested target that was moved away takes its bases from this state, so none may be added there.
+                let is_replaced_target = |nested: &StateRoot| {
+                    nested.directory_id.is_unique()
+                        && is_replaced_directory(&nested.mapping, &state.tree, nested.directory_id) == Some(true)
+                        && store.list_name_prefixes().contains(&get_state_name(&nested.mapping.remote, None))
+                };
+                let mut ancestors = roots[1..].iter().take_while(|nested| nested.mapping.remote > root.mapping.remote);
+                if includes_target(root, &state.tree)? && !ancestors.any(is_replaced_target) {
                     if command == Command::Sync && !roots[0].has_state(store)? {
                         state.link_nested_root(store, &roots[0])?;
                     }
@@ -154,8 +164,8 @@ impl SyncState {
             let is_new = !store.contains(PUT_STATE_NAME)?;
             return Ok(Self { tree: put_tree, root, is_new, file, unflushed_paths: UnflushedPaths::default() });
         }
-        // `sync` of a subdirectory leaves the source in the put state, so that a rebuild still replaces it.
-        let mut state = Self::load(store, if command == Command::Sync { &roots[0] } else { &root }.clone(), command)?;
+        // A nested target leaves the source in the put state, so that a rebuild still replaces it.
+        let mut state = Self::load(store, roots[0].clone(), command)?;
         state.tree.copy_pending_commits(&put_tree, &state.root.mapping.remote);
         if state.is_new && root.is_put_source(&put_tree) {
             state.copy_put_bases(&put_tree, &root, &state.root.mapping.remote.clone());
@@ -175,7 +185,15 @@ impl SyncState {
     /// Takes the bases at and below `path` that `put` has stored from `source`.
     fn copy_put_bases(&mut self, put_tree: &SyncedTree, source: &StateRoot, path: &VaultPath) {
         self.tree.copy_tree(put_tree, path);
-        list_foreign_bases(put_tree, source, path).iter().for_each(|(path, _)| self.tree.set_base(path, None));
+        self.drop_put_bases(list_foreign_bases(put_tree, source, path), put_tree.list_removed_roots(path));
+    }
+
+    /// Drops `foreign_bases`. The local items there and at `removed_roots` have lost their own, so each may be an old version.
+    fn drop_put_bases(&mut self, foreign_bases: Vec<(VaultPath, Base)>, removed_roots: Vec<VaultPath>) {
+        for path in foreign_bases.into_iter().map(|(path, _)| path).chain(removed_roots) {
+            self.tree.set_base(&path, None);
+            self.tree.set_intent(&path, Some(Intent::Compare));
+        }
     }
 
     /// Takes over the states of the paths in `local` that were targets before an enclosing directory was. Where both
@@ -238,9 +256,14 @@ impl SyncState {
     /// Takes the bases from the put state, or from the state that enclosed the directory before its rename, if they still describe it.
     fn leave_enclosing_state(&mut self, store: &StateStore) -> Result<()> {
         let Some(name) = self.tree.enclosing_state() else { return Ok(()) };
-        let enclosing = store.read_tree(name)?;
+        let (enclosing, root) = (store.read_tree(name)?, self.root.mapping.remote.clone());
         if is_replaced_directory(&self.root.mapping, &enclosing, self.root.directory_id) == Some(false) {
-            self.tree.copy_tree(&enclosing, &self.root.mapping.remote);
+            self.tree.copy_tree(&enclosing, &root);
+            let mut foreign_bases = list_foreign_bases(&enclosing, &self.root, &root);
+            foreign_bases.retain(|(path, _)| find_put_root(&enclosing, path).is_some_and(|source| source > root));
+            self.drop_put_bases(foreign_bases, enclosing.list_removed_roots(&root));
+        } else if root.list_ancestors().any(|path| enclosing.get_intent(&path) == Some(&Intent::Removed)) {
+            self.tree.set_intent(&root, Some(Intent::Compare));
         }
         self.tree.copy_pending_commits(&enclosing, &self.root.mapping.remote);
         self.tree.add_update(Update::EnclosingState(None));

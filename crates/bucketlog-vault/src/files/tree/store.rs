@@ -1,7 +1,7 @@
 //! The files of the synced trees. Each has a lock file, which also holds its [`Origin`].
 //!
 //! Version numbers have a meaning only in one log, so a state has one file per log. The first use with another log, as
-//! after an import, starts from a copy of the file that was used last.
+//! after an import, starts from a copy of the file that was used last with a bucket of the same owner.
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
@@ -14,10 +14,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{Digest, encode};
+use bucketlog_proof::{Digest, PublicKey, encode};
+use itertools::Itertools;
 use parking_lot::Mutex;
 
-use super::synced::{SyncedTree, Update};
+use super::synced::{Intent, SyncedTree, Update};
 use crate::atomic_file::{PRIVATE_MODE, create_private_directory, replace_file};
 use crate::files::error::{IoContext, Result};
 use crate::files::frames::{append_frame, encode_frame, open_locked, parse_frame, read_frames};
@@ -45,8 +46,9 @@ pub(in crate::files) enum StateStore {
 }
 
 impl StateStore {
-    pub fn new(options: &VaultOptions, log: &impl EntryLog) -> Self {
-        let extension = format!("v3-{:.16}", hash_chunk(&encode(&(log.get_network_id(), log.get_bucket_id()))));
+    pub fn new(options: &VaultOptions, log: &impl EntryLog, owner: &PublicKey) -> Self {
+        let log_hash = hash_chunk(&encode(&(log.get_network_id(), log.get_bucket_id())));
+        let extension = format!("v3-{log_hash:.16}-{:.16}", hash_chunk(&encode(owner)));
         let default_directory = options.state_directory.as_ref().map(|directory| directory.join("trees"));
         let directory = options.tree_state_directory.clone().or(default_directory);
         directory.map_or_else(|| Self::Memory(Arc::default()), |directory| Self::Directory(directory, extension))
@@ -54,13 +56,21 @@ impl StateStore {
 
     pub fn clear_put_state(&self, root: &VaultPath) -> Result<()> {
         let (mut file, mut tree) = StateFile::load_put_state(self)?;
+        let has_base = tree.get_base(root).is_some() || tree.get_intent(root) == Some(&Intent::Removed);
         tree.clear_tree(root);
+        tree.set_intent(root, has_base.then_some(Intent::Removed));
         file.save(&mut tree)
     }
 
-    /// Lists the commits of interrupted `put` commands that may still change a path at or below `root`.
-    pub fn list_pending_puts(&self, root: &VaultPath) -> Result<Vec<EditId>> {
-        Ok(StateFile::load_put_state(self)?.1.list_pending_commits(root))
+    /// Lists the commits of interrupted passes that may still change a path at or below `root`.
+    pub fn list_pending_commits(&self, root: &VaultPath) -> Result<Vec<EditId>> {
+        let names: Vec<String> = match self {
+            Self::Directory(directory, _) => {
+                list_states(directory, "").filter_map(|path| Some(path.file_stem()?.to_str()?.to_owned())).collect()
+            }
+            Self::Memory(trees) => trees.lock().keys().cloned().collect(),
+        };
+        names.iter().map(|name| Ok(self.read_tree(name)?.list_pending_commits(root))).flatten_ok().collect()
     }
 
     /// Records that the state `name`, whose lock the caller holds, describes `directory`.
@@ -177,7 +187,7 @@ impl StateStore {
         }
     }
 
-    /// Returns true if the state `name` exists for any log.
+    /// Returns true if the state `name` exists for any log of the owner.
     pub(super) fn contains(&self, name: &str) -> Result<bool> {
         match self {
             Self::Directory(directory, extension) => {
@@ -239,7 +249,7 @@ impl StateFile {
 
 /// Returns the existing file of the state at `path`: the one with `extension`, or else the one that was used last.
 fn find_file(path: &Path, extension: &str) -> io::Result<Option<PathBuf>> {
-    for extension in [extension, &read_last_used_extension(path)?] {
+    for extension in [extension, &read_last_used_extension(path, extension)?] {
         let path = path.with_extension(extension);
         if is_state_file(&path)? {
             return Ok(Some(path));
@@ -253,8 +263,13 @@ fn is_state_file(path: &Path) -> io::Result<bool> {
     Ok(path.try_exists()? && !path.is_dir())
 }
 
-fn read_last_used_extension(path: &Path) -> io::Result<String> {
-    let bytes = match fs::read(path.with_extension(LAST_USED_EXTENSION)) {
+/// `extension` ends with the hash of the bucket's owner, which an import keeps.
+fn get_last_used_path(path: &Path, extension: &str) -> PathBuf {
+    path.with_extension(format!("{LAST_USED_EXTENSION}-{}", extension.rsplit('-').next().unwrap_or_default()))
+}
+
+fn read_last_used_extension(path: &Path, extension: &str) -> io::Result<String> {
+    let bytes = match fs::read(get_last_used_path(path, extension)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         result => result?,
     };
@@ -266,8 +281,8 @@ fn select_file(path: &Path, extension: &str) -> io::Result<()> {
     if let Some(previous_path) = find_file(path, extension)?.filter(|found| found != path) {
         replace_file(path, &encode_frame(&load_tree(&previous_path)?.0.to_updates()), PRIVATE_MODE)?;
     }
-    if read_last_used_extension(path)? != extension {
-        replace_file(&path.with_extension(LAST_USED_EXTENSION), &encode_frame(&extension), PRIVATE_MODE)?;
+    if read_last_used_extension(path, extension)? != extension {
+        replace_file(&get_last_used_path(path, extension), &encode_frame(&extension), PRIVATE_MODE)?;
         fs::remove_file(path.with_extension(VERSION_2_EXTENSION)).ok();
     }
     Ok(())

@@ -86,13 +86,16 @@ impl SyncSession {
         let Self { vault, directory, remote, .. } = &*self;
         vault.refresh().await?;
         let is_new = !directory.try_exists().with_path(directory)?;
-        let mapping = PathMapping::create_directory(directory, remote)?;
-        if vault.0.state.read().catalog.get_current(remote).is_some_and(|(_, node)| !node.is_directory()) {
+        let root = vault.0.state.read().catalog.get_current(remote).map(|(_, node)| node.clone());
+        let mode = root.as_ref().filter(|node| node.is_directory()).map(|node| node.mode);
+        let mapping = PathMapping::create_root(directory, remote, mode)?;
+        if root.is_some_and(|node| !node.is_directory()) {
             let message = format!("{remote} is not a directory in the bucket; choose another name");
             return Err(FileError::InvalidInput(message));
         }
         let selection = Selection::Unignored { includes_editor_rules: true };
-        let pass = Pass::start(vault, Command::Sync, mapping, true, selection).await?;
+        let state = Pass::open_state(vault, Command::Sync, &mapping, true).await?;
+        let pass = Pass::start(vault, Command::Sync, mapping, state, selection).await?;
         pass.run_step(move |trees, _| {
             trees.report = SyncReport { skipped: std::mem::take(&mut trees.report.skipped), ..report };
             trees.check_root().map(|()| trees.reset_new_directory(is_new))

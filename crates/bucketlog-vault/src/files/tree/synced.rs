@@ -134,6 +134,8 @@ pub(super) enum Intent {
     ConfirmRemoval,
     /// `get --version` has written these contents, so a later `get` replaces them without a conflict copy.
     RestoredVersion(ContentId),
+    /// In the put state, `rm` has dropped the bases at and below the path, so that the next `put` stores them again.
+    Removed,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -250,6 +252,15 @@ impl SyncedTree {
     pub fn list_roots_above(&self, root: &VaultPath, version: u64) -> Vec<VaultPath> {
         let entries = walk_subtree(&self.first_unsynced_versions, root);
         entries.filter(|(_, first)| **first > version).map(|(path, _)| path.clone()).collect()
+    }
+
+    /// Lists the paths below `root` that have [`Intent::Removed`].
+    pub fn list_removed_roots(&self, root: &VaultPath) -> Vec<VaultPath> {
+        let states = self.paths.range(root.get_descendant_range());
+        states
+            .filter(|(_, state)| state.intent.as_deref() == Some(&Intent::Removed))
+            .map(|(path, _)| path.clone())
+            .collect()
     }
 
     /// Lists the commits that may still change a path at or below `root`.

@@ -83,9 +83,12 @@ impl History {
 
     /// After the import of an older archive, it and each directory count as concurrent changes of all their paths.
     pub fn record_rollback(&mut self, archive: Listing, devices: Vec<Listing>) {
-        self.actions.iter_mut().for_each(|action| action.changes.clear());
+        // The archive may also have the removal of a path that no directory has now, and of which a device has a base.
+        let earlier_paths =
+            self.actions.iter_mut().flat_map(|action| std::mem::take(&mut action.changes).into_keys()).collect_vec();
         self.known_ids = Default::default();
-        let paths: BTreeSet<&String> = devices.iter().chain([&archive]).flat_map(Listing::keys).collect();
+        let paths: BTreeSet<&String> =
+            devices.iter().chain([&archive]).flat_map(Listing::keys).chain(&earlier_paths).collect();
         for (device, listing) in devices.iter().chain([&archive]).enumerate() {
             let changes = paths.iter().map(|path| ((*path).clone(), [None, listing.get(*path).cloned()])).collect();
             self.actions.push(Action { device, changes, ..Action::default() });

@@ -11,9 +11,12 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::RenameFlags;
 
-use super::power::WriteCache;
+use super::power::{ChangeTime, WriteCache, get_real_change_time, walk_directory};
 use crate::files::Timestamp;
 use crate::files::local::Fingerprint;
+
+/// Twice the resolution of file times at `CONFIG_HZ=100`.
+const MAX_CLOCK_TICK: Duration = Duration::from_millis(20);
 
 thread_local! {
     static CURRENT_MACHINE: RefCell<Option<Rc<Machine>>> = const { RefCell::new(None) };
@@ -118,6 +121,23 @@ impl Machine {
         }
         let inode = self.original_inodes.borrow().get(&metadata.ino()).copied().unwrap_or(metadata.ino());
         Fingerprint { inode, size: metadata.len(), modified, changed: modified }
+    }
+
+    /// Returns the time of the item's last change, apart from its creation by a power loss.
+    pub fn get_change_time(&self, metadata: &Metadata) -> ChangeTime {
+        self.write_cache
+            .borrow()
+            .as_ref()
+            .map_or(get_real_change_time(metadata), |cache| cache.get_change_time(metadata))
+    }
+
+    /// A user acts at least one tick of the kernel's clock after a link to a staged file in `root`.
+    pub(super) fn wait_for_clock_tick(&self, root: &Path) {
+        let is_marker =
+            |path: &Path| path.extension().is_some_and(|name| name.as_encoded_bytes().starts_with(b"link-"));
+        if self.lacks_rename_flags && walk_directory(root).iter().any(|(path, _)| is_marker(path)) {
+            std::thread::sleep(MAX_CLOCK_TICK);
+        }
     }
 
     pub fn get_mount_id(&self, path: &Path) -> u64 {

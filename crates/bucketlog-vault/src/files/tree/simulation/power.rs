@@ -19,6 +19,9 @@ use super::user::MOUNT_NAME;
 /// The length and the hash in front of a frame of a state file.
 const FRAME_HEADER_BYTES: u64 = 8 + 32;
 
+/// Seconds and nanoseconds.
+pub(super) type ChangeTime = (i64, i64);
+
 pub(super) struct WriteCache {
     home: PathBuf,
     random: StdRng,
@@ -28,6 +31,8 @@ pub(super) struct WriteCache {
     durable_inodes: HashSet<u64>,
     /// By the inode of a state file or of its lock file.
     durable_lengths: HashMap<u64, u64>,
+    /// The change times that the files had before the last power loss, by their inodes and change times after it.
+    original_change_times: HashMap<(u64, ChangeTime), ChangeTime>,
 }
 
 struct Snapshot {
@@ -39,8 +44,13 @@ struct Snapshot {
 
 impl WriteCache {
     pub fn new(home: &Path, random: StdRng) -> Self {
-        let (durable_inodes, durable_lengths) = Default::default();
-        Self { home: home.into(), random, snapshot: None, durable_inodes, durable_lengths }
+        let (durable_inodes, durable_lengths, original_change_times) = Default::default();
+        Self { home: home.into(), random, snapshot: None, durable_inodes, durable_lengths, original_change_times }
+    }
+
+    pub fn get_change_time(&self, metadata: &Metadata) -> ChangeTime {
+        let time = get_real_change_time(metadata);
+        self.original_change_times.get(&(metadata.ino(), time)).copied().unwrap_or(time)
     }
 
     /// Precedes each change of the directory. The kernel may commit the earlier ones by itself.
@@ -102,8 +112,11 @@ impl WriteCache {
         for (path, metadata) in walk_directory(&root).iter().rev().filter(|item| Some(&item.0) != mount_point) {
             if metadata.is_dir() { fs::remove_dir(path) } else { fs::remove_file(path) }.unwrap();
         }
+        let mut first_paths = HashMap::new();
         for (path, metadata, contents) in &items {
+            let first_path = *first_paths.entry(metadata.ino()).or_insert(path);
             match contents {
+                _ if first_path != path => fs::hard_link(first_path, path),
                 None => fs::create_dir_all(path),
                 Some(contents) if self.durable_inodes.contains(&metadata.ino()) => fs::write(path, contents),
                 Some(_) => fs::write(path, ""),
@@ -115,6 +128,11 @@ impl WriteCache {
             let inode = original_inodes.get(&metadata.ino()).copied().unwrap_or(metadata.ino());
             original_inodes.insert(file.metadata().unwrap().ino(), inode);
         }
+        let to_change_times = |(path, original, _): &(PathBuf, Metadata, _)| {
+            let metadata = path.metadata().unwrap();
+            ((metadata.ino(), get_real_change_time(&metadata)), self.get_change_time(original))
+        };
+        self.original_change_times = items.iter().map(to_change_times).collect();
         self.revert_profile();
         self.flush_all(&self.home.clone());
         action_ids
@@ -142,6 +160,10 @@ impl WriteCache {
             }
         }
     }
+}
+
+pub(super) fn get_real_change_time(metadata: &Metadata) -> ChangeTime {
+    (metadata.ctime(), metadata.ctime_nsec())
 }
 
 /// Lists everything below `root`, parents first.

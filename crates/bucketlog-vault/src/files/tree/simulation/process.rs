@@ -13,7 +13,9 @@ use super::machine::Machine;
 use super::network::Connection;
 use crate::files::error::Result;
 use crate::files::packs::hash_chunk;
-use crate::files::{GarbageOptions, SyncReport, SyncSession, Vault, VaultOptions, VaultPath, Version};
+use crate::files::{
+    FileError, GarbageOptions, SkipReason, SyncReport, SyncSession, Vault, VaultOptions, VaultPath, Version,
+};
 use crate::{BucketAccess, Keys, RecoveryPhrase};
 
 /// The names of the synchronized directory and of the profile in a device's home directory.
@@ -70,7 +72,14 @@ impl Application {
         let to_remote = |path: &str| format!("{remote}/{path}").parse::<VaultPath>().unwrap();
         match program {
             Program::Sync { is_continuous } => {
-                return SyncSession::new(vault, directory, remote, is_continuous).run_sync().await?.into_result();
+                let mut transfer = SyncSession::new(vault, directory, remote, is_continuous).run_sync().await?;
+                // A file that the user must decide keeps its directory from being replaced. The report lists both.
+                let has_undecided_file = |directory: &Path| {
+                    let mut paths = transfer.report.skipped.iter().filter(|item| item.reason == SkipReason::Deleted);
+                    paths.any(|item| item.path.parent().is_some_and(|parent| parent.starts_with(directory)))
+                };
+                transfer.error.take_if(|error| matches!(error, FileError::Io { path, .. } if has_undecided_file(path)));
+                return transfer.into_result();
             }
             Program::Put => vault.put_tree(directory, remote).await.map(drop)?,
             Program::Get => vault.get_tree(remote, directory, None).await.map(drop)?,

@@ -45,6 +45,7 @@ pub(super) struct World {
     bucket: Arc<Mutex<Bucket>>,
     archive: Option<Bucket>,
     import_count: usize,
+    has_rolled_back: bool,
     remote: VaultPath,
     time: Rc<Cell<Duration>>,
     /// True if only device 0 changes files. Then no conflict may arise, and no pass may change its directory.
@@ -68,6 +69,7 @@ impl World {
             bucket: Arc::default(),
             archive: None,
             import_count: 0,
+            has_rolled_back: false,
             remote: remote.parse().unwrap(),
             time: Rc::new(Cell::new(Duration::from_secs(1_700_000_000))),
             has_single_editor,
@@ -199,6 +201,7 @@ impl World {
         move || {
             if is_allowed {
                 time.update(|time| time + Duration::from_millis(1));
+                machine.wait_for_clock_tick(&root);
                 machine.update_write_cache(WriteCache::begin_change);
                 let action = users.borrow_mut().run_action(index, &root, time.get(), may_remove);
                 if !has_bases {
@@ -266,7 +269,9 @@ impl World {
                     renames.push(TextEvent::Rename { destination: source.clone(), source, text });
                     deleted_paths.extend((*reason == SkipReason::Deleted).then(|| path.to_owned()));
                 }
-                SkipReason::PossiblyRenamed => {
+                // After a rollback, a file has no base until it is stored again.
+                SkipReason::Deleted if !self.has_rolled_back => continue,
+                SkipReason::PossiblyRenamed | SkipReason::Deleted => {
                     fs::remove_file(local_path).unwrap();
                     self.devices[index].flush_disks();
                 }
@@ -433,7 +438,7 @@ impl World {
         self.devices.iter_mut().for_each(Device::kill_process);
         self.import_count += 1;
         if let Some(archive) = archive {
-            *self.bucket.lock() = archive;
+            (*self.bucket.lock(), self.has_rolled_back) = (archive, true);
             for device in &mut self.devices {
                 device.mount_disk();
                 device.flush_disks();

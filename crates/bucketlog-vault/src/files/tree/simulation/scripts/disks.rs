@@ -8,6 +8,7 @@ use super::super::machine::Machine;
 use super::super::oracle::list_tree;
 use super::super::process::{ALL_MESSAGES, Program};
 use super::harness::Devices;
+use crate::files::local::correct_case;
 
 #[test]
 fn older_image_of_the_directory_reverts_and_removes_nothing() {
@@ -134,4 +135,24 @@ fn get_of_one_file_into_an_older_image_causes_no_removal() {
     devices.machine.image_time.take();
     devices.run_passes(&[0, 1]);
     assert_eq!(devices.list_texts(1, ""), ["added", "plan", "urgent"]);
+}
+
+#[test]
+fn get_of_one_file_keeps_a_file_whose_name_differs_only_in_case() {
+    let devices = Devices::new();
+    devices.write_file(0, "Plan", "remote");
+    devices.run_passes(&[0]);
+    devices.write_file(1, "Plan", "local");
+    devices.machine.alias.replace(Some(devices.get_path(1, "Plan")));
+    devices.start_pass(1).continue_with(Program::GetPath("Plan".into())).run_steps(ALL_MESSAGES).unwrap().unwrap_err();
+    assert_eq!(devices.list_texts(1, ""), ["local"]);
+}
+
+#[test]
+fn path_in_the_key_of_a_state_has_the_listed_case() {
+    let devices =
+        Devices { machine: Rc::new(Machine { lacks_directory_ids: true, ..Machine::default() }), ..Devices::new() };
+    devices.write_file(0, "Notes/plan", "text");
+    let corrected_path = devices.machine.run_process(|| correct_case(&devices.get_path(0, "notes")));
+    assert_eq!(corrected_path, devices.get_path(0, "Notes"));
 }

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::PathBuf;
+use std::process::Command;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use super::super::machine::Machine;
 use super::super::oracle::list_tree;
 use super::super::process::{ALL_MESSAGES, Program};
 use super::harness::Devices;
+use crate::files::FileError;
 
 /// Returns devices of which device 1 has the outdated file `directory/note`.
 fn create_devices(is_removal: bool, lacks_rename_flags: bool) -> Devices {
@@ -118,6 +120,25 @@ fn get_of_one_file_removes_the_staging_directory_of_a_killed_one() {
 }
 
 #[test]
+fn new_root_has_its_stored_mode_before_any_file_and_after_a_kill() {
+    let programs = [Program::GetPath("directory".into()), Program::SyncPath("directory".into())];
+    for (program, mode, step_count) in iproduct!(programs, [0o700, 0o777], 0..8) {
+        let devices = create_devices(false, false);
+        fs::set_permissions(devices.get_path(0, "directory"), Permissions::from_mode(mode)).unwrap();
+        devices.run_passes(&[0]);
+        let run_program = |kill_step| {
+            let mut process = devices.start_pass(2).continue_with(program.clone());
+            let kill_process = Box::new(|machine: &Machine| machine.is_killed.set(true));
+            devices.machine.scheduled_action.replace(Some((kill_step, kill_process)));
+            drop(process.run_steps(ALL_MESSAGES).unwrap());
+            devices.get_path(2, "directory").metadata().unwrap().mode() & 0o1777
+        };
+        assert_eq!(run_program(step_count) & 0o777 & !mode, 0, "{program:?} at step_count {step_count}");
+        assert_eq!(run_program(usize::MAX), mode, "{program:?} at step_count {step_count}");
+    }
+}
+
+#[test]
 fn directory_stays_until_the_file_that_replaces_it_is_downloaded() {
     let devices = create_devices(false, false);
     fs::remove_dir_all(devices.get_path(0, "directory")).unwrap();
@@ -174,25 +195,45 @@ fn removal_in_a_read_only_directory_is_finished_after_a_kill() {
     }
 }
 
-/// An expected failure. See `journal/bugs/deleted-download-returns-on-nfs.md`.
+/// Calls `check` after a kill at each disk step of a pass in which device 1 gets `directory/note` by a hard link.
+fn kill_linking_pass(check: impl Fn(&Devices)) {
+    for is_new_file in [false, true] {
+        for step_count in 0.. {
+            let devices = create_devices(is_new_file, true);
+            if is_new_file {
+                devices.run_passes(&[1]);
+                devices.write_file(0, "directory/note", "new");
+                devices.run_passes(&[0]);
+            }
+            if !run_with_action(&devices, step_count, |machine| machine.is_killed.set(true)) {
+                break;
+            }
+            devices.machine.wait_for_clock_tick(&devices.get_path(1, ""));
+            check(&devices);
+        }
+    }
+}
+
 #[test]
-#[should_panic(expected = "the deleted file has returned")]
 fn file_that_is_linked_before_a_kill_stays_deleted() {
-    for step_count in 0.. {
-        let devices =
-            Devices { machine: Rc::new(Machine { lacks_rename_flags: true, ..Machine::default() }), ..Devices::new() };
-        devices.write_file(0, "other", "other");
-        devices.run_passes(&[0, 1]);
-        devices.write_file(0, "note", "text");
-        devices.run_passes(&[0]);
-        let is_killed = run_with_action(&devices, step_count, |machine| machine.is_killed.set(true));
-        if fs::remove_file(devices.get_path(1, "note")).is_ok() {
-            devices.run_passes(&[1]);
-            assert_eq!(devices.list_texts(1, ""), ["other"], "the deleted file has returned");
+    kill_linking_pass(|devices| {
+        if devices.list_texts(1, "") == ["new"] {
+            fs::remove_file(devices.get_path(1, "directory/note")).unwrap();
+            devices.run_passes(&[1, 0]);
+            assert_eq!([0, 1].map(|device| devices.list_texts(device, "")), [[""; 0]; 2]);
         }
-        if !is_killed {
-            break;
-        }
+    });
+}
+
+#[test]
+fn recursive_change_after_a_kill_removes_no_staged_file() {
+    for script in ["chmod -R u+r .", "find . -type f | sort -r | xargs -rn1 touch", "cp -al . ../backup"] {
+        kill_linking_pass(|devices| {
+            let status = Command::new("sh").args(["-c", script]).current_dir(devices.get_path(1, "")).status();
+            assert!(status.unwrap().success());
+            devices.run_passes(&[1, 0]);
+            assert_eq!([0, 1].map(|device| devices.list_texts(device, "")), [["new"]; 2], "{script}");
+        });
     }
 }
 
@@ -207,15 +248,18 @@ fn kill_between_renames(prepare: impl Fn(&Devices)) -> Devices {
     (0..).find_map(kill_pass).unwrap()
 }
 
+/// The file of device 1 loses its name in the bucket.
+fn create_conflict(devices: &Devices) {
+    devices.run_passes(&[1]);
+    devices.write_file(1, "directory/note", "displaced");
+    devices.write_file(0, "directory/note", "other");
+    devices.run_passes(&[1, 0]);
+    devices.machine.time.update(|time| time + Duration::from_secs(10));
+}
+
 #[test]
 fn file_that_is_created_between_two_renames_is_no_edit_of_the_displaced_one() {
-    let devices = kill_between_renames(|devices| {
-        devices.run_passes(&[1]);
-        devices.write_file(1, "directory/note", "displaced");
-        devices.write_file(0, "directory/note", "other");
-        devices.run_passes(&[1, 0]);
-        devices.machine.time.update(|time| time + Duration::from_secs(10));
-    });
+    let devices = kill_between_renames(create_conflict);
     devices.write_file(1, "directory/note", "created");
     devices.run_passes(&[1, 0]);
     assert_eq!(devices.list_texts(0, ""), ["created", "displaced", "other"]);
@@ -231,4 +275,31 @@ fn displaced_file_keeps_its_base_during_a_put_or_a_nested_sync() {
         devices.run_passes(&[1, 0]);
         assert_eq!(devices.list_texts(0, ""), [""; 0]);
     }
+}
+
+#[test]
+fn displaced_file_whose_directory_is_replaced_leaves_no_base() {
+    let devices = kill_between_renames(create_conflict);
+    fs::remove_dir(devices.get_path(1, "directory")).unwrap();
+    devices.write_file(1, "unrelated", "unrelated");
+    devices.start_pass(1).continue_with(Program::Put).run_steps(ALL_MESSAGES).unwrap().unwrap();
+    devices.write_file(1, "directory/note", "created");
+    devices.run_passes(&[1, 0]);
+    assert_eq!(devices.list_texts(0, ""), ["created", "displaced", "other", "unrelated"]);
+}
+
+#[test]
+fn ignore_file_that_is_absent_only_during_the_scan_lets_nothing_through() {
+    let devices = Devices::new();
+    devices.write_file(1, ".bucketlogignore", "key");
+    devices.write_file(1, "key", "secret");
+    devices.run_passes(&[1]);
+    let (path, backup_path) = (devices.get_path(1, ".bucketlogignore"), devices.directory.path().join("backup"));
+    fs::rename(&path, &backup_path).unwrap();
+    // Its removal is the first disk step after the scan.
+    fs::create_dir(devices.get_path(1, ".bucketlog-partial-0000000000000000")).unwrap();
+    assert!(run_with_action(&devices, 0, |_| fs::rename(backup_path, path).unwrap()));
+    devices.run_passes(&[1]);
+    let mut process = devices.start_pass(0).continue_with(Program::GetPath("key".into()));
+    assert!(matches!(process.run_steps(ALL_MESSAGES), Some(Err(FileError::NotFound { .. }))));
 }

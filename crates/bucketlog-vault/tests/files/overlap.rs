@@ -1,0 +1,66 @@
+//! A command that overlaps another one of its profile does not undo that one's changes.
+
+use std::fs::{self, File};
+
+use crate::queue::open_process;
+use crate::support::{Device, TestBucket, generate_bytes, parse_path};
+
+/// Runs `first` after `second` has refreshed the catalog of `process`, and before it has opened its state.
+async fn overlap_commands(process: &Device, first: impl Future, second: impl Future) {
+    process.log.control.send_modify(|control| (control.holds_heads, control.request_count) = (true, 0));
+    let run_first = async {
+        process.log.control.subscribe().wait_for(|control| control.request_count > 0).await.unwrap();
+        first.await;
+        process.log.resume();
+    };
+    tokio::join!(second, run_first);
+}
+
+async fn create_processes(bucket: &TestBucket) -> (Device, Device) {
+    let device = bucket.open_device().await;
+    device.run_script("mkdir notes; echo old | tee notes/{kept,plan}");
+    device.sync_path("notes").await;
+    (open_process(bucket, bucket, &device, false).await, device)
+}
+
+#[tokio::test]
+async fn second_sync_does_not_download_what_the_first_has_removed() {
+    let (process, device) = create_processes(&TestBucket::new()).await;
+    let (local, remote) = (device.get_path("notes"), parse_path("notes"));
+    device.run_script("rm notes/plan");
+    let second = async { process.vault.sync_directory(&local, &remote).await.unwrap() };
+    overlap_commands(&process, device.sync_path("notes"), second).await;
+    File::open(local.join("plan")).unwrap_err();
+}
+
+#[tokio::test]
+async fn get_does_not_revert_what_a_put_has_stored() {
+    let (process, device) = create_processes(&TestBucket::new()).await;
+    let (local, remote) = (device.get_path("notes"), parse_path("notes"));
+    device.write_local("notes/plan", "edit");
+    let second = async { process.vault.get_tree(&remote, &local, None).await.unwrap() };
+    overlap_commands(&process, device.put_path("notes"), second).await;
+    assert_eq!(fs::read(local.join("plan")).unwrap(), b"edit");
+}
+
+#[tokio::test]
+async fn long_put_does_not_revert_a_later_put_of_one_file() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    device.write_local("notes/plan", "old");
+    device.put_path("notes").await;
+    device.write_local("notes/plan", "first");
+    device.write_local("notes/video", generate_bytes(100_000));
+    let (local, remote) = (device.get_path("notes"), parse_path("notes"));
+    let process = open_process(&bucket, &bucket, &device, false).await;
+    process.log.pause_after(0);
+    let put_file = async {
+        process.log.wait_until_paused().await;
+        device.write_local("notes/plan", "second");
+        device.put_path("notes/plan").await;
+        process.log.resume();
+    };
+    tokio::join!(process.vault.put_tree(&local, &remote), put_file).0.unwrap();
+    assert_eq!(device.read_remote("notes/plan").await, b"second");
+    assert_eq!(device.list_remote().await, ["notes", "notes/plan", "notes/video"]);
+}

@@ -1,0 +1,78 @@
+//! A directory that takes its bases from another state takes only those that describe it.
+
+use crate::support::{Device, TestBucket, parse_path};
+
+const NOTES: &str = "home/notes";
+/// The targets of `sync` and then of `put`, after which the put state has the bases of [`NOTES`].
+const SETUPS: [(Option<&str>, &str); 3] = [(Some(NOTES), "home"), (None, "home"), (None, NOTES)];
+
+async fn create_device((sync_target, put_target): (Option<&str>, &str)) -> Device {
+    let device = TestBucket::new().open_device().await;
+    device.run_script("mkdir -p home/notes; echo old | tee home/notes/{plan,secret}; echo new | tee plan scan");
+    if let Some(target) = sync_target {
+        device.sync_path(target).await;
+    }
+    device.write_local("home/notes/secret", "edited");
+    device.put_path(put_target).await;
+    device
+}
+
+#[tokio::test]
+async fn sync_keeps_what_put_has_stored_from_other_sources() {
+    for setup in SETUPS {
+        let device = create_device(setup).await;
+        device.put_path_as("plan", NOTES).await;
+        device.put_path_as("scan", NOTES).await;
+        device.run_script("rm home/notes/secret");
+        device.sync_path(NOTES).await;
+        assert_eq!(device.read_remote_files().await, ["home/notes/plan=new", "home/notes/scan=new"], "{setup:?}");
+    }
+}
+
+#[tokio::test]
+async fn sync_after_a_put_does_not_upload_what_rm_has_deleted() {
+    let cases = SETUPS.map(|setup| (setup, "home/notes/secret")).into_iter();
+    for (setup, path) in cases.chain([(SETUPS[0], NOTES), (SETUPS[0], "home")]) {
+        let device = create_device(setup).await;
+        device.vault.delete_tree(&parse_path(path)).await.unwrap();
+        for _ in 0..2 {
+            assert_eq!(device.sync_path(NOTES).await.uploaded, [], "{setup:?}, {path}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn moved_nested_target_keeps_a_file_that_was_restored_to_its_old_path() {
+    let device = TestBucket::new().open_device().await;
+    device.write_local("home/notes/plan", "text");
+    device.sync_path("home").await;
+    device.sync_path(NOTES).await;
+    device.run_script("mv home/notes moved");
+    device.vault.write_file(&parse_path("home/notes/scan"), "scan", None).await.unwrap();
+    device.get_path_as("home/notes/scan", "home/notes/scan").await;
+    device.run_script("rm moved/plan");
+    device.vault.sync_directory(&device.get_path("moved"), &parse_path(NOTES)).await.unwrap();
+    assert_eq!(device.read_remote_files().await, ["home/notes/scan=scan"]);
+}
+
+#[tokio::test]
+async fn rebuilt_source_replaces_the_old_one_after_a_get_of_one_file() {
+    let device = TestBucket::new().open_device().await;
+    let build_script = "mkdir site; echo 1 | tee site/{logo,page}";
+    for script in [build_script, "echo 2 | tee site/{page,obsolete}", &format!("mv site old; {build_script}")] {
+        device.run_script(script);
+        device.put_path("site").await;
+        device.get_path_as("site/logo", "site/logo").await;
+    }
+    assert_eq!(device.read_remote_files().await, ["site/logo=1", "site/page=1"]);
+}
+
+#[tokio::test]
+async fn first_put_to_the_bucket_of_another_owner_removes_nothing() {
+    let (device, other_bucket) = (TestBucket::new().open_device().await, TestBucket::new());
+    for device in [&device, &other_bucket.open_device().await] {
+        device.run_script("mkdir photos camera; echo wedding > photos/wedding; echo new > camera/new");
+        device.put_path("photos").await;
+    }
+    assert_eq!(other_bucket.reopen_device(device).await.put_path_as("camera", "photos").await.removed_count, 0);
+}
