@@ -1,6 +1,6 @@
 # A bucket halts if it moves to providers without their volumes, which then return at once
 
-Status: open. Rank 1. Promises: O8.
+Status: fixed. Rank 1. Promises: O8.
 
 **Found by** an independent model-run test of the fix for [volume-return-halts-buckets](volume-return-halts-buckets.md).
 
@@ -9,10 +9,11 @@ writes. The same holds for a bucket that is created there.
 
 **Cause.** The only copies are in the temporary directories, since the ledger has released the old primaries.
 
-**Fix.** None can resume the bucket from the volumes, which never held it. Preventing the move would need a provider to tell a missing volume
-from a replaced disk, and both are an empty directory. Excluding recovering providers from new buckets would not cover one that has
-finished, or that had nothing to recover.
+**Fix.** That of [staggered-starts-without-volumes-halt](staggered-starts-without-volumes-halt.md): the destinations do not start, so the migration
+waits for their volumes. [unrecorded-volumes-halt](unrecorded-volumes-halt.md) is the part that remains.
 
-The remedy is that of [staggered-starts-without-volumes-halt](staggered-starts-without-volumes-halt.md).
+**Failed attempts.** Excluding recovering providers from new buckets was not built. It would not cover one that has finished, or that had nothing
+to recover.
 
-**Test.** [An expected failure](../../tests/known-bugs/1-store/epoch-begun-without-volumes-halts.py). Its control follows the runbook.
+**Test.** `provider_refuses_a_missing_volume_and_accepts_a_replaced_one`. With tmpfs mounts in place of its renamed directories, the script halted
+before the fix and passed after it.

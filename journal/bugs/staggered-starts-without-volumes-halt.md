@@ -1,6 +1,6 @@
 # A bucket halts if its primaries lose their volumes in turn and get them back at once
 
-Status: open. Rank 1. Promises: O8.
+Status: fixed. Rank 1. Promises: O8.
 
 **Found by** an independent model-run test of the fix for [volume-return-halts-buckets](volume-return-halts-buckets.md).
 
@@ -8,16 +8,19 @@ Status: open. Rank 1. Promises: O8.
 
 **Cause.** Each empty disk recovered the bucket from its peers and claimed it. So all three volumes are old copies.
 
-**Fix.** None for a bucket that was written meanwhile can exist. Its three primaries saved those writes without the ledger, and only on the
-temporary directories. Continuing from the volumes would fork it.
+**Fix.** The provider no longer starts without its volume. A replaced disk is a mounted file system again, and a missing one is not. So
+the provider records the mount point beside its configuration, and checks it each time that it opens the store.
+[unrecorded-volumes-halt](unrecorded-volumes-halt.md) is the part that remains.
 
-The volumes cannot tell that from an idle bucket, for which these were considered and not built:
+**Failed attempts.** The volumes cannot resume a bucket that was written meanwhile: its three primaries saved those writes without the ledger, and
+only on the temporary directories. They cannot tell that from an idle bucket either, for which these were considered and not built:
 
 - Claiming at the first vote. The first write to every bucket after any disk loss would then need the ledger, against W5.
 - Releasing unused claims at a clean stop. The disk would then need the ledger after every ordinary restart, and a crash would still halt.
-- Refusing to start on an empty directory. It looks like a replaced disk, which must rebuild itself (O2).
+- Refusing every empty directory. A replaced disk must rebuild itself (O2).
 
-The [runbook](../../docs/runbook.md#a-bucket-is-stuck) now returns one volume at a time, which avoids the halt. After one, the bucket resumes from
-the temporary directories.
+**Cost.** An operator who moves the data from a volume to the file system around it must delete `provider.volume`.
 
-**Test.** [An expected failure](../../tests/known-bugs/1-store/staggered-starts-without-volumes-halt.py). Its control follows the runbook.
+**Test.** `provider_refuses_a_missing_volume_and_accepts_a_replaced_one`, which fails without the fix. The script imitated volumes by renaming
+directories, which no provider can tell from a replaced disk, and in that form it still halts. With tmpfs mounts in their place, it halted before
+the fix and passed after it.

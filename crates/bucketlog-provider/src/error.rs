@@ -1,6 +1,7 @@
 //! Reasons for which a session or the provider stops.
 
 use std::io;
+use std::path::PathBuf;
 
 use bucketlog_protocol::StorageError;
 use bucketlog_store::OpenError;
@@ -12,6 +13,11 @@ pub enum RunError {
     Config(String),
     #[error(transparent)]
     Open(#[from] OpenError),
+    #[error(
+        "data_directory is no longer on the volume that was mounted at {mount_point:?}; mount that volume or its replacement, \
+         or to run without one for good, delete {mount_file:?}"
+    )]
+    MissingVolume { mount_point: PathBuf, mount_file: PathBuf },
     /// A write or sync failed, so the state of the disk is unknown.
     #[error(transparent)]
     Storage(StorageError),

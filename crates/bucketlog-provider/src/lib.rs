@@ -22,6 +22,7 @@ mod service;
 mod session;
 mod shard;
 mod stuck;
+mod volume;
 
 #[cfg(feature = "test-hooks")]
 pub use audit::{BlobHook, RepairMode};

@@ -1,12 +1,14 @@
 //! A network built as `docs/operations.md` describes, with one directory standing for each machine.
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::path::Path;
 use std::process::{Child, Stdio};
 
 use bucketlog::cluster::{Cluster, ClusterOptions, Signal};
 use rustix::process::{Pid, kill_process};
 
-use crate::harness::{User, wait_until};
+use crate::harness::{TestCluster, User, wait_until};
 
 /// A foreground node that is killed when the test ends.
 struct NodeProcess(Child);
@@ -94,6 +96,41 @@ fn invalid_configuration_is_rejected_with_its_cause() {
             user.assert_failure(&arguments, b"", 1, expected_message);
         }
     }
+}
+
+/// Mounting needs root, so a symbolic link to another file system stands for each volume.
+#[test]
+fn provider_refuses_a_missing_volume_and_accepts_a_replaced_one() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_owner().user;
+    let config_file = cluster.cluster.get_node("provider-0").unwrap().config_file();
+    let data_directory = config_file.with_file_name("data");
+    let get_device = |path: &Path| fs::metadata(path).unwrap().dev();
+    let mut parents = ["/dev/shm", env!("CARGO_TARGET_TMPDIR")].into_iter();
+    let parent = parents.find(|path| get_device(path.as_ref()) != get_device(&data_directory)).unwrap();
+    let volumes = [(); 2].map(|()| tempfile::tempdir_in(parent).unwrap());
+    cluster.kill_node("provider-0");
+    fs::remove_dir_all(&data_directory).unwrap();
+    for volume in &volumes {
+        symlink(volume.path(), &data_directory).unwrap();
+        cluster.start_all();
+        user.append_blob(b"note");
+        cluster.kill_node("provider-0");
+        fs::remove_file(&data_directory).unwrap();
+
+        let mut command = user.build_command(&["provider", "run", "--config", config_file.to_str().unwrap()]);
+        let mut process = NodeProcess(command.spawn().unwrap());
+        let status = wait_until("the provider exits", || {
+            assert!(!data_directory.exists(), "the provider started without its volume");
+            process.0.try_wait().unwrap()
+        });
+        let stderr = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
+        assert_eq!(status.code(), Some(1));
+        assert!(stderr.contains("mount that volume") && !data_directory.exists(), "{stderr}");
+    }
+    fs::remove_file(config_file.with_extension("volume")).unwrap();
+    cluster.start_all();
+    assert_eq!(user.append_blob(b"note"), 2);
 }
 
 fn save_as_windows_text(text: &str) -> String {

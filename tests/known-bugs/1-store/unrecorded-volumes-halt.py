@@ -1,6 +1,6 @@
 """O8: three primaries start without their volumes one after another, and then get them back at once.
 
-CONTROL=1 returns one volume at a time.
+The volumes are renamed directories, so no provider records a mount point. CONTROL=1 returns one volume at a time.
 """
 
 import os
