@@ -149,7 +149,6 @@ impl Shared {
         }
         let is_movable = |(positions, file_bytes): &&SegmentSize| {
             segments.get_directory_index(positions.start) == Some(0)
-                && segments.find_next_start(positions.start).is_some()
                 && max_free_bytes.saturating_sub(*file_bytes)
                     > config.min_free_bytes.max(first_free_bytes.saturating_add(*file_bytes))
         };

@@ -72,6 +72,37 @@ fn segments_leave_the_disk_of_the_index_when_it_fills() {
 }
 
 #[test]
+fn last_segment_leaves_the_disk_of_the_index_when_it_fills() {
+    let mut disk = TestDisk::without_flushes();
+    disk.config.segment_bytes = 1 << 30;
+    let second = disk.add_disk("second");
+    disk.lock_faults().full_disk = Some(second);
+    let mut store = Store::open(disk.config.clone()).unwrap();
+    let buckets = fill_buckets(&mut store, 4, 30);
+    assert_eq!(count_files(&disk.get_path("journal")), 1);
+    disk.lock_faults().full_disk = Some(disk.config.directory.clone());
+    wait_until(|| count_files(&disk.get_path("journal")) == 0);
+    verify_buckets(&buckets, &store).unwrap();
+    let store = disk.reopen_without_index(store);
+    assert!(!store.has_lost_state());
+    verify_buckets(&buckets, &store).unwrap();
+}
+
+#[test]
+fn full_disk_frees_a_deleted_blob_in_the_last_segment() {
+    let mut disk = TestDisk::new();
+    (disk.config.segment_bytes, disk.config.min_deleted_bytes) = (1 << 30, 100_000);
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    bucket.save(&mut store, &[200_000; 10]);
+    disk.lock_faults().available_bytes = Some(disk.config.min_free_bytes / 3);
+    wait_until(|| !store.has_capacity());
+    bucket.delete(&mut store, 9..10).unwrap();
+    wait_until(|| store.get_statistics().compacted_bytes > 0);
+    assert!(!disk.contains_pattern(&bucket.entries[9].blob[..32]));
+    bucket.verify(&store).unwrap();
+}
+
+#[test]
 fn full_disk_frees_deleted_blobs_below_a_fifth_of_the_journal() {
     let mut disk = TestDisk::new();
     (disk.config.segment_bytes, disk.config.min_deleted_bytes) = (1 << 20, 100_000);
