@@ -1,6 +1,6 @@
 # A wrongly corrected record crashes the provider after each restart
 
-Status: open. Rank 3. Promises: O5.
+Status: fixed. Rank 3. Promises: O5.
 
 **Found by** an independent model-run test of the store.
 
@@ -10,7 +10,14 @@ provider can then exit at the bucket's next write, after every restart.
 **Cause.** `correct_record` accepts a body by its CRC alone, and nothing verifies a corrected checkpoint against the log or its
 signatures.
 
-**Fix.** None has been attempted yet. Comparing a corrected checkpoint with the log would pass the script, but leave the policy,
-the limits and the signatures of the same record unchecked. A correction needs a second, independent checksum, and so a new format.
+**Fix.** The header of every record but an entry now encodes a 16-bit XXH3 of the body, which must confirm a correction. For a typical update, a wrong
+correction is then ten times rarer than damage that the CRC-32 misses altogether.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-store/known-miscorrected-record-stops-provider.py).
+A record that an earlier release wrote keeps the old risk until compaction rewrites it. It has only its CRC, and O4 requires its correction.
+
+**Failed attempts.** Comparing a corrected checkpoint with the log was not built. It would pass the script, but leave the policy, the limits and the
+signatures of the same record unchecked.
+
+**Cost.** Store version 3, which earlier releases refuse. The upgrade rebuilds no index. A header's own check has 48 bits in place of 64.
+
+**Test.** `damage_with_the_syndrome_of_one_bit_is_not_corrected`, which fails without the fix, and `every_flipped_bit_of_a_version_2_record_is_corrected`.

@@ -17,8 +17,10 @@ use crate::StoreConfig;
 use crate::journal::frame::{HEADER_BYTES, Header, RecordKind};
 use crate::journal::segments::Segments;
 
-/// A journal of version 1 is read as it is. Its index is rebuilt.
-const FORMAT_VERSION: u32 = 2;
+/// A journal of an earlier version is read as it is.
+const FORMAT_VERSION: u32 = 3;
+/// An index of an earlier version is rebuilt.
+const MIN_INDEX_VERSION: u32 = 2;
 const LOST_BUCKET_PREFIX: &str = "lost-bucket-";
 
 #[derive(Debug, thiserror::Error)]
@@ -170,7 +172,7 @@ impl Directory {
         segment_copy.iter().try_for_each(|copy| copy.check_owner(config))?;
         let identity = match segment_copy.or(file_copy) {
             Some(identity) => {
-                if file_copy.unwrap_or(identity).version < FORMAT_VERSION {
+                if file_copy.unwrap_or(identity).version < MIN_INDEX_VERSION {
                     self.set_marker(Marker::RebuildIndex)?;
                 }
                 DiskIdentity { version: FORMAT_VERSION, ..identity }

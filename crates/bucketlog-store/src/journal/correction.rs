@@ -2,7 +2,8 @@
 
 use super::frame::{HEADER_BYTES, Header, RecordKind};
 
-/// Other damage to a body resembles one flipped bit with a probability of its bit count over 2^32.
+/// Other damage to a body resembles one flipped bit with a probability of its bit count over 2^48, or over 2^32
+/// before version 3.
 pub(super) const MAX_CORRECTED_BYTES: usize = 128 << 10;
 /// That of CRC-32, bit-reflected.
 const POLYNOMIAL: u32 = 0xedb8_8320;
@@ -20,6 +21,9 @@ pub(super) fn correct_record(record: &[u8], seed: u64, position: u64) -> Option<
     if syndrome != 0 {
         let bit_index = find_flipped_bit(syndrome, 8 * body.len())?;
         body[bit_index / 8] ^= 1 << (bit_index % 8);
+        if !header.matches_body_hash(&body) {
+            return None;
+        }
     }
     tracing::warn!(kind = ?header.kind, position, "corrected a damaged journal record from its checksums");
     Some((header.kind, body))
@@ -41,6 +45,33 @@ fn find_flipped_bit(syndrome: u32, bit_count: usize) -> Option<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn damage_with_the_syndrome_of_one_bit_is_not_corrected() {
+        let body: Vec<u8> = (0..40).collect();
+        let record = [&Header::new(RecordKind::Update, &body).to_bytes(7, 99), &body[..]].concat();
+        for offset in HEADER_BYTES..record.len() - 5 {
+            let mut damaged = record.clone();
+            // The generator polynomial without its lowest term.
+            let mask = (u64::from(POLYNOMIAL) << 1).to_le_bytes();
+            damaged[offset..].iter_mut().zip(mask).for_each(|(byte, mask)| *byte ^= mask);
+            let syndrome = crc32fast::hash(&damaged[HEADER_BYTES..]) ^ crc32fast::hash(&body);
+            assert!(find_flipped_bit(syndrome, 8 * body.len()).is_some());
+            assert_eq!(correct_record(&damaged, 7, 99), None, "offset {offset}");
+        }
+    }
+
+    #[test]
+    fn every_flipped_bit_of_a_version_2_record_is_corrected() {
+        let body: Vec<u8> = (0..40).collect();
+        let fields = [(4 << 28 | 40u32).to_le_bytes(), crc32fast::hash(&body).to_le_bytes()].concat();
+        let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&fields, 7 + 99).to_le_bytes();
+        for index in 0..8 * (HEADER_BYTES + body.len()) {
+            let mut damaged = [&fields[..], &checksum, &body].concat();
+            damaged[index / 8] ^= 1 << (index % 8);
+            assert_eq!(correct_record(&damaged, 7, 99), Some((RecordKind::Update, body.clone())), "bit {index}");
+        }
+    }
 
     #[test]
     fn every_flipped_bit_is_corrected_and_no_pair_gives_another_body() {
