@@ -45,6 +45,6 @@ An independent model-run test examined these suspicions from reviews of `d96856e
 | Queue: reads skip a damaged queued edit | Reproduced: [read-skips-damaged-edit](../bugs/read-skips-damaged-edit.md). |
 | Queue: long names fall outside `get_conflict_range` | Cause still present by reading; not run. Repeated edits are now also rejected by the edit table, which does not use that range. |
 | Others: a frozen ledger time that is far ahead | Time no longer freezes, with [corrected-clock-freezes-ledger-time](../bugs/corrected-clock-freezes-ledger-time.md), by reading. `Clock::advance` still accepts any step forward; its effect on collapse was not run. |
-| Others: a wrongly corrected entry ID | Its cause is the open [known-miscorrected-record-stops-provider](../bugs/known-miscorrected-record-stops-provider.md), by reading that report; not run. |
+| Others: a wrongly corrected entry ID | Its cause is [known-miscorrected-record-stops-provider](../bugs/known-miscorrected-record-stops-provider.md), by reading that report; not run. |
 | Others: the offline queue keeps an expired write ID | Not present, by reading: a queued edit stores no write ID, and each append generates one. |
 | Others: an `append` after `revoke` sends older ciphertext | Cause still present by reading; not run. docs/encryption.md states it. |

@@ -16,6 +16,6 @@
 | The page cache hides damage from the scrub | [Reproduced with a simulated cache, and fixed](../bugs/page-cache-hides-damage-from-scrub.md). |
 | The scrub skips the rest of a bucket after `EIO` | [Reproduced and fixed](../bugs/scrub-skips-bucket-after-read-error.md). |
 | `restore_runs` skips a collapse entry after `EIO` | [Fixed](../bugs/start-skips-unreadable-collapse-entry.md). |
-| A damaged update cuts later entries from a salvage | [Reproduced, and open](../bugs/damaged-update-truncates-salvage.md). |
+| A damaged update cuts later entries from a salvage | [Reproduced, and fixed](../bugs/damaged-update-truncates-salvage.md). |
 | A salvage calls an entry lost after `EIO` | Not tested. By reading it does, if the checkpoint stays readable. The export then names the entry and needs `--allow-missing`; the provider discards nothing. |
 | Merges of the later tiers, tables over 64 MB, restarts with very many buckets | Not tested. |

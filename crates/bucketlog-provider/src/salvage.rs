@@ -1,6 +1,7 @@
 //! The salvage service. It needs only the store, so it runs whatever the state of the bucket, the peers and the ledger.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::mmr::{prove_consistency, prove_inclusion};
@@ -23,6 +24,8 @@ use crate::node::run_blocking;
 use crate::reader::ReadError;
 
 const THREAD_COUNT: usize = 4;
+/// How long a request waits for the index of a truncated log.
+const INDEX_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REQUEST_BYTES: usize = 256;
 
 pub(crate) fn create_server(store: &Store) -> SalvageServer<SalvageService> {
@@ -70,8 +73,14 @@ fn load_owned_bucket(store: &Store, caller: &PublicKey, bucket: &BucketId) -> Re
     if state.info.record.owner == *caller { Ok(state) } else { Err(Refusal::Unauthorized.into()) }
 }
 
+fn open_owned_copy(store: &Store, caller: &PublicKey, bucket: &BucketId) -> Result<Store, ReadError> {
+    load_owned_bucket(store, caller, bucket)?;
+    Ok(store.open_for_salvage(bucket, INDEX_TIMEOUT)?.ok_or(Refusal::CatchingUp)?)
+}
+
 /// A primary syncs a round's entries before it votes, but learns only later, or never, that the round was saved.
 fn read_pending(store: &Store, caller: &PublicKey, request: PendingRequest) -> Result<PendingResponse, ReadError> {
+    let store = &open_owned_copy(store, caller, &request.bucket)?;
     let pending = load_owned_bucket(store, caller, &request.bucket)?.pending.unwrap_or_default();
     let candidate = pending.list_candidates().into_iter().nth(request.candidate_index.into());
     let candidate = candidate.map(|(proposal, staged)| store.read_staged(staged).map(|entries| (proposal, entries)));
@@ -80,6 +89,7 @@ fn read_pending(store: &Store, caller: &PublicKey, request: PendingRequest) -> R
 
 fn read_copy(store: &Store, caller: &PublicKey, request: FetchRequest) -> Result<SalvageResponse, ReadError> {
     let FetchRequest { bucket, first_sequence, max_count } = request;
+    let store = &open_owned_copy(store, caller, &bucket)?;
     let info = load_owned_bucket(store, caller, &bucket)?.info;
     let read = || read_range(store, &bucket, first_sequence, max_count);
     let result = read().or_else(|error| match error {

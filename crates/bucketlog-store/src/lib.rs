@@ -26,6 +26,8 @@ mod retention;
 mod run_repair;
 mod run_replay;
 mod runs;
+mod salvage;
+mod salvage_replay;
 mod sampling;
 mod scrub;
 mod segment_check;

@@ -84,7 +84,7 @@ impl JournalOutline {
         reductions[reductions.partition_point(|other| other.0 <= position)..].iter().map(|(_, reduction)| *reduction)
     }
 
-    fn add_record(&mut self, kind: RecordKind, location: Location, body: &[u8]) -> std::io::Result<()> {
+    pub fn add_record(&mut self, kind: RecordKind, location: Location, body: &[u8]) -> std::io::Result<()> {
         match kind {
             RecordKind::Update => {
                 let record: UpdateRecord = borsh::from_slice(body)?;

@@ -33,12 +33,12 @@ pub(crate) struct Recovery<'a> {
     pub hasher: KeyHasher,
     pub seed: u64,
     pub outline: JournalOutline,
-    /// The buckets whose logs end before some of their records, because an earlier one is lost.
-    pub truncated_buckets: Vec<BucketId>,
+    /// The buckets whose logs end before some of their records, because an earlier one is lost, and their former sizes.
+    pub truncated_buckets: Vec<(BucketId, u64)>,
     /// The gaps in the replayed part of the journal, reported or not.
     pub gaps: Vec<Range<u64>>,
     pub segments: &'a Segments,
-    config: &'a StoreConfig,
+    pub config: &'a StoreConfig,
 }
 
 /// Replays the journal, and drops its torn tail. Rebuilds the index if it is damaged or does not fit the journal.
@@ -126,7 +126,7 @@ fn replay_journal<'a>(
     // If the lost update deleted a log, the index still has that log.
     let has_truncation = effect.buckets.iter().any(|bucket| recovery.outline.has_truncation(bucket));
     recovery.truncated_buckets = recovery.list_truncated_buckets()?;
-    effect.buckets.extend(&recovery.truncated_buckets);
+    effect.buckets.extend(recovery.truncated_buckets.iter().map(|(bucket, _)| bucket));
     if let Some(first_gap) = gaps.first() {
         let (gap_count, buckets, is_attributed) = (gaps.len(), &effect.buckets, !effect.is_unknown);
         tracing::error!(gap_count, ?first_gap, ?buckets, is_attributed, "journal records are damaged or missing");
@@ -168,20 +168,20 @@ pub(crate) fn read_record<T: BorshDeserialize>(
 }
 
 impl Recovery<'_> {
-    fn list_truncated_buckets(&self) -> Result<Vec<BucketId>, StorageError> {
+    fn list_truncated_buckets(&self) -> Result<Vec<(BucketId, u64)>, StorageError> {
         let mut buckets = Vec::new();
         for (bucket, expected_size) in self.outline.list_sizes() {
             let head = self.state.load_head(&self.tree, self.hasher.hash_bucket(&bucket), bucket)?;
             if let Some(size) = head.map(|head| head.end.frontier.size()).filter(|size| *size < expected_size) {
                 tracing::error!(%bucket, size, expected_size, "a lost journal record has truncated a log");
-                buckets.push(bucket);
+                buckets.push((bucket, expected_size));
             }
         }
         Ok(buckets)
     }
 
     /// Returns false if the record's effect is lost.
-    fn replay_record(&mut self, kind: RecordKind, location: Location, body: &[u8]) -> Result<bool, StorageError> {
+    pub fn replay_record(&mut self, kind: RecordKind, location: Location, body: &[u8]) -> Result<bool, StorageError> {
         macro_rules! decode_body {
             () => {
                 match borsh::from_slice(body) {
@@ -214,23 +214,23 @@ impl Recovery<'_> {
             RecordKind::AnchorChunk => self.state.global.get_mut().apply_anchor_chunk(decode_body!(), location),
             RecordKind::Anchor => _ = self.state.global.get_mut().apply_anchor(&decode_body!(), location),
             RecordKind::AnchorConfirmation => self.state.global.get_mut().apply_anchor_confirmation(&decode_body!()),
-            RecordKind::IndexSnapshot => {
-                let id = SnapshotId { location, nonce: decode_body!() };
-                self.tree.ingest_rows(&self.state.start_flush(|| Ok(id))?)?;
-                self.state.finish_flush();
-                if self.tree.is_compaction_behind() {
-                    let get_max_bytes = || self.config.get_max_merge_bytes();
-                    while self.tree.compact_first_tier(get_max_bytes()?)?
-                        || self.tree.compact_later_tiers(get_max_bytes()?)?
-                    {}
-                }
-            }
+            RecordKind::IndexSnapshot => self.flush_rows(SnapshotId { location, nonce: decode_body!() })?,
         }
         Ok(true)
     }
 
+    pub fn flush_rows(&mut self, id: SnapshotId) -> Result<(), StorageError> {
+        self.tree.ingest_rows(&self.state.start_flush(|| Ok(id))?)?;
+        self.state.finish_flush();
+        if self.tree.is_compaction_behind() {
+            let get_max_bytes = || self.config.get_max_merge_bytes();
+            while self.tree.compact_first_tier(get_max_bytes()?)? || self.tree.compact_later_tiers(get_max_bytes()?)? {}
+        }
+        Ok(())
+    }
+
     /// Applies `record` if it continues the bucket's state. Returns false if it neither does nor is abandoned.
-    fn replay_update(&mut self, mut record: UpdateRecord<'_>, location: Location) -> Result<bool, StorageError> {
+    pub fn replay_update(&mut self, mut record: UpdateRecord<'_>, location: Location) -> Result<bool, StorageError> {
         if self.outline.is_abandoned(&record.bucket, location.position, record.get_end_size()) {
             return Ok(true);
         }
@@ -280,7 +280,7 @@ impl Recovery<'_> {
     }
 
     /// Appends the rest of a pack, if `reference`, which is at `position`, continues the bucket's state.
-    fn replay_pack_reference(&mut self, reference: PackReference, position: u64) -> Result<(), StorageError> {
+    pub fn replay_pack_reference(&mut self, reference: PackReference, position: u64) -> Result<(), StorageError> {
         let PackReference { bucket, previous_size, previous_round, pack: location } = reference;
         if self.outline.is_abandoned(&bucket, position, previous_size.0.saturating_add(1)) {
             return Ok(());

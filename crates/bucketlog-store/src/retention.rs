@@ -64,6 +64,12 @@ impl<'a> Retention<'a> {
                 self.update_count += if retained.is_some() { 1 + record.entries.len() } else { 0 };
                 retained
             }
+            // A salvage may need it, although the index has no row for it.
+            RecordKind::Pack | RecordKind::PackReference | RecordKind::Run
+                if self.shared.find_truncation(&decode_body!())?.is_some() =>
+            {
+                whole_record
+            }
             RecordKind::Pack => self.retain_pack(decode_body!(), position)?.map(|body| (kind, body.into())),
             RecordKind::PackReference => {
                 let PackReference { bucket, previous_size, pack, .. } = decode_body!();
@@ -149,6 +155,8 @@ impl<'a> Retention<'a> {
         if let Some((sequence, row)) = &found
             && (row.blob.deleted_by.is_some() || !row.blob.is_deletable)
             && !self.examined_runs.get(bucket).is_some_and(|run| run.contains(sequence))
+            // The index of a salvage would not learn of a new pack.
+            && shared.find_truncation(bucket)?.is_none()
         {
             self.examined_runs.insert(*bucket, shared.pack_runs(bucket, *sequence)?);
             found = find_row()?;
@@ -158,7 +166,8 @@ impl<'a> Retention<'a> {
             Some((_, row)) => {
                 body.get(..row.blob.get_record_length() as usize - HEADER_BYTES).or(Some(body)).map(Cow::from)
             }
-            None => (position >= round_start).then_some(body.into()),
+            // If a truncated log ends with a pack, `round_start` is after entries that a salvage needs.
+            None => (position >= round_start || shared.find_truncation(bucket)?.is_some()).then_some(body.into()),
         })
     }
 

@@ -30,6 +30,7 @@ use crate::progress::{build_input_error, clone_error};
 use crate::record::{BootRecord, MetadataRecord};
 use crate::recovery::{Recovery, recover_state};
 use crate::runs::{CACHED_NODE_COUNT, RunNodeCache};
+use crate::salvage::SalvageCopies;
 use crate::state::State;
 use crate::stripe::StripeSummary;
 use crate::{Loss, OpenError, StoreConfig};
@@ -103,31 +104,11 @@ impl Store {
         global.write_full_chunk(&mut appender);
         drop(appender);
 
-        let shared = Arc::new(Shared {
-            loss: Mutex::new(match directory.has_marker(Marker::LostState)? {
-                true => Loss::Unknown,
-                false => Loss::Buckets(directory.list_lost_buckets()?),
-            }),
-            hasher: KeyHasher(identity.secret),
-            retention_clock: RetentionClock::new(&state.global.get_mut().summary),
-            state,
-            pack_cache: build_pack_cache(),
-            run_nodes: RunNodeCache::new(CACHED_NODE_COUNT),
-            flush_signal: Signal::default(),
-            flush_percent: draw_flush_percent().into(),
-            compaction_signals: Default::default(),
-            journal_compactor: JournalCompactor::default(),
-            is_compaction_behind: AtomicBool::new(false),
-            damaged_entry_count: AtomicU64::new(0),
-            config,
-            directory,
-            journal,
-            tree,
-            boot_id,
-        });
+        let shared = Arc::new(Shared::new(config, directory, journal, tree, state, boot_id)?);
+        shared.add_truncations(&truncated_buckets, end)?;
         shared.add_known_gaps(gaps)?;
         let store = Self { workers: Arc::new(Workers::start(&shared)?), shared };
-        truncated_buckets.iter().try_for_each(|bucket| store.record_truncation(bucket))?;
+        truncated_buckets.iter().try_for_each(|(bucket, _)| store.record_truncation(bucket))?;
         store.drop_damaged_pending()?;
         store.restore_lost_runs()?;
         store.sync_journal()?;
@@ -135,6 +116,12 @@ impl Store {
         store.shared.compaction_signals.iter().for_each(Signal::request_work);
         store.shared.journal_compactor.signal.request_work();
         Ok(store)
+    }
+
+    /// Returns a store without threads, none of whose writes reaches the disk.
+    pub(crate) fn open_unsynced(shared: Shared) -> Self {
+        let shared = Arc::new(shared);
+        Self { workers: Arc::new(Workers { shared: shared.clone(), threads: Mutex::default() }), shared }
     }
 
     /// Syncs the journal, stops the store's threads and releases the directory. Blocks. Remaining clones can no
@@ -305,12 +292,46 @@ pub(crate) struct Shared {
     pub journal_compactor: JournalCompactor,
     pub is_compaction_behind: AtomicBool,
     pub damaged_entry_count: AtomicU64,
+    pub salvage: SalvageCopies,
     directory: Directory,
     loss: Mutex<Loss>,
     boot_id: u32,
 }
 
 impl Shared {
+    pub fn new(
+        config: StoreConfig,
+        directory: Directory,
+        journal: Journal,
+        tree: Tree,
+        mut state: State,
+        boot_id: u32,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            loss: Mutex::new(match directory.has_marker(Marker::LostState)? {
+                true => Loss::Unknown,
+                false => Loss::Buckets(directory.list_lost_buckets()?),
+            }),
+            hasher: state.stripes[0].get_mut().hasher,
+            retention_clock: RetentionClock::new(&state.global.get_mut().summary),
+            state,
+            pack_cache: build_pack_cache(),
+            run_nodes: RunNodeCache::new(CACHED_NODE_COUNT),
+            flush_signal: Signal::default(),
+            flush_percent: draw_flush_percent().into(),
+            compaction_signals: Default::default(),
+            journal_compactor: JournalCompactor::default(),
+            is_compaction_behind: AtomicBool::new(false),
+            damaged_entry_count: AtomicU64::new(0),
+            salvage: SalvageCopies::default(),
+            config,
+            directory,
+            journal,
+            tree,
+            boot_id,
+        })
+    }
+
     /// If `error` reports damage, stops the store and makes the next start rebuild the index. Returns `error`.
     pub fn handle_index_error(&self, error: StorageError) -> StorageError {
         self.handle_damage(error, &[Marker::RebuildIndex])

@@ -18,7 +18,7 @@ pub(crate) struct Stripe {
     pub summary: StripeSummary,
     pub memtables: Memtables,
     pub heads: HeadTable,
-    hasher: KeyHasher,
+    pub hasher: KeyHasher,
 }
 
 /// The part of a stripe that is not in index rows. Each flush of the index stores a copy.

@@ -55,7 +55,7 @@ pub(crate) struct Journal {
     /// True while a write is being repeated because the disk is full.
     pub is_disk_full: AtomicBool,
     identity: EncodedIdentity,
-    pub segments: Segments,
+    pub segments: Arc<Segments>,
     /// Each append changes these two, so they share no cache line with the fields that it only reads.
     end: CachePadded<AtomicU64>,
     queue: CachePadded<Mutex<Queue>>,
@@ -82,10 +82,19 @@ struct Queue {
 impl Journal {
     /// Continues the journal in a new segment at `end`. Everything before `end` must be durable.
     pub fn new(segments: Segments, identity: DiskIdentity, end: u64, alignment: usize) -> Self {
-        let (seed, identity) = (identity.get_frame_seed(), identity.to_bytes());
+        segments.add_segment(end, 0);
+        Self::from_parts(segments.into(), identity.get_frame_seed(), identity.to_bytes(), end, alignment)
+    }
+
+    /// Returns a journal that reads the records that are durable now. It has no sync thread, so its appends stay in memory.
+    pub fn open_view(&self) -> Self {
+        let end = self.progress.get_durable_sequence();
+        Self::from_parts(self.segments.clone(), self.seed, self.identity, end, self.alignment)
+    }
+
+    fn from_parts(segments: Arc<Segments>, seed: u64, identity: EncodedIdentity, end: u64, alignment: usize) -> Self {
         let mut open_batch = Batch { start: end, segment_start: end, buffer: AlignedBuffer::default() };
         open_batch.append_record(seed, RecordKind::Identity, &identity);
-        segments.add_segment(end, 0);
         let progress = Progress::default();
         progress.set_durable_sequence(end);
         Self {

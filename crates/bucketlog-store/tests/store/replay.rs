@@ -244,3 +244,59 @@ fn flipped_bit_in_a_shortened_pack_is_corrected() {
         flip_bit(&path, offset, 1);
     }
 }
+
+impl Primary {
+    fn open_for_salvage(&self) -> Store {
+        self.store.open_for_salvage(&self.bucket.id, Duration::from_secs(120)).unwrap().unwrap()
+    }
+}
+
+/// Returns true if the damage has truncated the log.
+fn run_salvage_seed(seed: u64) -> bool {
+    let (mut random, mut disk) = (StdRng::seed_from_u64(seed), TestDisk::new());
+    let min_bytes = *[16 << 10, 1 << 30].choose(&mut random).unwrap();
+    (disk.config.min_deleted_bytes, disk.config.min_garbage_bytes) = (min_bytes, min_bytes);
+    let mut primary = Primary::new(disk);
+    let Primary { store, bucket, .. } = &mut primary;
+    // A provider, too, writes the info twice before the first round: for the bucket's record and for its limits.
+    (1..3).for_each(|incarnation| bucket.set_incarnation(store, incarnation).unwrap());
+    for _ in 0..random.random_range(100..400) {
+        if bucket.staged.is_none() && random.random_bool(0.3) {
+            // A losing proposal.
+            bucket.vote(store, &[33; 2]).unwrap();
+            bucket.staged = None;
+        }
+        apply_random_step(store, bucket, &mut random, 1).unwrap();
+    }
+    if bucket.staged.is_some() {
+        bucket.commit_with_runs(store).unwrap();
+    }
+    primary.save_blobs(1, 100);
+    primary.store.close();
+    let mut records = primary.list_records(if seed.is_multiple_of(4) { REFERENCE_KIND } else { UPDATE_KIND });
+    // Only a later checkpoint can confirm the entries of a lost update, and a short update has only votes.
+    records.pop();
+    records.retain(|(_, offsets)| seed.is_multiple_of(4) || offsets.len() > 400);
+    if let Some((path, offsets)) = records.choose(&mut random) {
+        invert_bytes(path, offsets.end - 4..offsets.end);
+    }
+    (primary.disk.config.min_deleted_bytes, primary.disk.config.min_garbage_bytes) = (16 << 10, 16 << 10);
+    for is_index_deleted in [true, false, true] {
+        primary.reopen_store(is_index_deleted);
+        let copy = primary.open_for_salvage();
+        primary.compact_last_segment(2);
+        let checkpoint = copy.get_checkpoint(&primary.bucket.id).unwrap();
+        assert_eq!(checkpoint.map(|signed| signed.checkpoint), Some(primary.bucket.state.checkpoint), "seed {seed}");
+        primary.bucket.verify_entries(&copy, 100);
+    }
+    primary.store.get_checkpoint(&primary.bucket.id).unwrap().as_ref() != primary.bucket.checkpoints.last()
+}
+
+#[test]
+fn salvage_reads_the_entries_after_a_damaged_update_across_restarts_and_compactions() {
+    assert!(run_seeds(run_salvage_seed).contains(&true), "no log was truncated");
+    // The next update has no checkpoint; the truncated log ends with a pack; a run follows the lost update.
+    for seed in [49, 54, 117] {
+        run_salvage_seed(seed);
+    }
+}

@@ -72,9 +72,9 @@ impl ModelBucket {
         self.commit(store)
     }
 
-    /// Verifies all ranges and proofs as a client does, and returns the number of collapsed entries.
-    pub fn verify_ranges(&self, store: &Store, page_length: u64) -> usize {
-        let Some(signed) = self.checkpoints.last() else { return 0 };
+    /// Reads and verifies all entries as a client does, and compares them with the model.
+    pub fn verify_entries(&self, store: &Store, page_length: u64) -> (VerifiedCheckpoint, Vec<RangeEntry>) {
+        let signed = self.checkpoints.last().unwrap();
         let primaries = &self.state.info.record.primaries;
         let checkpoint = signed.clone().verify(&NetworkId([1; 32]), &self.id, primaries, &AcceptingVerifier).unwrap();
         let (mut items, size) = (Vec::new(), signed.checkpoint.size);
@@ -86,13 +86,25 @@ impl ModelBucket {
             items.extend(range.into_entries(first..first + page_length));
         }
         for ((item, entry), deleted_by) in items.iter().zip(&self.entries).zip(list_deleting_sequences(&self.entries)) {
-            let saved = store.prove_saved_entry(&self.id, &entry.header.id()).unwrap();
             if item.collapsed_run.is_some() {
-                assert!(saved.is_none() || self.deleted_log_ids.contains(&entry.header.id()));
                 assert!(deleted_by.is_some() || entry.header.kind != EntryKind::Blob);
                 continue;
             }
             assert!(item.deleted_by == deleted_by && (deleted_by.is_some() || item.entry == *entry));
+        }
+        (checkpoint, items)
+    }
+
+    /// Verifies all ranges and proofs as a client does, and returns the number of collapsed entries.
+    pub fn verify_ranges(&self, store: &Store, page_length: u64) -> usize {
+        let Some(size) = self.checkpoints.last().map(|signed| signed.checkpoint.size) else { return 0 };
+        let (checkpoint, items) = self.verify_entries(store, page_length);
+        for (item, entry) in items.iter().zip(&self.entries) {
+            let saved = store.prove_saved_entry(&self.id, &entry.header.id()).unwrap();
+            if item.collapsed_run.is_some() {
+                assert!(saved.is_none() || self.deleted_log_ids.contains(&entry.header.id()));
+                continue;
+            }
             let (stored, proof) = saved.unwrap();
             let Checkpoint { size, root, .. } = stored.signed.checkpoint;
             verify_inclusion(proof.to_leaf(&entry.header).hash(), item.sequence, size, &proof.path, &root).unwrap();

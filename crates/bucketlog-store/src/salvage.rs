@@ -1,0 +1,148 @@
+//! Gives a salvage the records that follow a lost one.
+//!
+//! The lost record may have changed the bucket's policy, limits or votes, so replay abandons all that follows it. Until a peer
+//! supplies those entries again, a second, temporary index of that one bucket makes them readable for its owner.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_fs::replace_locked_file;
+use bucketlog_proof::{BucketId, Frontier, decode, encode};
+use bucketlog_protocol::{LogReader, StorageError};
+use parking_lot::{Condvar, Mutex};
+
+use crate::directory::{Directory, ignore_missing};
+use crate::salvage_replay::replay_bucket;
+use crate::store::Shared;
+use crate::{Store, StoreConfig};
+
+const TRUNCATIONS_FILE_NAME: &str = "truncated-logs";
+const INDEX_DIRECTORY_NAME: &str = "salvage";
+const MAX_OPEN_COPY_COUNT: usize = 64;
+const COPY_CACHE_BYTES: u64 = 4 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Truncation {
+    /// The size that the log had.
+    pub size: u64,
+    /// The journal's end at the start that found the loss.
+    pub journal_end: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct SalvageCopies {
+    truncations: Mutex<BTreeMap<BucketId, Truncation>>,
+    copies: Mutex<BTreeMap<BucketId, CopyState>>,
+    build_finished: Condvar,
+}
+
+enum CopyState {
+    Building,
+    Ready(Store),
+    /// The abandoned records yield no later checkpoint.
+    Unusable,
+}
+
+impl Store {
+    /// Returns the store from which a salvage reads `bucket`: this one, or a read-only copy with a later checkpoint, whose
+    /// policy and limits may be outdated. Returns `None` if that copy is still being indexed after `timeout`. Blocks.
+    pub fn open_for_salvage(&self, bucket: &BucketId, timeout: Duration) -> Result<Option<Store>, StorageError> {
+        let SalvageCopies { copies, build_finished, .. } = &self.shared.salvage;
+        let truncation = self.shared.find_truncation(bucket)?;
+        let mut copies = copies.lock();
+        let Some(truncation) = truncation else {
+            copies.remove(bucket);
+            return Ok(Some(self.clone()));
+        };
+        copies.retain(|_, state| !matches!(state, CopyState::Ready(copy) if copy.get_failure().is_some()));
+        // Each build reads the journal twice, so only one runs at a time.
+        if !copies.contains_key(bucket) && !copies.values().any(|state| matches!(state, CopyState::Building)) {
+            let mut open_count = 0;
+            copies.retain(|_, state| {
+                open_count += usize::from(matches!(state, CopyState::Ready(_)));
+                open_count < MAX_OPEN_COPY_COUNT || !matches!(state, CopyState::Ready(_))
+            });
+            let (shared, bucket) = (self.shared.clone(), *bucket);
+            thread::Builder::new().name("store-salvage".into()).spawn(move || shared.run_build(bucket, truncation))?;
+            copies.insert(bucket, CopyState::Building);
+        }
+        let is_building = |copies: &mut BTreeMap<_, _>| matches!(copies.get(bucket), Some(CopyState::Building));
+        build_finished.wait_while_for(&mut copies, is_building, timeout);
+        Ok(match copies.get(bucket) {
+            None | Some(CopyState::Building) => None,
+            Some(CopyState::Ready(copy)) => Some(copy.clone()),
+            Some(CopyState::Unusable) => Some(self.clone()),
+        })
+    }
+}
+
+impl Shared {
+    /// Returns the truncation of the bucket's log, unless the bucket has had a checkpoint or a new log since.
+    pub fn find_truncation(&self, bucket: &BucketId) -> Result<Option<Truncation>, StorageError> {
+        let Some(truncation) = self.salvage.truncations.lock().get(bucket).copied() else { return Ok(None) };
+        Ok((self.get_prefix(bucket)?.get_round_start() < truncation.journal_end).then_some(truncation))
+    }
+
+    /// Loads the truncations of earlier starts, and durably adds those of this one. Call it before any compaction.
+    pub fn add_truncations(&self, sizes: &[(BucketId, u64)], journal_end: u64) -> Result<(), StorageError> {
+        ignore_missing(fs::remove_dir_all(self.config.directory.join(INDEX_DIRECTORY_NAME)))?;
+        let path = self.config.directory.join(TRUNCATIONS_FILE_NAME);
+        let stored: BTreeMap<BucketId, Truncation> = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => BTreeMap::new(),
+            result => decode(&result?).unwrap_or_default(),
+        };
+        self.salvage.truncations.lock().clone_from(&stored);
+        let mut truncations = BTreeMap::new();
+        for bucket in stored.keys() {
+            truncations.extend(self.find_truncation(bucket)?.map(|truncation| (*bucket, truncation)));
+        }
+        for &(bucket, size) in sizes {
+            if truncations.get(&bucket).is_none_or(|earlier| earlier.size < size) {
+                truncations.insert(bucket, Truncation { size, journal_end });
+            }
+        }
+        if truncations != stored {
+            replace_locked_file(&path, |mut file| file.write_all(&encode(&truncations)))?;
+        }
+        *self.salvage.truncations.lock() = truncations;
+        Ok(())
+    }
+
+    fn run_build(&self, bucket: BucketId, truncation: Truncation) {
+        tracing::info!(%bucket, "indexing the records after a lost one, for a salvage");
+        let result = thread::scope(|scope| scope.spawn(|| self.build_copy(bucket, truncation)).join());
+        let state = match result.unwrap_or_else(|_| Err(StorageError::Damaged("the replay panicked".into()))) {
+            Ok(copy) => CopyState::Ready(copy),
+            Err(error) => {
+                tracing::warn!(%bucket, %error, "until the next start, a salvage ends before the lost record");
+                CopyState::Unusable
+            }
+        };
+        self.salvage.copies.lock().insert(bucket, state);
+        self.salvage.build_finished.notify_all();
+    }
+
+    fn build_copy(&self, bucket: BucketId, truncation: Truncation) -> Result<Store, StorageError> {
+        // It keeps the segments unchanged, and makes `close` wait.
+        let _compaction_lock = self.journal_compactor.lock.lock();
+        self.journal.progress.check_failure()?;
+        let path = self.config.directory.join(INDEX_DIRECTORY_NAME).join(bucket.to_string());
+        let directory = Directory::lock(&path).map_err(io::Error::other)?;
+        directory.remove_index()?;
+        let config = StoreConfig { directory: path, cache_bytes: COPY_CACHE_BYTES, ..self.config.clone() };
+        let (state, tree) = replay_bucket(self, &config, &directory, bucket, truncation.journal_end)?;
+        let copy = Store::open_unsynced(Shared::new(config, directory, self.journal.open_view(), tree, state, 0)?);
+        copy.drop_damaged_pending()?;
+        let own_size = self.load_head(&bucket)?.map_or(0, |head| head.checkpoint.size);
+        if let Some(checkpoint) = copy.get_checkpoint(&bucket)?.map(|signed| signed.checkpoint)
+            && checkpoint.size > own_size
+            && Frontier::load(checkpoint.size, |node| copy.get_node(&bucket, node))?.root() == checkpoint.root
+        {
+            return Ok(copy);
+        }
+        Err(StorageError::Damaged("the remaining entries match no later checkpoint".into()))
+    }
+}

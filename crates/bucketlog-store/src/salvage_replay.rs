@@ -1,0 +1,356 @@
+//! Replays one bucket across its lost updates, for a [salvage](crate::salvage).
+//!
+//! The entries of a lost update have records of their own, or a pack. The root of the next checkpoint identifies them among
+//! those of losing proposals.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use borsh::BorshDeserialize;
+use bucketlog_proof::{BucketId, Checkpoint, CollapsedRun, Digest, Entry, EntryHeader, EntryKind, LogPosition};
+use bucketlog_protocol::StorageError;
+use bytes::Bytes;
+
+use crate::StoreConfig;
+use crate::directory::Directory;
+use crate::index::{BlobState, Head, Tree};
+use crate::journal::frame::{Location, RecordKind};
+use crate::journal::scan::{ScanItem, scan_journal};
+use crate::outline::JournalOutline;
+use crate::pack::{Pack, PackRecord, PackReference};
+use crate::record::{EMPTY_ENTRY_RECORD_BYTES, EntrySummary, UpdateRecord, list_deletions};
+use crate::recovery::{Recovery, read_record};
+use crate::runs::RunRecord;
+use crate::state::{Snapshot, SnapshotId, State};
+use crate::store::Shared;
+
+/// The most leaves that are hashed in the search for one lost update's entries.
+const MAX_SEARCHED_LEAF_COUNT: usize = 1 << 25;
+const MAX_PART_COUNT: usize = 1 << 20;
+
+/// Builds an index in `directory` from the bucket's records before `journal_end`.
+pub(crate) fn replay_bucket(
+    shared: &Shared,
+    config: &StoreConfig,
+    directory: &Directory,
+    bucket: BucketId,
+    journal_end: u64,
+) -> Result<(State, Tree), StorageError> {
+    let (mut outline, mut packs, mut updates) = (JournalOutline::default(), BTreeMap::new(), Vec::new());
+    scan_bucket(shared, bucket, journal_end, |kind, location, body| {
+        outline.add_record(kind, location, body).ok();
+        updates.extend(matches!(kind, RecordKind::Update | RecordKind::PackReference).then_some((kind, location)));
+        let pack = (kind == RecordKind::Pack).then(|| borsh::from_slice::<PackRecord>(body).ok()).flatten();
+        packs.extend(pack.map(|pack| (pack.get_sequences().start, (pack.get_sequences().end, location))));
+        Ok(())
+    })?;
+    let recovery = Recovery {
+        state: State::new(Snapshot::default(), shared.hasher, config.get_head_cache_bytes()),
+        tree: Tree::open(&directory.get_index_path(), config.get_block_cache_bytes())?,
+        end: journal_end,
+        hasher: shared.hasher,
+        seed: shared.journal.seed,
+        outline,
+        truncated_buckets: Vec::new(),
+        gaps: Vec::new(),
+        segments: &shared.journal.segments,
+        config,
+    };
+    let mut replay = BucketReplay { recovery, bucket, packs, updates, unlisted_entries: Vec::new(), is_stopped: false };
+    scan_bucket(shared, bucket, journal_end, |kind, location, body| replay.replay_record(kind, location, body))?;
+    replay.recovery.flush_rows(SnapshotId::default())?;
+    Ok((replay.recovery.state, replay.recovery.tree))
+}
+
+/// Visits the records of the bucket's current log before `journal_end`, and its later repairs.
+fn scan_bucket(
+    shared: &Shared,
+    bucket: BucketId,
+    journal_end: u64,
+    mut visit_record: impl FnMut(RecordKind, Location, &[u8]) -> Result<(), StorageError>,
+) -> Result<(), StorageError> {
+    let (journal, positions) = (&shared.journal, shared.get_prefix(&bucket)?.log_start.unwrap_or(0)..journal_end);
+    let visit_item = |item: ScanItem<'_>| {
+        journal.progress.check_failure()?;
+        let (kind, location, body) = match item {
+            ScanItem::Record { kind, location, body } => (kind, location, body),
+            // The entry's header may be intact, and is all that the log's hashes need.
+            ScanItem::DamagedEntries { position, prefix } => {
+                (RecordKind::Entry, Location { position, length: EMPTY_ENTRY_RECORD_BYTES }, prefix)
+            }
+            _ => return Ok(()),
+        };
+        let is_selected = positions.contains(&location.position) || kind == RecordKind::Repair;
+        if is_selected && body.starts_with(&bucket.0) { visit_record(kind, location, body) } else { Ok(()) }
+    };
+    scan_journal(&journal.segments, journal.seed, 0..journal.progress.get_durable_sequence(), visit_item).map(drop)
+}
+
+struct BucketReplay<'a> {
+    recovery: Recovery<'a>,
+    bucket: BucketId,
+    /// The end and the location of each pack, by first sequence number.
+    packs: BTreeMap<u64, (u64, Location)>,
+    /// All updates and pack references, in journal order.
+    updates: Vec<(RecordKind, Location)>,
+    /// The entry records after the log's last one, in journal order. Only delete entries have their blobs.
+    unlisted_entries: Vec<(Location, Entry)>,
+    /// True once the entries of a lost update were not found.
+    is_stopped: bool,
+}
+
+/// The first intact record after a lost update.
+struct Continuation {
+    previous_size: u64,
+    /// The position of the record or of its first entry.
+    position: u64,
+}
+
+enum LogPart {
+    Entry { id: Digest, blob_length: u32 },
+    Run(CollapsedRun),
+}
+
+fn get_part_end((sequence, part): &(u64, LogPart)) -> u64 {
+    match part {
+        LogPart::Entry { .. } => sequence + 1,
+        LogPart::Run(run) => run.bounds.sequences.end,
+    }
+}
+
+fn list_pack_parts(pack: &Pack, first_sequence: u64) -> Vec<(u64, LogPart)> {
+    let rows = pack.get_entries(first_sequence).iter().map(|(_, row)| row);
+    (first_sequence..).zip(rows.map(|row| LogPart::Entry { id: row.id, blob_length: row.blob.length })).collect()
+}
+
+/// Lists the offsets within `sequences` of the entries that no part covers.
+fn list_gap_offsets(sequences: Range<u64>, parts: &[(u64, LogPart)]) -> Vec<usize> {
+    let starts = std::iter::once(sequences.start).chain(parts.iter().map(get_part_end));
+    let gaps = starts.zip(parts.iter().map(|(sequence, _)| *sequence).chain([sequences.end]));
+    gaps.flat_map(|(start, end)| start..end.min(sequences.end))
+        .map(|sequence| (sequence - sequences.start) as usize)
+        .collect()
+}
+
+/// Returns true if `end` and `parts` have the root of `checkpoint`, with `entries` in the gaps between them.
+fn matches_checkpoint<'a>(
+    checkpoint: &Checkpoint,
+    mut end: LogPosition,
+    mut entries: impl Iterator<Item = &'a EntryHeader>,
+    parts: &[(u64, LogPart)],
+) -> bool {
+    let mut fill_gap = |end: &mut LogPosition, size: u64| {
+        for header in entries.by_ref().take(size.saturating_sub(end.frontier.size()) as usize) {
+            end.append_entry(checkpoint.bucket, header.id(), header.blob_length, |_, _| ());
+        }
+    };
+    for (sequence, part) in parts {
+        fill_gap(&mut end, *sequence);
+        match part {
+            // A run or a pack may overlap the next part.
+            _ if *sequence != end.frontier.size() || *sequence >= checkpoint.size => (),
+            LogPart::Entry { id, blob_length } => end.append_entry(checkpoint.bucket, *id, *blob_length, |_, _| ()),
+            LogPart::Run(run) => _ = end.append_run(run, |_, _| ()),
+        }
+    }
+    fill_gap(&mut end, checkpoint.size);
+    end.frontier.root() == checkpoint.root
+}
+
+impl BucketReplay<'_> {
+    fn replay_record(&mut self, kind: RecordKind, location: Location, body: &[u8]) -> Result<(), StorageError> {
+        match kind {
+            RecordKind::Pack | RecordKind::Run | RecordKind::Repair => {
+                self.recovery.replay_record(kind, location, body)?;
+            }
+            _ if self.is_stopped => (),
+            RecordKind::Entry => {
+                self.unlisted_entries.extend(decode_unlisted_entry(body).map(|entry| (location, entry)))
+            }
+            RecordKind::Update => {
+                borsh::from_slice(body).map_or(Ok(()), |record| self.replay_update(record, location))?;
+            }
+            RecordKind::PackReference => {
+                borsh::from_slice(body).map_or(Ok(()), |reference| self.replay_reference(reference, location))?;
+            }
+            _ => (),
+        }
+        let stripe = self.recovery.state.get_stripe(self.recovery.hasher.hash_bucket(&self.bucket));
+        let is_flush_due = stripe.read().memtables.active.get_byte_count() >= self.recovery.config.memtable_bytes;
+        if is_flush_due { self.recovery.flush_rows(SnapshotId::default()) } else { Ok(()) }
+    }
+
+    fn replay_update(&mut self, mut record: UpdateRecord<'_>, location: Location) -> Result<(), StorageError> {
+        if !record.is_log_deleted
+            && !record.is_pending_only()
+            && !self.recovery.outline.is_abandoned(&self.bucket, location.position, record.get_end_size())
+        {
+            record.previous_round = self.restore_entries(&Continuation {
+                previous_size: record.previous_size,
+                position: record.entries.first().map_or(location, |entry| entry.location).position,
+            })?;
+        }
+        if let Some(last) = record.entries.last() {
+            self.unlisted_entries.retain(|(location, _)| location.position > last.location.position);
+        }
+        self.recovery.replay_update(record, location).map(drop)
+    }
+
+    fn replay_reference(&mut self, mut reference: PackReference, location: Location) -> Result<(), StorageError> {
+        let (previous_size, position) = (reference.previous_size.0, location.position);
+        if !self.recovery.outline.is_abandoned(&self.bucket, position, previous_size.saturating_add(1)) {
+            reference.previous_round.0 = self.restore_entries(&Continuation { previous_size, position })?;
+        }
+        self.recovery.replay_pack_reference(reference, position)
+    }
+
+    /// Extends the log to `next.previous_size` entries if it can, and returns the round of its checkpoint.
+    fn restore_entries(&mut self, next: &Continuation) -> Result<u64, StorageError> {
+        loop {
+            let Some(head) = self.recovery.skip_runs(self.bucket, next.previous_size)? else { return Ok(0) };
+            let (size, round) = (head.end.frontier.size(), head.checkpoint.round);
+            if size >= next.previous_size || self.is_stopped {
+                return Ok(round);
+            }
+            if let Some((pack, location)) = self.find_pack(size)? {
+                let Recovery { state, tree, segments, hasher, .. } = &self.recovery;
+                state.append_pack((tree, segments), hasher.hash_bucket(&self.bucket), head, &pack, location)?;
+                continue;
+            }
+            self.is_stopped = match self.rebuild_update(&head, next)? {
+                Some(record) => {
+                    !self.recovery.replay_update(record, Location { position: next.position, length: 0 })?
+                }
+                None => true,
+            };
+        }
+    }
+
+    /// Returns an update that appends the entries between `head` and `next`, or the first run or pack before `next`.
+    fn rebuild_update(
+        &self,
+        head: &Head<'_>,
+        next: &Continuation,
+    ) -> Result<Option<UpdateRecord<'static>>, StorageError> {
+        let size = head.end.frontier.size();
+        let mut parts = self.list_replaced_parts(head, size + 1..next.previous_size)?;
+        let count = (parts.first().map_or(next.previous_size, |(sequence, _)| *sequence) - size) as usize;
+        let end_index = self.unlisted_entries.partition_point(|(location, _)| location.position < next.position);
+        let offsets = list_gap_offsets(size..next.previous_size, &parts);
+        let checkpoint = self.find_next_checkpoint(head, next, &mut parts)?;
+        let find_entries = |offsets: &[usize]| {
+            let max_attempt_count = MAX_SEARCHED_LEAF_COUNT.div_ceil(offsets.len() + parts.len());
+            let windows = self.unlisted_entries[..end_index].windows(offsets.last()? + 1);
+            windows.rev().take(max_attempt_count).find(|window| {
+                let headers = offsets.iter().map(|&offset| &window[offset].1.header);
+                checkpoint.is_none_or(|checkpoint| matches_checkpoint(&checkpoint, head.end.clone(), headers, &parts))
+            })
+        };
+        // Compaction may have removed the records of the replaced entries from between the others.
+        let entries = find_entries(&offsets).or_else(|| find_entries(&Vec::from_iter(0..offsets.len())));
+        let summarize_entry = |(location, Entry { header, .. }): &(Location, Entry)| EntrySummary {
+            id: header.id(),
+            blob: BlobState {
+                length: header.blob_length,
+                is_deletable: header.kind == EntryKind::Blob,
+                deleted_by: None,
+            },
+            location: *location,
+        };
+        Ok(entries.map(|entries| &entries[..count]).map(|entries| UpdateRecord {
+            bucket: self.bucket,
+            previous_size: size,
+            previous_round: head.checkpoint.round,
+            is_log_deleted: false,
+            is_near_quota: false,
+            info: None,
+            entries: entries.iter().map(summarize_entry).collect(),
+            max_write_time_us: 0,
+            deletions: list_deletions(entries.iter().map(|(_, entry)| entry), size),
+            checkpoint: None,
+            pending: None,
+            horizon: Default::default(),
+        }))
+    }
+
+    /// Extends `parts` with the updates from `next` on, up to the first checkpoint that covers them all, and returns that.
+    fn find_next_checkpoint(
+        &self,
+        head: &Head<'_>,
+        next: &Continuation,
+        parts: &mut Vec<(u64, LogPart)>,
+    ) -> Result<Option<Checkpoint>, StorageError> {
+        let (Recovery { outline, segments, seed, .. }, min_size) =
+            (&self.recovery, parts.last().map_or(0, get_part_end).max(next.previous_size));
+        let mut size = min_size;
+        let to_part = |entry: &EntrySummary| LogPart::Entry { id: entry.id, blob_length: entry.blob.length };
+        for &(kind, location) in self.updates.iter().skip_while(|(_, location)| location.position < next.position) {
+            let (new_parts, checkpoint) = if kind == RecordKind::Update {
+                let Some(record) = read_record::<UpdateRecord>(segments, *seed, kind, location)? else { continue };
+                let new_parts = (record.previous_size..).zip(record.entries.iter().map(to_part)).collect();
+                (new_parts, record.checkpoint.map(|signed| signed.checkpoint))
+            } else if let Some(reference) = read_record::<PackReference>(segments, *seed, kind, location)?
+                && let Some(pack) = self.read_pack(reference.pack)?
+            {
+                let checkpoint = pack.record.get_last_checkpoint().map(|signed| signed.checkpoint);
+                (list_pack_parts(&pack, reference.previous_size.0), checkpoint)
+            } else {
+                continue;
+            };
+            if !outline.is_abandoned(&self.bucket, location.position, new_parts.last().map_or(0, get_part_end)) {
+                parts.extend(self.list_replaced_parts(head, size..new_parts.first().map_or(0, |part| part.0))?);
+                size = size.max(new_parts.last().map_or(0, get_part_end));
+                parts.extend(new_parts);
+                let checkpoint = checkpoint.filter(|checkpoint| checkpoint.size >= min_size);
+                if checkpoint.is_some() || parts.len() >= MAX_PART_COUNT {
+                    return Ok(checkpoint);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Lists the runs and the packed entries that start within the given sequence numbers.
+    fn list_replaced_parts(
+        &self,
+        head: &Head<'_>,
+        Range { start, end }: Range<u64>,
+    ) -> Result<Vec<(u64, LogPart)>, StorageError> {
+        let Recovery { outline, segments, seed, .. } = &self.recovery;
+        let (mut parts, mut sequence) = (Vec::new(), start);
+        while sequence < end && parts.len() < MAX_PART_COUNT {
+            if let Some(location) = outline.find_run(&self.bucket, head.prefix.log_start, sequence)
+                && let Some(record) = read_record::<RunRecord>(segments, *seed, RecordKind::Run, location)?
+                && record.get_sequences().start >= start
+                && let Ok(run) = CollapsedRun::load(record.run.bounds.clone(), |node| record.find_node(node).ok_or(()))
+            {
+                sequence = run.bounds.sequences.end;
+                parts.push((run.bounds.sequences.start, LogPart::Run(run)));
+            } else if let Some((pack, _)) = self.find_pack(sequence)? {
+                parts.extend(list_pack_parts(&pack, sequence));
+                sequence = pack.record.get_sequences().end;
+            } else {
+                sequence += 1;
+            }
+        }
+        Ok(parts)
+    }
+
+    fn find_pack(&self, sequence: u64) -> Result<Option<(Pack, Location)>, StorageError> {
+        match self.packs.range(..=sequence).next_back() {
+            Some((_, &(end, location))) if end > sequence => Ok(self.read_pack(location)?.map(|pack| (pack, location))),
+            _ => Ok(None),
+        }
+    }
+
+    fn read_pack(&self, location: Location) -> Result<Option<Pack>, StorageError> {
+        let record = read_record::<PackRecord>(self.recovery.segments, self.recovery.seed, RecordKind::Pack, location)?;
+        Ok(record.and_then(|record| record.unpack(location)))
+    }
+}
+
+fn decode_unlisted_entry(mut body: &[u8]) -> Option<Entry> {
+    let (header, blob_length) = <(EntryHeader, u32)>::deserialize(&mut body).ok()?;
+    let blob = body.get(..blob_length as usize).filter(|_| header.kind == EntryKind::Delete);
+    Some(Entry { header, blob: Bytes::copy_from_slice(blob.unwrap_or_default()) })
+}
