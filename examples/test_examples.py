@@ -107,12 +107,19 @@ class ExampleTest(unittest.TestCase):
         subprocess.run(
             [*map(str, command), "init", "--recover"], input=phrase, text=True, capture_output=True, check=True
         )
+        tablet = self.start_notes("typing tablet", phrase)
+        wait_for_line(tablet, '"list": "milk"')
+        print("plan", file=tablet.stdin, flush=True)
+        wait_for_line(tablet, "Type the text")
         for action in ["export", "import"]:
             run_command(*command, action, self.directory / "archive")
         wait_for_line(laptop, "An import has replaced the bucket.")
         wait_for_line(laptop, '"list": "milk"')
         print("list: eggs", file=laptop.stdin, flush=True)
-        wait_for_line(self.start_notes("new phone", phrase), '"list": "eggs"')
+        phone = self.start_notes("new phone", phrase)
+        wait_for_line(phone, '"list": "eggs"')
+        print("typed during the import", file=tablet.stdin, flush=True)
+        wait_for_line(phone, '"plan": "typed during the import"')
 
     def test_notes_start_offline_and_keep_an_edit_through_a_kill(self) -> None:
         notes = self.start_notes("offline")

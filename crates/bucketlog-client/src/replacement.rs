@@ -40,7 +40,8 @@ pub(crate) struct Replacer {
 pub(crate) struct FencedSource {
     /// The number of entries before the fence.
     pub size: u64,
-    pub grants: Policy,
+    /// `None` if a candidate may have replaced the source, whose grants are then outdated.
+    pub grants: Option<Policy>,
 }
 
 impl Client {
@@ -63,9 +64,7 @@ impl Client {
         }
         replacer.begin_replacement(ReplacementStep::BeginSwitch { target_index: bucket_index }).await?;
         let switch = async {
-            // A candidate may have replaced the source, whose grants are then outdated.
-            let fenced = replacer.fence_source(true).await?.filter(|_| replacer.lineage.candidate_indexes.is_empty());
-            let grants = fenced.map(|fenced| fenced.grants);
+            let grants = replacer.fence_source(true).await?.and_then(|fenced| fenced.grants);
             let has_grants = grants.is_some();
             replacer.fence_target(&target, bucket_index, &grants.unwrap_or_default()).await?;
             replacer.copy_delegation(&target, false).await?;
@@ -153,7 +152,7 @@ impl Replacer {
         let read_source = async {
             let head = self.source.head().await?;
             let grants = extract_grants(&self.source.fetch_policy_at(&head).await?.0, &self.source.record().owner);
-            Ok(FencedSource { size: head.checkpoint.size, grants })
+            Ok(self.build_fenced_source(head.checkpoint.size, grants))
         };
         Ok(if may_have_majority { try_within(REPLACEMENT_TIMEOUT, read_source).await } else { None })
     }
@@ -218,6 +217,10 @@ impl Replacer {
         UnavailableCause::ReplacementConflict { bucket: self.source.id() }.into()
     }
 
+    fn build_fenced_source(&self, size: u64, grants: Policy) -> FencedSource {
+        FencedSource { size, grants: self.lineage.candidate_indexes.is_empty().then_some(grants) }
+    }
+
     fn is_in_cycle(&self) -> bool {
         self.lineage.unrecorded_indexes.contains(&self.source_index)
     }
@@ -250,7 +253,7 @@ impl Replacer {
                 self.source.append_policy(&build_fence(&grants, id, self.source_index), version).await?
             {
                 self.fence_version = Some(version.saturating_add(1));
-                return Ok(FencedSource { size: saved.sequence, grants });
+                return Ok(self.build_fenced_source(saved.sequence, grants));
             }
         }
         Err(self.report_conflict())

@@ -122,7 +122,9 @@ impl Client {
     /// It fails if the owner has only an unfinished import.
     pub async fn find_current_bucket_index(&self, owner: &SigningKey) -> Result<Option<u32>, Error> {
         let bucket_index = match self.resolve_owner_lineage(owner).await {
-            Err(Error::BucketNotFound { .. }) => return Ok(None),
+            Err(Error::BucketNotFound { bucket }) if bucket == BucketId::derive(&owner.public_key(), 0) => {
+                return Ok(None);
+            }
             result => result?.get_unambiguous_index()?,
         };
         let bucket = self.open_owned_bucket(owner, bucket_index).await?;

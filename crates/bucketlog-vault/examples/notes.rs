@@ -95,7 +95,8 @@ async fn main() -> anyhow::Result<()> {
                     }
                 }
                 _ = keep_write_prepared(&vault), if open_title.is_some() => {}
-                bucket_index = &mut network_task => break bucket_index?,
+                // The edit of an open note is queued first, and the successor takes over the queue.
+                bucket_index = &mut network_task, if open_title.is_none() => break bucket_index?,
             }
         };
         println!("An import has replaced the bucket. Continuing in bucket {}.", access.bucket_index);

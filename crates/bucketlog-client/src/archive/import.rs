@@ -13,6 +13,8 @@ use crate::replacement::{FencedSource, Replacer};
 use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
 use crate::{Bucket, Client, Error, ErrorKind, ImportConflict, InputError, UnavailableCause};
 
+/// The number of unused indexes at which an import looks for the archive's bucket.
+const MAX_LOST_BUCKET_COUNT: usize = 1024;
 /// Each failed import divides the entries that the next sends at once by this. Single entries cannot be reordered.
 const GROUP_LENGTH_DIVISOR: u64 = 32;
 /// How often an import copies the writes that were saved meanwhile, before it fences the bucket for the rest.
@@ -152,6 +154,13 @@ impl Client {
         mut report_progress: impl FnMut(CopyProgress),
     ) -> Result<Imported, Error> {
         let archive_size = archive.checkpoint().size;
+        for index in self.find_lost_indexes(archive, &owner.public_key()).await? {
+            // The archive's primaries may still hold the log, so others would start a second one under its ID.
+            match self.create_bucket(owner, index, Some(archive.summary().primaries)).await {
+                Err(Error::LedgerRejected(_)) if options.is_rollback => self.create_bucket(owner, index, None).await?,
+                result => result?,
+            };
+        }
         let predecessor = self.inspect_predecessor(archive, owner, &options).await?;
         let plan = self.build_plan(archive, predecessor.as_ref(), &options).await?;
         let extension = predecessor.as_ref().filter(|predecessor| predecessor.extends_archive());
@@ -226,7 +235,7 @@ impl Client {
                 predecessor.check_final_state(archive, fenced.as_ref(), &options).await?;
                 // The keys of an unrelated bucket must not gain access to another network's entries.
                 let is_related = archive.summary().network == *self.network_id() || predecessor.extends_archive();
-                grants = fenced.filter(|_| is_related).map(|fenced| fenced.grants);
+                grants = fenced.filter(|_| is_related).and_then(|fenced| fenced.grants);
             }
             let grants = grants.unwrap_or_else(|| {
                 imported.ungranted_keys = [&copier.grants.writers[..], &copier.grants.readers].concat();
@@ -266,7 +275,20 @@ impl Client {
         owner: &SigningKey,
         options: ImportOptions,
     ) -> Result<ImportPlan, Error> {
+        if !self.find_lost_indexes(archive, &owner.public_key()).await?.is_empty() {
+            return Err(Error::BucketNotFound { bucket: archive.id() });
+        }
         self.build_plan(archive, self.inspect_predecessor(archive, owner, &options).await?.as_ref(), &options).await
+    }
+
+    /// Returns `owner`'s indexes up to that of the archive's bucket whose creation the ledger has lost.
+    async fn find_lost_indexes(&self, archive: &Archive, owner: &PublicKey) -> Result<Range<u32>, Error> {
+        if archive.summary().network != *self.network_id() {
+            return Ok(0..0);
+        }
+        let start = self.find_unused_bucket_index(owner).await?;
+        let index = (start..).take(MAX_LOST_BUCKET_COUNT).find(|index| BucketId::derive(owner, *index) == archive.id());
+        Ok(start..index.map_or(start, |index| index + 1))
     }
 
     /// Returns `None` if `owner` has no bucket.
@@ -285,7 +307,9 @@ impl Client {
             _ => self.resolve_lineage(&owner.public_key(), first_index, owner).await,
         };
         let mut lineage = match result {
-            Err(Error::BucketNotFound { .. }) if first_index == 0 => return Ok(None),
+            Err(Error::BucketNotFound { bucket }) if bucket == BucketId::derive(&owner.public_key(), 0) => {
+                return Ok(None);
+            }
             result => result?,
         };
         if first_index > 0 {

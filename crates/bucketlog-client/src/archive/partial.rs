@@ -52,6 +52,9 @@ impl PartialArchive {
         let mut file = options.open(&partial_path).map_err(convert_error)?;
         lock_file(&file, &partial_path).map_err(convert_error)?;
         let prefix = match ArchiveScanner::new(&file) {
+            Ok(scanner) if !scanner.is_current_version() => {
+                check_same_bucket(&partial_path, &scanner, &genesis, bucket).map(|()| None)?
+            }
             Ok(scanner) => {
                 check_same_bucket(&partial_path, &scanner, &genesis, bucket)?;
                 file.rewind().map_err(convert_error)?;

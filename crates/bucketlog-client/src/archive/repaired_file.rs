@@ -6,10 +6,12 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::path::Path;
 
-use bucketlog_proof::file::archive::{CopiedRange, visit_copies};
+use bucketlog_proof::file::archive::{CopiedRange, SECTOR_BYTES, visit_copies};
 
 /// Small, because a scan discards the buffer at every blob that it skips.
 const SCAN_BUFFER_BYTES: usize = 16 << 10;
+/// `ERROR_CRC` or `EIO`.
+const MEDIUM_ERROR_CODE: i32 = if cfg!(windows) { 23 } else { 5 };
 
 #[derive(Debug)]
 pub(super) struct RepairedFile {
@@ -44,10 +46,24 @@ impl RepairedFile {
             Some((start, bytes)) if offset - start < bytes.len() as u64 => {
                 (&bytes[(offset - start) as usize..]).read(buffer)
             }
-            _ => cfg_select! {
+            _ => self.read_original(buffer, offset),
+        }
+    }
+
+    /// An unreadable sector reads as zeros, so the checksums and hashes confine it like any other damage.
+    fn read_original(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let read_bytes = |buffer: &mut [u8]| {
+            cfg_select! {
                 windows => std::os::windows::fs::FileExt::seek_read(&self.file, buffer, offset),
                 _ => std::os::unix::fs::FileExt::read_at(&self.file, buffer, offset),
-            },
+            }
+        };
+        let sector_length = buffer.len().min((SECTOR_BYTES - offset % SECTOR_BYTES) as usize);
+        match read_bytes(buffer).or_else(|_| read_bytes(&mut buffer[..sector_length])) {
+            Err(error) if error.raw_os_error() == Some(MEDIUM_ERROR_CODE) => {
+                io::repeat(0).read(&mut buffer[..sector_length])
+            }
+            result => result,
         }
     }
 }

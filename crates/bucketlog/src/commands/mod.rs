@@ -25,6 +25,8 @@ use anyhow::{Context as _, Result, bail};
 use bucketlog::files::read_bounded;
 use bucketlog_client::{Error as ClientError, ImportOptions};
 use bucketlog_proof::policy::KeyAccess;
+use futures::future::OptionFuture;
+use procfs::process::Process;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
@@ -166,22 +168,26 @@ fn open_input(path: &Path) -> Result<Box<dyn Read>> {
 struct Interrupted(&'static str);
 
 /// Catches SIGINT, SIGTERM and SIGHUP from its creation on, so that a command can clean up before it exits.
-struct SignalGuard([Signal; 3]);
+struct SignalGuard([Signal; 2], Option<Signal>);
 
 impl SignalGuard {
     fn install() -> Result<Self> {
-        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?, signal(SignalKind::hangup())?]))
+        // `nohup` starts a command with SIGHUP ignored, which a handler would undo.
+        let ignored_mask = Process::myself().and_then(|process| process.status()).map_or(0, |status| status.sigign);
+        let is_ignored = ignored_mask & (1 << (SignalKind::hangup().as_raw_value() - 1)) != 0;
+        let hangup = (!is_ignored).then(|| signal(SignalKind::hangup())).transpose()?;
+        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?], hangup))
     }
 
     /// Runs `operation`, and cancels it at an await point if a signal has arrived.
     async fn run_until_signal<T>(&mut self, operation: impl Future<Output = Result<T>>) -> Result<T> {
-        let [interrupt, terminate, hangup] = &mut self.0;
+        let Self([interrupt, terminate], hangup) = self;
         tokio::select! {
             biased;
             result = operation => result,
             _ = interrupt.recv() => bail!(Interrupted("SIGINT")),
             _ = terminate.recv() => bail!(Interrupted("SIGTERM")),
-            _ = hangup.recv() => bail!(Interrupted("SIGHUP")),
+            Some(_) = OptionFuture::from(hangup.as_mut().map(Signal::recv)) => bail!(Interrupted("SIGHUP")),
         }
     }
 }

@@ -156,3 +156,20 @@ fn damaged_key_entry_or_page_leaves_the_files_readable() {
         assert!(output.status.success() && output.stdout == contents, "entry {}", entry.sequence);
     }
 }
+
+#[test]
+fn export_starts_over_from_a_partial_archive_of_version_2() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_owner().user;
+    user.append_blob(b"saved");
+    let entry_count = export_entries(&user).len();
+    let archive = fs::read(user.get_path("intact.archive")).unwrap();
+    // That version has another first line, and tag 0 in its header frame.
+    let first_line = b"bucketlog/archive/2\n";
+    let frames = &archive[first_line.len()..];
+    let mut header = frames[..4 + bucketlog_proof::decode::<u32>(&frames[..4]).unwrap() as usize].to_vec();
+    header[4] = 0;
+    let partial = [&first_line[..], &header, &crc32fast::hash(&header).to_le_bytes()].concat();
+    fs::write(user.get_path("intact.archive.partial"), partial).unwrap();
+    assert_eq!(export_entries(&user).len(), entry_count);
+}

@@ -150,3 +150,26 @@ fn json_result_keeps_characters_that_a_terminal_must_not_receive() {
     let result = user.get_json(&["ledger", "init", "--dir", directory, "--advertise", "127.0.0.1:1"]);
     assert!(result["config_file"].as_str().unwrap().contains(directory), "{result}");
 }
+
+#[test]
+fn watch_under_nohup_continues_after_sighup() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_owner().user;
+    std::fs::create_dir(user.get_path("notes")).unwrap();
+    let command = user.build_command(&["sync", "notes", "notes", "--watch"]);
+    let mut watcher = std::process::Command::new("nohup");
+    watcher.arg(command.get_program()).args(command.get_args()).current_dir(user.get_path(""));
+    let mut watcher =
+        watcher.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?)))).spawn().unwrap();
+    for path in ["notes/first", "notes/second"] {
+        std::fs::write(user.get_path(path), "text").unwrap();
+        crate::harness::wait_until("the file is stored", || {
+            assert_eq!(watcher.try_wait().unwrap(), None);
+            user.run_command(&["get", path, "-"], b"").status.success().then_some(())
+        });
+        rustix::process::kill_process(rustix::process::Pid::from_child(&watcher), rustix::process::Signal::HUP)
+            .unwrap();
+    }
+    watcher.kill().unwrap();
+    watcher.wait().unwrap();
+}

@@ -27,3 +27,4 @@ mod replacement;
 mod salvage;
 mod stored_formats;
 mod trees;
+mod unreadable_archive;

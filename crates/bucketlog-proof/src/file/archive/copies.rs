@@ -18,7 +18,7 @@ const END_FRAME_BYTES: i64 = 17;
 const COPY_PREFIX_BYTES: usize = 17;
 const COPY_TAG: u8 = 6;
 /// The unit in which a disk fails to read.
-const SECTOR_BYTES: u64 = 4096;
+pub const SECTOR_BYTES: u64 = 4096;
 
 /// What an undamaged archive has at `offset`: a frame, and optionally its blob.
 #[derive(BorshSerialize, BorshDeserialize)]

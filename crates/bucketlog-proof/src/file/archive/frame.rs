@@ -145,7 +145,8 @@ impl<R: Read> FrameReader<R> {
         Ok(result)
     }
 
-    pub(super) fn read_header(&mut self) -> Result<(Genesis, BucketId), ArchiveError> {
+    /// Also returns true if the archive has the current version.
+    pub(super) fn read_header(&mut self) -> Result<(Genesis, BucketId, bool), ArchiveError> {
         let locate = self.get_locator();
         self.buffer.clear();
         self.extend_buffer(MAGIC.len()).map_err(|error| convert_read_error(error, &locate))?;
@@ -158,7 +159,7 @@ impl<R: Read> FrameReader<R> {
             _ => return Err(locate(to_malformed("it has no header of its version"))),
         };
         let to_error = |_| locate(to_malformed("genesis_json is not a genesis file"));
-        Ok((serde_json::from_str(&header.genesis_json).map_err(to_error)?, header.bucket))
+        Ok((serde_json::from_str(&header.genesis_json).map_err(to_error)?, header.bucket, is_current))
     }
 
     pub(super) fn read_frame(&mut self) -> Result<Frame, ArchiveError> {

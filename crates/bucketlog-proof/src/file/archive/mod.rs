@@ -10,7 +10,7 @@ mod trailer;
 
 use std::io::{self, Read, Seek, Write};
 
-pub use self::copies::{CopiedRange, visit_copies, write_copies};
+pub use self::copies::{CopiedRange, SECTOR_BYTES, visit_copies, write_copies};
 use self::copies::{RangeHasher, verify_copies};
 use self::frame::{ArchiveHeader, Frame, MAGIC, write_frame};
 pub use self::frame::{EntryFrame, FrameReader, LogFrame, RunFrame};
@@ -52,6 +52,7 @@ pub struct ArchiveScanner<R> {
     genesis: Genesis,
     log: ArchivedLog,
     originals: RangeHasher,
+    is_current_version: bool,
 }
 
 enum ScannedBlob {
@@ -63,10 +64,15 @@ enum ScannedBlob {
 impl<R: Read> ArchiveScanner<R> {
     pub fn new(source: R) -> Result<Self, ArchiveError> {
         let mut frames = FrameReader::new(source, 0, 0);
-        let (genesis, bucket) = frames.read_header()?;
+        let (genesis, bucket, is_current_version) = frames.read_header()?;
         let mut originals = RangeHasher::default();
         originals.add_range(0, &[MAGIC, frames.get_frame_bytes()]);
-        Ok(Self { frames, genesis, log: ArchivedLog::new(bucket), originals })
+        Ok(Self { frames, genesis, log: ArchivedLog::new(bucket), originals, is_current_version })
+    }
+
+    /// Returns true if the archive has the version that [`ArchiveWriter`] writes and can resume.
+    pub fn is_current_version(&self) -> bool {
+        self.is_current_version
     }
 
     /// Returns the archive's own, untrusted genesis parameters.

@@ -9,7 +9,7 @@ use super::ArchivedLog;
 use crate::encoding::hash_tagged;
 use crate::file::{format_time, verify_bucket_record};
 use crate::{
-    Canonical, Checkpoint, Digest, DirectVerifier, Genesis, NetworkId, PublicKey, RecordProof, Signature,
+    Canonical, Checkpoint, Digest, DirectVerifier, Genesis, NetworkId, Primaries, PublicKey, RecordProof, Signature,
     SignatureVerifier, SignedCheckpoint, SignedDigest, SigningKey, VerifyError,
 };
 
@@ -82,6 +82,7 @@ impl ArchiveTrailer {
         Ok(ArchiveSummary {
             network,
             owner: record.owner,
+            primaries: record.primaries,
             checkpoint,
             unconfirmed_count: log.size() - checkpoint.size,
             deleted_count: log.deleted_count(),
@@ -101,6 +102,9 @@ impl ArchiveTrailer {
 pub struct ArchiveSummary {
     pub network: NetworkId,
     pub owner: PublicKey,
+    /// The primaries of the checkpoint's epoch.
+    #[serde(skip)]
+    pub primaries: Primaries,
     /// The archive holds this co-signed checkpoint's entries.
     #[serde(flatten)]
     pub checkpoint: Checkpoint,

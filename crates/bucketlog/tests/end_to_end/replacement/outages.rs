@@ -1,10 +1,11 @@
 //! Replacing a bucket that has no majority.
 
+use bucketlog::cluster::ClusterOptions;
 use bucketlog_proof::Policy;
 use bucketlog_proof::policy::Successor;
 
 use super::{get_file, invite_guest, put_file, start_large_cluster};
-use crate::harness::{Owner, block_on, generate_bytes, wait_until};
+use crate::harness::{Owner, TestCluster, block_on, generate_bytes, wait_until};
 use crate::migration::list_other_providers;
 use crate::salvage::damage_pattern;
 
@@ -132,4 +133,30 @@ fn fence_during_a_ledger_outage_is_reported_as_unavailable() {
     for device in [&guest, &user] {
         device.assert_failure(&["append", "-", "--timeout", "5s"], b"later", 4, "retry later");
     }
+}
+
+#[test]
+fn import_of_a_bucket_whose_creation_the_ledger_lost_does_not_reuse_its_id() {
+    let cluster = TestCluster::start_with(ClusterOptions { ledger_node_count: 3, ..Default::default() });
+    let (node, names) = (cluster.cluster.get_node("ledger-0").unwrap(), ["ledger-0", "ledger-1", "ledger-2"]);
+    cluster.create_owner();
+    cluster.kill_node("ledger-0");
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    user.append_blob(b"saved");
+    let bucket = user.get_json(&["export", "archive"])["bucket"].take();
+    user.append_blob(b"later");
+    for name in &names[1..] {
+        cluster.kill_node(name);
+        std::fs::remove_dir_all(cluster.cluster.get_node(name).unwrap().data_directory()).unwrap();
+    }
+    names.iter().for_each(|name| _ = cluster.cluster.spawn_node(name).unwrap());
+    let arguments = ["ledger", "resume", "--accept-data-loss", "--config", &node.config_file().display().to_string()];
+    wait_until("the ledger resumes", || user.run_command(&arguments, b"").status.success().then_some(()));
+    cluster.start_all();
+
+    let providers = list_other_providers(&user, &primaries).join(",");
+    user.get_json(&["import", "archive", "--providers", &providers]);
+    let device = cluster.recover_user(&phrase);
+    assert_ne!(device.get_json(&["status"])["bucket"], bucket);
+    assert_eq!([0, 1].map(|sequence| device.read_blob(sequence)), [b"saved", b"later"]);
 }

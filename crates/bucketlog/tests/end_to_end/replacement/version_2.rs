@@ -4,7 +4,7 @@ use bucketlog_client::{Archive, Bucket, Client, Error, ExportOptions, ImportOpti
 use bucketlog_proof::policy::Successor;
 use bucketlog_proof::{Entry, EntryKind, Policy, Primaries, SignedEntry, SigningKey, WriteId};
 
-use crate::harness::{Owner, TestCluster, block_on};
+use crate::harness::{Owner, TestCluster, User, block_on};
 use crate::migration::list_other_providers;
 use crate::migration_sdk::create_client;
 
@@ -123,18 +123,33 @@ fn restore_of_a_deleted_bucket_leaves_an_independent_one_alone() {
     });
 }
 
-#[test]
-fn unused_import_that_is_shorter_than_its_source_needs_a_choice_and_is_then_protected() {
-    let cluster = TestCluster::start_minimal();
+/// Returns the owner of a bucket with a guest, and the ID of an unused import that is shorter than that bucket.
+fn create_ambiguous_import(cluster: &TestCluster) -> (User, String) {
     let Owner { user, phrase, .. } = cluster.create_owner();
-    super::invite_guest(&cluster, &user);
+    super::invite_guest(cluster, &user);
     user.append_blob(b"later");
     let owner = super::derive_key(&phrase);
     let bucket = block_on(async {
-        let bucket = create_client(&cluster).create_bucket(&owner, 1, None).await.unwrap();
+        let bucket = create_client(cluster).create_bucket(&owner, 1, None).await.unwrap();
         append_imported_entry(&bucket, &owner).await;
         bucket.id().to_string()
     });
+    (user, bucket)
+}
+
+#[test]
+fn rollback_takes_no_grants_from_a_bucket_that_may_be_replaced() {
+    let cluster = TestCluster::start_minimal();
+    let (user, _) = create_ambiguous_import(&cluster);
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["import", "archive", "--roll-back"]);
+    assert_eq!(user.get_json(&["grants"])["writers"], serde_json::json!([]));
+}
+
+#[test]
+fn unused_import_that_is_shorter_than_its_source_needs_a_choice_and_is_then_protected() {
+    let cluster = TestCluster::start_minimal();
+    let (user, bucket) = create_ambiguous_import(&cluster);
     // The first release would have restored it, and the second may have been interrupted before it switched.
     user.assert_failure(&["switch"], b"", 4, "--bucket-index");
     user.assert_failure(&["delete-bucket", &bucket], b"", 4, "--current");

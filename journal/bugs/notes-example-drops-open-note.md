@@ -1,0 +1,19 @@
+# The notes example drops the text of a note that is open during an import
+
+Status: fixed. Rank 4. Promises: docs/sdk-files.md calls it a complete app. Nothing confirmed is lost.
+
+**Found by** an independent model-run test of the examples.
+
+**Symptom.** The user opens a note and types. Another device imports. The typed line is taken for a new title, and nothing is saved.
+
+**Cause.** `main` in `examples/notes.rs` resets `open_title` and `notes` for the new bucket. By reading, the latter also makes an edit
+before the first refresh a conflict, and drops a removal that it prints as done.
+
+**Fix.** The example changes buckets only while no note is open.
+
+**Failed attempts.** None.
+
+**Cost.** None.
+
+**Test.** `test_notes_continue_in_an_imported_bucket` has a device with an open note. Only the finder's script was seen to fail without the
+fix.
