@@ -10,8 +10,10 @@ Status: open. Rank 3. Promises: U1, E7.
 **Cause.** Peer messages changed without a new `Hello::V1` or `LINK_PROTOCOL` version. The ledger accepts both releases, so
 `fail_challenge` sees no partition and counts each verdict.
 
-**Fix.** None has been attempted yet. Only an upgrade from `678d78e` is affected: the script passes with `d96856e` as the old
-release. A fix needs the ledger to know each provider's release, and to cancel the verdicts that depend on a peer of another one
-for a bounded time.
+**Fix.** Partial. With [one excused lag period a month](full-disk-gets-provider-avoided.md), a run of the script left the provider not avoided. It
+still got 48 `uncommitted` verdicts, and had lost one of its three buckets when the run ended. Only an upgrade from `678d78e` is affected.
+
+**Failed attempts.** Cancelling those verdicts was rejected without being built. The provider really lacks the challenged entries, and B7 promises evidence
+for a failed challenge. The ledger would also have to trust each provider's claim of its release.
 
 **Test.** [An expected failure](../../tests/known-bugs/3-ledger/first-upgraded-provider-avoided.py).

@@ -14,6 +14,6 @@ days, for 1/720 of the price by default.
 **Failed attempts.** Counting from the end of a term that the owner had shortened raised what the payer paid.
 
 **Cost.** A late renewal can cost more than its `--term`; `--dry-run` and `--max-cost` show and bound that. The payer's monthly
-limit still comes first, so an owner whose second account is the payer of a smaller plan can renew for less.
+limit still comes first, so an owner whose second account is the payer of a smaller plan [can renew for less](second-payer-restarts-grace-period.md).
 
 **Test.** `renewal_in_the_grace_period_buys_as_many_days_as_it_has_used`.

@@ -8,7 +8,11 @@ Status: open. Rank 3. Promises: C12.
 
 **Cause.** `close_agreement` computes the refund from time only.
 
-**Fix.** None has been attempted. The ledger sees no written bytes, and only the providers can be trusted to report them. So the refund
-would have to wait for their checkpoints, also after moves and price cuts, or the allowance would have to grow with time.
+**Fix.** None keeps both C6 and the write allowance. C6 promises that a deletion returns all escrow beyond one day, so nothing may be withheld for
+writes. Written bytes are then paid for only if the allowance never runs more than a day ahead. A new bucket could store 68 MiB of its
+1 GiB on its first day, and an import could take weeks.
+
+**Failed attempts.** None was built. Releasing the allowance monthly still refunds 29 of 30 days of an arbitrarily large one. Charging for written bytes
+needs a weaker C6, and a refund that waits for the providers' checkpoints, because an owner would present an old one.
 
 **Test.** [An expected failure](../../tests/known-bugs/3-rules/known-refund-after-write-allowance.py).

@@ -16,5 +16,4 @@ regardless.
 
 **Cost.** None.
 
-**Test.** The bug's script passed after the fix. No test of `cargo test` covers it, because it needs a verdict of the first
-release.
+**Test.** `verdict_without_a_stored_receipt_has_no_download_link`. The bug's script passed after the fix.

@@ -9,13 +9,13 @@ An independent model-run test examined these suspicions from reviews of `d96856e
 | Rounds and reads 6: a lost proposal is replaced by a shorter one | `keep_lost_proposal` still replaces the earlier one, by reading. Whether the handling of deferred entries covers the quota was not traced; not run. |
 | Rounds and reads 7: a known lag does not block a revoked reader | Cause still present by reading (`check_state` uses the stored policy); not run. |
 | Rounds and reads 8: an audit during a migration | Reproduced in 4 of 4 overlapping audits: each exits 4 with "3 of 3 primaries could not be audited". Not filed, because E17 allows an inconclusive result. |
-| Rounds and reads 9: a timely save marked `is_saved_late` | Cause still present by reading (`answer_dispute` sets it for an answer without a timely anchor); not run. |
+| Rounds and reads 9: a timely save marked `is_saved_late` | Not run. It was seen only with a `dispute_retention` of 3 s, which must exceed 24 hours. By reading, a timely anchor dismisses the dispute even after the flag is set, and such a verdict always has an exemption. |
 | Migration 1: confirmation from an unclaimed empty disk | Only a shard's signatures call `wait_until_claimed`, by reading. The effect on `Confirm` was not traced; not run. |
-| Migration 2: unprunable bucket | `find_closable` still requires no open migration, by reading. `update_migration` was not read; not run. |
+| Migration 2: unprunable bucket | Reproduced and fixed: [sealed-bucket-cannot-be-pruned](../bugs/sealed-bucket-cannot-be-pruned.md). |
 | Migration 3: final refusal from outdated limits | The state that it needs is fixed with [rejoin-stale-limits](../bugs/rejoin-stale-limits.md), by reading that report. |
 | Migration 4: receipt at the end of a term | `handle_forward` now resolves `Limit` only with current limits, by reading. The grace period was not traced; not run. |
 | Migration 5: `migrate` during a resumption | `check_next_epoch` still returns `AlreadyOpen` for a sealed bucket, by reading; the command was not run. |
-| Migration 6: creation retry after a move | Not reproduced: `account create-buckets` with the same request exits 0 after a `migrate`. The ledger's `create_bucket` still compares with the current primaries. |
+| Migration 6: creation retry after a move | Not reproduced: `account create-buckets` with the same request exits 0 after a `migrate`. The ledger's `create_bucket` still compares with the current primaries, and rejects the request without a charge. |
 | Export: `switch` undoes the import of an empty archive | Not reproduced: after `export` and `import` of an empty bucket, `switch` selects bucket 1. |
 | Export: one damaged journal record cuts off a salvage | Reproduced with 8 inverted bytes in the journal of a lone primary with 40 entries: in 5 of 48 trials after SIGKILL (up to 23 entries), and 1 of 23 after SIGTERM. Each such salvage counted them as missing. In the trials after SIGKILL, the start left the segment's bytes unchanged. Not filed, because X1 and X4 allow a reported gap. |
 | Export: `export` replaces a symbolic link | Not reproduced: the link stays, and its target has the new entry. |
@@ -44,7 +44,7 @@ An independent model-run test examined these suspicions from reviews of `d96856e
 | SDK: a stale process overwrites the cache index | Fixed with [document-reverts-after-save](../bugs/document-reverts-after-save.md), by reading: `Cache::store_index` keeps a later index, under a lock. |
 | Queue: reads skip a damaged queued edit | Reproduced: [read-skips-damaged-edit](../bugs/read-skips-damaged-edit.md). |
 | Queue: long names fall outside `get_conflict_range` | Cause still present by reading; not run. Repeated edits are now also rejected by the edit table, which does not use that range. |
-| Others: a frozen ledger time that is far ahead | Time no longer freezes, with [corrected-clock-freezes-ledger-time](../bugs/corrected-clock-freezes-ledger-time.md), by reading. `Clock::advance` still accepts any step forward; its effect on collapse was not run. |
+| Others: a frozen ledger time that is far ahead | Time no longer freezes, with [corrected-clock-freezes-ledger-time](../bugs/corrected-clock-freezes-ledger-time.md), by reading. A brief step is now [ignored](../bugs/known-clock-step-drains-escrow.md), but [not at a start](../bugs/wrong-clocks-at-start-drain-escrow.md). Its effect on collapse was not run. |
 | Others: a wrongly corrected entry ID | Its cause is [known-miscorrected-record-stops-provider](../bugs/known-miscorrected-record-stops-provider.md), by reading that report; not run. |
 | Others: the offline queue keeps an expired write ID | Not present, by reading: a queued edit stores no write ID, and each append generates one. |
 | Others: an `append` after `revoke` sends older ciphertext | Cause still present by reading; not run. docs/encryption.md states it. |

@@ -55,14 +55,8 @@ impl Client {
     ) -> Result<(), Error> {
         let next_nonce = AtomicU64::new(self.get_account(sender.public_key()).await?.nonce);
         let mut budget = renewal.purchase.max_cost;
-        // The minimum term of a larger plan or a late renewal counts from the purchase, which may be in a later billing
-        // period than its quote.
         let period_ms = u64::from(self.genesis().market.billing_period_ms.get());
-        let get_max_cost = |quote: &RenewalQuote| {
-            let is_longer = quote.paid_until_ms.saturating_sub(renewal.purchase.min_paid_until_ms) >= period_ms;
-            let margin_ms = if is_longer && quote.cost > Credits::ZERO { period_ms + MAX_QUOTE_AGE_MS } else { 0 };
-            quote.cost + quote.monthly_cost * margin_ms / MONTH_MS
-        };
+        let get_max_cost = |quote: &RenewalQuote| quote.cost + get_cost_margin(renewal, quote, period_ms);
         let renewals = self.stream_quotes(sender.public_key(), renewal).map_ok(|(buckets, quotes)| {
             let max_cost = quotes.iter().flatten().map(get_max_cost).sum::<Credits>().min(budget);
             budget -= max_cost;
@@ -152,5 +146,43 @@ fn report_quotes(
 ) {
     for (bucket, quote) in buckets.iter().zip(quotes) {
         report_result(*bucket, quote.map_err(|reason| LedgerError::Rejected(reason).into()));
+    }
+}
+
+/// Returns how much `renewal` may cost above `quote`. The minimum term of a larger plan or a late renewal counts from the
+/// purchase, which may be in a later billing period than its quote.
+fn get_cost_margin(Renewal { purchase, .. }: &Renewal, quote: &RenewalQuote, period_ms: u64) -> Credits {
+    let is_longer = quote.paid_until_ms.saturating_sub(purchase.min_paid_until_ms) >= period_ms;
+    // An unused margin is missing from the budget of later chunks.
+    let is_budget_shared = purchase.buckets.len() > CHUNK_LENGTH && purchase.max_cost.0 < u128::MAX;
+    let has_margin = if is_budget_shared { is_longer && quote.cost > Credits::ZERO } else { quote.is_changed };
+    // The three primaries' rates are rounded up separately.
+    let max_rate = quote.monthly_cost * period_ms / MONTH_MS + Credits(3);
+    if has_margin { max_rate * MAX_QUOTE_AGE_MS.div_ceil(period_ms) } else { Credits::ZERO }
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketlog_proof::market::{DAY_MS, Plan};
+
+    use super::*;
+
+    #[test]
+    fn free_change_of_a_plan_may_cost_the_period_that_begins_after_its_quote() {
+        let min_plan = Plan { quota_bytes: 1, monthly_write_bytes: 0 };
+        let purchase = Purchase {
+            buckets: vec![BucketId([0; 32])],
+            min_plan,
+            min_paid_until_ms: MONTH_MS,
+            max_cost: Credits(5000),
+        };
+        let quote = RenewalQuote {
+            cost: Credits::ZERO,
+            paid_until_ms: MONTH_MS,
+            monthly_cost: Credits(30_000),
+            is_changed: true,
+        };
+        let margin = get_cost_margin(&Renewal { purchase, max_monthly_cost: None }, &quote, DAY_MS);
+        assert_eq!(margin, Credits(1003));
     }
 }

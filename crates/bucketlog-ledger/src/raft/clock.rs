@@ -3,11 +3,16 @@
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::types::NodeIndex;
 
 /// A node is polled each second. An older reading than this would only repeat the rate of this node's own clock.
 const MAX_READING_AGE: Duration = Duration::from_secs(3);
+/// A larger forward step of the system clock is not trusted at once, because ledger time and payments cannot move back.
+const MAX_TRUSTED_STEP_MS: i64 = 3_600_000;
+/// How long such a step must persist. It may be a correction, as after the pause of a virtual machine.
+const STEP_CONFIRMATION_MS: i64 = 3_600_000;
 
 /// The latest reading of each other node's clock. Every response between nodes carries one.
 pub struct ClusterClock(Mutex<Vec<Option<(u64, Instant)>>>);
@@ -38,8 +43,42 @@ impl ClusterClock {
     }
 }
 
+/// Returns the system clock, without the large forward steps that it has recently made while this process ran.
 pub fn read_system_clock_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |duration| duration.as_millis() as u64)
+    static FILTER: Mutex<Option<StepFilter>> = Mutex::new(None);
+    let mut filter = FILTER.lock();
+    let unix_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |duration| duration.as_millis() as i64);
+    // Unlike `Instant`, this clock includes the time in which the machine was suspended.
+    let boot_time = clock_gettime(ClockId::Boottime);
+    let boot_time_ms = boot_time.tv_sec * 1000 + boot_time.tv_nsec / 1_000_000;
+    filter.get_or_insert_default().filter_reading(unix_ms, boot_time_ms).try_into().unwrap_or(0)
+}
+
+#[derive(Default)]
+struct StepFilter {
+    /// The highest trusted difference between the system clock and the time since boot.
+    max_offset_ms: Option<i64>,
+    /// The time since boot at which the untrusted step was first read.
+    step_time_ms: Option<i64>,
+}
+
+impl StepFilter {
+    fn filter_reading(&mut self, unix_ms: i64, boot_time_ms: i64) -> i64 {
+        let max_offset_ms = self.max_offset_ms.get_or_insert(unix_ms - boot_time_ms);
+        let step_ms = unix_ms - boot_time_ms - *max_offset_ms;
+        if step_ms > MAX_TRUSTED_STEP_MS {
+            let step_time_ms = self.step_time_ms.get_or_insert_with(|| {
+                tracing::warn!(step_ms, "the system clock stepped forward; if it is wrong, correct it within an hour");
+                boot_time_ms
+            });
+            if boot_time_ms - *step_time_ms < STEP_CONFIRMATION_MS {
+                return unix_ms - step_ms;
+            }
+        }
+        *max_offset_ms += step_ms.max(0);
+        self.step_time_ms = None;
+        unix_ms
+    }
 }
 
 #[cfg(test)]
@@ -47,6 +86,28 @@ mod tests {
     use super::*;
 
     const HOUR_MS: u64 = 3_600_000;
+
+    #[test]
+    fn large_forward_step_counts_only_after_it_has_lasted_an_hour() {
+        let mut filter = StepFilter::default();
+        // The time since boot, the system clock's offset from it and the expected offset, in minutes.
+        let readings = [
+            (0, 1000, 1000),
+            (1, 1060, 1060),
+            (2, 0, 0),
+            (3, 1060, 1060),
+            (4, 9000, 1060),
+            (5, 1060, 1060),
+            (70, 9000, 1060),
+            (129, 9000, 1060),
+            (130, 9000, 9000),
+            (131, 20_000, 9000),
+        ];
+        for (time, offset, expected_offset) in readings {
+            let reading_ms = filter.filter_reading((time + offset) * 60_000, time * 60_000);
+            assert_eq!(reading_ms, (time + expected_offset) * 60_000, "minute {time}");
+        }
+    }
 
     #[test]
     fn stopped_nodes_do_not_support_a_fast_clock() {

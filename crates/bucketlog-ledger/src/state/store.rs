@@ -121,6 +121,7 @@ pub(crate) enum TableId {
     WaivedDeposits = 109,
     ClosureTimes = 110,
     Reservations = 111,
+    ManagerTerms = 112,
     ReplacedBuckets = 120,
     Replacements = 121,
     MarketConfig = 200,

@@ -197,7 +197,17 @@ fn joining_provider_reserves_for_twice_the_days_that_the_escrow_pays_it() {
         }
         for (day_count, expected) in [(0, GIB), (9, GIB), (1, 0)] {
             harness.advance_days(day_count);
-            assert_eq!(harness.get_listing(3).reserved_bytes, expected);
+            assert_eq!(harness.get_listing(3).reserved_bytes, if is_activated { expected } else { 0 });
         }
+    }
+}
+
+#[test]
+fn payers_monthly_renewals_keep_a_bucket_whose_owner_has_raised_the_plan() {
+    let mut harness = Harness::with_bucket();
+    harness.execute_action(OWNER, MarketAction::Purchase(create_purchase(0, 7, 0))).unwrap();
+    for month in 1..4 {
+        harness.advance_days(30);
+        assert_eq!(harness.pay_until(31 + 30 * month), Ok(MONTHLY_COST));
     }
 }

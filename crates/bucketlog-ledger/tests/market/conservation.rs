@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bucketlog_ledger::state::{BucketEntry, VerifiedMigrationRequest};
 use bucketlog_proof::market::{DAY_MS, MarketAction, MarketConfig};
-use bucketlog_proof::{BucketRecord, Credits, MigrationStep, Primaries, PublicKey};
+use bucketlog_proof::{Credits, MigrationStep, PublicKey};
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
@@ -159,6 +159,38 @@ fn each_buyer_pays_within_its_limits_and_is_refunded_its_own_payments() {
     assert!(refund_counts.iter().all(|count| *count > 20), "{refund_counts:?}");
 }
 
+#[test]
+fn payer_without_a_monthly_limit_pays_at_most_its_initial_rate() {
+    let mut payment_count = 0;
+    for seed in 0..SEED_COUNT {
+        let (mut harness, mut random) = (Harness::with_bucket(), StdRng::seed_from_u64(seed));
+        harness.delegate_bucket(0, 1, create_delegation(None)).unwrap();
+        let mut max_end_day = 31;
+        for _ in 0..40 {
+            let (day, index) = (harness.get_day(), random.random_range(0..PROVIDER_COUNT));
+            let (end_day, balance) = (day + random.random_range(30..90), harness.get_balance(PAYER));
+            match random.random_range(0..7) {
+                0 => harness.advance_days(random.random_range(1..40)),
+                1 => harness.publish_offer(index, create_offer(random.random_range(0..4), 10)).unwrap(),
+                2 | 3 => advance_migration(&mut harness, &mut random, 0),
+                4 => {
+                    let sender = [OWNER, MANAGER, get_provider(index)][random.random_range(0..3)];
+                    harness.renew_buckets(sender, create_purchase(0, index.into(), end_day), Some(INITIAL_BALANCE));
+                }
+                _ => {
+                    harness.renew_buckets(PAYER, create_purchase(0, 0, end_day), None);
+                    let cost = balance.saturating_sub(harness.get_balance(PAYER));
+                    assert!(cost <= DAILY_RATE * 3 * (end_day.max(max_end_day) - day), "seed {seed}: {cost}");
+                    max_end_day = max_end_day.max(end_day);
+                    payment_count += u32::from(cost > Credits::ZERO);
+                }
+            }
+            assert!(INITIAL_BALANCE - harness.get_balance(PAYER) <= DAILY_RATE * 3 * max_end_day, "seed {seed}");
+        }
+    }
+    assert!(payment_count > 200, "{payment_count}");
+}
+
 /// Lets all terms end, and settles each provider.
 fn check_final_supply(harness: &mut Harness) {
     harness.advance_days(4000);
@@ -230,7 +262,11 @@ fn advance_migration(harness: &mut Harness, random: &mut StdRng, bucket_index: u
     let Some(BucketEntry { record, migration, .. }) = harness.view().get_bucket(&bucket).unwrap() else { return };
     let (epoch, primaries) = match (random.random_range(0..6), migration.target) {
         (0..3, Some(_)) => {
+            let listings = harness.view().list_listings().unwrap();
             harness.activate_target(bucket_index);
+            for (old, new) in listings.into_iter().zip(harness.view().list_listings().unwrap()) {
+                assert!(new.reserved_bytes <= old.reserved_bytes.max(new.offer.unwrap().capacity_bytes));
+            }
             return;
         }
         (3, Some(_)) => {
@@ -243,25 +279,7 @@ fn advance_migration(harness: &mut Harness, random: &mut StdRng, bucket_index: u
         _ => (migration.latest_epoch + 1, Some(get_primaries(draw_providers(random)))),
     };
     let owner = if random.random_bool(0.2) { MANAGER } else { OWNER };
-    let result = harness.submit_request(VerifiedMigrationRequest { owner, bucket, epoch, primaries });
-    if let Some(target) = primaries.filter(|_| result.is_ok()) {
-        check_joining_reservations(harness, &record, &target);
-    }
-}
-
-/// Checks that the providers that have just joined reserve the quota exactly if the escrow pays `target` for a period.
-fn check_joining_reservations(harness: &Harness, record: &BucketRecord, target: &Primaries) {
-    let (view, period_ms) = (harness.view(), DAY_MS as u32);
-    let agreement = view.get_agreement(&record.bucket).unwrap().unwrap();
-    let get_prices = |provider: &PublicKey| match record.primaries.get_index(provider) {
-        Ok(index) => agreement.prices[index],
-        Err(_) => harness.get_listing(provider.0[0]).offer.unwrap().prices,
-    };
-    let rate: Credits = target.0.iter().map(|provider| get_prices(provider).get_rate(&agreement.plan, period_ms)).sum();
-    let reserving = view.list_reserving_providers(record).unwrap();
-    for provider in target.0.iter().filter(|provider| !record.primaries.0.contains(provider)) {
-        assert_eq!(reserving.contains(provider), agreement.is_paid() && agreement.escrow >= rate);
-    }
+    _ = harness.submit_request(VerifiedMigrationRequest { owner, bucket, epoch, primaries });
 }
 
 /// Compares each provider's incrementally maintained totals with a sum over all buckets.
@@ -278,12 +296,11 @@ fn check_totals(harness: &Harness) {
             }
             bucket_count += u64::from(index.is_some() && !agreement.is_closed);
             assert!(!(agreement.is_closed && agreement.is_kept()));
-            let is_joining = entry.migration.target.is_some_and(|target| target.primaries.0.contains(&listing.id()));
             let is_reserved = view.list_reserving_providers(&entry.record).unwrap().contains(&listing.id());
             // Only a bucket that has moved, or is moving, may lose its reservation in its grace period.
             let must_reserve = agreement.is_paid() || entry.record.epoch == 0;
             assert!(is_reserved || !(index.is_some() && agreement.is_kept() && must_reserve));
-            assert!(!is_reserved || ((index.is_some() || is_joining) && agreement.is_kept()));
+            assert!(!is_reserved || (index.is_some() && agreement.is_kept()));
             reserved_bytes += if is_reserved { agreement.plan.quota_bytes } else { 0 };
         }
         assert_eq!((listing.monthly_income, listing.reserved_bytes), (rate * 30, reserved_bytes));

@@ -1,12 +1,12 @@
 //! A ledger without test credits, driven by commands. Signature checks have their own tests.
 
 use bucketlog_ledger::state::{
-    Command, Ledger, MarketRejection, MemoryStore, Outcome, Rejection, Store, VerifiedBucketRequest,
+    Command, Ledger, MarketRejection, MemoryStore, OPERATION_FEE, Outcome, Rejection, Store, VerifiedBucketRequest,
     VerifiedRegistration, View,
 };
 use bucketlog_proof::market::{
     Agreement, Allocation, DAY_MS, GIB, Listing, MarketAction, MarketAnswer, MarketConfig, MarketOperation,
-    MarketQuery, Offer, Plan, Prices, Purchase,
+    MarketQuery, Offer, Plan, Prices, Purchase, Renewal,
 };
 use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId, PublicKey};
 
@@ -57,12 +57,39 @@ pub fn create_purchase(bucket_index: u32, quota_gib: u64, end_day: u64) -> Purch
     }
 }
 
+fn list_accounts() -> impl Iterator<Item = PublicKey> {
+    (0..PROVIDER_COUNT).flat_map(|index| [get_operator(index), get_provider(index)]).chain([PAYER, OWNER])
+}
+
+/// Returns the most that `command` may take from `account`, or `None` if it states no limit.
+fn get_max_cost(command: &Command, account: PublicKey) -> Option<Credits> {
+    match command {
+        Command::Market { sender, operation } => match &operation.action {
+            MarketAction::TakeOver { .. } => None,
+            _ if *sender != account => Some(Credits::ZERO),
+            MarketAction::Transfer { amount, .. } | MarketAction::Stake { amount, .. } => {
+                Some(Credits(amount.0.saturating_add(OPERATION_FEE.0)))
+            }
+            MarketAction::Purchase(purchase) | MarketAction::Renew(Renewal { purchase, .. }) => {
+                Some(Credits(purchase.max_cost.0.saturating_add(OPERATION_FEE.0)))
+            }
+            _ => Some(OPERATION_FEE),
+        },
+        Command::CreateBuckets { payer, .. } | Command::CreateBucketsWithLimit { payer, .. } if *payer == account => {
+            None
+        }
+        Command::Audit(command) if command.sender == account => None,
+        Command::ConfigureMarket(_) | Command::Dispute(_) => None,
+        Command::RegisterProvider(registration) if registration.operator == account => None,
+        Command::PostCheckpointWithSender { sender, .. } if *sender == account => Some(OPERATION_FEE),
+        _ => Some(Credits::ZERO),
+    }
+}
+
 impl Harness {
     /// The billing period is a day. The providers are registered, and have neither a stake nor an offer.
     pub fn new() -> Self {
-        let accounts = (0..PROVIDER_COUNT).flat_map(|index| [get_operator(index), get_provider(index)]);
-        let allocations =
-            accounts.chain([PAYER, OWNER]).map(|account| Allocation { account, credits: INITIAL_BALANCE });
+        let allocations = list_accounts().map(|account| Allocation { account, credits: INITIAL_BALANCE });
         let billing_period_ms = u32::try_from(DAY_MS).unwrap().try_into().unwrap();
         let config = MarketConfig { billing_period_ms, ..MarketConfig::with_allocations(allocations.collect()) };
         let mut harness = Self { ledger: Ledger::open(MemoryStore::default()).unwrap(), time_ms: START_TIME_MS };
@@ -95,9 +122,14 @@ impl Harness {
         self.ledger.view()
     }
 
-    /// Also checks that the command conserves credits.
+    /// Also checks that the command conserves credits, and that no account pays more than it has agreed to.
     pub fn apply_command(&mut self, command: &Command) -> Result<Outcome, Rejection> {
+        let balances: Vec<_> = list_accounts().map(|account| (account, self.get_balance(account))).collect();
         let result = self.ledger.apply(command, self.time_ms).unwrap().result;
+        for (account, balance) in balances {
+            let cost = balance.saturating_sub(self.get_balance(account));
+            assert!(get_max_cost(command, account).is_none_or(|max| cost <= max), "{account} paid {cost}: {command:?}");
+        }
         assert_eq!(self.view().count_credits().unwrap(), self.view().get_supply().unwrap().issued, "{command:?}");
         result
     }

@@ -22,7 +22,7 @@ use super::render_state;
 use crate::node::Node;
 use crate::node::callers::Reader;
 use crate::node::service::Consistency;
-use crate::state::{FeedRecord, View};
+use crate::state::{FeedRecord, Store, StoreError, View};
 
 const PAGE_LENGTH: usize = 100;
 const HEADINGS: [&str; 8] = ["Time", "Provider", "Fault", "Sanction", "#Credits paid", "Case", "Evidence", "#Record"];
@@ -39,10 +39,7 @@ pub async fn show_verdicts(State(node): State<Arc<Node>>, Query(page): Query<Pag
         let mut rows = Vec::new();
         for item in records.iter().take(PAGE_LENGTH) {
             let Record::Verdict(verdict) = &item.record else { continue };
-            // The first release stored no receipts.
-            let has_evidence = !matches!(verdict.fault, Fault::LapsedReceipt(_))
-                || view.find_disputed_receipt(&verdict.case)?.is_some();
-            rows.push(render_verdict(item, verdict, has_evidence, view.summary.clock.time_ms));
+            rows.push(render_verdict(&view, item, verdict)?);
         }
         let content = html! {
             p.lead { "The ledger issues a verdict when a promise was broken. It charges a provider only if the provider's own signature shows that it is to blame." }
@@ -56,7 +53,10 @@ pub async fn show_verdicts(State(node): State<Arc<Node>>, Query(page): Query<Pag
     render_state(&node, Section::Verdicts, render).await
 }
 
-fn render_verdict(item: &FeedRecord, verdict: &Verdict, has_evidence: bool, now_ms: u64) -> Markup {
+fn render_verdict(view: &View<'_, impl Store>, item: &FeedRecord, verdict: &Verdict) -> Result<Markup, StoreError> {
+    // The first release stored no receipts.
+    let has_evidence =
+        !matches!(verdict.fault, Fault::LapsedReceipt(_)) || view.find_disputed_receipt(&verdict.case)?.is_some();
     let fault = match verdict.fault {
         Fault::LapsedReceipt(_) => "A receipt was not checkpointed in time",
         Fault::Equivocation(_) => "Signed two conflicting statements",
@@ -67,8 +67,8 @@ fn render_verdict(item: &FeedRecord, verdict: &Verdict, has_evidence: bool, now_
         Sanction::Suspension => ("warning", "suspended"),
         Sanction::Eviction => ("bad", "evicted"),
     };
-    html! { tr {
-        td { (render_age(item.time_ms, now_ms)) }
+    Ok(html! { tr {
+        td { (render_age(item.time_ms, view.summary.clock.time_ms)) }
         td { (render_provider_link(&verdict.provider)) }
         td.sentence { (fault) div.note { (verdict.get_cause().map_or("A proof of a timely save may have been lost, so this counts against nobody", describe_cause)) } }
         td { span.badge.(tone) { (sanction) } }
@@ -76,7 +76,7 @@ fn render_verdict(item: &FeedRecord, verdict: &Verdict, has_evidence: bool, now_
         td { (render_hash(verdict.case)) }
         td { @if has_evidence { a href={ "/verdicts/" (item.index) "/evidence" } { "Download" } } @else { span.note { "Only the disputer has it" } } }
         td.number { (format_count(item.index)) }
-    } }
+    } })
 }
 
 pub fn describe_cause(cause: Cause) -> &'static str {
@@ -138,4 +138,24 @@ async fn collect_evidence(node: &Node, index: u64) -> Result<Option<Evidence>, L
             )
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketlog_proof::verdict::LapsedReceipt;
+    use bucketlog_proof::{Credits, Digest, PublicKey};
+
+    use super::*;
+    use crate::state::{Ledger, MemoryStore};
+
+    #[test]
+    fn verdict_without_a_stored_receipt_has_no_download_link() {
+        let fault = Fault::LapsedReceipt(LapsedReceipt { start_time_ms: 0, is_saved_late: false, exemption: None });
+        let (case, provider) = (Digest([1; 32]), PublicKey([2; 32]));
+        let verdict = Verdict { case, provider, fault, amount: Credits::ZERO, sanction: Sanction::None };
+        let item = FeedRecord { index: 0, time_ms: 0, record: Record::Verdict(verdict.clone().into()) };
+        let ledger = Ledger::open(MemoryStore::default()).unwrap();
+        let row = render_verdict(&ledger.view(), &item, &verdict).unwrap().into_string();
+        assert!(row.contains("Only the disputer has it") && !row.contains("/evidence"), "{row}");
+    }
 }

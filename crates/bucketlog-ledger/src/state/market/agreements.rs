@@ -90,9 +90,8 @@ impl AgreementRow {
         let joiners = self.target.iter().flat_map(|target| target.0.0).filter(|member| !primaries.0.contains(member));
         let capacity =
             Load { rate: Credits::ZERO, reserved_bytes: if self.is_closed { 0 } else { self.plan.quota_bytes } };
-        let Reservation { end_period, joining_end_period } = self.reservation;
-        let [end_period, joining_end_period] =
-            [end_period, joining_end_period].map(|end| end.unwrap_or(kept_period).min(kept_period));
+        let end_period = self.reservation.end_period.unwrap_or(kept_period).min(kept_period);
+        let joining_end_period = if self.reservation.is_target_unreserved { 0 } else { kept_period };
         let reservations = primaries.0.into_iter().map(move |provider| (provider, end_period, capacity));
         payments.chain(reservations).chain(joiners.map(move |provider| (provider, joining_end_period, capacity)))
     }
@@ -207,7 +206,7 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
-    /// Fixes the prices of the members that join in a migration to `target`, and reserves their capacity. It replaces
+    /// Fixes the prices of the members that join in a migration to `target`, and checks their capacity. It replaces
     /// an earlier target.
     pub(in crate::state) fn reserve_target(
         &mut self,
@@ -316,6 +315,7 @@ impl<S: Store> Ledger<S> {
             batch.replace_agreement(&self.view(), (record, &old_row), (record.primaries, row), old_row.payer)?;
         }
         PAYER_TERMS.delete(&mut self.store, &record.bucket);
+        super::manager_terms::MANAGER_TERMS.delete(&mut self.store, &record.bucket);
         RETENTION_PERIODS.delete(&mut self.store, &record.bucket);
         self.commit_escrow(batch)
     }

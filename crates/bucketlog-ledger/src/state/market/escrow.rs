@@ -22,8 +22,8 @@ pub(in crate::state) struct EscrowBatch {
     shares: BTreeMap<BucketId, Shares>,
     /// What each account gets back from agreements whose escrow shrank.
     refunds: BTreeMap<PublicKey, Credits>,
-    /// The part of them that each bucket's payer and managers get.
-    prepayment_refunds: BTreeMap<BucketId, Credits>,
+    /// The part of them that each bucket's managers get, and under `None` its payer.
+    prepayment_refunds: BTreeMap<(BucketId, Option<PublicKey>), Credits>,
     /// The growth of the other agreements' escrow, which the caller takes from an account.
     pub(super) cost: Credits,
     /// True if no bucket's limits or primaries change, so that no record is needed.
@@ -87,7 +87,8 @@ impl EscrowBatch {
         for (account, amount) in shares.take_amount(old_escrow.saturating_sub(escrow)) {
             self.add_refund(account, amount);
             if account == row.payer || account != record.owner {
-                *self.prepayment_refunds.entry(record.bucket).or_default() += amount;
+                let manager = (account != row.payer).then_some(account);
+                *self.prepayment_refunds.entry((record.bucket, manager)).or_default() += amount;
             }
         }
         self.shares.insert(record.bucket, shares);
@@ -156,8 +157,8 @@ impl<S: Store> Ledger<S> {
                 EXPIRIES.put(&mut self.store, &key, &(period, load));
             }
         }
-        for (bucket, refund) in batch.prepayment_refunds {
-            self.reduce_prepayment(&bucket, refund)?;
+        for ((bucket, manager), refund) in batch.prepayment_refunds {
+            self.reduce_prepayment(&bucket, manager, refund)?;
         }
         for (bucket, primaries, row) in batch.agreements {
             AGREEMENTS.put(&mut self.store, &bucket, &row);

@@ -6,6 +6,7 @@ mod accounts;
 mod agreements;
 mod escrow;
 mod listings;
+mod manager_terms;
 mod purchases;
 mod replacement;
 mod reservations;

@@ -17,6 +17,7 @@ use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, PublicKey};
 use super::MarketRejection;
 use super::agreements::{AgreementRow, count_periods};
 use super::escrow::EscrowBatch;
+use super::manager_terms::{MANAGER_TERMS, ManagerTerms};
 use crate::state::store::{Table, TableId};
 use crate::state::{
     ApplyError, Ledger, Outcome, Rejection, RulesVersion, Store, StoreError, Summary, View, split_error,
@@ -43,6 +44,7 @@ struct Extension {
     cost: Credits,
     /// The row of [`PAYER_TERMS`] to write.
     payer_terms: Option<PayerTerms>,
+    manager_terms: Option<ManagerTerms>,
 }
 
 /// The extensions of one purchase.
@@ -51,6 +53,7 @@ struct PurchaseBatch {
     escrow: EscrowBatch,
     /// The changed buckets, each with its former limits and [`Extension::payer_terms`].
     buckets: Vec<(BucketId, Limits, Option<PayerTerms>)>,
+    manager_terms: Vec<(BucketId, ManagerTerms)>,
     /// The buckets whose delegations the sender accepts by naming them.
     accepted_buckets: Vec<BucketId>,
 }
@@ -77,7 +80,7 @@ impl PurchaseBatch {
         sender: &PublicKey,
         extension: Extension,
     ) -> Result<RenewalQuote, StoreError> {
-        let Extension { record, old_row, row, cost, payer_terms } = extension;
+        let Extension { record, old_row, row, cost, payer_terms, manager_terms } = extension;
         let is_accepted = view.is_awaiting_acceptance(&record.bucket, sender)?;
         self.accepted_buckets.extend(is_accepted.then_some(record.bucket));
         let quote = RenewalQuote {
@@ -89,6 +92,7 @@ impl PurchaseBatch {
         if quote.is_changed {
             self.escrow.remove_agreement(view, &record.primaries, &old_row)?;
             self.escrow.replace_agreement(view, (&record, &old_row), (record.primaries, row), *sender)?;
+            self.manager_terms.extend(manager_terms.map(|terms| (record.bucket, terms)));
             self.buckets.push((record.bucket, old_row.get_limits(&view.summary.market.config), payer_terms));
         }
         Ok(quote)
@@ -143,12 +147,26 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
-    /// Lets later purchases pay `refund` again, which the payer or a manager has got back.
-    pub(super) fn reduce_prepayment(&mut self, bucket: &BucketId, refund: Credits) -> Result<(), StoreError> {
-        if let Some(terms) = PAYER_TERMS.get(&self.store, bucket)? {
+    /// Lets later purchases of `manager`, or else of the payer, pay `refund` again, which that account has got back.
+    pub(super) fn reduce_prepayment(
+        &mut self,
+        bucket: &BucketId,
+        manager: Option<PublicKey>,
+        refund: Credits,
+    ) -> Result<(), StoreError> {
+        let subtract_refund = |terms: PayerTerms| {
             let prepaid = terms.get_prepaid(&self.summary).saturating_sub(refund);
             let rate = Credits(prepaid.0.div_ceil(terms.count_paid_periods(&self.summary).max(1).into()));
-            PAYER_TERMS.put(&mut self.store, bucket, &PayerTerms { rate, ..terms });
+            PayerTerms { rate, ..terms }
+        };
+        if let Some(manager) = manager {
+            let mut items = self.view().load_manager_terms(bucket)?;
+            if let Some((_, terms)) = items.iter_mut().find(|item| item.0 == manager) {
+                *terms = subtract_refund(*terms);
+                MANAGER_TERMS.put(&mut self.store, bucket, &items);
+            }
+        } else if let Some(terms) = PAYER_TERMS.get(&self.store, bucket)? {
+            PAYER_TERMS.put(&mut self.store, bucket, &subtract_refund(terms));
         }
         Ok(())
     }
@@ -165,6 +183,9 @@ impl<S: Store> Ledger<S> {
             if let Some(terms) = payer_terms {
                 PAYER_TERMS.put(&mut self.store, bucket, terms);
             }
+        }
+        for (bucket, terms) in &batch.manager_terms {
+            MANAGER_TERMS.put(&mut self.store, bucket, terms);
         }
         batch.accepted_buckets.iter().for_each(|bucket| self.accept_delegation(bucket));
         Ok(self.commit_escrow(batch.escrow)?)
@@ -269,7 +290,7 @@ impl<S: Store> View<'_, S> {
         }
         row.set_term(self.summary, plan, period_count);
         let cost = row.get_escrow(self.summary).saturating_sub(old_row.get_escrow(self.summary));
-        let mut extension = Extension { record, old_row, row, cost, payer_terms: None };
+        let mut extension = Extension { record, old_row, row, cost, payer_terms: None, manager_terms: None };
         if self.summary.rules < RulesVersion::V2 || (cost == Credits::ZERO && !is_version_3) {
             return Ok(extension);
         }
@@ -283,10 +304,18 @@ impl<S: Store> View<'_, S> {
         }
         let stored_terms = PAYER_TERMS.get(self.store, &bucket)?;
         let mut terms = stored_terms.unwrap_or_else(|| PayerTerms::from_agreement(&extension.old_row, config));
+        let end_periods = min_end_period..=requested_period;
         if *sender == record.owner && *sender != extension.row.payer {
             check_monthly_cost(bucket, get_monthly_cost(&extension.row.prices, &plan), max_monthly_cost)?;
+        } else if is_version_3 && is_manager {
+            let (own_terms, mut items) = self.split_manager_terms(&bucket, sender)?;
+            // Earlier rules counted a manager's payments in the payer's terms.
+            let own_terms = PayerTerms { plan: terms.plan, prices: terms.prices, ..own_terms.unwrap_or(terms) };
+            let paid =
+                self.limit_payment(&mut extension, own_terms, purchase.min_plan, end_periods, max_monthly_cost)?;
+            items.push((*sender, paid));
+            extension.manager_terms = Some(items);
         } else {
-            let end_periods = min_end_period..=requested_period;
             let paid = self.limit_payment(&mut extension, terms, purchase.min_plan, end_periods, max_monthly_cost)?;
             // A manager's choices do not bind the payer.
             terms = if is_manager { PayerTerms { plan: terms.plan, prices: terms.prices, ..paid } } else { paid };

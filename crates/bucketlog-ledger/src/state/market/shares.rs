@@ -18,7 +18,7 @@ use crate::state::{Ledger, Store, StoreError, View};
 const SHARES: Table<BucketId, Shares> = Table::new(TableId::EscrowShares);
 
 /// Each former manager that has paid keeps a share.
-const MAX_SHARE_COUNT: usize = 64;
+pub(super) const MAX_SHARE_COUNT: usize = 64;
 /// Beyond this, the first two tranches are merged.
 const MAX_TRANCHE_COUNT: usize = 16;
 

@@ -38,6 +38,16 @@ impl<S: Store> Ledger<S> {
         Ok(self.repair_candidates.iter().flatten().filter(is_eligible).map(|candidate| candidate.provider).collect())
     }
 
+    /// Keeps this command's further repairs from choosing the capacity that the open migration will need.
+    pub(super) fn count_planned_quota(&mut self, migration: &super::Migration) -> Result<(), StoreError> {
+        let Some(agreement) = self.view().get_agreement(&migration.active.bucket)? else { return Ok(()) };
+        let joining = migration.list_joining();
+        for candidate in self.repair_candidates.iter_mut().flatten().filter(|item| joining.contains(&item.provider)) {
+            candidate.reserved_bytes = candidate.reserved_bytes.saturating_add(agreement.plan.quota_bytes);
+        }
+        Ok(())
+    }
+
     fn load_candidates(&self) -> Result<Vec<RepairCandidate>, StoreError> {
         let (view, mut candidates) = (self.view(), Vec::new());
         for (&provider, _) in self.providers.iter().filter(|(_, row)| row.record.status.accepts_buckets()) {

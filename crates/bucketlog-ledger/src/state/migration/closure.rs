@@ -80,14 +80,15 @@ impl<S: Store> View<'_, S> {
     }
 
     /// Returns the active epoch of `bucket` if its grace period has ended, `provider` is its primary, and no migration
-    /// is open.
+    /// is open. A resumption does not count, because one without a quorum never ends.
     fn find_closable(&self, provider: &ProviderId, bucket: &BucketId) -> Result<Option<BucketRecord>, StoreError> {
         if !self.is_expired(bucket)? {
             return Ok(None);
         }
+        let is_ignored = |cause| cause == super::Cause::Resumption && self.summary.rules >= RulesVersion::V3;
         let migration = self.load_migration(bucket)?.filter(|migration| {
             migration.active.primaries.0.contains(provider)
-                && migration.row.open.is_none()
+                && migration.row.open.is_none_or(|open| is_ignored(open.cause))
                 && (migration.row.retained.is_empty() || self.summary.rules >= RulesVersion::V3)
         });
         Ok(migration.map(|migration| migration.active))

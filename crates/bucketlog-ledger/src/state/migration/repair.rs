@@ -124,6 +124,7 @@ impl<S: Store> Ledger<S> {
             match split_error(self.reserve_target(&migration.active, &primaries, price_limit))? {
                 Ok(()) => {
                     self.open_migration(migration, primaries, Cause::Repair(provider));
+                    self.count_planned_quota(migration)?;
                     break;
                 }
                 Err(Rejection::Market(MarketRejection::Ineligible { provider, .. }))

@@ -74,6 +74,11 @@ impl<S: Store> Ledger<S> {
         let (source, Some(target)) = (migration.active, migration.get_target()) else { return Ok(()) };
         let joining = migration.list_joining();
         let BucketRecord { bucket, epoch, primaries, .. } = target;
+        if let Some(provider) = self.view().find_full_provider(&bucket, &joining)? {
+            migration.row.is_sealed = true;
+            self.abort_migration(migration, AbortReason::DestinationFull(provider));
+            return Ok(());
+        }
         self.record_epoch_cause(migration)?;
         PAST_EPOCHS.put(&mut self.store, &(bucket, source.epoch), &(source, migration.active_index));
         migration.active_index = self.append_record(Record::Bucket(target), Audience::Nobody);

@@ -1,4 +1,4 @@
-"""A brief forward error of most ledger clocks must neither pay out a bucket's escrow nor let `provider prune` delete it.
+"""Most ledger nodes start with clocks far ahead. That must neither pay out a bucket's escrow nor let it be pruned.
 
 It needs faketime. The bucket is paid for 365 days, and a grace period of 10 s stands for 30 days. CONTROL=1 omits the error.
 With KEEPS_ERROR=1 the clocks stay wrong for the whole grace period.
@@ -37,6 +37,8 @@ def run_test():
 
         escrow_before = get_escrow()
         offset_file.write_text("+0\n" if IS_CONTROL else "+400d\n")
+        cluster.kill_nodes("ledger-0", "ledger-1")
+        cluster.start_nodes("ledger-0", "ledger-1", environment=environment)
         time.sleep(5)
         if os.environ.get("KEEPS_ERROR") != "1":
             offset_file.write_text("+0\n")
