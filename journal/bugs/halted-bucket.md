@@ -6,9 +6,9 @@ Status: open. Rank 3. Promises: B18, O1.
 
 **Symptom.** In a `bucketlog-bench` run with both faults, 5 or 6 of 300 buckets stay stalled after the faults end.
 
-**Cause.** Same bug as known-equivocator-and-disk-loss-halt, where `handle_decision` probably finalizes a proposal that nobody
-holds.
+**Cause.** The same faults as in [known-equivocator-and-disk-loss-halt](known-equivocator-and-disk-loss-halt.md), where the disks show a
+decided proposal that nobody holds.
 
-**Fix.** None has been attempted yet.
+**Fix.** No safe one exists. That entry has the argument, and the result of a salvage.
 
 **Test.** [An expected failure](../../tests/known-bugs/3-protocol/known-equivocator-and-disk-loss-halt.py).

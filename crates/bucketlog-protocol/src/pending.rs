@@ -50,6 +50,11 @@ impl Pending {
         self.target.as_deref()
     }
 
+    /// Returns true if the ledger has decided a round that the log lacks.
+    pub fn has_decision(&self) -> bool {
+        self.decision.is_some()
+    }
+
     /// Lists the proposals of the unfinished round with their entries, those that are likeliest to be decided first.
     pub fn list_candidates(&self) -> Vec<(Proposal, StagedId)> {
         let proposals = self.candidates.iter().map(|candidate| candidate.proposal);

@@ -50,7 +50,9 @@ fn read_unfinished(session: &Session, buckets: Vec<BucketId>) -> Result<HashMap<
     for bucket in buckets {
         let Some(state) = session.store.load_bucket(&bucket)? else { continue };
         if session.identity.needs_recovery(&state.info)
-            || state.pending.is_some_and(|pending| pending.get_target().is_some() || !pending.list_staged().is_empty())
+            || state.pending.is_some_and(|pending| {
+                pending.get_target().is_some() || pending.has_decision() || !pending.list_staged().is_empty()
+            })
         {
             unfinished.insert(bucket, (state.checkpoint.round, state.end.frontier.size()));
         }

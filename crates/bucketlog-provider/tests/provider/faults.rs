@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use bucketlog_proof::Checkpoint;
+use bucketlog_proof::{Checkpoint, Digest, RoundValue};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::{Input, LogReader, Output};
 use bucketlog_provider::ShardHook;
@@ -315,4 +315,31 @@ async fn saved_writes_survive_restarts_and_disk_loss_under_load() {
         }
         assert_eq!(heads, [heads[0]; 3]);
     }
+}
+
+/// Follows a bucket's creation with a decision of a proposal that no primary holds.
+struct UnknownDecision;
+
+impl ShardHook for UnknownDecision {
+    fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
+        let decision = inputs.iter().find_map(|input| match input {
+            Input::Bucket(record) => {
+                Some(RoundValue { bucket: record.bucket, epoch: 0, round: 1, proposal: Digest([1; 32]) })
+            }
+            _ => None,
+        });
+        inputs.extend(decision.map(Input::Decision));
+    }
+
+    fn intercept_outputs(&mut self, _: &mut Vec<Output>, _: &dyn LogReader) {}
+}
+
+#[tokio::test]
+async fn bucket_whose_decided_proposal_no_peer_supplies_is_stuck() {
+    let mut cluster = Cluster::new();
+    cluster.hooks[0] = Some(Arc::new(|_| Box::new(UnknownDecision)));
+    cluster.start_all().await;
+    Bucket::create(&cluster).await;
+    cluster.wait_for_metric(0, "stuck_buckets", 1).await;
+    assert!(!cluster.is_ready(0).await);
 }
