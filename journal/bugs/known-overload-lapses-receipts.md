@@ -1,6 +1,6 @@
 # Saturated peer links lapse receipts
 
-Status: open. Rank 3. Promises: W6, B18.
+Status: fixed. Rank 3. Promises: W6, B18.
 
 **Found by** an independent model-run test of the providers.
 
@@ -10,6 +10,10 @@ verdicts.
 **Cause.** `check_admission` ignores the peer links' backlog, and `advance_generation` stops counting an append after 2 s.
 `repeat_messages` and takeovers then multiply the traffic.
 
-**Fix.** None has been attempted yet.
+**Fix.** An entry waits without a receipt until its links' [send windows](../send-windows.md) have space. Behind a backlog, a receipt
+also waits for the first vote. The same load then lapsed no receipt. Six `put` commands succeeded and two were refused as overload.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-protocol/known-overload-lapses-receipts.py).
+**Failed attempts and cost.** See [send windows](../send-windows.md).
+
+**Test.** `uploads_of_many_buckets_lapse_no_receipt`, `sudden_loss_of_bandwidth_lapses_no_receipt` and
+`blob_that_outlasts_the_receipt_deadline_is_saved_without_a_receipt`. Each also requires that every blob is saved.

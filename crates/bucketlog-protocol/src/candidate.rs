@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use crate::ballot::Tally;
 use crate::extension::LogExtension;
+use crate::send_window::TransmissionStatus;
 use crate::storage::StagedId;
 
 /// A round's entries, with their IDs and the tree over those.
@@ -101,6 +102,8 @@ pub(crate) struct Candidate {
     /// The statement that this primary has committed to. Its signature enters `supports` once that is durable.
     pub own_kind: Option<SupportKind>,
     pub supports: Supports,
+    /// The latest transmission of the entries to each primary.
+    pub transmissions: [TransmissionStatus; 3],
 }
 
 impl Candidate {
@@ -139,6 +142,7 @@ impl Candidate {
             extension,
             own_kind: None,
             supports,
+            transmissions: Default::default(),
         }
     }
 

@@ -17,6 +17,7 @@ use crate::peers::PeerTable;
 use crate::pool::Pool;
 use crate::receipt_clock::ReceiptClock;
 use crate::round::Round;
+use crate::send_window::{SendWindows, Transmission, TransmissionStatus};
 use crate::storage::JournalSequence;
 use crate::timing::{OUT_OF_SPACE_US, Timeouts};
 use crate::{Identity, Message, Now, Output, RequestToken, ShardConfig, ShardStatistics, Storage, StorageError};
@@ -95,7 +96,13 @@ pub(crate) struct Context<S> {
 }
 
 impl<S: Storage> Context<S> {
-    pub fn new(config: ShardConfig, identity: Identity, storage: S, verifier: Arc<CachingVerifier>) -> Self {
+    pub fn new(
+        config: ShardConfig,
+        identity: Identity,
+        storage: S,
+        verifier: Arc<CachingVerifier>,
+        windows: SendWindows,
+    ) -> Self {
         Self {
             timeouts: Timeouts::new(&config),
             path_cache: RefCell::default(),
@@ -103,7 +110,7 @@ impl<S: Storage> Context<S> {
             identity,
             storage,
             verifier,
-            peers: PeerTable::default(),
+            peers: PeerTable::new(windows),
             is_ledger_connected: false,
             is_ledger_late: false,
             is_feed_behind: false,
@@ -203,8 +210,26 @@ impl<S: Storage> Context<S> {
 
     pub fn send_message(&mut self, peer: ProviderId, message: Message, is_urgent: bool) {
         if self.peers.get(&peer).is_connected {
-            self.outputs.push(Output::Send { peer, message, is_urgent });
+            self.outputs.push(Output::Send { peer, message, is_urgent, transmission: None });
         }
+    }
+
+    /// Sends a message with entries. It is added to the link's backlog, unless `reserved` already counts it.
+    pub fn send_entries(
+        &mut self,
+        peer: ProviderId,
+        message: Message,
+        reserved: Option<Transmission>,
+    ) -> TransmissionStatus {
+        let key = self.peers.get_key(peer);
+        if !self.peers[key].is_connected {
+            return TransmissionStatus::default();
+        }
+        let mut transmission =
+            reserved.unwrap_or_else(|| self.peers.get_window(key).reserve_bytes(message.count_entry_bytes()));
+        let status = transmission.record_start(self.now_us());
+        self.outputs.push(Output::Send { peer, message, is_urgent: true, transmission: Some(transmission) });
+        status
     }
 
     pub fn send_reply(&mut self, token: RequestToken, reply: AppendReply) {

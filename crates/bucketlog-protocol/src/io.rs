@@ -73,7 +73,7 @@ pub enum Input {
     Resume(BucketId),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub enum Output {
     Reply {
         token: RequestToken,
@@ -89,6 +89,8 @@ pub enum Output {
         peer: ProviderId,
         message: Message,
         is_urgent: bool,
+        /// Present if the message has entries. The driver records its end, or drops it with the message.
+        transmission: Option<crate::Transmission>,
     },
     /// Asks `peer` to run [`crate::api::read_range`]. The driver answers with [`Input::Fetched`].
     Fetch {

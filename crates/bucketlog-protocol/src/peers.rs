@@ -1,10 +1,13 @@
 //! What a shard knows about other providers. Health is tracked per peer, not per bucket.
 
+use std::sync::Arc;
+
 use bucketlog_proof::{Digest, ProviderId, ProviderRecord};
 use foldhash::HashMap;
 
 use crate::fetch_progress::FetchProgress;
 use crate::fetch_queue::FetchKey;
+use crate::send_window::{SendWindow, SendWindows};
 use crate::timing::{PeerDelay, Timeouts};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -72,18 +75,33 @@ impl Peer {
 
 #[derive(Default)]
 pub(crate) struct PeerTable {
-    peers: indexmap::IndexMap<ProviderId, Peer, foldhash::fast::RandomState>,
+    peers: indexmap::IndexMap<ProviderId, (Peer, Arc<SendWindow>), foldhash::fast::RandomState>,
+    windows: SendWindows,
     pub link_secrets: HashMap<ProviderId, crate::LinkSecret>,
     pub fetch_progress: HashMap<ProviderId, FetchProgress>,
 }
 
 impl PeerTable {
+    pub fn new(windows: SendWindows) -> Self {
+        Self {
+            peers: Default::default(),
+            windows,
+            link_secrets: HashMap::default(),
+            fetch_progress: HashMap::default(),
+        }
+    }
+
     pub fn get(&self, provider: &ProviderId) -> Peer {
-        self.peers.get(provider).copied().unwrap_or_default()
+        self.peers.get(provider).map(|(peer, _)| *peer).unwrap_or_default()
     }
 
     pub fn get_mut(&mut self, provider: ProviderId) -> &mut Peer {
-        self.peers.entry(provider).or_default()
+        let key = self.get_key(provider);
+        &mut self.peers[key.0 as usize].0
+    }
+
+    pub fn get_window(&self, key: PeerKey) -> &Arc<SendWindow> {
+        &self.peers[key.0 as usize].1
     }
 
     /// Returns how long a fetch from `provider` is known to take at `time_us`, or 0.
@@ -104,7 +122,7 @@ impl PeerTable {
     pub fn get_key(&mut self, provider: ProviderId) -> PeerKey {
         let entry = self.peers.entry(provider);
         let key = PeerKey(entry.index() as u32);
-        entry.or_default();
+        entry.or_insert_with(|| (Peer::default(), self.windows.get_window(provider)));
         key
     }
 }
@@ -117,6 +135,6 @@ impl std::ops::Index<PeerKey> for PeerTable {
     type Output = Peer;
 
     fn index(&self, key: PeerKey) -> &Peer {
-        &self.peers[key.0 as usize]
+        &self.peers[key.0 as usize].0
     }
 }

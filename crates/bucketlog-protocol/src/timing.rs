@@ -31,7 +31,7 @@ const MAX_IDLE_DELAY_US: u64 = 100_000;
 const TAKEOVER_FACTOR: u64 = 2;
 /// Repeated attempts slow down to this many retry intervals, but not beyond the longest interval.
 pub(crate) const MAX_BACKOFF_FACTOR: u64 = 4;
-const MAX_BACKOFF_US: u64 = RETRY_FACTOR * MAX_VOTE_TIMEOUT_US;
+pub(crate) const MAX_BACKOFF_US: u64 = RETRY_FACTOR * MAX_VOTE_TIMEOUT_US;
 /// An entry is overdue after this many retry intervals, if two rounds have omitted it.
 pub(crate) const OVERDUE_INTERVAL_COUNT: u64 = 3;
 /// A primary with an overdue entry ignores competing proposals for this many retries of its own.
@@ -50,6 +50,11 @@ pub(crate) const READ_INTERVAL_COUNT: u64 = 5;
 pub(crate) const LEADER_MEMORY_US: u64 = 1_000_000;
 /// An entry without a receipt leaves the queue after this time.
 pub(crate) const QUEUE_EXPIRY_US: u64 = RECEIPT_DEADLINE_US / 2;
+/// A proposal of this age yields no more receipts, because their deadline counts from its creation.
+pub(crate) const MAX_RECEIPT_AGE_MS: u64 = RECEIPT_DEADLINE_MS / 3;
+/// The range of intervals at which a queue checks a full send window, which another shard may have filled.
+pub(crate) const MIN_WINDOW_POLL_US: u64 = 2_000;
+pub(crate) const MAX_WINDOW_POLL_US: u64 = 100_000;
 /// Entries that were admitted before the paid term ended may be proposed for this long, which honors their receipts.
 pub(crate) const PROPOSAL_GRACE_MS: u64 = 600_000;
 
@@ -114,6 +119,13 @@ impl Timeouts {
     pub fn record_first_vote(&mut self, delay_us: u64, now_us: u64) {
         self.first_vote_us = (7 * self.first_vote_us + delay_us.min(MAX_VOTE_TIMEOUT_US)) / 8;
         self.sample_time_us = now_us;
+    }
+
+    /// Records that a link needs `delay_us` for a proposal. Followers and contested rounds measure no first vote.
+    pub fn record_link_delay(&mut self, delay_us: u64, now_us: u64) {
+        if delay_us >= self.first_vote_us.max(self.min_vote_us) {
+            (self.first_vote_us, self.sample_time_us) = (delay_us.min(MAX_VOTE_TIMEOUT_US), now_us);
+        }
     }
 
     /// A lagging primary hardly proposes, so it would otherwise catch up with the timeouts of its highest load.

@@ -32,9 +32,14 @@ pub enum Fault {
     LagFeed,
     /// Replaces a disk with an empty one or a backup.
     LoseDisk,
+    /// Limits some or all links from one provider to the others.
+    LimitBandwidth,
+    /// Cuts one provider off from the ledger only.
+    CutLedgerLink,
 }
 
 impl Fault {
+    /// The faults of every scenario.
     pub const ALL: [Self; 13] = [
         Self::Restart,
         Self::PowerOff,
@@ -89,6 +94,12 @@ impl FaultInjector {
                 let links = [(own_node, other_node), (other_node, own_node)];
                 cluster.env.network.blocked_links.extend(random.draw_value(&[&links[..1], &links[1..], &links[..]]));
             }
+            Fault::LimitBandwidth => {
+                let bytes_per_second = random.draw_value(&[125_000, 625_000, 2_000_000]);
+                let links = (0..provider_count).filter(|_| random.draw_bool(0.8)).map(|peer| (index, peer));
+                cluster.env.network.bytes_per_second.extend(links.map(|link| (link, bytes_per_second)));
+            }
+            Fault::CutLedgerLink => cluster.cut_link(own_node, Node::Ledger),
             Fault::Isolate => other_nodes.into_iter().for_each(|node| cluster.cut_link(own_node, node)),
             Fault::DegradeNetwork => {
                 cluster.env.network.conditions = NetworkConditions {
@@ -123,7 +134,8 @@ impl FaultInjector {
             Fault::Restart | Fault::Blackout | Fault::SkewClock => unreachable!("{fault:?} needs no repair"),
             Fault::PowerOff => cluster.power_on(index),
             Fault::Pause => provider.is_paused = false,
-            Fault::CutLink | Fault::Isolate => {
+            Fault::LimitBandwidth => cluster.env.network.bytes_per_second.retain(|(sender, _), _| *sender != index),
+            Fault::CutLink | Fault::Isolate | Fault::CutLedgerLink => {
                 cluster
                     .env
                     .network

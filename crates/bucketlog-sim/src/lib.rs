@@ -33,4 +33,4 @@ pub mod transcript;
 pub use cluster::Cluster;
 pub use deletion::FIRST_DELETION_SEED;
 pub use progress::PROGRESS_TIMEOUT_US;
-pub use scenario::{Summary, run_collapse_seed, run_migration_seed, run_seed};
+pub use scenario::{Summary, run_collapse_seed, run_migration_seed, run_seed, run_slow_link_seed};

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use bucketlog_sim::model::{EpochModel, RoundModel};
-use bucketlog_sim::{Summary, run_collapse_seed, run_migration_seed, run_seed};
+use bucketlog_sim::{Summary, run_collapse_seed, run_migration_seed, run_seed, run_slow_link_seed};
 use clap::Parser;
 
 #[global_allocator]
@@ -83,12 +83,16 @@ struct Scenario {
     /// Adds deletions and collapse entries.
     #[arg(long)]
     collapses: bool,
+    /// Adds large blobs, limited bandwidth and partitions from the ledger alone.
+    #[arg(long, conflicts_with = "collapses")]
+    slow_links: bool,
 }
 
 impl Scenario {
     fn run_seed(self, seed: u64, is_tracing: bool) -> Summary {
         match self {
-            Self { collapses: true, migrations } => run_collapse_seed(seed, migrations, is_tracing),
+            Self { slow_links: true, migrations, .. } => run_slow_link_seed(seed, migrations, is_tracing),
+            Self { collapses: true, migrations, .. } => run_collapse_seed(seed, migrations, is_tracing),
             Self { migrations: true, .. } => run_migration_seed(seed, is_tracing),
             Self { .. } => run_seed(seed, is_tracing),
         }

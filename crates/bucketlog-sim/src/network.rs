@@ -35,9 +35,21 @@ pub struct Network {
     pub inbound_delays_us: BTreeMap<Node, u64>,
     /// The further delay of the packets of each (sender, recipient) pair.
     pub link_delays_us: BTreeMap<(Node, Node), u64>,
+    /// The bandwidth for messages between providers, by the indexes of sender and recipient. The default is unlimited.
+    pub bytes_per_second: BTreeMap<(usize, usize), u64>,
+    /// When each of those links has sent its queued messages.
+    idle_times_us: BTreeMap<(usize, usize), u64>,
 }
 
 impl Network {
+    /// Queues a message on `link`, and returns the time until its last byte has left.
+    pub(crate) fn queue_bytes(&mut self, link: (usize, usize), byte_count: usize, now_us: u64) -> u64 {
+        let Some(bytes_per_second) = self.bytes_per_second.get(&link) else { return 0 };
+        let idle_us = self.idle_times_us.entry(link).or_default();
+        *idle_us = now_us.max(*idle_us) + byte_count as u64 * 1_000_000 / bytes_per_second;
+        *idle_us - now_us
+    }
+
     pub fn is_connected(&self, first: Node, second: Node) -> bool {
         !self.blocked_links.contains(&(first, second)) && !self.blocked_links.contains(&(second, first))
     }

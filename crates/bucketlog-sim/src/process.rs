@@ -1,6 +1,7 @@
 //! One run of a provider process: a real [`Shard`], and the driver that its interface requires.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use bucketlog_proof::lookup::ProgressQuery;
 use bucketlog_proof::{BatchPosition, ProviderId};
@@ -8,7 +9,7 @@ use bucketlog_protocol::api::{FetchRequest, FetchResponse, authorize_fetch, read
 use bucketlog_protocol::feed::{FeedStep, plan_steps};
 use bucketlog_protocol::relay::{RelayInput, RelayOutput};
 use bucketlog_protocol::storage::JournalSequence;
-use bucketlog_protocol::{Identity, Input, Now, Output, RequestToken, Shard, ShardConfig, Storage};
+use bucketlog_protocol::{Identity, Input, Now, Output, RequestToken, Shard, ShardConfig, Storage, Transmission};
 
 use crate::disk::{JournalRecord, SharedDisk};
 use crate::downlink::Downlink;
@@ -48,6 +49,8 @@ pub struct Process {
     connected_nodes: BTreeSet<Node>,
     fetches: BTreeMap<u64, Fetch>,
     fetch_count: u64,
+    /// The messages that have not left their links, in order, each with its start and end time.
+    transmissions: Vec<(Transmission, Range<u64>)>,
     reads: ReadService,
     /// By read ID. The answer to a call of an earlier process does not reach this one.
     ledger_calls: BTreeMap<u64, ProgressQuery>,
@@ -89,6 +92,7 @@ impl Process {
             connected_nodes: BTreeSet::new(),
             fetches: BTreeMap::new(),
             fetch_count: u64::from(boot_id) << 32,
+            transmissions: Vec::new(),
             reads: ReadService::default(),
             ledger_calls: BTreeMap::new(),
             feed_cursor: image.feed_cursor,
@@ -182,6 +186,9 @@ impl Process {
 
     /// Steps the shard if its interface calls for that, and returns the packets to send with their hold times.
     pub(crate) fn run_step(&mut self, conditions: MachineConditions, env: &mut Environment) -> Vec<(Envelope, u64)> {
+        for (transmission, times_us) in self.transmissions.extract_if(.., |(_, times_us)| times_us.end <= env.now_us) {
+            transmission.record_end(times_us.end - times_us.start);
+        }
         let mut packets = Vec::new();
         for envelope in std::mem::take(&mut self.received) {
             packets.extend(self.receive_envelope(envelope, env));
@@ -303,9 +310,14 @@ impl Process {
                 self.ledger_calls.insert(read_id, query);
                 Some((Node::Ledger, Packet::GetProgress { read_id, query }, 0))
             }
-            Output::Send { peer, message, is_urgent } => {
+            Output::Send { peer, message, is_urgent, transmission } => {
                 let hold_us = if is_urgent { 0 } else { env.random.draw_below(MAX_HOLD_US) };
-                Some((Node::Provider(env.topology.get_provider_index(&peer)), Packet::Peer(message), hold_us))
+                let peer_index = env.topology.get_provider_index(&peer);
+                let send_us =
+                    env.network.queue_bytes((self.index, peer_index), message.count_entry_bytes(), env.now_us);
+                self.transmissions
+                    .extend(transmission.map(|transmission| (transmission, env.now_us..env.now_us + send_us)));
+                Some((Node::Provider(peer_index), Packet::Peer(message), hold_us + send_us))
             }
             Output::CancelFetch { peer, request } => {
                 self.downlink.as_mut()?.get_queue(peer).cancel_fetch(&request);

@@ -6,6 +6,7 @@ use bucketlog_protocol::api::Refusal;
 
 use super::operation::{PendingOperation, Purpose};
 use super::{ClientCore, Completion};
+use crate::timing::{MIN_BYTES_PER_SECOND, SLOW_APPEND_DELAY};
 use crate::{
     Answer, CheckpointUpdate, Event, Fork, KnownCheckpoint, Operation, OperationError, OperationId, Query, Saved,
     Target, Task, VerifiedTree,
@@ -45,6 +46,7 @@ impl ClientCore {
         saved: Saved,
         tree: VerifiedTree,
     ) -> Completion {
+        self.restart_queued_timeouts(operation);
         let received = *saved.checkpoint.checkpoint();
         let bucket = operation.request.bucket.lock();
         let known = bucket.known.find_overlap(&received, saved.sequence);
@@ -72,6 +74,24 @@ impl ClientCore {
         // The check now reports the result to the application.
         operation.purpose = Purpose::Consistency(None);
         Completion { result: Ok(Answer::Saved(saved)), update: None }
+    }
+
+    /// Counts the slow upload `saved` as progress of the bucket's other appends, which share the primaries' links with it.
+    ///
+    /// An upload that began a timeout after an append does not count, so no primary can hold that one back forever.
+    fn restart_queued_timeouts(&mut self, saved: &PendingOperation) {
+        let Task::Append { entry, .. } = &saved.request.task else { return };
+        if !saved.is_slow || (entry.entry.blob.len() as u64) < MIN_BYTES_PER_SECOND * SLOW_APPEND_DELAY.as_secs() {
+            return;
+        }
+        for other in self.operations.values_mut() {
+            if let Task::Append { entry: queued, .. } = &other.request.task
+                && queued.entry.header.bucket == entry.entry.header.bucket
+                && saved.started_at < other.started_at + self.config.append_timeout
+            {
+                other.progress_at = self.now;
+            }
+        }
     }
 
     pub(super) fn finish_overlapping_appends(

@@ -35,16 +35,21 @@ impl Bucket {
     }
 
     /// Marks the peers that have supported nothing in any bucket since this primary repeated its unanswered proposal.
-    /// The mark outlasts the next retry, which renews it.
+    /// The mark outlasts the next retry, which renews it. A proposal without receipts first gets the time for its transfer.
     fn mark_silent_peers(&self, context: &mut Context<impl Storage>, round: &Round) {
         let is_unanswered = round.get_own_proposal().is_some() && round.first_vote.is_none() && self.decision.is_none();
         if !is_unanswered || round.retry_count == 0 {
             return;
         }
-        let silent_until_us = context.now_us() + (MAX_BACKOFF_FACTOR + 1) * context.get_retry_interval_us();
+        let now_us = context.now_us();
+        let silent_until_us = now_us + (MAX_BACKOFF_FACTOR + 1) * context.get_retry_interval_us();
         for index in self.list_peer_indexes() {
             let peer = context.peers.get_mut(self.get_primary(index));
-            if peer.last_support_us < round.attempt_us {
+            let is_in_transit = round.has_deferred_receipts
+                && round
+                    .get_own_proposal()
+                    .is_some_and(|own| !own.transmissions[index].may_repeat(peer.connected_us, now_us));
+            if peer.last_support_us < round.attempt_us && !is_in_transit {
                 peer.silent_until_us = silent_until_us;
             }
         }
@@ -86,9 +91,9 @@ impl Bucket {
 
     /// Sends each supported candidate to the peers that may lack it. Any of these messages makes a peer that has
     /// finished the round answer with its checkpoint.
-    fn repeat_messages(&self, context: &mut Context<impl Storage>) {
-        let Some(round) = self.phase.round() else { return };
-        for (index, candidate) in round.candidates.iter().enumerate() {
+    fn repeat_messages(&mut self, context: &mut Context<impl Storage>) {
+        for index in 0.. {
+            let Some(candidate) = self.phase.round().and_then(|round| round.candidates.get(index)) else { break };
             if self.decision.is_some_and(|value| value != candidate.value) {
                 continue;
             }

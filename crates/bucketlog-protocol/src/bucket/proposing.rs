@@ -5,14 +5,22 @@ use bucketlog_proof::{Canonical, Proposal, SignedEntry, Statement, SupportKind};
 
 use super::Bucket;
 use super::admission::fits_deletion_reserve;
+use super::pacing::is_bulk_entry;
 use super::quota::count_deleted_sequences;
 use crate::api::Refusal;
 use crate::ballot::Ballot;
 use crate::candidate::{Candidate, EntryList};
 use crate::context::Context;
 use crate::leader::rank_primaries;
-use crate::timing::{LEADER_MEMORY_US, OVERDUE_INTERVAL_COUNT, QUEUE_EXPIRY_US};
+use crate::message::count_entry_bytes;
+use crate::send_window::TransmissionStatus;
+use crate::timing::{
+    LEADER_MEMORY_US, MAX_WINDOW_POLL_US, MIN_WINDOW_POLL_US, OVERDUE_INTERVAL_COUNT, QUEUE_EXPIRY_US,
+};
 use crate::{Message, Storage, StorageError};
+
+/// A `Forward` takes no further bulk entry once it has this many bytes, because votes wait behind it.
+const MAX_BULK_FORWARD_BYTES: usize = 1 << 20;
 
 /// Recent history that keeps two primaries from proposing at once.
 #[derive(Default)]
@@ -25,6 +33,10 @@ pub(super) struct Leadership {
     next_spread_us: u64,
     /// When the queue was last examined.
     last_visit_us: u64,
+    /// True if a full send window held back entries then.
+    is_window_full: bool,
+    /// The latest `Forward` with bulk entries to each primary.
+    bulk_forwards: [TransmissionStatus; 3],
 }
 
 impl Leadership {
@@ -47,7 +59,7 @@ fn get_recent_index(event: Option<(usize, u64)>, now_us: u64) -> Option<usize> {
 impl Bucket {
     /// Proposes or forwards queued entries. It runs once per step, so entries that arrive together share a round.
     pub fn advance_queue(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
-        self.leadership.last_visit_us = context.now_us();
+        (self.leadership.last_visit_us, self.leadership.is_window_full) = (context.now_us(), false);
         self.cancel_seal_without_ledger(context);
         self.expire_entries(context);
         self.refuse_entries_over_limits(context);
@@ -85,8 +97,14 @@ impl Bucket {
 
     pub(super) fn get_queue_deadline_us(&self, context: &Context<impl Storage>) -> Option<u64> {
         let interval_us = context.get_retry_interval_us();
-        let takeover_us = self.get_waiting_start_us()? + self.get_takeover_timeout_us(context);
-        let last_visit_us = self.leadership.last_visit_us;
+        let (start_us, last_visit_us) = (self.get_waiting_start_us()?, self.leadership.last_visit_us);
+        if self.leadership.is_window_full {
+            return Some(
+                last_visit_us
+                    + (last_visit_us.saturating_sub(start_us) / 4).clamp(MIN_WINDOW_POLL_US, MAX_WINDOW_POLL_US),
+            );
+        }
+        let takeover_us = start_us + self.get_takeover_timeout_us(context);
         Some(if takeover_us > last_visit_us { takeover_us } else { last_visit_us + interval_us })
     }
 
@@ -127,7 +145,15 @@ impl Bucket {
         let mut is_admitted =
             |signed: &SignedEntry| budget.try_add(signed) && allowance.add_entry(&signed.entry.header).is_ok();
         let mut entries = Vec::with_capacity(self.queue.len().min(MAX_ROUND_ENTRIES));
+        let mut capacity = self.get_round_capacity(context);
+        let mut promised_count = self.queue.iter().filter(|(_, queued)| queued.is_promised).count();
         for queued in self.queue.values_mut().take_while(|queued| !is_seal && is_admitted(&queued.entry)) {
+            // This proposal replaces a lost one on disk, so it must repeat all of its entries.
+            if !capacity.try_add(&queued.entry) && promised_count == 0 {
+                self.leadership.is_window_full = entries.is_empty();
+                break;
+            }
+            promised_count -= usize::from(queued.is_promised);
             queued.is_promised = true;
             entries.push(queued.entry.clone());
             if queued.entry.entry.header.kind.ends_round() {
@@ -155,7 +181,13 @@ impl Bucket {
             Candidate::new(proposal, self.own_index, self.own_index, list, staged, &self.end, live_byte_count);
         candidate.own_kind = Some(SupportKind::Vote);
         let value = candidate.value;
+        let byte_count = count_entry_bytes(&candidate.list.entries);
+        let reserved_transmissions = std::array::from_fn(|index| {
+            let has_capacity = index != self.own_index && self.get_link_capacity(context, index).total_bytes > 0;
+            has_capacity.then(|| context.peers.get_window(self.peer_keys[index]).reserve_bytes(byte_count))
+        });
         let round = self.phase.join_round(context);
+        round.reserved_transmissions = reserved_transmissions;
         assert!(round.ballot.propose(value.proposal), "propose_entries requires an open ballot");
         // A candidate from before a recovery may be identical.
         round.candidates.retain(|other| other.value != value);
@@ -220,30 +252,41 @@ impl Bucket {
         self.list_peer_indexes().into_iter().for_each(|index| self.forward_entries(context, index));
     }
 
-    /// Sends primary `index` the queued entries that it has not been sent. They stay queued here.
+    /// Sends primary `index` the queued entries that it has not been sent, as far as its window allows. They stay queued here.
     fn forward_entries(&mut self, context: &mut Context<impl Storage>, index: usize) {
         let (bucket, peer) = (self.id(), self.get_primary(index));
         let mut budget = RoundBudget::default();
-        let unsent = self.queue.values_mut().filter(|queued| !queued.is_forwarded[index]);
-        let entries: Vec<SignedEntry> = unsent
-            .take_while(|queued| budget.try_add(&queued.entry))
-            .map(|queued| {
-                queued.is_forwarded[index] = true;
-                queued.entry.clone()
-            })
-            .collect();
+        let (mut capacity, mut entries) = (self.get_link_capacity(context, index), Vec::new());
+        // The leader often has these entries from their client too, so they must leave most of a slow link to rounds.
+        let is_in_transit = self.leadership.bulk_forwards[index].is_in_transit(context.now_us());
+        capacity.bulk_bytes = if is_in_transit { 0 } else { capacity.bulk_bytes.min(MAX_BULK_FORWARD_BYTES) };
+        for queued in self.queue.values_mut().filter(|queued| !queued.is_forwarded[index]) {
+            if !capacity.try_add(&queued.entry) || !budget.try_add(&queued.entry) {
+                self.leadership.is_window_full = true;
+                break;
+            }
+            queued.is_forwarded[index] = true;
+            entries.push(queued.entry.clone());
+        }
         if !entries.is_empty() {
-            context.send_message(peer, Message::Forward { bucket, entries }, true);
+            let is_bulk = entries.iter().any(is_bulk_entry);
+            let status = context.send_entries(peer, Message::Forward { bucket, entries }, None);
+            if is_bulk {
+                self.leadership.bulk_forwards[index] = status;
+            }
         }
     }
 
     fn expire_entries(&mut self, context: &mut Context<impl Storage>) {
         let is_expired = |arrival_us: u64, now_us: u64| now_us >= arrival_us + QUEUE_EXPIRY_US;
         if self.queue.get_oldest().is_some_and(|oldest| is_expired(oldest.arrival_us, context.now_us())) {
+            let has_recent_round =
+                self.leadership.last_round.is_some_and(|(_, time_us)| !is_expired(time_us, context.now_us()));
+            let refusal = if has_recent_round { Refusal::Overloaded } else { Refusal::NoQuorum };
             self.queue.retain(|_, queued| {
                 let is_kept = queued.is_promised || !is_expired(queued.arrival_us, context.now_us());
                 if !is_kept {
-                    queued.tokens.iter().for_each(|token| context.refuse_append(*token, Refusal::NoQuorum));
+                    queued.tokens.iter().for_each(|token| context.refuse_append(*token, refusal.clone()));
                 }
                 is_kept
             });

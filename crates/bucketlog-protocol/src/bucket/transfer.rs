@@ -8,6 +8,7 @@ use bucketlog_proof::{BucketRecord, Digest, ProviderId};
 
 use super::Bucket;
 use crate::context::Context;
+use crate::send_window::TransmissionStatus;
 use crate::{Message, Output, Storage};
 
 pub(super) struct Transfer {
@@ -15,6 +16,8 @@ pub(super) struct Transfer {
     record: Option<BucketRecord>,
     /// The entry IDs in the latest `Resolved` message of each primary of `record`.
     resolved_ids: [Vec<Digest>; 3],
+    /// The latest `Forward` to each primary of `record`.
+    transmissions: [TransmissionStatus; 3],
     retry_us: u64,
     attempt_count: u64,
     /// From this time on the receipts are void. The primaries of a closed bucket never answer.
@@ -24,7 +27,14 @@ pub(super) struct Transfer {
 impl Transfer {
     fn new(now_us: u64) -> Box<Self> {
         let (resolved_ids, expiry_us) = (Default::default(), now_us + DISPUTE_WINDOW_MS * 1000);
-        Box::new(Self { record: None, resolved_ids, retry_us: now_us, attempt_count: 0, expiry_us })
+        Box::new(Self {
+            record: None,
+            resolved_ids,
+            transmissions: Default::default(),
+            retry_us: now_us,
+            attempt_count: 0,
+            expiry_us,
+        })
     }
 
     pub fn get_deadline_us(&self) -> u64 {
@@ -59,11 +69,18 @@ impl Bucket {
         let transfer = self.transfer.get_or_insert_with(|| Transfer::new(context.now_us()));
         if transfer.record.is_none_or(|known| known.epoch < record.epoch) {
             (transfer.record, transfer.resolved_ids) = (Some(record), Default::default());
+            transfer.transmissions = Default::default();
         }
         let promised = self.queue.iter().filter(|(_, queued)| queued.is_promised);
         let entries: Vec<_> = promised.map(|(_, queued)| queued.entry.clone()).collect();
-        for peer in record.primaries.0 {
-            context.send_message(peer, Message::Forward { bucket: self.id(), entries: entries.clone() }, true);
+        for (peer, status) in record.primaries.0.into_iter().zip(&mut transfer.transmissions) {
+            if status.may_repeat(context.peers.get(&peer).connected_us, context.now_us()) {
+                *status = context.send_entries(
+                    peer,
+                    Message::Forward { bucket: record.bucket, entries: entries.clone() },
+                    None,
+                );
+            }
         }
     }
 

@@ -6,9 +6,10 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker, ready};
 
-use bucketlog_protocol::Message;
+use bucketlog_protocol::{Message, Transmission};
 use bucketlog_rpc::FrameWriter;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::messages::{MAX_FRAME_MESSAGES, encode_message};
 
@@ -43,8 +44,17 @@ pub(crate) enum QueueResult {
 pub(crate) struct Outbox(Mutex<State>);
 
 #[derive(Default)]
+struct Frame {
+    bytes: Vec<u8>,
+    /// Those of its messages, each with the time at which it was queued.
+    transmissions: Vec<(Transmission, Instant)>,
+}
+
+#[derive(Default)]
 struct State {
-    frames: VecDeque<Vec<u8>>,
+    frames: VecDeque<Frame>,
+    /// The transmissions of the frame that is being written.
+    current_transmissions: Vec<(Transmission, Instant)>,
     last_frame_message_count: usize,
     byte_count: usize,
     schedule: Schedule,
@@ -68,13 +78,14 @@ enum Schedule {
 
 impl Outbox {
     /// Encodes `messages` outside the lock, which all shards share.
-    pub fn queue_messages<'a>(
+    pub fn queue_messages(
         &self,
-        mut messages: impl ExactSizeIterator<Item = &'a Message> + Clone,
+        mut messages: &mut [(&Message, Option<Transmission>)],
         is_urgent: bool,
     ) -> QueueResult {
-        while messages.len() > 0 {
-            let (frame, message_count) = encode_frame(&mut messages);
+        while !messages.is_empty() {
+            let (frame, message_count) = encode_frame(messages);
+            messages = &mut messages[message_count..];
             if !self.0.lock().add_frame(frame, message_count) {
                 return QueueResult::Dropped { message_count: message_count + messages.len() };
             }
@@ -96,7 +107,7 @@ impl Outbox {
     /// Flushes, with `frame` after the queued messages. It is dropped if the outbox is full.
     pub fn send_frame(&self, frame: Vec<u8>) {
         // It counts as full, because no message may be added to it.
-        if self.0.lock().add_frame(frame, MAX_FRAME_MESSAGES) {
+        if self.0.lock().add_frame(Frame { bytes: frame, transmissions: Vec::new() }, MAX_FRAME_MESSAGES) {
             self.flush();
         }
     }
@@ -122,7 +133,7 @@ impl Outbox {
     pub fn send_keepalive(&self) {
         self.wake_stream(|state| {
             if state.frames.is_empty() {
-                state.frames.push_back(Vec::new());
+                state.frames.push_back(Frame::default());
                 state.last_frame_message_count = 0;
             }
             state.schedule = Schedule::Sending;
@@ -142,6 +153,7 @@ impl Outbox {
         self.wake_stream(|state| {
             state.is_closed = true;
             state.frames.clear();
+            state.current_transmissions.clear();
         });
     }
 
@@ -160,15 +172,20 @@ impl Outbox {
         }
     }
 
+    /// Returns the next frame. The socket must have accepted the previous one.
     fn poll_frame(&self, context: &mut Context<'_>) -> Poll<Option<Vec<u8>>> {
         let state = &mut *self.0.lock();
+        for (transmission, start_time) in state.current_transmissions.drain(..) {
+            transmission.record_end(start_time.elapsed().as_micros() as u64);
+        }
         if state.is_closed {
             return Poll::Ready(None);
         }
         if state.schedule == Schedule::Sending {
             if let Some(frame) = state.frames.pop_front() {
-                state.byte_count -= frame.len();
-                return Poll::Ready(Some(frame));
+                state.byte_count -= frame.bytes.len();
+                state.current_transmissions = frame.transmissions;
+                return Poll::Ready(Some(frame.bytes));
             }
             state.schedule = Schedule::None;
         }
@@ -189,15 +206,18 @@ impl Outbox {
 
 impl State {
     /// Returns false if the outbox is closed or full.
-    fn add_frame(&mut self, frame: Vec<u8>, message_count: usize) -> bool {
+    fn add_frame(&mut self, frame: Frame, message_count: usize) -> bool {
         if self.is_closed || self.byte_count >= MAX_QUEUED_BYTES {
             return false;
         }
-        self.byte_count += frame.len();
+        self.byte_count += frame.bytes.len();
         self.last_frame_message_count += message_count;
-        let is_mergeable = frame.len() <= MAX_MERGED_BYTES && self.last_frame_message_count <= MAX_FRAME_MESSAGES;
-        if let Some(last_frame) = self.frames.back_mut().filter(|last| is_mergeable && last.len() < FULL_FRAME_BYTES) {
-            last_frame.extend_from_slice(&frame);
+        let is_mergeable = frame.bytes.len() <= MAX_MERGED_BYTES && self.last_frame_message_count <= MAX_FRAME_MESSAGES;
+        if let Some(last_frame) =
+            self.frames.back_mut().filter(|last| is_mergeable && last.bytes.len() < FULL_FRAME_BYTES)
+        {
+            last_frame.bytes.extend_from_slice(&frame.bytes);
+            last_frame.transmissions.extend(frame.transmissions);
         } else {
             self.frames.push_back(frame);
             self.last_frame_message_count = message_count;
@@ -207,16 +227,19 @@ impl State {
 }
 
 /// Returns a frame with the first of `messages`, and their number.
-fn encode_frame<'a>(messages: &mut (impl Iterator<Item = &'a Message> + Clone)) -> (Vec<u8>, usize) {
+fn encode_frame(messages: &mut [(&Message, Option<Transmission>)]) -> (Frame, usize) {
     let (mut capacity, mut message_count) = (0, 0);
-    for message in messages.clone().take(MAX_FRAME_MESSAGES) {
+    for (message, _) in messages.iter().take(MAX_FRAME_MESSAGES) {
         (capacity, message_count) = (capacity + STATEMENT_BYTES + message.count_entry_bytes(), message_count + 1);
         if capacity >= FULL_FRAME_BYTES {
             break;
         }
     }
-    let mut frame = Vec::with_capacity(capacity);
-    messages.take(message_count).for_each(|message| encode_message(message, &mut frame));
+    let (mut frame, now) = (Frame { bytes: Vec::with_capacity(capacity), transmissions: Vec::new() }, Instant::now());
+    for (message, transmission) in &mut messages[..message_count] {
+        encode_message(message, &mut frame.bytes);
+        frame.transmissions.extend(transmission.take().map(|transmission| (transmission, now)));
+    }
     (frame, message_count)
 }
 
@@ -247,7 +270,10 @@ mod tests {
     fn long_list_is_divided_into_frames_in_order() {
         let (outbox, incarnations) = (Arc::new(Outbox::default()), Vec::from_iter(0..=MAX_FRAME_MESSAGES as u32));
         let messages = Vec::from_iter(incarnations.iter().copied().map(build_message));
-        assert_eq!(outbox.queue_messages(messages.iter(), true), QueueResult::NeedsFlush);
+        assert_eq!(
+            outbox.queue_messages(&mut Vec::from_iter(messages.iter().map(|message| (message, None))), true),
+            QueueResult::NeedsFlush
+        );
         outbox.flush();
         let frames: Vec<_> = outbox.stream_frames().take(2).collect().now_or_never().unwrap();
         assert_eq!(frames, Vec::from_iter(incarnations.chunks(MAX_FRAME_MESSAGES).map(build_frame)));
@@ -258,18 +284,18 @@ mod tests {
         let outbox = Arc::new(Outbox::default());
         let mut frames = outbox.clone().stream_frames();
         assert_eq!(
-            outbox.queue_messages([&build_message(1)].into_iter(), false),
+            outbox.queue_messages(&mut [(&build_message(1), None)], false),
             QueueResult::NeedsLazyFlush { flush_count: 0 }
         );
         assert_eq!(frames.next().now_or_never(), None);
 
-        assert_eq!(outbox.queue_messages([&build_message(2)].into_iter(), true), QueueResult::NeedsFlush);
-        assert_eq!(outbox.queue_messages([&build_message(3)].into_iter(), true), QueueResult::Queued);
+        assert_eq!(outbox.queue_messages(&mut [(&build_message(2), None)], true), QueueResult::NeedsFlush);
+        assert_eq!(outbox.queue_messages(&mut [(&build_message(3), None)], true), QueueResult::Queued);
         outbox.flush();
         assert_eq!(frames.next().now_or_never().unwrap().unwrap(), build_frame(&[1, 2, 3]));
         assert_eq!(frames.next().now_or_never(), None);
         assert_eq!(
-            outbox.queue_messages([&build_message(4)].into_iter(), false),
+            outbox.queue_messages(&mut [(&build_message(4), None)], false),
             QueueResult::NeedsLazyFlush { flush_count: 1 }
         );
     }
@@ -277,9 +303,9 @@ mod tests {
     #[test]
     fn separate_frame_takes_no_message() {
         let outbox = Arc::new(Outbox::default());
-        outbox.queue_messages([&build_message(1)].into_iter(), false);
+        outbox.queue_messages(&mut [(&build_message(1), None)], false);
         outbox.send_frame(vec![7]);
-        outbox.queue_messages([&build_message(2)].into_iter(), false);
+        outbox.queue_messages(&mut [(&build_message(2), None)], false);
         let frames: Vec<_> = outbox.stream_frames().take(3).collect().now_or_never().unwrap();
         assert_eq!(frames, [build_frame(&[1]), vec![7], build_frame(&[2])]);
     }
@@ -291,7 +317,7 @@ mod tests {
         let message_bytes = build_frame(&[1]).len();
         let accepted_count = (0..)
             .take_while(|_| {
-                outbox.queue_messages([&message].into_iter(), true) != QueueResult::Dropped { message_count: 1 }
+                outbox.queue_messages(&mut [(&message, None)], true) != QueueResult::Dropped { message_count: 1 }
             })
             .count();
         assert_eq!(accepted_count, MAX_QUEUED_BYTES.div_ceil(message_bytes));
@@ -299,6 +325,6 @@ mod tests {
         outbox.flush();
         let frame = outbox.clone().stream_frames().next().now_or_never().unwrap().unwrap();
         assert_eq!(frame.len(), MAX_FRAME_MESSAGES * message_bytes);
-        assert_eq!(outbox.queue_messages([&message].into_iter(), true), QueueResult::Queued);
+        assert_eq!(outbox.queue_messages(&mut [(&message, None)], true), QueueResult::Queued);
     }
 }

@@ -72,21 +72,25 @@ impl Dispatcher {
         self.lazy_flushes.front().map(|lazy| lazy.deadline).into_iter().chain(self.replies.get_deadline()).min()
     }
 
-    fn send_messages(&mut self, outputs: &[Output], now: Instant) {
+    fn send_messages(&mut self, outputs: &mut [Output], now: Instant) {
         let mut sends = Vec::with_capacity(outputs.len());
-        sends.extend(outputs.iter().filter_map(|output| match output {
-            Output::Send { peer, message, is_urgent } => Some((peer, message, *is_urgent)),
+        sends.extend(outputs.iter_mut().filter_map(|output| match output {
+            Output::Send { peer, message, is_urgent, transmission } => {
+                Some((&*peer, &*message, transmission, *is_urgent))
+            }
             _ => None,
         }));
         // The sort is stable, so each peer's messages keep their order.
         sends.sort_by_key(|(peer, ..)| *peer);
-        for group in sends.chunk_by(|left, right| left.0 == right.0) {
+        for group in sends.chunk_by_mut(|left, right| left.0 == right.0) {
             let is_urgent = group.iter().any(|(.., is_urgent)| *is_urgent);
             let Some(outbox) = self.session.peers.get_outbox(group[0].0) else {
                 self.session.counters.dropped_messages.add(group.len());
                 continue;
             };
-            match outbox.queue_messages(group.iter().map(|(_, message, _)| *message), is_urgent) {
+            let mut messages =
+                Vec::from_iter(group.iter_mut().map(|(_, message, transmission, _)| (*message, transmission.take())));
+            match outbox.queue_messages(&mut messages, is_urgent) {
                 QueueResult::Dropped { message_count } => {
                     self.session.counters.dropped_messages.add(message_count);
                     outbox.flush();

@@ -23,14 +23,15 @@ use crate::session::Session;
 pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Result<(), SessionError> {
     let node = &session.node;
     let config = node.config.to_shard_config(node.genesis.window);
-    let mut shard = Shard::new(config, session.identity.clone(), session.store.clone());
+    let send_windows = session.shards.send_windows.clone();
+    let mut shard = Shard::with_send_windows(config, session.identity.clone(), session.store.clone(), send_windows);
     let mut hook = node.create_hook.as_ref().map(|create_hook| create_hook(&session.identity));
     let mailbox = session.shards.get_mailbox(shard_index);
     let mut durable_sequence = session.store.subscribe_durable();
     let mut dispatcher = Dispatcher::new(session.clone());
     let mut pacer = Pacer::new(node.config.max_step_interval, node.config.threads);
     let mut delivery = Delivery::default();
-    let origin = Instant::now();
+    let origin = session.shards.clock_origin;
     let mut timer = pin!(sleep_until(origin));
     let mut is_timer_set = false;
     let mut is_position_claimed = false;

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bucketlog_proof::encode;
 use bucketlog_rpc::{LinkStream, TlsIdentity};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpSocket;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use crate::bucket::Bucket;
@@ -46,16 +46,25 @@ impl Throttle {
     }
 }
 
+/// With the default buffer, the proxy would acknowledge megabytes that its link has not carried.
+fn create_socket() -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(64 << 10).unwrap();
+    socket
+}
+
 /// Starts a cluster whose providers are behind proxies, with a bucket of one blob.
 async fn start_cluster() -> (Cluster, Bucket, Arc<Throttle>) {
     let (mut cluster, throttle) = (Cluster::new(), Arc::new(Throttle::default()));
     for config in &mut cluster.configs {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = create_socket();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let listener = socket.listen(64).unwrap();
         (config.advertised_address, config.audit_samples_per_second) = (listener.local_addr().unwrap().to_string(), 0);
         let (target, throttle) = (config.listen_address, throttle.clone());
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
-                let Ok(server) = TcpStream::connect(target).await else { continue };
+                let Ok(server) = create_socket().connect(target).await else { continue };
                 let (client, server) = (client.into_split(), server.into_split());
                 tokio::spawn(throttle.clone().relay_bytes(client.0, server.1));
                 tokio::spawn(throttle.clone().relay_bytes(server.0, client.1));
@@ -111,4 +120,18 @@ async fn link_stays_open_while_a_frame_arrives() {
     for _ in 0..9 {
         reader.read_frame().await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn proposal_is_not_repeated_while_a_slow_link_carries_it() {
+    let (mut cluster, bucket, throttle) = start_cluster().await;
+    cluster.stop_provider(2);
+    throttle.bytes_per_second.store(5 * BYTES_PER_SECOND, Ordering::Relaxed);
+    let client = cluster.connect_provider(0);
+    bucket.append_blob(&client, vec![2; 2 * BLOB_BYTES]).await;
+    // This round's messages follow every queued copy of the blob.
+    bucket.append_blob(&client, "last").await;
+    // The client's upload passes a proxy too. Then the blob can be forwarded, and both primaries can propose it.
+    let byte_count = throttle.byte_count.load(Ordering::Relaxed) - 2 * BLOB_BYTES;
+    assert!(byte_count < 7 * BLOB_BYTES, "the links have carried {byte_count} bytes");
 }

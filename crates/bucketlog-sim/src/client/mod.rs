@@ -86,6 +86,8 @@ pub struct Clients {
     /// The answers that a core found invalid.
     pub rejected_answer_count: u64,
     pub retry_count: u64,
+    /// The operations that ended without an outcome, and that the application started again.
+    pub restart_count: u64,
     devices: Vec<Device>,
     /// The index of each client's long-lived device.
     device_indexes: BTreeMap<usize, usize>,
@@ -192,6 +194,7 @@ impl Clients {
                 env.trace_event(|| format!("request {request_index} ends with error {:?}", result.as_ref().err()));
                 request.outcome = request.convert_result(result, env);
                 if request.outcome.is_none() {
+                    self.restart_count += 1;
                     return self.start_operation(request_index, Target::Primaries, env);
                 }
             }

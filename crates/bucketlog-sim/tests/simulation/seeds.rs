@@ -1,6 +1,6 @@
 //! The fixed subset of seeds that runs with the other tests.
 
-use bucketlog_sim::{Summary, run_collapse_seed, run_migration_seed, run_seed};
+use bucketlog_sim::{Summary, run_collapse_seed, run_migration_seed, run_seed, run_slow_link_seed};
 
 #[test]
 fn first_seeds_pass_and_cover_each_fault_class() {
@@ -42,6 +42,17 @@ fn first_collapse_seeds_pass_with_catch_up_disk_loss_and_migration() {
     }
     assert!(total.collapse_count > 300 && total.copied_run_count > 100 && total.expired_write_count > 50, "{total:?}");
     assert!(total.activated_epoch_count > 100, "{total:?}");
+    assert!(total.byzantine_run_count > 50 && total.disk_loss_run_count > 25, "{total:?}");
+}
+
+#[test]
+fn first_slow_link_seeds_pass() {
+    let mut total = Summary::default();
+    for seed in 0..200 {
+        println!("seed {seed}");
+        total += run_slow_link_seed(seed, seed % 2 == 1, false);
+    }
+    assert!(total.saved_write_count > 2000 && total.activated_epoch_count > 100, "{total:?}");
     assert!(total.byzantine_run_count > 50 && total.disk_loss_run_count > 25, "{total:?}");
 }
 

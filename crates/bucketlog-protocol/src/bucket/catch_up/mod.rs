@@ -105,7 +105,7 @@ impl Bucket {
     }
 
     pub(super) fn handle_request(
-        &self,
+        &mut self,
         context: &mut Context<impl Storage>,
         sender_index: usize,
         value: RoundValue,

@@ -1,0 +1,149 @@
+//! Rounds over links between primaries with limited bandwidth.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use bucketlog_proof::WindowConfig;
+use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
+use bucketlog_protocol::api::{AppendReply, Refusal};
+use bucketlog_protocol::{Input, Message, ShardConfig};
+use bucketlog_sim::Cluster;
+use bucketlog_sim::client::{Outcome, WriteOptions};
+use bucketlog_sim::packet::{Node, Packet};
+use bucketlog_sim::random::Random;
+use bucketlog_sim::topology::Topology;
+
+use crate::script::*;
+
+const MIB: usize = 1 << 20;
+
+fn start_cluster(bucket_count: usize, bytes_per_second: u64) -> Cluster {
+    let topology = Topology::new(3, &vec![[X, A, B]; bucket_count], WindowConfig::default());
+    let mut cluster = Cluster::start(topology, ShardConfig::default(), Random::from_seed(0));
+    limit_links(&mut cluster, bytes_per_second);
+    cluster
+}
+
+fn limit_links(cluster: &mut Cluster, bytes_per_second: u64) {
+    let links = [(X, A), (X, B), (A, X), (A, B), (B, X), (B, A)];
+    cluster.env.network.bytes_per_second.extend(links.map(|link| (link, bytes_per_second)));
+}
+
+/// Uploads `blob_count` blobs of 1 MiB to each bucket, and returns the seconds that this took.
+///
+/// Panics if a receipt's round outlasts its deadline, or if a proposal is sent twice on one link.
+fn run_uploads(cluster: &mut Cluster, blob_count: usize) -> u64 {
+    let (proposals, mut sent_values) = (Rc::new(RefCell::new(BTreeMap::new())), BTreeSet::new());
+    let refusal_count = Rc::new(Cell::new(0));
+    let refusal_counter = refusal_count.clone();
+    let acknowledged = proposals.clone();
+    cluster.env.network.filter = Some(Box::new(move |envelope| {
+        match &envelope.packet {
+            Packet::Peer(Message::Propose(message)) => {
+                let key = (envelope.sender, envelope.recipient, message.proposal.to_value().proposal);
+                assert!(sent_values.insert(key), "{envelope} is a duplicate");
+            }
+            Packet::AppendReply { reply: AppendReply::Acknowledged(receipt), .. } => {
+                acknowledged.borrow_mut().insert(receipt.proposal.to_value().proposal, receipt.proposal);
+            }
+            Packet::AppendReply { reply: AppendReply::Refused(Refusal::NoQuorum), .. } => {
+                refusal_counter.set(refusal_counter.get() + 1)
+            }
+            _ => {}
+        }
+        true
+    }));
+    let start_us = cluster.env.now_us;
+    for (client, layout) in cluster.env.topology.clone().buckets.iter().enumerate() {
+        for _ in 0..blob_count {
+            let entry = cluster.create_large_entry(layout.id, MIB);
+            cluster.start_write(entry, WriteOptions { client, ..WriteOptions::default() });
+        }
+    }
+    let is_finished = cluster.run_until(200 * SECOND_US, |cluster| {
+        let has_expired_entries = cluster.env.now_us >= start_us + 15 * SECOND_US;
+        assert!(refusal_count.get() == 0 || has_expired_entries, "a slow peer counts as silent");
+        for proposal in proposals.borrow().values() {
+            let is_saved = cluster.env.checker.get_history(&proposal.bucket).checkpoints.contains_key(&proposal.round);
+            let is_due = cluster.env.get_unix_ms(0) >= proposal.time_ms + RECEIPT_DEADLINE_MS;
+            assert!(is_saved || !is_due, "a receipt of {proposal:?} has lapsed");
+        }
+        cluster.clients.requests.iter().all(|request| matches!(request.outcome, Some(Outcome::Saved { .. })))
+    });
+    assert!(is_finished, "the uploads are not saved");
+    let duration_s = (cluster.env.now_us - start_us) / SECOND_US;
+    println!("the uploads took {duration_s} s");
+    duration_s
+}
+
+/// One copy takes 20 s.
+#[test]
+fn large_upload_uses_most_of_a_slow_link() {
+    let mut cluster = start_cluster(1, 625_000);
+    assert!(run_uploads(&mut cluster, 12) < 35);
+    assert_eq!(cluster.clients.restart_count, 0, "appends have timed out");
+}
+
+#[test]
+fn large_upload_needs_no_ledger() {
+    let mut cluster = start_cluster(1, 625_000);
+    cluster.ledger.is_available = false;
+    cluster.run_for(SECOND_US);
+    assert!(run_uploads(&mut cluster, 12) < 35);
+}
+
+/// One copy takes 50 s if one provider leads every bucket.
+#[test]
+fn uploads_of_many_buckets_lapse_no_receipt() {
+    assert!(run_uploads(&mut start_cluster(8, 2_000_000), 12) < 60);
+}
+
+#[test]
+fn sudden_loss_of_bandwidth_lapses_no_receipt() {
+    let mut cluster = start_cluster(1, 1 << 30);
+    run_uploads(&mut cluster, 24);
+    limit_links(&mut cluster, 250_000);
+    run_uploads(&mut cluster, 12);
+}
+
+#[test]
+fn blob_that_outlasts_the_receipt_deadline_is_saved_without_a_receipt() {
+    run_uploads(&mut start_cluster(1, 30_000), 1);
+}
+
+#[test]
+fn one_slow_peer_does_not_limit_uploads() {
+    let mut cluster = start_cluster(3, 1 << 30);
+    cluster.env.network.bytes_per_second.extend([(A, X), (B, X), (X, A), (X, B)].map(|link| (link, 100_000)));
+    assert!(run_uploads(&mut cluster, 12) < 5);
+}
+
+#[test]
+fn lost_proposal_is_repeated_whole_after_the_window_has_shrunk() {
+    let mut script = Script::start_honest();
+    let (bucket, proposer) = (script.bucket, script.env.topology.get_provider_id(A));
+    let propose_blobs = |script: &mut Script, blob_count| {
+        let entries = Vec::from_iter((0..blob_count).map(|_| script.create_large_entry(bucket, MIB)));
+        script.send_input(A, Input::Message { sender: proposer, message: Message::Forward { bucket, entries } });
+        script.run_for(SECOND_US);
+    };
+    let get_latest_proposal = |script: &mut Script| {
+        let mut proposals =
+            script.env.transcript.get_traffic(&bucket).candidates.iter().map(|candidate| candidate.proposal);
+        proposals.rfind(|proposal| proposal.proposer == proposer).expect("A has proposed")
+    };
+    propose_blobs(&mut script, 8);
+    script.drop_packets(|envelope| envelope.sender == Node::Provider(A));
+    propose_blobs(&mut script, 4);
+    let lost = get_latest_proposal(&mut script);
+    script.providers[A].is_paused = true;
+    script.save_entry_at(B);
+    // The growth of the windows expires.
+    script.run_for(30 * SECOND_US);
+    script.providers[A].is_paused = false;
+    script.drop_packets(|envelope| matches!(envelope.packet, Packet::Peer(Message::Forward { .. })));
+    script.run_for(5 * SECOND_US);
+    let repeated = get_latest_proposal(&mut script);
+    assert_eq!((lost.entry_count, repeated.entry_count, repeated.round), (4, 4, lost.round + 1));
+}
