@@ -230,12 +230,27 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | `read_synced_files` | Omits `.bucketlog-kept`. | **Narrower**: it cannot see stray files there |
 | Setups that empty a new ledger to change its genesis | Create `ledger.bootstrap`. | As strict |
 | `damage_entry` of the archive tests | Damages both copies of a blob. | As strict |
-| `create_buckets` of the tests of earlier imports | Writes an import's write ID. | Not yet |
+| `create_buckets` of the tests of earlier imports | Writes an import's write ID. | As strict for real imports; that function has no assertion. Its buckets no longer cover a first entry with an ordinary write ID. |
 | Market `check_totals` | A moved bucket reserves capacity only while its escrow pays for it. | **Weaker** at first: it took the expected reservations from the code that it checks |
 | `feed_has_no_gap_or_repeat_across_nodes` | Each stream starts with the last record received. The assertions are the same. | Not found weaker |
-| The script of `replacing-two-nodes-stops-ledger` | It restarted one of three running nodes, which the runbook no longer says. `two_nodes_move_to_new_addresses_*` replaces it. | Not yet |
-| `overload_lapses_no_receipt` | Passes `--overload`, because a timeout with a quorum is now a violation elsewhere. | Not yet |
-| `ledger_pruning` | Restarts the ledger after pruning, so that feeds are read from the pruned state. | Not yet |
-| `add_collapsed_run` | Timed out once. The stored log had one collapse entry, which fits a horizon between the blobs' times that leaves fewer than the 32 entries that a collapse needs. All 100 now have one time. | Not yet |
-| `demo_*` | Failed once on a machine whose process IDs wrap within seconds. A node now counts as running only if its command line names the test's directory. The reuse of an ID is inferred. | Not yet |
+| The script of `replacing-two-nodes-stops-ledger` | It restarted one of three running nodes, which the runbook no longer says. `two_nodes_move_to_new_addresses_*` replaces it. | As strict for the new procedure, and it also requires both moved nodes to catch up. **Narrower** in its faults: it restarts none of the three running nodes, which still stops the ledger. |
+| `overload_lapses_no_receipt` | Passes `--overload`, because a timeout with a quorum is now a violation elsewhere. | As strict. The option disables only the check that the same commit added. |
+| `ledger_pruning` | Restarts the ledger after pruning, so that feeds are read from the pruned state. | Stricter for pruned feeds, with the same assertions. Nodes that prune and keep running are no longer read. |
+| `add_collapsed_run` | Timed out once. The stored log had one collapse entry, which fits a horizon between the blobs' times that leaves fewer than the 32 entries that a collapse needs. All 100 now have one time. | The same assertions and timeout. **Narrower** workload, changed after a failure: no horizon falls inside the run, which used to happen by chance. |
+| `demo_*` | Failed once on a machine whose process IDs wrap within seconds. A node now counts as running only if its command line names the test's directory. The reuse of an ID is inferred. | As strict. A new assertion shows that the predicate recognizes a running node. |
 | `bucket_that_an_import_replaced_without_a_majority_*` | Failed once under load with a timeout instead of a refusal, which is what a primary gives that admits the append before its feed has the fence. It now waits for the feeds, and passes `--roll-back`. The simulator's `fence` tests cover that window. | **Narrower** |
+| Market `check_totals`, later changes | Open migrations reserve nothing. `check_joining_reservations` is replaced by two checks: only primaries reserve, and no activation oversells. | Exact for paid buckets, first epochs and joining providers. Still **weaker** than at `d96856e` for an unpaid bucket in a later epoch, where it accepts either answer of `list_reserving_providers`. |
+| `joining_provider_reserves_for_twice_*` | Expects 0 before the activation. | As exact, for the new rule. It pins one case of the gap above. |
+| `interrupted_audit_resumes_*` | Accepts an inconclusive result that names a recovery. | Samples, cost and the absence of evidence are as exact. **Weaker**: it checks no exit code, even if `inconclusive` is empty. |
+| `recovery_from_a_disk_loss_ends_*` | Its hook also drops `Forward`, so that the bucket lags even if this provider leads. | As strict. The test's body is unchanged. |
+| `audit_of_a_killed_primary_*` | The two running primaries no longer pass. | Follows the new rule, and still requires exactly one evidence file. **Weaker**: it asserts only that `passed` is false, so it accepts any `reason`, also a failed read. |
+| `file_that_is_linked_before_a_kill_*` | No longer an expected failure. It covers replacements and both devices. | Stricter, apart from the next row. |
+| File simulation: `wait_for_clock_tick` | The user waits 20 ms after an interrupted link. | **Narrower**: a deletion within one tick of the kernel's clock, which change times cannot show, is never tried. |
+| File simulation: power loss | Keeps hard links and change times. | As strict. The old model changed both, which a power loss does not. |
+| File simulation: `Deleted` after a rollback (seed 7817) | The user removes the local file. | **Weaker**, changed after a failure. `has_rolled_back` is never reset and covers every path, so it also excuses files that have a base again. The oracle is not told of the removal, so it still detects a lost text. |
+| File simulation: a directory with such a path (seed 16802) | `sync` returns its report in place of the error. | **Weaker**, changed after a failure. It discards any `FileError::Io` on any ancestor of that path, also without a rollback. |
+| File simulation: `record_rollback` (seed 22136) | Also covers paths that no directory has. | **Weaker**, changed after a failure. It adds a concurrent removal for every path ever changed, not only those that the archive removed, so `is_valid_merge` accepts more for a path that is created again. The check of texts is unchanged. |
+| `known-equivocator-and-disk-loss-halt.py` | Loads through the CLI, and salvages each halted bucket. | The same faults, and a new check of saved writes. It is less sensitive (3 to 5 halted buckets in place of 8, by its author's runs), and is now marked as a race. |
+| The proxy of `slow_copies.rs` | Receive buffers of 64 KiB | As strict. No assertion or rate changed. |
+| The two scripts of missing volumes | One is renamed to `unrecorded-volumes-halt.py`, and the other deleted. | The first is unchanged. **Narrower**: an epoch that begins on unrecorded volumes still halts, and has no expected failure any more. |
+| Store `verify_ranges` | Split off `verify_entries`. | As strict. Every assertion remains. |
