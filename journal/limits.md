@@ -33,11 +33,11 @@ A model wrote the arguments from the documents, the bug reports and parts of the
 ## 4. Conditions for evidence of a lapsed receipt
 
 - **Fixed:** a writer [without credits](bugs/known-no-credits-no-evidence.md) needs no deposit. [The ledger's clock](bugs/clock-correction-drops-receipt.md), not the device's,
-  decides whether a receipt is too old. Providers [no longer post-date](bugs/slewed-clock-post-dates-receipts.md) receipts, and
+  decides whether a stored receipt is too old. Providers [no longer post-date](bugs/slewed-clock-post-dates-receipts.md) receipts, and
   [an import](bugs/import-hides-lapsed-receipts.md) hides none.
 - **Inherent:** signatures cannot show that no checkpoint exists. That takes a trusted witness of the deadline and time for the accused to answer, so the
   verdict needs the ledger and follows the 30 s. During an outage an honest provider cannot anchor either.
-- **Not built:** a window longer than 24 hours, which costs retained proofs; disputes of receipts that are over 12 hours old on arrival; and watching more
+- **Not built:** a window longer than 24 hours, which costs retained proofs; disputes of receipts that are over 12 hours old on arrival, by the device's clock; and watching more
   than 131,072 receipts from disk. The clock bug's report also names one late save that stays undetected.
 
 ## 5. Receipts that end without evidence
