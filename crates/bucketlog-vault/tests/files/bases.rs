@@ -37,7 +37,7 @@ impl Device {
         files
     }
 
-    fn write_at(&self, name: &str, text: &str, time_s: u64) {
+    pub fn write_at(&self, name: &str, text: &str, time_s: u64) {
         self.write_local(name, text);
         File::open(self.get_path(name)).unwrap().set_modified(UNIX_EPOCH + Duration::from_secs(time_s)).unwrap();
     }

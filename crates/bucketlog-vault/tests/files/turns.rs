@@ -3,6 +3,8 @@
 //! Unlike the concurrent simulation, it needs no unique contents. Its users undo edits and restore old copies, and
 //! its providers save failed appends at any later time. See `docs/testing.md`.
 
+mod scenarios;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
@@ -48,7 +50,7 @@ impl World {
             devices.push(bucket.open_device_with(&bucket.phrase, home).await);
             devices[index].write_local(&format!("{INNER_ROOT}/ignored.log"), index.to_string());
         }
-        devices.iter().for_each(|device| device.write_local(&format!("{INNER_ROOT}/.bucketlogignore"), "*.log"));
+        devices.iter().for_each(|device| write_rules(device, "*.log"));
         let (expected, interrupted_logs, queue_backups) = Default::default();
         let (has_single_editor, trace) = (random.random(), vec![format!("seed {seed}")]);
         let mut world =
@@ -180,7 +182,11 @@ impl World {
 
     async fn delete_file(&mut self, index: usize) {
         let Some(name) = self.expected.keys().choose(&mut self.random).cloned() else { return };
-        self.expected.remove(&name);
+        self.delete_path(index, &name).await;
+    }
+
+    async fn delete_path(&mut self, index: usize, name: &str) {
+        self.expected.remove(name);
         loop {
             let has_fault = self.inject_fault(index);
             self.trace.push(format!("{index}: rm {name}"));
@@ -242,8 +248,8 @@ impl World {
     async fn download_changes(&mut self, index: usize) {
         self.trace.push(format!("{index}: download"));
         let entry_count = self.bucket.entries.lock().len();
-        self.devices[index].sync_path(OUTER_ROOT).await;
-        assert_eq!(self.bucket.entries.lock().len(), entry_count, "a device without edits has appended");
+        let report = self.devices[index].sync_path(OUTER_ROOT).await;
+        assert_eq!(self.bucket.entries.lock().len(), entry_count, "a device without edits has appended: {report:?}");
         assert_eq!(self.read_local_files(index), self.expected, "a synchronized directory differs");
     }
 
@@ -284,6 +290,11 @@ impl Drop for World {
     }
 }
 
+/// The file gets an old time, so that no pass waits for the end of its save.
+fn write_rules(device: &Device, rules: &str) {
+    device.write_at(&format!("{INNER_ROOT}/.bucketlogignore"), rules, 1000);
+}
+
 fn get_setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }
@@ -295,6 +306,19 @@ async fn bucket_equals_the_model_after_every_event() {
         let mut world = World::create(seed).await;
         for _ in 0..40 {
             world.run_event().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn bucket_equals_the_model_after_every_scenario() {
+    let first_seed = get_setting("SYNC_FIRST_SEED", 0);
+    for seed in first_seed..first_seed + get_setting("SYNC_SEED_COUNT", 20) {
+        let mut world = World::create(seed).await;
+        world.has_single_editor = false;
+        for _ in 0..15 {
+            world.run_event().await;
+            world.run_scenario().await;
         }
     }
 }

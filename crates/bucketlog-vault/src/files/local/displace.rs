@@ -130,6 +130,12 @@ impl Displacer {
             let is_installed = !is_staged || was_linked(&staged_path) || was_linked(&displaced_path);
             let has_parent = open_parent(&path).is_ok();
             match content_id {
+                // The user has edited it under its other name, and may have renamed or deleted that.
+                Some(id) if id != expected_id && was_linked(&displaced_path) => {
+                    if displaced_path.symlink_metadata()?.nlink() == 1 {
+                        self.keep_file(&displaced_path, root, &path)?;
+                    }
+                }
                 Some(id) if id != expected_id && has_parent => {
                     self.return_file(&displaced_path, &path)?;
                 }

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
+
 use super::Command;
 use super::bases::{find_content_version, find_upload, has_content};
 use super::synced::{Base, Intent, PathState, SyncedTree, Update};
 use crate::files::catalog::{Catalog, ContentId, VersionSummary};
-use crate::files::local::LocalTree;
+use crate::files::local::{LocalTree, is_same_time};
 use crate::files::{SkipReason, Timestamp, VaultPath};
 
 /// Handles the directories that are on another file system than their bases describe.
@@ -146,6 +148,7 @@ pub(super) fn mark_missing_paths<'a>(
     }
     let (mut changed_paths, mut sources) = (BTreeSet::new(), BTreeMap::new());
     let moved_ids: BTreeSet<ContentId> = different_bases.iter().map(|(_, base)| base.content_id).collect();
+    let moved_times = different_bases.iter().map(|(_, base)| (base.content_id, base.local_modified)).into_group_map();
     for (path, base) in different_bases {
         let list_ancestors = || path.list_ancestors().skip(1).filter_map(|path| local.items.get_key_value(&path));
         // A removal sets the time of a directory, so an older copy, such as a backup, never had the contents.
@@ -170,13 +173,20 @@ pub(super) fn mark_missing_paths<'a>(
         let is_inherited = equal_paths.contains(path);
         let is_new = latest_time.is_some_and(|time| item.node.modified >= time)
             && local.items.range(path.get_descendant_range()).next().is_none();
+        // A rename keeps the source's time, so a file with only the time of its own old version is that version.
+        let has_time = |time: Timestamp| is_same_time(time, item.node.modified);
+        let is_old_version = || {
+            let mut nodes = remote.list_summaries(path).into_iter().filter_map(|summary| summary.node);
+            nodes.any(|node| node.content_id == content_id && has_time(node.modified))
+                && !moved_times[&content_id].iter().copied().any(has_time)
+        };
         match sources.get(&content_id) {
             _ if has_remote_content(remote, path, content_id) => {}
             // All directories have equal contents, so one that is new or has replaced a file is no old version.
             _ if item.node.is_directory() && !is_inherited && (is_new || changed_paths.contains(path)) => {
                 synced.set_base(path, None)
             }
-            Some(&source) if !item.node.is_directory() => {
+            Some(&source) if !item.node.is_directory() && !is_old_version() => {
                 synced.set_intent(path, Some(Intent::ConfirmRename { source: source.clone(), is_inherited }));
             }
             _ => {}

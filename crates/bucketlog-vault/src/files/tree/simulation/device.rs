@@ -2,14 +2,19 @@
 
 use std::cell::Cell;
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
 use super::history::PassStart;
 use super::machine::Machine;
 use super::oracle::{Listing, list_tree};
+use super::power::walk_directory;
 use super::process::{DIRECTORY_NAME, Process};
 use super::user::MOUNT_NAME;
+use crate::files::VaultPath;
+use crate::files::frames::parse_frame;
+use crate::files::local::Replacement;
 
 const UNMOUNTED_DISK_NAME: &str = "unmounted";
 
@@ -54,6 +59,26 @@ impl Device {
 
     pub fn list_directory(&self) -> Listing {
         list_tree(&self.get_directory())
+    }
+
+    /// Like [`Self::list_directory`], with the files that an interrupted pass has displaced and the next one returns.
+    pub fn list_recovered_directory(&self) -> Listing {
+        let (root, mut listing) = (self.get_directory(), self.list_directory());
+        for (manifest_path, _) in walk_directory(&root).iter().filter(|(path, _)| path.ends_with("replacements")) {
+            let replacements: Option<Vec<Replacement>> =
+                parse_frame(&fs::read(manifest_path).unwrap()).map(|frame| frame.0);
+            let to_local = |path: VaultPath| manifest_path.ancestors().nth(2).unwrap().join(path.to_string());
+            for Replacement { staged_path, path, .. } in replacements.unwrap_or_default() {
+                let (staged_path, path) = (to_local(staged_path), to_local(path));
+                let displaced_path = staged_path.with_extension("old");
+                let Some(metadata) = displaced_path.metadata().ok().filter(|_| staged_path.exists()) else { continue };
+                if path.parent().unwrap().is_dir() {
+                    let item = (Some(fs::read_to_string(displaced_path).unwrap()), metadata.mode() & 0o777);
+                    listing.entry(path.strip_prefix(&root).unwrap().to_str().unwrap().into()).or_insert(item);
+                }
+            }
+        }
+        listing
     }
 
     pub fn has_unsynced_edit(&self) -> bool {

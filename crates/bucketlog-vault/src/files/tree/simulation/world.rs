@@ -444,7 +444,7 @@ impl World {
                 device.flush_disks();
                 device.edit_count.update(|count| count + 1);
             }
-            let listings: Vec<Listing> = self.devices.iter().map(Device::list_directory).collect();
+            let listings: Vec<Listing> = self.devices.iter().map(Device::list_recovered_directory).collect();
             let remote_listing = self.list_remote_tree()?;
             self.users.borrow_mut().history.record_rollback(remote_listing, listings);
         }

@@ -226,6 +226,17 @@ fn file_that_is_linked_before_a_kill_stays_deleted() {
 }
 
 #[test]
+fn file_that_is_linked_before_a_kill_gets_no_second_name_after_an_edit() {
+    kill_linking_pass(|devices| {
+        if devices.list_texts(1, "") == ["new"] {
+            devices.write_file(1, "directory/note", "edited");
+            devices.run_passes(&[1]);
+            assert_eq!(devices.list_texts(1, ""), ["edited"]);
+        }
+    });
+}
+
+#[test]
 fn recursive_change_after_a_kill_removes_no_staged_file() {
     for script in ["chmod -R u+r .", "find . -type f | sort -r | xargs -rn1 touch", "cp -al . ../backup"] {
         kill_linking_pass(|devices| {
