@@ -25,6 +25,7 @@ pub use self::layout::{ClusterOptions, MAX_PROVIDERS, NETWORK_FILE_NAME, Node};
 use self::layout::{MANIFEST_FILE_NAME, create_layout, load_nodes};
 use crate::files::load_genesis;
 pub use crate::node::Role;
+use crate::node::create_bootstrap_file;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 /// The time between SIGTERM and SIGKILL.
@@ -60,7 +61,12 @@ impl Cluster {
         if !directory.join(MANIFEST_FILE_NAME).exists() {
             create_layout(directory, options).context("cannot create the cluster")?;
         }
-        Self::open(directory)
+        let cluster = Self::open(directory)?;
+        // The user has reset the cluster, and no node has data of the previous ledger.
+        if cluster.nodes.iter().all(|node| node.data_directory().symlink_metadata().is_err()) {
+            cluster.get_nodes(Role::Ledger).try_for_each(|node| create_bootstrap_file(&node.config_file()))?;
+        }
+        Ok(cluster)
     }
 
     pub fn set_launcher(&mut self, launcher: Launcher) {

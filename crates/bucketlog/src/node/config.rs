@@ -101,8 +101,13 @@ pub fn write_node_config(
     let text = format!("# Relative paths are resolved against this file's directory.\n{lines}");
     create_file(config_file, text.as_bytes(), PUBLIC_MODE)
         .with_context(|| format!("cannot create {}", config_file.display()))?;
+    if is_ledger_node { create_bootstrap_file(config_file) } else { Ok(()) }
+}
+
+/// Lets the ledger node with `config_file` start a new ledger.
+pub fn create_bootstrap_file(config_file: &Path) -> Result<()> {
     let path = get_bootstrap_file(config_file);
-    if is_ledger_node && !path.exists() {
+    if !path.exists() {
         let text = b"This node may start a new ledger. It deletes this file when it first joins one.\n";
         create_file(&path, text, PUBLIC_MODE).with_context(|| format!("cannot create {}", path.display()))?;
     }

@@ -11,7 +11,7 @@ use bucketlog_ledger::LedgerConfig;
 use bucketlog_proof::{DirectVerifier, Genesis, SignatureVerifier, SigningKey};
 use bucketlog_provider::ProviderConfig;
 
-pub use self::config::{KEY_FILE_NAME, NodeSetup, ProviderIdentity, Role, write_node_config};
+pub use self::config::{KEY_FILE_NAME, NodeSetup, ProviderIdentity, Role, create_bootstrap_file, write_node_config};
 pub(crate) use self::process::PARENT_PID_VARIABLE;
 pub use self::process::raise_open_file_limit;
 use self::process::{build_runtime, prepare_process};

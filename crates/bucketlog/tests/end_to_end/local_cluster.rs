@@ -140,3 +140,18 @@ fn is_running(user: &User, pid: &u32) -> bool {
     let command_line = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
     command_line.contains(user.home.path().to_str().unwrap())
 }
+
+#[test]
+fn cluster_may_start_a_new_ledger_only_if_every_data_directory_is_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_cluster = || Cluster::open_or_create(directory.path(), &ClusterOptions::default()).unwrap();
+    let cluster = open_cluster();
+    let bootstrap_file = cluster.nodes()[0].config_file().with_extension("bootstrap");
+    fs::remove_file(&bootstrap_file).unwrap();
+    for node in cluster.nodes() {
+        assert!(!bootstrap_file.exists(), "{} still has data", node.name);
+        fs::remove_dir(node.data_directory()).unwrap();
+        open_cluster();
+    }
+    assert!(bootstrap_file.exists());
+}

@@ -80,7 +80,7 @@ fn seeds_that_once_failed_pass() {
     for seed in [45991, 79817, 85829, 99604, 99678] {
         assert_eq!(run_seed(seed, false).0, Ok(()), "seed {seed}");
     }
-    for seed in [7817, 16802, 22136, 30365, 37700, 69109, 70895] {
+    for seed in [7817, 16802, 22136, 30365, 37700, 69109, 70895, 89208] {
         assert_eq!(run_seed(seed, true).0, Ok(()), "seed {seed}");
     }
 }
