@@ -53,7 +53,6 @@ def restart_behind_proxies(directory):
         shutil.rmtree(directory / "nodes" / node["name"] / "data")
         path = directory / "nodes" / node["name"] / "provider.toml"
         if not path.exists():
-            path.with_name("ledger.bootstrap").touch()
             continue
         listener, port = socket.create_server(("127.0.0.1", 0)), int(node["address"].split(":")[1])
         setting = f'advertised_address = "127.0.0.1:{listener.getsockname()[1]}"'

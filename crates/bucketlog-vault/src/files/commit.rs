@@ -253,7 +253,10 @@ impl Change {
     ) -> Option<Operation> {
         Some(match self {
             Self::Write { path, base, node } => {
-                let locate = |hash| uploaded.get(hash).copied().or_else(|| catalog.chunks.get_reusable_location(hash));
+                let is_open = |location: &ChunkLocation| !catalog.chunks.closed.contains(&location.pack);
+                let locate = |hash| {
+                    uploaded.get(hash).copied().filter(is_open).or_else(|| catalog.chunks.get_reusable_location(hash))
+                };
                 let locations = node.chunks().iter().map(locate).collect::<Option<_>>()?;
                 Operation::Write { path, base, node, locations, edit }
             }

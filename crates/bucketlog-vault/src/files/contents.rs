@@ -8,10 +8,11 @@ use bucketlog_proof::Digest;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio_util::io::InspectWriter;
 
 use super::commit::{Change, CommitOptions};
 use super::envelope::{PACK_BYTES, compress_bytes};
-use super::error::{FileError, IoContext, Result, retry_after_collection};
+use super::error::{FileError, IoContext, MAX_ATTEMPTS, Result, retry_after_collection};
 use super::packs::{ClaimedChunks, PackBuilder, Upload, add_pack_overhead, fetch_free_bytes};
 use super::record::{Operation, hash_chunk};
 use super::vault::Shared;
@@ -79,8 +80,8 @@ impl Vault {
 
     /// Like [`Self::read_file`], and also returns the version, which is the base of an edit.
     pub async fn read_versioned_file(&self, path: &VaultPath, version: Option<u64>) -> Result<(Vec<u8>, FileVersion)> {
-        let (item, mut contents) = (self.find_file(path, version).await?, Vec::new());
-        self.copy_contents(&item, &mut contents).await?;
+        let mut contents = Vec::new();
+        let item = self.copy_file(path, version, &mut contents).await?;
         Ok((contents, FileVersion::from(&item)))
     }
 
@@ -91,7 +92,27 @@ impl Vault {
         version: Option<u64>,
         output: &mut (impl AsyncWrite + Unpin),
     ) -> Result<()> {
-        self.copy_contents(&self.find_file(path, version).await?, output).await
+        self.copy_file(path, version, output).await.map(drop)
+    }
+
+    /// Starts again if the current version is replaced and collected before `output` has any of it.
+    async fn copy_file(
+        &self,
+        path: &VaultPath,
+        version: Option<u64>,
+        output: &mut (impl AsyncWrite + Unpin),
+    ) -> Result<Item> {
+        for _ in 0..MAX_ATTEMPTS {
+            let (item, mut has_output) = (self.find_file(path, version).await?, false);
+            let result = self.copy_contents(&item, &mut InspectWriter::new(&mut *output, |_| has_output = true)).await;
+            let last_number = self.0.state.read().catalog.get_versions(path).last().map(|last| last.number);
+            match result {
+                Err(FileError::ContentDeleted { .. })
+                    if version.is_none() && !has_output && last_number != Some(item.version) => {}
+                result => return result.map(|()| item),
+            }
+        }
+        Err(FileError::ConcurrentCollection)
     }
 
     /// Reads a file of one chunk through the cache, and a larger one from the log.

@@ -6,7 +6,7 @@ use bucketlog_vault_core::envelope::{BodyKind, MAX_RECORD_BYTES, decompress_byte
 use bucketlog_vault_core::keyring::Keyring;
 
 use crate::documents::read_texts;
-use crate::support::{Device, TestBucket, generate_bytes, parse_path};
+use crate::support::{Control, Device, TestBucket, generate_bytes, parse_path};
 
 /// Counts the records from `start` on that release d96856e decodes, and that contain `text`.
 fn count_decoded_records(bucket: &TestBucket, start: usize, text: &str) -> usize {
@@ -90,18 +90,21 @@ async fn record_that_expires_behind_other_writes_is_repeated() {
 
 #[tokio::test]
 async fn put_sends_no_record_with_a_pack_that_was_closed_during_its_upload() {
-    let (bucket, contents) = (TestBucket::new(), generate_bytes(100_000));
+    let bucket = TestBucket::new();
     let (writer, collector) = (bucket.open_device().await, bucket.open_device().await);
-    collector.vault.write_file(&parse_path("old"), contents.clone(), None).await.unwrap();
-    writer.write_local("tree/reused", contents);
-    writer.write_local("tree/new", generate_bytes(100_000));
-    writer.log.pause_after(0);
-    let delete_file = async {
+    collector.vault.write_file(&parse_path("old"), "text", None).await.unwrap();
+    writer.write_local("tree/new", generate_bytes(1_500_000));
+    writer.log.pause_after(1);
+    let delete_pack = async {
         writer.log.wait_until_paused().await;
-        collector.vault.delete_tree(&parse_path("old")).await.unwrap();
+        collector
+            .vault
+            .collect_garbage(&GarbageOptions { includes_unfinished: true, ..Default::default() })
+            .await
+            .unwrap();
         writer.log.resume();
     };
-    tokio::join!(writer.put_path("tree"), delete_file);
+    tokio::join!(writer.put_path("tree"), delete_pack);
     assert_eq!(count_decoded_records(&bucket, 0, "tree/new"), 1);
 }
 
@@ -113,4 +116,18 @@ async fn record_with_many_changes_has_no_inline_chunk() {
     device.run_script("mkdir -p sync/{1..100}");
     store_note(&device, "sync", "the only copy").await.unwrap();
     assert_eq!(count_decoded_records(&bucket, 0, "the only copy"), 0);
+}
+
+#[tokio::test]
+async fn late_record_that_has_not_expired_is_rejected() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    store_note(&device, "sync", "first").await.unwrap();
+    device.log.fail_after(0);
+    store_note(&device, "sync", "interrupted").await.unwrap_err();
+    let quota_bytes = Some(bucket.count_stored_bytes() + 5000);
+    device.log.control.send_replace(Control { quota_bytes, reports_quota: true, ..Control::default() });
+    store_note(&device, "sync", "confirmed").await.unwrap();
+    device.log.save_failed_blobs();
+    assert_eq!(read_texts(&bucket).await, ["confirmed"]);
 }

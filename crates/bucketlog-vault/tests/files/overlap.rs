@@ -2,6 +2,8 @@
 
 use std::fs::{self, File};
 
+use bucketlog_vault::files::GarbageOptions;
+
 use crate::queue::open_process;
 use crate::support::{Device, TestBucket, generate_bytes, parse_path};
 
@@ -63,4 +65,17 @@ async fn long_put_does_not_revert_a_later_put_of_one_file() {
     tokio::join!(process.vault.put_tree(&local, &remote), put_file).0.unwrap();
     assert_eq!(device.read_remote("notes/plan").await, b"second");
     assert_eq!(device.list_remote().await, ["notes", "notes/plan", "notes/video"]);
+}
+
+#[tokio::test]
+async fn read_of_the_current_version_follows_a_replacement_and_a_collection() {
+    let (bucket, path) = (TestBucket::new(), parse_path("plan"));
+    let (reader, writer) = (bucket.open_device().await, bucket.open_device().await);
+    let base = writer.vault.write_file(&path, generate_bytes(100_000), None).await.unwrap().version;
+    reader.vault.refresh().await.unwrap();
+    let replace_file = async {
+        writer.vault.write_file(&path, "new", Some(base)).await.unwrap();
+        writer.vault.collect_garbage(&GarbageOptions { keep_count: Some(0), ..Default::default() }).await.unwrap();
+    };
+    overlap_commands(&reader, replace_file, async { assert_eq!(reader.read_remote("plan").await, b"new") }).await;
 }

@@ -210,6 +210,12 @@ impl World {
                 let quota_bytes = self.bucket.count_stored_bytes() + self.random.random_range(0..1000);
                 log.control.send_modify(|control| control.quota_bytes = Some(quota_bytes));
             }
+            // The command fits, but no padding does, so only the edit table rejects a late record.
+            3 => {
+                let quota_bytes = Some(self.bucket.count_stored_bytes() + 200_000);
+                log.control.send_modify(|control| (control.quota_bytes, control.reports_quota) = (quota_bytes, true));
+                return false;
+            }
             _ => return false,
         }
         self.trace.push(format!("{index}: {}", if kind == 2 { "fill the bucket" } else { "disconnect" }));

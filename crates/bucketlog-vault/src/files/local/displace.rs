@@ -132,7 +132,8 @@ impl Displacer {
             match content_id {
                 // The user has edited it under its other name, and may have renamed or deleted that.
                 Some(id) if id != expected_id && was_linked(&displaced_path) => {
-                    if displaced_path.symlink_metadata()?.nlink() == 1 {
+                    let has_other_name = displaced_path.symlink_metadata()?.nlink() > 1;
+                    if !has_other_name {
                         self.keep_file(&displaced_path, root, &path)?;
                     }
                 }

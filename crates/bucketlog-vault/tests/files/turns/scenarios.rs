@@ -14,7 +14,7 @@ use crate::support::{TestBucket, parse_path};
 impl World {
     pub async fn run_scenario(&mut self) {
         let (index, name) = (self.random.random_range(0..DEVICE_COUNT), *NAMES.choose(&mut self.random).unwrap());
-        let (other, kind) = ((index + 1) % DEVICE_COUNT, self.random.random_range(0..9));
+        let (other, kind) = ((index + 1) % DEVICE_COUNT, self.random.random_range(0..13));
         self.trace.push(format!("{index}: scenario {kind} with {name}"));
         match kind {
             0 => self.restore_over_edit(index, name).await,
@@ -25,6 +25,10 @@ impl World {
             5 => self.change_rules(index, other).await,
             6 => self.import_old_archive(index).await,
             7 => self.repeat_unseen_edit(index, other, name).await,
+            8 => self.add_deleted_file(index).await,
+            9 => self.store_subdirectory(index).await,
+            10 => self.store_during_deletion(index, other).await,
+            11 => self.remove_interrupted_document(index).await,
             _ => self.delete_unique_file(index).await,
         }
         assert_eq!(self.read_remote_files(index).await, self.expected, "the bucket differs");
@@ -97,13 +101,16 @@ impl World {
     }
 
     async fn store_in_second_bucket(&mut self, index: usize, other: usize, name: &str) {
-        self.download_changes(index).await;
+        self.store_text(index, "deleted", "text").await;
         self.store_edit(other, name).await;
+        self.devices[index].run_script(&format!("rm {INNER_ROOT}/deleted"));
+        self.expected.remove("deleted");
         let bucket_index = u32::MAX - self.trace.len() as u32;
         let bucket = TestBucket { entries: Default::default(), bucket_index, ..self.bucket.copy_bucket() };
         let device = bucket.reopen_device(self.devices.remove(index)).await;
         device.put_path(OUTER_ROOT).await;
         self.devices.insert(index, self.bucket.reopen_device(device).await);
+        self.devices[index].sync_path(OUTER_ROOT).await;
     }
 
     async fn change_rules(&mut self, index: usize, other: usize) {
@@ -156,9 +163,60 @@ impl World {
         }
     }
 
+    async fn add_deleted_file(&mut self, index: usize) {
+        self.download_changes(index).await;
+        let (device, path) = (&self.devices[index], format!("{INNER_ROOT}/added"));
+        device.write_local("added", "text");
+        device.put_path_as("added", &path).await;
+        device.vault.remove_tree(&parse_path(&path)).await.unwrap();
+        device.run_script(&format!("mv added {path}"));
+        assert_eq!(device.sync_path(OUTER_ROOT).await.removed_locally, [], "sync has removed an added file");
+        device.run_script(&format!("rm {path}"));
+    }
+
+    async fn store_subdirectory(&mut self, index: usize) {
+        self.store_edit(index, "directory/a").await;
+        let (device, path) = (&self.devices[index], format!("{INNER_ROOT}/directory"));
+        device.write_local(&format!("{path}/nested.log"), "secret");
+        device.put_path(&path).await;
+        device.run_script(&format!("rm {path}/nested.log"));
+    }
+
+    async fn store_during_deletion(&mut self, index: usize, other: usize) {
+        let (writer, collector, tree) = (&self.devices[index], &self.devices[other], parse_path("tree"));
+        let contents = format!("reused {}", self.trace.len());
+        collector.vault.write_file(&parse_path("old"), contents.clone(), None).await.unwrap();
+        writer.write_local("tree/reused", contents);
+        writer.log.pause_after(0);
+        let delete_file = async {
+            writer.log.wait_until_paused().await;
+            collector.vault.delete_tree(&parse_path("old")).await.unwrap();
+            writer.log.resume();
+        };
+        tokio::join!(writer.put_path("tree"), delete_file);
+        let items = writer.vault.list_tree(&tree, None).await.unwrap();
+        assert_eq!(items[0].version, items[1].version, "put has become visible in parts");
+        writer.vault.remove_tree(&tree).await.unwrap();
+    }
+
+    async fn remove_interrupted_document(&mut self, index: usize) {
+        let device = &self.devices[index];
+        let mut document = device.vault.create_document(&parse_path(&format!("{INNER_ROOT}/draft")));
+        document.queue_contents("text").await.unwrap();
+        device.log.fail_after(0);
+        let result = self.flush_queue(index).await;
+        document.queue_removal().await.unwrap();
+        self.finish_attempt(index, true, result).await;
+        self.flush_queue(index).await.unwrap();
+        self.save_late_blobs();
+    }
+
     async fn delete_unique_file(&mut self, index: usize) {
         const TEXT: &str = "unique contents";
         self.store_text(index, "unique", TEXT).await;
+        self.devices[index].log.fail_after(self.random.random_range(0..10));
+        self.devices[index].vault.delete_tree(&parse_path(&format!("{INNER_ROOT}/unique"))).await.ok();
+        self.finish_attempt(index, true, Ok(())).await;
         self.delete_path(index, "unique").await;
         let mut keyring = Keyring::new(&Keys::derive(&self.bucket.phrase), &self.bucket.get_access());
         for entry in self.bucket.entries.lock().iter() {

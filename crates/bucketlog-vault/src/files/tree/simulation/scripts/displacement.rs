@@ -238,9 +238,11 @@ fn file_that_is_linked_before_a_kill_gets_no_second_name_after_an_edit() {
 
 #[test]
 fn recursive_change_after_a_kill_removes_no_staged_file() {
-    for script in ["chmod -R u+r .", "find . -type f | sort -r | xargs -rn1 touch", "cp -al . ../backup"] {
+    // A marker changes before its file does.
+    let to_script = |command| format!("find . -type f | sort -r | xargs -rn1 {command}");
+    for script in [to_script("chmod u+r"), to_script("touch"), "cp -al . ../backup".into()] {
         kill_linking_pass(|devices| {
-            let status = Command::new("sh").args(["-c", script]).current_dir(devices.get_path(1, "")).status();
+            let status = Command::new("sh").args(["-c", &script]).current_dir(devices.get_path(1, "")).status();
             assert!(status.unwrap().success());
             devices.run_passes(&[1, 0]);
             assert_eq!([0, 1].map(|device| devices.list_texts(device, "")), [["new"]; 2], "{script}");
