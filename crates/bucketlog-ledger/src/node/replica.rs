@@ -164,7 +164,7 @@ impl Replica {
             vote: bounds.vote,
             last_id,
             is_leader: self.is_leader(),
-            is_voter,
+            is_voter: is_voter && self.get_disk_delay() < super::resignation::BASE_STALL_TIMEOUT,
             boot_id: self.initial_report.boot_id,
             is_empty: self.initial_report.is_empty && !is_voter,
             has_lost_files: self.initial_report.has_lost_files && !is_voter,

@@ -19,7 +19,7 @@ pub struct NodeReport {
     pub vote: Vote,
     pub last_id: LogId,
     pub is_leader: bool,
-    /// True once the node has caught up after its latest start.
+    /// True once the node has caught up after its latest start, unless its disk is stalled.
     pub is_voter: bool,
     /// True if the node has never been a voter with its present files.
     pub is_empty: bool,

@@ -77,6 +77,19 @@ async fn a_leader_whose_syncs_hang_steps_down() {
     check_hung_disk(HUNG_SYNC).await;
 }
 
+#[tokio::test]
+async fn restarted_nodes_do_not_wait_for_the_vote_of_a_follower_whose_syncs_hang() {
+    let mut cluster = Cluster::start(5).await;
+    let leader = cluster.find_leader().await;
+    let [hung, restarted @ ..] = [1, 2, 3].map(|offset| (leader + offset) % 5);
+    File::create(cluster.get_node_directory(hung).join(HUNG_SYNC)).unwrap();
+    cluster.client.submit(&cluster.parties.sign_creation(0..1)).await.unwrap();
+    cluster.kill_nodes(&restarted);
+    cluster.start_nodes(&restarted);
+    cluster.client.submit(&cluster.parties.sign_creation(1..2)).await.unwrap();
+    assert!(cluster.client.get_bucket(cluster.parties.get_bucket_id(0)).await.unwrap().is_some());
+}
+
 async fn check_hung_disk(fault: &str) {
     let mut cluster = Cluster::new(5, 6);
     cluster.configs.iter_mut().for_each(|config| config.cache_bytes = 4096);
