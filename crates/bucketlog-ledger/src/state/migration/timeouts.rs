@@ -17,8 +17,10 @@ pub const MIN_REPAIR_TIMEOUT_MS: u64 = 30_000;
 const REPAIR_US_PER_BYTE: u64 = 4;
 /// What an entry adds to a copy besides its blob.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
-/// The timeout of an owner's migration, and the longest of a repair.
+/// The timeout of an owner's migration, and the longest of a repair, for a bucket of up to 691 MB.
 const MAX_COPY_TIMEOUT_MS: u64 = 24 * 60 * 60 * 1000;
+/// A larger bucket gets this long per byte, which is 64 kbit/s.
+const MAX_COPY_US_PER_BYTE: u64 = 125;
 /// An owner's migration waits this long, plus a quarter of its age, for a destination that is offline.
 const MIN_RESTART_TIMEOUT_MS: u64 = 30_000;
 /// A primary has the genesis file's `repair_delay_ms` to confirm its copy, and at least this long.
@@ -40,14 +42,17 @@ impl OpenMigration {
 
     /// Each earlier timeout doubles the result, so a repair finishes however slow the network is.
     /// A requested migration has a repair's timeout while it keeps one from opening.
-    fn get_timeout_ms(&self, timeout_count: u8, is_repair_due: bool) -> u64 {
+    fn get_timeout_ms(&self, timeout_count: u8, is_repair_due: bool, rules: RulesVersion) -> u64 {
+        let max_us_per_byte = if rules >= RulesVersion::V3 { MAX_COPY_US_PER_BYTE } else { 0 };
+        let max_timeout_ms = MAX_COPY_TIMEOUT_MS.max(self.byte_count.saturating_mul(max_us_per_byte) / 1000);
         match self.cause {
             Cause::Repair(_) => {}
             Cause::Owner | Cause::Manager(_) if is_repair_due => {}
-            _ => return MAX_COPY_TIMEOUT_MS,
+            _ => return max_timeout_ms,
         }
         let first_timeout_ms = MIN_REPAIR_TIMEOUT_MS + self.byte_count.saturating_mul(REPAIR_US_PER_BYTE) / 1000;
-        first_timeout_ms.saturating_mul(2u64.saturating_pow(timeout_count.into())).min(MAX_COPY_TIMEOUT_MS)
+        let factor = 2u64.saturating_pow(timeout_count.into());
+        first_timeout_ms.min(MAX_COPY_TIMEOUT_MS).saturating_mul(factor).min(max_timeout_ms)
     }
 }
 
@@ -87,11 +92,13 @@ impl<S: Store> Ledger<S> {
         let age_ms = self.summary.clock.uptime_ms - open.start_uptime_ms;
         // The ledger starts a repair again with another destination, but an owner may be offline.
         let max_silence_ms = if let Cause::Repair(_) = open.cause { 0 } else { MIN_RESTART_TIMEOUT_MS + age_ms / 4 };
+        let timeout_ms =
+            open.get_timeout_ms(migration.row.timeout_count, self.is_repair_due(migration), self.summary.rules);
         if let Some(provider) =
             migration.list_joining().into_iter().find(|id| !self.is_destination_available(id, max_silence_ms))
         {
             self.abort_migration(migration, AbortReason::DestinationUnavailable(provider));
-        } else if age_ms >= open.get_timeout_ms(migration.row.timeout_count, self.is_repair_due(migration)) {
+        } else if age_ms >= timeout_ms {
             migration.row.timeout_count = migration.row.timeout_count.saturating_add(1);
             self.abort_migration(migration, AbortReason::CopyTimeout);
         } else {
@@ -133,6 +140,28 @@ impl<S: Store> Ledger<S> {
                 self.open_repair(migration, provider)
             }
             _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketlog_proof::{Primaries, PublicKey};
+
+    use super::*;
+
+    #[test]
+    fn copy_of_a_large_bucket_may_take_over_a_day() {
+        // 300 GB at 10 Mbit/s.
+        let (byte_count, copy_ms) = (300_000_000_000, 240_000_000);
+        let (provider, primaries) = (PublicKey([0; 32]), Primaries([PublicKey([0; 32]); 3]));
+        let migration = OpenMigration { primaries, cause: Cause::Owner, start_uptime_ms: 0, byte_count };
+        assert!(migration.get_timeout_ms(0, false, RulesVersion::V3) > copy_ms);
+        let repair = OpenMigration { cause: Cause::Repair(provider), ..migration };
+        assert_eq!(repair.get_timeout_ms(0, true, RulesVersion::V3), MAX_COPY_TIMEOUT_MS);
+        assert!(repair.get_timeout_ms(2, true, RulesVersion::V3) > copy_ms);
+        for open in [migration, repair] {
+            assert_eq!(open.get_timeout_ms(2, false, RulesVersion::V2), MAX_COPY_TIMEOUT_MS);
         }
     }
 }
