@@ -202,7 +202,19 @@ impl ReadCall {
         self.admit_read(&access).await?;
         let mut is_fresh = access.is_fresh;
         if !is_fresh {
-            match self.attempt_read(&access, read.clone()).await {
+            let (reader, read) = (access.reader, read.clone());
+            let read_unless_behind = move |session: &Session, state: &BucketState| {
+                // A round that the log is known to lack may revoke the reader.
+                let is_behind = state
+                    .pending
+                    .as_ref()
+                    .is_some_and(|pending| pending.get_target().is_some() || pending.has_decision());
+                if is_behind && reader.is_some_and(|reader| reader != state.info.record.owner) {
+                    return Err(Refusal::Unauthorized.into());
+                }
+                read(session, state)
+            };
+            match self.attempt_read(&access, read_unless_behind).await {
                 Err(ReadError::Refused(Refusal::CatchingUp | Refusal::UnknownBucket)) => {}
                 // A round that is in progress may add the entry or authorize the reader.
                 Err(ReadError::Refused(Refusal::Invalid(_) | Refusal::Unauthorized)) => is_fresh = true,

@@ -1,12 +1,14 @@
 //! The client service of healthy providers.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Barrier};
 
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
 use bucketlog_proof::mmr::hash_leaf;
 use bucketlog_proof::{Canonical, DirectVerifier, EntryKind, Policy, ReadGrant, Record, SigningKey, encode};
 use bucketlog_protocol::api::Refusal;
+use bucketlog_protocol::{Input, LogReader, Output};
+use bucketlog_provider::ShardHook;
 use bucketlog_rpc::ProviderError;
 use bucketlog_rpc::provider::{EntryKey, ProveRequest, ReadRequest};
 use futures::{StreamExt, TryStreamExt};
@@ -143,6 +145,50 @@ async fn subscription_delivers_entries_in_order_until_its_reader_is_revoked() {
     }
     set_readers(Vec::new()).await;
     assert_eq!(responses.next().await, Some(Err(Refusal::Unauthorized.into())));
+}
+
+/// Drops the peers' messages and ranges while `is_enabled` holds.
+#[derive(Clone, Default)]
+struct PeerFilter {
+    is_enabled: Arc<AtomicBool>,
+    has_decision: bool,
+    has_stored_decision: Arc<AtomicBool>,
+}
+
+impl ShardHook for PeerFilter {
+    fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
+        if self.is_enabled.load(Ordering::SeqCst) {
+            inputs.retain(|input| !matches!(input, Input::Message { .. } | Input::Fetched { .. }));
+            self.has_decision |= inputs.iter().any(|input| matches!(input, Input::Decision(value) if value.round > 1));
+        }
+    }
+
+    fn intercept_outputs(&mut self, _: &mut Vec<Output>, _: &dyn LogReader) {
+        self.has_stored_decision.store(self.has_decision, Ordering::SeqCst);
+    }
+}
+
+#[tokio::test]
+async fn primary_that_knows_of_a_missing_round_serves_only_the_owner() {
+    let (mut cluster, filter) = (Cluster::new(), PeerFilter::default());
+    let hook = filter.clone();
+    cluster.hooks[0] = Some(Arc::new(move |_| Box::new(hook.clone())));
+    cluster.start_all().await;
+    let (bucket, reader) = (Bucket::create(&cluster).await, SigningKey::generate());
+    let [lagging, current] = [0, 1].map(|index| cluster.connect_provider(index));
+    let set_readers = async |readers| {
+        let policy = encode(&Policy { writers: Vec::new(), readers, ..Policy::default() });
+        bucket.append_entry(&current, &bucket.sign_entry(&bucket.owner, EntryKind::Policy, policy)).await
+    };
+    set_readers(vec![reader.public_key()]).await;
+    let request = ReadRequest { grant: Some(bucket.sign_grant(&reader)), ..bucket.build_read(0) };
+    wait_until("the reader is served", async || lagging.read(request.clone()).await.ok()).await;
+    filter.is_enabled.store(true, Ordering::SeqCst);
+    set_readers(Vec::new()).await;
+    let has_decision = async || filter.has_stored_decision.load(Ordering::SeqCst).then_some(());
+    wait_until("the ledger's decision is stored", has_decision).await;
+    assert_eq!(lagging.read(request).await.err(), Some(Refusal::CatchingUp.into()));
+    lagging.read(bucket.build_read(0)).await.unwrap();
 }
 
 #[tokio::test]
