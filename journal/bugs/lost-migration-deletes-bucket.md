@@ -10,7 +10,7 @@ Status: fixed. Rank 1. Promises: B2, W2, M5, M8, L4.
 lack the activation before it.
 
 **Fix.** An active primary ignores a release. Only a later activation or the bucket's closure ends its role. For a pruned feed, the ledger now repeats the
-activation before the release. The ledger still [lacks the lost epoch](lost-migration-strands-bucket.md).
+activation before the release. Providers then [restore the lost epoch](lost-migration-strands-bucket.md).
 
 **Failed attempts.** None.
 

@@ -122,7 +122,10 @@ impl Bucket {
         if epoch == 0 {
             return Err(InputError::FirstEpoch.into());
         }
-        let target_proof = self.get_record_proof(epoch).await?;
+        let known_proof = self.get_record_proof(epoch).await?;
+        // An activation that was restored after an accepted loss has another index than its stored proof.
+        let current_proof = self.client.ledger().prove_epoch(self.id(), epoch).await?;
+        let target_proof = current_proof.filter(|proof| proof.record == known_proof.record).unwrap_or(known_proof);
         let activation = self.client.ledger().prove_record(target_proof.index + 1).await?.map(|proof| proof.record);
         let Some(Record::Migration(MigrationRecord::Activated { seal, first_checkpoint, .. })) = activation else {
             return Err(VerificationCause::ActivationMissing { epoch }.into());

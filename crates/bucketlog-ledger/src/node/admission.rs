@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use bucketlog_proof::{CachingVerifier, NetworkId, Operation, Transaction};
+use bucketlog_proof::{CachingVerifier, Genesis, Operation, Transaction};
 use bucketlog_rpc::{LedgerError, OverloadCause};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -108,7 +108,7 @@ impl Admission {
     pub async fn admit_transaction(
         &self,
         transaction: Transaction,
-        network: NetworkId,
+        genesis: Arc<Genesis>,
         is_provider: bool,
     ) -> Result<(Command, Vec<OwnedSemaphorePermit>), LedgerError> {
         let (class, item_count) = TransactionClass::classify_operation(&transaction.operation);
@@ -126,7 +126,7 @@ impl Admission {
             vec![items, active_items.map_err(|_| self.refuse_call(OverloadCause::AppendQueue, limits.name))?];
         let verifier = self.verifier.clone();
         let command = run_with_permit(acquire_permits(&queue.threads.0, 1).await, move || {
-            Command::verify(&transaction, &network, &verifier)
+            Command::verify_with_genesis(&transaction, &genesis, &verifier)
         })
         .await??;
         if class == TransactionClass::Bulk {
@@ -207,13 +207,18 @@ mod tests {
 
     #[tokio::test]
     async fn full_class_is_refused_and_the_others_are_admitted() {
-        let (admission, key, network) = (
+        let (admission, key, genesis) = (
             Admission::new(bucketlog_rpc::Admission::new(&Default::default(), 1)),
             SigningKey::generate(),
-            NetworkId([0; 32]),
+            Arc::new(Genesis { ledger_nodes: Vec::new(), window: Default::default(), market: Default::default() }),
         );
-        let admit =
-            |operation| admission.admit_transaction(Transaction::sign(operation, &key, &network), network, true);
+        let admit = |operation| {
+            admission.admit_transaction(
+                Transaction::sign(operation, &key, &genesis.network_id()),
+                genesis.clone(),
+                true,
+            )
+        };
         let open_disputes = || Operation::Dispute(DisputeOperation::Open(Vec::new()));
         let mut active = Vec::new();
         for _ in 0..TransactionClass::Client.get_limits().active_item_count {

@@ -61,6 +61,7 @@ impl TransactionClass {
             Operation::Migration(MigrationOperation::Request(requests)) => classify_buckets(requests.len()),
             Operation::Migration(MigrationOperation::RequestWithLimits(items)) => classify_buckets(items.len()),
             Operation::Migration(MigrationOperation::Report(steps)) => (Self::MigrationSteps, steps.len()),
+            Operation::Migration(MigrationOperation::Restore(_)) => (Self::MigrationSteps, 1),
             Operation::Audit(AuditOperation::OpenChallenges(requests)) => (Self::Client, requests.len()),
             Operation::Dispute(DisputeOperation::Open(disputes)) => (Self::Client, disputes.len()),
             Operation::Dispute(DisputeOperation::Answer(answers)) => (Self::DisputeAnswers, answers.len()),

@@ -88,7 +88,7 @@ pub enum NodeError {
 /// The parts of a node that outlive a restart of its replica.
 struct Node {
     config: LedgerConfig,
-    genesis: Genesis,
+    genesis: Arc<Genesis>,
     key: SigningKey,
     network: NetworkId,
     index: NodeIndex,
@@ -187,7 +187,7 @@ impl Node {
             has_accepted_loss: AtomicBool::default(),
             voter_position: Mutex::new(None),
             config,
-            genesis,
+            genesis: Arc::new(genesis),
             key,
             index,
             clock,

@@ -106,7 +106,8 @@ impl Node {
         // A follower must not verify or queue a transaction.
         self.get_leader_replica()?;
         self.configure_ledger().await?;
-        let (command, permits) = self.admission.admit_transaction(transaction, self.network, is_provider).await?;
+        let (command, permits) =
+            self.admission.admit_transaction(transaction, self.genesis.clone(), is_provider).await?;
         let replica = self.get_leader_replica()?;
         // The task keeps the permits if the client gives up, because the command stays in the log.
         let proposal = tokio::spawn(async move {

@@ -16,5 +16,6 @@ mod release;
 mod repair_choice;
 mod repair_timeouts;
 mod replacement;
+mod restoration;
 mod retention;
 mod rotation;

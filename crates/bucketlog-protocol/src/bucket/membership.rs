@@ -53,6 +53,12 @@ impl Bucket {
                 self.retire(context);
                 self.handle_located(context, target);
             }
+            // A ledger that restores a lost activation needs the confirmation again. In a replay, `Confirmed` follows.
+            MigrationRecord::Activated { target, first_checkpoint, .. } if target == self.info.record => {
+                let Role::Active { is_confirmed, .. } = &mut self.info.role else { return Ok(()) };
+                *is_confirmed = first_checkpoint.signatures.iter().any(|signature| signature.signer == own_id);
+                return self.write_change(context, Change::INFO_AND_PENDING).map(drop);
+            }
             MigrationRecord::Confirmed { epoch, provider, .. }
                 if provider == own_id && epoch == self.info.record.epoch =>
             {

@@ -90,6 +90,7 @@ async fn follow_ledger_clock(session: Arc<Session>) -> Result<(), SessionError> 
 /// Passes the ledger's time to the shards, which date their receipts by it.
 async fn read_ledger_clock(session: &Session) {
     if let Ok(MarketAnswer::Time(time_ms)) = session.node.ledger.query_market(&MarketQuery::Time).await {
+        session.node.ledger_route.record_answer();
         session.shards.broadcast_input(Input::LedgerTime { time_ms });
     }
 }

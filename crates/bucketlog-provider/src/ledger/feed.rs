@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 use super::disputes::{restore_disputes, track_disputes};
 use super::lookups::track_lookups;
 use super::missed_records::MissedRecordScan;
+use super::restoration::report_ledger_loss;
 use crate::error::SessionError;
 use crate::session::Session;
 use crate::{metadata, peer};
@@ -71,7 +72,9 @@ impl FeedState {
 
 pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionError> {
     let cursor = load_cursor(&session)?;
-    let mut batches = session.node.ledger.resume_feed(session.id(), cursor).peekable();
+    let task_session = session.clone();
+    let report_loss = move || report_ledger_loss(&task_session);
+    let mut batches = session.node.ledger.resume_feed(session.id(), cursor, report_loss).peekable();
     // After an accepted loss, the feed continues before the cursor.
     let first_batch = std::pin::Pin::new(&mut batches).peek().await;
     let first_index = first_batch.map(|batch| batch.records.first().map_or(batch.next_index, |item| item.index));

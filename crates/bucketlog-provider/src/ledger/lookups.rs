@@ -8,21 +8,23 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_fs::{create_directory, replace_locked_file};
 use bucketlog_proof::migration::MigrationRecord;
-use bucketlog_proof::{BucketId, BucketLookup, DirectVerifier, Record, decode, encode};
+use bucketlog_proof::{BucketId, BucketLookup, DirectVerifier, Record, RecordProof, decode, encode};
 use bucketlog_protocol::storage::{LogReader, Role};
 use bucketlog_rpc::ledger::FeedRecord;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
+use super::restoration::{fetch_activations, restore_epochs};
 use crate::error::SessionError;
 use crate::node::run_blocking;
 use crate::session::Session;
 
 /// The pause after each lookup and each page of the scan, which bounds the load on the ledger and the disk.
-const STEP_INTERVAL: Duration = Duration::from_millis(10);
+pub(super) const STEP_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const SCAN_PAGE_LENGTH: usize = 256;
 
@@ -31,9 +33,16 @@ pub(crate) struct StoredLookups {
     /// The buckets whose files are outdated, each with true if it is closed.
     outdated: Mutex<BTreeMap<BucketId, bool>>,
     wakeup: Notify,
+    pub(super) ledger_loss: Notify,
 }
 
-fn get_directory(session: &Session) -> PathBuf {
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct LookupFile {
+    lookup: BucketLookup,
+    pub activations: Vec<RecordProof>,
+}
+
+pub(super) fn get_directory(session: &Session) -> PathBuf {
     session.node.config.data_directory.join("lookups")
 }
 
@@ -65,12 +74,29 @@ pub(super) fn track_lookups(session: &Session, records: &[FeedRecord]) {
 
 /// Returns the stored lookup of `bucket` and its epoch, unless it is missing or damaged. Blocks.
 pub(crate) fn load_lookup(session: &Session, bucket: &BucketId) -> Option<(u32, BucketLookup)> {
-    let lookup: BucketLookup = decode(&std::fs::read(get_lookup_path(session, bucket)).ok()?).ok()?;
-    let (record, _) = lookup.verify(bucket, &session.node.genesis, &DirectVerifier).ok()?;
-    Some((record.epoch, lookup))
+    load_file(session, bucket).map(|(epoch, file)| (epoch, file.lookup))
+}
+
+pub(super) fn load_file(session: &Session, bucket: &BucketId) -> Option<(u32, LookupFile)> {
+    let file: LookupFile = decode(&std::fs::read(get_lookup_path(session, bucket)).ok()?).ok()?;
+    let (record, _) = file.lookup.verify(bucket, &session.node.genesis, &DirectVerifier).ok()?;
+    Some((record.epoch, file))
+}
+
+/// Lists the buckets that have a file. Blocks.
+pub(super) fn list_stored_buckets(session: &Session) -> io::Result<Vec<BucketId>> {
+    let mut buckets = Vec::new();
+    for entry in std::fs::read_dir(get_directory(session))? {
+        let path = entry?.path();
+        for file in path.is_dir().then(|| std::fs::read_dir(path)).transpose()?.into_iter().flatten() {
+            buckets.extend(file?.file_name().to_str().and_then(|name| name.parse::<BucketId>().ok()));
+        }
+    }
+    Ok(buckets)
 }
 
 pub(crate) async fn store_lookups(session: Arc<Session>) -> Result<(), SessionError> {
+    session.spawn_task("lost migrations", restore_epochs(session.clone()));
     let is_complete = get_marker_path(&session).exists() || scan_buckets(&session).await;
     let lookups = &session.lookups;
     loop {
@@ -106,14 +132,25 @@ async fn write_marker(session: &Arc<Session>) {
 async fn update_file(session: &Arc<Session>, bucket: BucketId, is_closed: bool) -> io::Result<()> {
     let lookup =
         if is_closed { None } else { session.node.ledger.lookup_bucket(bucket).await.map_err(io::Error::other)? };
-    let path = get_lookup_path(session, &bucket);
+    let activations = match &lookup {
+        Some(lookup) => fetch_activations(session, bucket, lookup.bucket.index).await.map_err(io::Error::other)?,
+        None if is_closed => Vec::new(),
+        None => return Ok(()),
+    };
+    let (path, session) = (get_lookup_path(session, &bucket), session.clone());
     run_blocking(move || {
         let Some(lookup) = lookup else {
             std::fs::remove_file(path).ok();
             return Ok(());
         };
+        // The ledger may have lost the stored epoch.
+        if let Record::Bucket(record) = &lookup.bucket.record
+            && load_file(&session, &bucket).is_some_and(|(epoch, _)| epoch > record.epoch)
+        {
+            return Ok(());
+        }
         create_directory(path.parent().expect("the file is in a directory"))?;
-        replace_locked_file(&path, |mut file| file.write_all(&encode(&lookup))).map(drop)
+        replace_locked_file(&path, |mut file| file.write_all(&encode(&LookupFile { lookup, activations }))).map(drop)
     })
     .await
 }

@@ -26,6 +26,10 @@ pub(crate) async fn post_migration_steps(
 ) -> Result<(), SessionError> {
     let mut batcher = Batcher::new(receiver, MAX_MIGRATION_STEPS_PER_TRANSACTION);
     while let Some(steps) = batcher.receive_batch().await {
+        // Otherwise a volume that lacks the confirmed copy could return without a recovery.
+        if steps.iter().any(|step| matches!(step, MigrationStep::Confirm { .. })) {
+            session.position_claim.wait_until_claimed().await;
+        }
         let start_time = Instant::now();
         let operation = Operation::Migration(MigrationOperation::Report(steps));
         if let Err(error) = submit_operation(&session.node, operation).await {

@@ -10,6 +10,7 @@ mod migrations;
 mod missed_records;
 mod position_claim;
 mod registration;
+mod restoration;
 mod route;
 mod submissions;
 

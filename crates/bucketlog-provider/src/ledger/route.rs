@@ -11,6 +11,7 @@ use std::{fmt, io};
 
 use bucketlog_proof::market::MarketQuery;
 use bucketlog_proof::{Genesis, ProviderId};
+use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::{Connector, LedgerClient, TlsIdentity, open_tunnel};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -26,12 +27,16 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time that the feed gets on a new route. A direct connection that has fallen silent takes up to 8 s to fail.
 const TRIAL_DURATION: Duration = Duration::from_secs(10);
+/// The time that a route with a working feed gets for a call. It grows, because a new route cancels the calls of a slow one.
+const ANSWER_BACKOFF: Backoff = Backoff::new(TRIAL_DURATION, Duration::from_secs(160));
+const SWITCHES_PER_DOUBLING: u32 = 3;
 
 /// Opens all of a provider's connections to the ledger.
 pub(crate) struct LedgerRoute {
     identity: TlsIdentity,
     node_addresses: Vec<String>,
     relay: Mutex<Option<Relay>>,
+    answer_time: Mutex<Instant>,
 }
 
 /// The peer that carries the tunnels. Dropping it closes them.
@@ -51,7 +56,17 @@ impl Drop for Relay {
 impl LedgerRoute {
     pub fn new(identity: &TlsIdentity, genesis: &Genesis) -> Self {
         let node_addresses = genesis.ledger_nodes.iter().map(|node| node.address.clone()).collect();
-        Self { identity: identity.clone(), node_addresses, relay: Mutex::default() }
+        Self {
+            identity: identity.clone(),
+            node_addresses,
+            relay: Mutex::default(),
+            answer_time: Mutex::new(Instant::now()),
+        }
+    }
+
+    /// Records the answer to a call that needs the leader. A follower that cannot connect to it still serves feeds.
+    pub fn record_answer(&self) {
+        *self.answer_time.lock() = Instant::now();
     }
 
     pub fn is_direct(&self) -> bool {
@@ -89,13 +104,20 @@ impl Connector for LedgerRoute {
     }
 }
 
-/// Tries one peer after another while the feed is silent, and returns to direct connections as soon as they work.
+/// Tries one peer after another while the feed is silent or calls fail, and returns to direct connections once they work.
 pub(crate) async fn maintain_route(session: Arc<Session>) -> Result<(), SessionError> {
     let route = &session.node.ledger_route;
     let mut next_search_time = Instant::now() + LEDGER_TIMEOUT;
+    let (mut switch_time, mut switch_count) = (Instant::now(), 0);
     loop {
         sleep(CHECK_INTERVAL).await;
-        let needs_relay = !session.feed.is_connected() && Instant::now() >= next_search_time;
+        let answer_time = *route.answer_time.lock();
+        if answer_time > switch_time {
+            switch_count = 0;
+        }
+        let are_calls_failing =
+            answer_time.max(switch_time).elapsed() >= ANSWER_BACKOFF.get_delay(switch_count / SWITCHES_PER_DOUBLING);
+        let needs_relay = (!session.feed.is_connected() || are_calls_failing) && Instant::now() >= next_search_time;
         let relay = if needs_relay { probe_random_peer(&session).await } else { None };
         if relay.is_none() && route.is_direct() {
             continue;
@@ -108,13 +130,17 @@ pub(crate) async fn maintain_route(session: Arc<Session>) -> Result<(), SessionE
             tracing::warn!(peer = %relay.peer, "the ledger is unreachable, so its connections go through a peer");
             *route.relay.lock() = Some(relay);
             next_search_time = Instant::now() + TRIAL_DURATION;
+            (switch_time, switch_count) = (Instant::now(), switch_count + 1);
         }
     }
 }
 
-/// Returns a random peer if it opens a tunnel to a random ledger node.
+/// Returns a random peer other than the current relay, if it opens a tunnel to a random ledger node.
 async fn probe_random_peer(session: &Session) -> Option<Relay> {
-    let (peer, address) = session.peers.list_connected().choose(&mut rand::rng())?.clone();
+    let current = session.node.ledger_route.relay.lock().as_ref().map(|relay| (relay.peer, relay.address.clone()));
+    let mut peers = session.peers.list_connected();
+    peers.retain(|peer| Some(peer) != current.as_ref());
+    let (peer, address) = peers.choose(&mut rand::rng())?.clone();
     let node_index = u8::try_from(rand::random_range(0..session.node.genesis.ledger_nodes.len())).ok()?;
     timeout(PROBE_TIMEOUT, open_tunnel(&session.node.tls, &address, peer, node_index)).await.ok()?.ok()?;
     Some(Relay { peer, address, sockets: BTreeMap::new() })

@@ -1,12 +1,13 @@
 //! Transfers between providers that take longer than any fixed timeout.
 
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::encode;
 use bucketlog_rpc::{LinkStream, TlsIdentity};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpSocket;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::{sleep, timeout};
@@ -26,14 +27,23 @@ struct Throttle {
     bytes_per_second: AtomicUsize,
     /// Counted while there is a limit.
     byte_count: AtomicUsize,
+    /// Makes new connections lose the bytes that the link has not carried when their sender closes them.
+    should_discard_on_close: AtomicBool,
 }
 
 impl Throttle {
-    async fn relay_bytes(
-        self: Arc<Self>,
-        mut reader: OwnedReadHalf,
-        mut writer: OwnedWriteHalf,
-    ) -> std::io::Result<()> {
+    async fn relay_bytes(self: Arc<Self>, mut reader: OwnedReadHalf, writer: OwnedWriteHalf) -> io::Result<()> {
+        if !self.should_discard_on_close.load(Ordering::Relaxed) {
+            return self.copy_bytes(reader, writer).await;
+        }
+        let (queue_reader, mut queue_writer) = tokio::io::duplex(16 << 20);
+        tokio::select! {
+            result = tokio::io::copy(&mut reader, &mut queue_writer) => result.map(drop),
+            result = self.copy_bytes(queue_reader, writer) => result,
+        }
+    }
+
+    async fn copy_bytes(&self, mut reader: impl AsyncRead + Unpin, mut writer: OwnedWriteHalf) -> io::Result<()> {
         let mut buffer = [0; 4096];
         while let length @ 1.. = reader.read(&mut buffer).await? {
             if let rate @ 1.. = self.bytes_per_second.load(Ordering::Relaxed) {
@@ -88,6 +98,7 @@ async fn empty_disk_recovers_over_a_slow_link() {
     let (mut cluster, _, throttle) = start_cluster().await;
     cluster.stop_provider(0);
     std::fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
+    throttle.should_discard_on_close.store(true, Ordering::Relaxed);
     cluster.spawn_provider(0);
     cluster.wait_for_metric(0, "entries", 1).await;
     assert!(throttle.byte_count.load(Ordering::Relaxed) < BLOB_BYTES * 5 / 2, "a peer has sent the blob twice");

@@ -226,12 +226,18 @@ impl LedgerClient {
     /// Streams the feed of `provider` from history index `from_index` on, without gaps or repeats across nodes.
     /// The stream never ends. It is silent while no node has a leader.
     pub fn follow(&self, provider: ProviderId, from_index: u64) -> BoxStream<'static, FeedBatch> {
-        self.resume_feed(provider, FeedCursor { next_index: from_index, last_time_ms: None })
+        self.resume_feed(provider, FeedCursor { next_index: from_index, last_time_ms: None }, || ())
     }
 
-    /// Like [`Self::follow`]. If the ledger has lost records before `cursor`, it starts with those that replace them.
-    pub fn resume_feed(&self, provider: ProviderId, cursor: FeedCursor) -> BoxStream<'static, FeedBatch> {
-        let feed = Feed::new(self.nodes.clone(), provider, cursor);
+    /// Like [`Self::follow`]. If the ledger has lost records before `cursor`, it calls `report_loss`, and continues
+    /// with those that replace them.
+    pub fn resume_feed(
+        &self,
+        provider: ProviderId,
+        cursor: FeedCursor,
+        report_loss: impl Fn() + Send + 'static,
+    ) -> BoxStream<'static, FeedBatch> {
+        let feed = Feed::new(self.nodes.clone(), provider, cursor, Box::new(report_loss));
         stream::unfold(feed, |mut feed| async move { Some((feed.receive_batch().await, feed)) }).boxed()
     }
 

@@ -50,6 +50,7 @@ pub(super) struct Feed {
     /// Follows the last record that was returned. It differs from `cursor` while the feed is read again.
     returned_cursor: FeedCursor,
     stream: Option<Stream>,
+    report_loss: Box<dyn Fn() + Send>,
 }
 
 struct Stream {
@@ -59,9 +60,22 @@ struct Stream {
 }
 
 impl Feed {
-    pub fn new(nodes: Arc<[NodeClient]>, provider: ProviderId, cursor: FeedCursor) -> Self {
+    pub fn new(
+        nodes: Arc<[NodeClient]>,
+        provider: ProviderId,
+        cursor: FeedCursor,
+        report_loss: Box<dyn Fn() + Send>,
+    ) -> Self {
         // Providers start at different nodes, which spreads their feeds.
-        Self { nodes, node_index: usize::from(provider.0[0]), provider, cursor, returned_cursor: cursor, stream: None }
+        Self {
+            nodes,
+            node_index: usize::from(provider.0[0]),
+            provider,
+            cursor,
+            returned_cursor: cursor,
+            stream: None,
+            report_loss,
+        }
     }
 
     pub async fn receive_batch(&mut self) -> FeedBatch {
@@ -104,6 +118,7 @@ impl Feed {
                 if !is_node_behind || start_time.elapsed() > MAX_NODE_LAG {
                     tracing::warn!(cursor = ?self.cursor, "the ledger lacks the feed's last record; reading the feed again");
                     (self.cursor, self.stream) = (FeedCursor::default(), None);
+                    (self.report_loss)();
                 }
                 return Ok(None);
             }

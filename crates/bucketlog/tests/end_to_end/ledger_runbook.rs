@@ -4,8 +4,10 @@ use std::net::SocketAddr;
 
 use bucketlog::cluster::{ClusterOptions, Health};
 use serde_json::json;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::{Owner, TestCluster, block_on, wait_until};
+use crate::migration::{has_stored_lookup, list_other_providers};
 
 fn start_cluster() -> (TestCluster, Owner) {
     let cluster = TestCluster::start_with(ClusterOptions { provider_count: 3, ..ClusterOptions::default() });
@@ -129,6 +131,60 @@ fn a_provider_whose_registration_was_lost_serves_after_the_loss_is_accepted() {
     owner.user.get_stdout(&["ledger", "resume", "--config", &get_config_file(&cluster), "--accept-data-loss"], b"");
     wait_until("the provider has registered again", || (get_incarnations() == Some(2)).then_some(()));
     owner.user.append_blob(b"three primaries");
+    // A recovery needs both peers.
+    let is_recovered =
+        || cluster.fetch_page(replaced, "/metrics").contains("bucketlog_lagging_buckets 0").then_some(());
+    wait_until("the provider has recovered", is_recovered);
     cluster.kill_node(stopped);
     owner.user.append_blob(b"two primaries");
+}
+
+#[test]
+fn providers_restore_a_migration_that_an_accepted_loss_gave_up() {
+    let cluster = TestCluster::start();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    user.append_blob(b"before");
+    let others = list_other_providers(&user, &primaries);
+    cluster.kill_node("ledger-3");
+    cluster.kill_node("ledger-4");
+    user.get_json(&["migrate", "--to", &others.join(",")]);
+    wait_until("a provider has stored the proof", || has_stored_lookup(&cluster, &others[0]).then_some(()));
+    restart_nodes(&cluster, &["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"], 3);
+    user.get_stdout(&["ledger", "resume", "--config", &get_config_file(&cluster), "--accept-data-loss"], b"");
+    let has_epoch = || user.run_command(&["continuity", "1"], b"").status.success().then_some(());
+    wait_until("the ledger has epoch 1", has_epoch);
+    let device = cluster.recover_user(&phrase);
+    device.append_blob(b"after");
+    device.get_json(&["migrate", "--to", &primaries.join(",")]);
+    assert_eq!(device.read_blob(0), b"before");
+}
+
+#[test]
+fn providers_use_a_peer_if_their_only_ledger_node_cannot_connect_to_the_leader() {
+    let cluster = TestCluster::start_with(ClusterOptions { provider_count: 4, ..ClusterOptions::default() });
+    let Owner { user, primaries: [first, second, stopped], .. } = cluster.create_owner();
+    let (mut genesis, proxies) = (cluster.cluster.genesis().clone(), tokio::runtime::Runtime::new().unwrap());
+    for node in &mut genesis.ledger_nodes[1..] {
+        let listener = proxies.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let target = std::mem::replace(&mut node.address, listener.local_addr().unwrap().to_string());
+        proxies.spawn(async move {
+            while let Ok((mut client, _)) = listener.accept().await {
+                let server = TcpStream::connect(target.clone());
+                tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut server.await?).await });
+            }
+        });
+    }
+    std::fs::write(cluster.cluster.directory().join("proxies.json"), serde_json::to_vec(&genesis).unwrap()).unwrap();
+    for name in ["ledger-0", &first, &second] {
+        let config_file = cluster.cluster.get_node(name).unwrap().config_file();
+        let config = std::fs::read_to_string(&config_file).unwrap();
+        std::fs::write(config_file, config.replace("network.json", "proxies.json")).unwrap();
+        cluster.kill_node(name);
+        cluster.start_all();
+    }
+    cluster.kill_node(&stopped);
+    user.append_blob(b"before");
+    drop(proxies);
+    let append = || user.run_command(&["--timeout", "5s", "append", "-"], b"after").status.success().then_some(());
+    wait_until("an append is saved", append);
 }

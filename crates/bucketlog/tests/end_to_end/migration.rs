@@ -14,6 +14,13 @@ pub fn list_other_providers(user: &User, primaries: &[String; 3]) -> Vec<String>
     ids.map(String::from).filter(|id| !primaries.contains(id)).collect()
 }
 
+pub fn has_stored_lookup(cluster: &TestCluster, provider: &str) -> bool {
+    let directory = cluster.cluster.get_node(provider).unwrap().data_directory().join("lookups");
+    let subdirectories = fs::read_dir(directory).into_iter().flatten().flatten();
+    let mut files = subdirectories.flat_map(|entry| fs::read_dir(entry.path()).into_iter().flatten().flatten());
+    files.any(|file| file.path().extension().is_none())
+}
+
 #[test]
 fn history_proofs_and_receipts_survive_a_migration_and_a_move_back() {
     let cluster = TestCluster::start();
@@ -113,11 +120,7 @@ fn device_that_missed_a_migration_follows_it_without_the_ledger() {
     let devices = [(); 2].map(|()| cluster.recover_user(&phrase));
     user.get_json(&["migrate", "--to", &list_other_providers(&user, &primaries).join(",")]);
     let get_directory = |name: &String| cluster.cluster.get_node(name).unwrap().data_directory().join("lookups");
-    let has_lookup = |name| {
-        let subdirectories = fs::read_dir(get_directory(name)).into_iter().flatten().flatten();
-        let mut files = subdirectories.flat_map(|entry| fs::read_dir(entry.path()).into_iter().flatten().flatten());
-        files.any(|file| file.path().extension().is_none())
-    };
+    let has_lookup = |name: &String| has_stored_lookup(&cluster, name);
     for (device, is_lookup_lost) in devices.iter().zip([false, true]) {
         if is_lookup_lost {
             // The data directories of earlier releases have no lookups.

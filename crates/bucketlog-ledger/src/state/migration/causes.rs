@@ -47,6 +47,7 @@ impl<S: Store> View<'_, S> {
         Ok(Some(match open.cause {
             Cause::Owner => EpochCause::OwnerMigration,
             Cause::Manager(_) => EpochCause::ManagerMigration,
+            Cause::Restoration => return Ok(None),
             Cause::Resumption => EpochCause::Resumption,
             Cause::Repair(provider) => match self.get_provider(&provider)?.map(|entry| entry.record.status) {
                 Some(ProviderStatus::Exiting) => EpochCause::Exit(provider),

@@ -13,6 +13,7 @@ mod missed;
 mod repair;
 mod replacement;
 mod requests;
+mod restoration;
 mod steps;
 mod timeouts;
 
@@ -80,6 +81,8 @@ enum Cause {
     /// The epoch is sealed and its migration failed, so the same primaries continue in a later epoch.
     Resumption,
     Manager(PublicKey),
+    /// The ledger has lost the migration and its cause, and repeats the activation.
+    Restoration,
 }
 
 impl Cause {
@@ -88,7 +91,7 @@ impl Cause {
         match self {
             Self::Owner => Some(owner),
             Self::Manager(manager) => Some(manager),
-            Self::Repair(_) | Self::Resumption => None,
+            Self::Repair(_) | Self::Resumption | Self::Restoration => None,
         }
     }
 }
@@ -126,6 +129,9 @@ impl<S: Store> Ledger<S> {
         match command {
             MigrationCommand::Request(requests) => self.handle_migration_requests(requests, &[]),
             MigrationCommand::RequestWithLimits(requests, limits) => self.handle_migration_requests(requests, limits),
+            MigrationCommand::Restore { target, seal, first_checkpoint } => {
+                self.restore_epoch(target, seal, first_checkpoint).map(|()| Outcome::Applied)
+            }
             MigrationCommand::Report { sender, steps } => {
                 steps.iter().try_for_each(|step| self.handle_migration_step(sender, step))?;
                 Ok(Outcome::Applied)

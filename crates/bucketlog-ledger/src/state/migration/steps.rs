@@ -21,7 +21,14 @@ impl<S: Store> Ledger<S> {
                 MigrationStep::Activate { seal, first_checkpoint }
                     if ledger.is_activation(migration, seal, first_checkpoint) =>
                 {
-                    ledger.activate_epoch(migration, seal, first_checkpoint)?;
+                    if let Some(provider) =
+                        ledger.view().find_full_provider(&step.bucket(), &migration.list_joining())?
+                    {
+                        migration.row.is_sealed = true;
+                        ledger.abort_migration(migration, AbortReason::DestinationFull(provider));
+                    } else {
+                        ledger.activate_epoch(migration, seal, first_checkpoint)?;
+                    }
                 }
                 MigrationStep::PostSeal(seal) | MigrationStep::Activate { seal, .. } => {
                     ledger.record_seal(migration, seal);
@@ -65,7 +72,7 @@ impl<S: Store> Ledger<S> {
             && first.signatures.iter().all(|item| self.check_incarnation(&item.signer, item.position.incarnation).is_ok())
     }
 
-    fn activate_epoch(
+    pub(super) fn activate_epoch(
         &mut self,
         migration: &mut Migration,
         seal: &SignedCheckpoint,
@@ -74,11 +81,6 @@ impl<S: Store> Ledger<S> {
         let (source, Some(target)) = (migration.active, migration.get_target()) else { return Ok(()) };
         let joining = migration.list_joining();
         let BucketRecord { bucket, epoch, primaries, .. } = target;
-        if let Some(provider) = self.view().find_full_provider(&bucket, &joining)? {
-            migration.row.is_sealed = true;
-            self.abort_migration(migration, AbortReason::DestinationFull(provider));
-            return Ok(());
-        }
         self.record_epoch_cause(migration)?;
         PAST_EPOCHS.put(&mut self.store, &(bucket, source.epoch), &(source, migration.active_index));
         migration.active_index = self.append_record(Record::Bucket(target), Audience::Nobody);
@@ -137,7 +139,7 @@ impl<S: Store> Ledger<S> {
     }
 }
 
-fn is_seal_of(record: &BucketRecord, signed: &SignedCheckpoint) -> bool {
+pub(super) fn is_seal_of(record: &BucketRecord, signed: &SignedCheckpoint) -> bool {
     signed.checkpoint.is_sealed && is_checkpoint_of(record, signed)
 }
 

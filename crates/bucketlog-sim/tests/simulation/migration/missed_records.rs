@@ -66,3 +66,16 @@ fn release_without_a_later_activation_leaves_an_active_primary_its_copy() {
         assert!(script.count_stored_entries(A, &bucket) > 0);
     }
 }
+
+#[test]
+fn restored_activation_is_confirmed_again() {
+    let mut script = Script::start_for_migration();
+    script.migrate_to([C, D, E]);
+    script.check_final_state();
+    let target = script.ledger.get_bucket(&script.bucket).record;
+    let signed = bucketlog_protocol::LogReader::get_checkpoint(&script.providers[C].disk, &target.bucket);
+    let first_checkpoint = Box::new(signed.unwrap().unwrap());
+    let record = MigrationRecord::Activated { target, seal: first_checkpoint.clone(), first_checkpoint };
+    [C, D, E].into_iter().for_each(|provider| script.send_input(provider, Input::Migration(record.clone())));
+    script.run_until_sent(|envelope| matches!(envelope.packet, Packet::Migrate(MigrationStep::Confirm { .. })));
+}

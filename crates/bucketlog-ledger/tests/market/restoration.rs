@@ -1,0 +1,64 @@
+//! Activations that providers return after an accepted loss.
+
+use bucketlog_ledger::state::{Command, MigrationCommand};
+use bucketlog_proof::{BucketRecord, MigrationStep};
+
+use crate::harness::*;
+use crate::migration::{create_seal, label_checkpoint};
+
+/// Returns the epoch after `source` on the providers at `indexes`, and the command that restores it.
+fn build_restoration(source: &BucketRecord, indexes: [u8; 3]) -> (BucketRecord, Command) {
+    let target = BucketRecord { epoch: source.epoch + 1, primaries: get_primaries(indexes), ..*source };
+    let (seal, [_, signers @ ..]) = (create_seal(source), target.primaries.0);
+    let first_checkpoint = label_checkpoint(seal.checkpoint.to_successor(target.epoch).unwrap(), signers);
+    (target, Command::Migration(MigrationCommand::Restore { target, seal, first_checkpoint }))
+}
+
+#[test]
+fn restoration_replaces_whatever_the_ledger_has_opened_since() {
+    let histories: [fn(&mut Harness); 7] = [
+        |_| {},
+        |harness| _ = harness.request_migration(1, Some([3, 1, 2])).unwrap(),
+        |harness| _ = harness.request_migration(1, Some([4, 1, 2])).unwrap(),
+        |harness| {
+            harness.request_migration(1, Some([4, 1, 2])).unwrap();
+            harness.request_migration(1, None).unwrap();
+            harness.request_migration(2, Some([3, 4, 5])).unwrap();
+        },
+        |harness| {
+            let seal = create_seal(&harness.get_entry(0).record);
+            harness.report_step(get_provider(0), MigrationStep::PostSeal(seal));
+        },
+        |harness| harness.publish_offer(3, create_offer(10, 1000)).unwrap(),
+        |harness| harness.publish_offer(3, create_offer(1, 0)).unwrap(),
+    ];
+    for apply_history in histories {
+        let mut harness = Harness::with_bucket();
+        let agreement = harness.get_agreement(0);
+        apply_history(&mut harness);
+        let previous = harness.get_entry(0);
+        let (target, command) = build_restoration(&previous.record, [3, 1, 2]);
+        harness.apply_command(&command).unwrap();
+        let entry = harness.get_entry(0);
+        assert_eq!((entry.record, entry.migration.target), (target, None));
+        assert_eq!(entry.migration.latest_epoch, previous.migration.latest_epoch.max(1));
+        assert_eq!(harness.get_agreement(0).prices, agreement.prices);
+
+        harness.report_step(get_provider(3), MigrationStep::Confirm { bucket: target.bucket, epoch: 1 });
+        assert!([0, 4, 5].into_iter().all(|index| harness.get_custody(index).is_empty()));
+        assert_eq!([1, 2, 3].map(|index| harness.get_custody(index).primary_count), [1; 3]);
+        harness.request_migration(entry.migration.latest_epoch + 1, Some([0, 1, 2])).unwrap();
+    }
+}
+
+#[test]
+fn restoration_applies_only_to_the_epoch_that_it_sealed() {
+    let mut harness = Harness::with_bucket();
+    let (first_target, first) = build_restoration(&harness.get_entry(0).record, [3, 1, 2]);
+    let (_, second) = build_restoration(&first_target, [0, 1, 2]);
+    let epochs = [&second, &first, &first, &second, &first].map(|command| {
+        harness.apply_command(command).unwrap();
+        harness.get_entry(0).record.epoch
+    });
+    assert_eq!(epochs, [0, 1, 1, 2, 2]);
+}

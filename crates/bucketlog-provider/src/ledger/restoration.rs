@@ -1,0 +1,97 @@
+//! Returns to the ledger the activations that it gave up with `ledger resume --accept-data-loss`.
+//!
+//! The ledger's own signature is their authority, so each stored lookup has the proofs of the latest ones.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_proof::{BucketId, MigrationOperation, MigrationRecord, Operation, Record, RecordProof};
+use bucketlog_protocol::backoff::Backoff;
+use bucketlog_rpc::LedgerError;
+use tokio::time::{sleep, timeout};
+
+use super::lookups::{STEP_INTERVAL, get_directory, list_stored_buckets, load_file};
+use super::submit_operation;
+use crate::error::SessionError;
+use crate::node::run_blocking;
+use crate::session::Session;
+
+/// The most consecutive activations of one bucket that a provider can restore.
+const MAX_ACTIVATION_COUNT: usize = 4;
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(600));
+
+/// This file exists from a loss until the ledger has the epoch of every stored lookup.
+fn get_marker_path(session: &Session) -> PathBuf {
+    get_directory(session).join("ledger-loss")
+}
+
+/// Starts a comparison of all stored lookups with the ledger. Call it before the feed cursor moves.
+pub(super) fn report_ledger_loss(session: &Session) {
+    std::fs::File::create(get_marker_path(session)).ok();
+    session.lookups.ledger_loss.notify_one();
+}
+
+/// Returns the proofs of the activations that led to the record of `bucket` at `record_index`, the earliest first.
+pub(super) async fn fetch_activations(
+    session: &Session,
+    bucket: BucketId,
+    mut record_index: u64,
+) -> Result<Vec<RecordProof>, LedgerError> {
+    let (ledger, mut proofs) = (&session.node.ledger, Vec::new());
+    while let Some(proof) = ledger.prove_record(record_index + 1).await?
+        && let Record::Migration(MigrationRecord::Activated { seal, .. }) = &proof.record
+    {
+        let source_epoch = seal.checkpoint.epoch;
+        proofs.insert(0, proof);
+        if source_epoch == 0 || proofs.len() == MAX_ACTIVATION_COUNT {
+            break;
+        }
+        let Some(source) = ledger.prove_epoch(bucket, source_epoch).await? else { break };
+        record_index = source.index;
+    }
+    Ok(proofs)
+}
+
+pub(super) async fn restore_epochs(session: Arc<Session>) -> Result<(), SessionError> {
+    let loss = &session.lookups.ledger_loss;
+    if get_marker_path(&session).exists() {
+        loss.notify_one();
+    }
+    loop {
+        loss.notified().await;
+        let mut backoff = RETRY_BACKOFF;
+        while let Err(error) = restore_buckets(&session).await {
+            tracing::warn!(%error, "cannot restore every migration that the ledger has lost; retrying");
+            timeout(backoff.take_delay(), loss.notified()).await.ok();
+        }
+        std::fs::remove_file(get_marker_path(&session)).ok();
+    }
+}
+
+/// Continues after an error, and returns the first one.
+async fn restore_buckets(session: &Arc<Session>) -> io::Result<()> {
+    let (task_session, mut result) = (session.clone(), Ok(()));
+    for bucket in run_blocking(move || list_stored_buckets(&task_session)).await? {
+        result = result.and(restore_bucket(session, bucket).await);
+        sleep(STEP_INTERVAL).await;
+    }
+    result
+}
+
+async fn restore_bucket(session: &Arc<Session>, bucket: BucketId) -> io::Result<()> {
+    let task_session = session.clone();
+    let Some((epoch, file)) = run_blocking(move || load_file(&task_session, &bucket)).await else { return Ok(()) };
+    let mut activations = file.activations.into_iter();
+    let ledger = &session.node.ledger;
+    while ledger.get_bucket(bucket).await.map_err(io::Error::other)?.is_some_and(|entry| entry.record.epoch < epoch) {
+        let Some(proof) = activations.next() else {
+            return Err(io::Error::other(format!("the ledger does not accept epoch {epoch} of bucket {bucket}")));
+        };
+        tracing::warn!(%bucket, epoch, "restoring a migration that the ledger has lost");
+        let operation = Operation::Migration(MigrationOperation::Restore(Box::new(proof)));
+        submit_operation(&session.node, operation).await.map_err(io::Error::other)?;
+    }
+    Ok(())
+}
