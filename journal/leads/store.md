@@ -9,7 +9,7 @@
 | A missing segment before the last flush; an extra disk without `journal/` | [Reproduced and fixed](../bugs/missing-segment-unnoticed-at-start.md). |
 | Extra directories have no lock | [Reproduced and fixed](../bugs/extra-disk-has-no-lock.md). |
 | `disks` and `disk-id` have no checksum | By reading: damage to either makes the IDs differ, and the start is refused without a change. |
-| After a disk's removal, entries stay missing until they are read | By reading: the scrub repairs them within its interval. Unchanged. |
+| After a disk's removal, entries stay missing until they are read | [Reproduced and fixed](../bugs/removed-disk-leaves-missing-blobs.md). |
 | A full disk or quota at the start ends the provider | [Reproduced and fixed](../bugs/full-disk-at-registration-exits.md). |
 | One flipped bit in the last commit record | [Reproduced and fixed](../bugs/flipped-commit-bit-looks-like-rollback.md). |
 | Deletions of metadata keys and rows of catch-up checkpoints stay forever | Not tested. By reading, the former do stay. Both cost space and lose nothing. |

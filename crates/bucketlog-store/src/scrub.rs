@@ -2,13 +2,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::BucketId;
+use bucketlog_proof::deletion::merge_ranges;
 use bucketlog_protocol::{LogReader, StorageError};
 
 use crate::Store;
-use crate::index::{Key, Table, decode_row};
+use crate::index::{EntryRow, Key, Table, decode_row};
 use crate::progress::is_device_error;
 
 const BUCKET_PAGE_LENGTH: usize = 256;
+const ROW_PAGE_LENGTH: usize = 4096;
 const MAX_READ_BYTES: u64 = 1 << 20;
 /// Each bucket and each entry counts as at least one block, so that a step also bounds the number of disk reads.
 const MIN_ITEM_BYTES: u64 = 4096;
@@ -60,6 +62,33 @@ impl Store {
                 return Ok(step);
             }
         }
+    }
+
+    /// Lists the bucket and sequence number of each entry whose record is in a lost part of the journal, although its
+    /// update is not. A catch-up does not copy those. Reads the whole index unless the journal has no gap, and blocks.
+    pub fn list_missing_entries(&self) -> Result<Vec<(BucketId, u64)>, StorageError> {
+        let (shared, mut entries) = (&*self.shared, Vec::new());
+        let gaps = merge_ranges(shared.state.load_known_gaps());
+        if gaps.is_empty() {
+            return Ok(entries);
+        }
+        let is_missing = |row: &EntryRow| {
+            let (start, length) = (row.location.position, u64::from(row.blob.get_record_length()));
+            gaps.get(gaps.partition_point(|gap| gap.end <= start)).is_some_and(|gap| gap.start < start + length)
+                // The gap has the repair that replaced this record.
+                || shared.journal.segments.is_removed(row.location)
+        };
+        for bucket in self.list_buckets(None, usize::MAX)? {
+            let size = shared.load_head(&bucket)?.map_or(0, |head| head.checkpoint.size);
+            for start in (0..size).step_by(ROW_PAGE_LENGTH) {
+                shared.journal.progress.check_failure()?;
+                let sequences = start..size.min(start + ROW_PAGE_LENGTH as u64);
+                let rows = (start..).zip(shared.read_entry_rows(shared.get_log_key(&bucket)?, sequences)?);
+                let missing = rows.filter(|(_, row)| row.as_row().is_some_and(is_missing));
+                entries.extend(missing.map(|(sequence, _)| (bucket, sequence)));
+            }
+        }
+        Ok(entries)
     }
 
     /// Returns an upper bound of the bytes that [`Self::scrub_entries`] counts in one pass.

@@ -17,6 +17,7 @@ use super::answer::is_entry_lost;
 use super::hook::is_evasive;
 use super::{TICK_INTERVAL, create_ticker, submit_audit};
 use crate::error::SessionError;
+use crate::node::run_blocking;
 use crate::session::Session;
 
 /// The consecutive ticks with a lagging bucket before a lag is declared, and without one before a period ends.
@@ -29,6 +30,8 @@ const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(10);
 /// A refused catch-up that is not repeated within this time has made progress.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_REFUSAL_COUNT: usize = 1024;
+/// How long entries that no peer supplies prolong the recovery from a disk loss.
+const MISSING_ENTRY_TIMEOUT: Duration = Duration::from_hours(1);
 
 #[derive(Default)]
 pub(super) struct RecoveryState {
@@ -88,7 +91,7 @@ pub(super) async fn follow_period(session: Arc<Session>) -> Result<(), SessionEr
 pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), SessionError> {
     let (mut ticker, mut lagging_ticks, mut current_ticks) = (create_ticker(), 0, 0);
     let (state, mut previous_index) = (&session.audits.recovery, None);
-    let mut is_refused = false;
+    let (mut is_refused, mut repair_failure_time) = (false, None);
     loop {
         // At most every second iteration is early.
         is_refused = tokio::select! {
@@ -99,6 +102,7 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
         let is_lagging = session.shards.list_statistics().iter().any(|shard| shard.lagging_bucket_count > 0);
         let is_same_period = previous_index == period.map(|period| period.record_index);
         previous_index = period.map(|period| period.record_index);
+        repair_failure_time = repair_failure_time.filter(|_| is_same_period);
         // Under load some bucket always lags, which must not prolong the recovery from a disk loss.
         let has_lost_disk = period.is_some_and(|period| period.kind == RecoveryKind::DiskLoss);
         let is_current =
@@ -115,7 +119,10 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
             Some(Recovery { record_index, .. }) if current_ticks >= CURRENT_TICK_COUNT && !is_evasive(&session) => {
                 // The list reads every bucket's row.
                 current_ticks = 0;
-                let is_finished = !has_lost_disk || session.list_recovering_buckets().await?.is_empty();
+                let is_finished = !has_lost_disk
+                    || (session.list_recovering_buckets().await?.is_empty()
+                        && (repair_missing_entries(&session).await?
+                            || repair_failure_time.get_or_insert_with(Instant::now).elapsed() > MISSING_ENTRY_TIMEOUT));
                 is_finished.then_some(AuditOperation::FinishRecovery { record_index })
             }
             _ => None,
@@ -129,6 +136,16 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
             report_refused_range(&session, request, checkpoint).await;
         }
     }
+}
+
+/// Copies the entries that a lost segment held for an update in a later one. Returns false if any remains.
+async fn repair_missing_entries(session: &Arc<Session>) -> Result<bool, SessionError> {
+    let (store, mut is_complete) = (session.store.clone(), true);
+    for (bucket, sequence) in run_blocking(move || store.list_missing_entries()).await? {
+        let result = session.reader.background_threads.repair_entry(session, bucket, sequence).await;
+        is_complete &= matches!(result, Ok(true));
+    }
+    Ok(is_complete)
 }
 
 /// The last resort of a catch-up, for entries that are older than any recovery period allows.

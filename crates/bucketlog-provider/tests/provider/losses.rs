@@ -183,3 +183,34 @@ async fn salvage_answers_only_the_owner() {
     let response: SalvageResponse = decode(&read(&bucket.owner).await.unwrap().get_ref().data).unwrap();
     assert!(matches!(response.content, SalvageContent::Range(range) if range.entries[0].blob == "first"));
 }
+
+#[tokio::test]
+async fn recovery_ends_only_after_blobs_whose_update_survived_are_copied() {
+    let mut cluster = Cluster::new();
+    for config in &mut cluster.configs {
+        (config.audit_samples_per_second, config.scrub_interval) = (0, std::time::Duration::ZERO);
+    }
+    cluster.start_all().await;
+    let (bucket, blob) = (Bucket::create(&cluster).await, b"a blob in a lost segment");
+    bucket.append_blob(&cluster.connect_provider(0), &blob[..]).await;
+    for index in 0..3 {
+        cluster.wait_for_metric(index, "entries", 1).await;
+    }
+    cluster.stop_provider(0);
+    // Splits the only segment, so that the blob's bytes are in neither file.
+    let journal = cluster.configs[0].data_directory.join("journal");
+    let path = fs::read_dir(&journal).unwrap().next().unwrap().unwrap().path();
+    let bytes = fs::read(&path).unwrap();
+    let start = bytes.windows(blob.len()).rposition(|window| window == blob).unwrap();
+    let end = start + blob.len();
+    fs::write(&path, &bytes[..start]).unwrap();
+    fs::write(journal.join(format!("{end:016x}.segment")), &bytes[end..]).unwrap();
+    cluster.start_provider(0).await;
+    assert_eq!(cluster.get_metric(0, "incarnation").await, Some(2));
+    wait_until("the recovery has ended", async || {
+        let status = cluster.ledger.get_audit_status(cluster.keys[0].public_key(), None).await.unwrap();
+        status.recovery.is_none().then_some(())
+    })
+    .await;
+    assert_eq!(cluster.get_metric(0, "repaired_entries_total").await, Some(1));
+}
