@@ -18,6 +18,8 @@ use crate::{LogReader, ShardConfig, StorageError};
 /// The most entries that a collapse entry removes, and the most sequence numbers in their delete entries. A voter reads them all.
 pub const MAX_REMOVED_COUNT: u64 = 1024;
 const MAX_TARGET_COUNT: usize = 4 * MAX_DELETION_SEQUENCES;
+/// With this many, another delete entry may not fit, so a collapse entry is valid however *short* it is. It removes at least 4 entries.
+const FULL_TARGET_COUNT: usize = MAX_TARGET_COUNT - MAX_DELETION_SEQUENCES + 1;
 const SCAN_PAGE_LENGTH: u64 = 1024;
 
 /// A bucket's log up to a checkpoint.
@@ -46,10 +48,26 @@ pub fn plan_entry(
     let write_time_us = now_us.saturating_sub(age.as_micros() as u64).max(info.horizon.write_time_us);
     let horizon = Horizon { write_time_us, collapse_count: info.horizon.collapse_count + 1 };
     let rules = CollapseRules { reader, checkpoint, horizon, min_removed_count: config.min_collapsed_count };
-    Ok(rules.plan_collapse(first_sequence, now_us)?.map(|(collapse, next_sequence)| {
+    Ok(rules.find_collapse(first_sequence, now_us, config.plans_short_collapses)?.map(|(collapse, next_sequence)| {
         let entry = collapse.to_entry(checkpoint.bucket, writer, horizon);
         (entry.expect("a collapse is below the blob limit"), next_sequence)
     }))
+}
+
+/// Returns true if `entry`, which [`plan_entry`] returned for `checkpoint`, needs [`ShardConfig::plans_short_collapses`].
+pub fn is_short_collapse(
+    reader: &impl LogReader,
+    config: &ShardConfig,
+    checkpoint: &Checkpoint,
+    entry: &Entry,
+) -> Result<bool, StorageError> {
+    let collapse = Collapse::from_entry(entry).unwrap_or_default();
+    let removed = list_removed_ranges(reader, &checkpoint.bucket, checkpoint.size, &collapse)?;
+    Ok(count_sequences(&removed.unwrap_or_default()) < config.min_collapsed_count)
+}
+
+fn count_sequences(ranges: &[Range<u64>]) -> u64 {
+    ranges.iter().map(|range| range.end - range.start).sum()
 }
 
 /// The entries that a plan has selected.
@@ -67,11 +85,9 @@ impl<R: LogReader> CollapseRules<'_, R> {
         let Some(removed) = list_removed_ranges(reader, bucket, self.checkpoint.size, collapse)? else {
             return Ok(false);
         };
-        let removed_count: u64 = removed.iter().map(|range| range.end - range.start).sum();
+        let removed_count = count_sequences(&removed);
         let ranges: Vec<_> = collapse.runs.iter().map(|run| run.sequences.clone()).collect();
-        if !(self.min_removed_count..=MAX_REMOVED_COUNT).contains(&removed_count)
-            || self.build_collapse(&ranges)? != *collapse
-        {
+        if removed_count > MAX_REMOVED_COUNT || self.build_collapse(&ranges)? != *collapse {
             return Ok(false);
         }
         let mut target_count = 0;
@@ -89,12 +105,25 @@ impl<R: LogReader> CollapseRules<'_, R> {
                 }
             }
         }
-        Ok(true)
+        Ok(removed_count >= self.min_removed_count || target_count >= FULL_TARGET_COUNT)
     }
 
     /// Returns the first valid collapse that removes entries from `first_sequence` on, and the sequence number at which
     /// the search continues once it is saved. The search ends at an entry that was written between the horizon and `now_us`.
     pub fn plan_collapse(&self, first_sequence: u64, now_us: u64) -> Result<Option<(Collapse, u64)>, StorageError> {
+        self.find_collapse(first_sequence, now_us, true)
+    }
+
+    fn find_collapse(
+        &self,
+        first_sequence: u64,
+        now_us: u64,
+        may_be_short: bool,
+    ) -> Result<Option<(Collapse, u64)>, StorageError> {
+        let is_worthwhile = |selection: &Selection| {
+            selection.removed_count >= self.min_removed_count
+                || (may_be_short && selection.target_count >= FULL_TARGET_COUNT)
+        };
         let (reader, bucket, size) = (self.reader, &self.checkpoint.bucket, self.checkpoint.size);
         let (mut selection, mut sequence) = (Selection::default(), first_sequence);
         'scan: while sequence < size {
@@ -113,7 +142,7 @@ impl<R: LogReader> CollapseRules<'_, R> {
                     if self.horizon.covers(&stored.entry.header)
                         && !self.select_entry(&mut selection, sequence, &stored, &runs)?
                     {
-                        if selection.removed_count >= self.min_removed_count {
+                        if is_worthwhile(&selection) {
                             break 'scan;
                         }
                         selection = Selection::default();
@@ -122,8 +151,7 @@ impl<R: LogReader> CollapseRules<'_, R> {
             }
             sequence = runs.iter().find(|run| run.contains(&page.end)).map_or(page.end, |run| run.end);
         }
-        let is_worthwhile = selection.removed_count >= self.min_removed_count;
-        is_worthwhile.then(|| Ok((self.build_collapse(&selection.ranges)?, sequence))).transpose()
+        is_worthwhile(&selection).then(|| Ok((self.build_collapse(&selection.ranges)?, sequence))).transpose()
     }
 
     /// Adds a dead entry and the adjacent `runs` to `selection`, if it is removable. Returns false if `selection` is full.

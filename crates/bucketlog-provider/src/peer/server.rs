@@ -59,6 +59,7 @@ impl Replication for PeerService {
                 serve_range(session, caller, FetchRequest { max_count: 1, ..fetch }, false).await
             }
             FetchCall::Batch(requests) => Ok(serve_batch(session, caller, requests).await),
+            FetchCall::ShortCollapses => Ok(Bytes::new()),
         };
         Ok(permits.build_response(Payload { data: result.map_err(|error| encode_refusal(error.into()))? }))
     }

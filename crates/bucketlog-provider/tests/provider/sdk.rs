@@ -28,7 +28,7 @@ impl BlobHook for DroppedEntry {
     fn handle_repair(&self, _: &BucketId, _: u64) {}
 }
 
-fn create_client(cluster: &Cluster) -> Client {
+pub fn create_client(cluster: &Cluster) -> Client {
     let timeout = Duration::from_secs(60);
     let config = ClientConfig { append_timeout: timeout, read_timeout: timeout, ..ClientConfig::default() };
     Client::new(cluster.genesis.clone(), config, Arc::new(MemoryStore::default())).unwrap()
@@ -154,4 +154,22 @@ async fn audit_is_inconclusive_for_a_primary_that_declares_and_fetches_each_requ
         matches!(outcomes[..], [AuditOutcome::Inconclusive { .. }, AuditOutcome::Passed, AuditOutcome::Passed]),
         "{outcomes:?}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delete_entries_with_wide_ranges_are_collapsed() {
+    let cluster = start_without_audits(|cluster| {
+        cluster.configs.iter_mut().for_each(|config| config.dispute_retention = Duration::from_secs(2));
+    });
+    let cluster = cluster.await;
+    let (client, primaries) = (create_client(&cluster), cluster.get_primaries());
+    let bucket = client.create_bucket(&SigningKey::generate(), 0, Some(primaries)).await.unwrap();
+    bucket.append_batch(vec![vec![1].into(); 2000]).await.unwrap();
+    for _ in 0..60 {
+        bucket.delete(Some(0..bucket.append(vec![1]).await.unwrap().sequence)).await.unwrap();
+    }
+    let is_collapsed = async |sequence| bucket.read(sequence).await.unwrap().collapsed_run;
+    for sequence in 2000..2080 {
+        wait_until("the entry is collapsed", || is_collapsed(sequence)).await;
+    }
 }
