@@ -1,6 +1,6 @@
 # Two full primaries refuse `rm`
 
-Status: open. Rank 3. Promises: F19, D6, W9.
+Status: fixed. Rank 3. Promises: F19, D6, W9.
 
 **Found by** an independent model-run test of the providers.
 
@@ -8,13 +8,16 @@ Status: open. Rank 3. Promises: F19, D6, W9.
 
 **Cause.** `has_reserve` applies one threshold to all entry kinds, so blobs leave no reserve for delete and policy entries.
 
-**Fix.** Partial. Delete, policy and collapse entries may now use the free space down to a quarter of `min_free_bytes`, which
-`disks_that_refuse_blobs_still_save_a_deletion` tests. In the script, `revoke` now succeeds and the guest loses its access. `rm`
-still fails, because it writes a blob first. A primary below `min_free_bytes` also does not catch up, so one that has missed a round
-learns of no deletion.
+**Fix.** Delete, policy and collapse entries may use the free space down to a quarter of `min_free_bytes`. `rm` and `gc` write blobs first, so they
+mark those in their write IDs, and primaries admit them to the same reserve. A marked blob of over 64 KiB stops at three eighths, so that copied packs
+leave space for the records and delete entries that free some.
 
-**Failed attempts.** Admitting small blobs to that reserve was rejected before it was built. Small writes would exhaust it, and a
-small blob could overtake a refused large one of its batch. A primary should instead learn that both peers are full, and refuse blobs
-before it issues a receipt. That needs a new peer message.
+A primary below `min_free_bytes` still does not catch up, so one that has missed a round learns of no deletion in that bucket.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-protocol/known-full-disks-refuse-delete.py).
+**Failed attempts.** Admitting all small blobs was rejected before it was built: small writes would exhaust the reserve. So was a peer message that
+announces a full disk, which would only make the refusal of `rm` earlier.
+
+**Cost.** A provider sees which blobs precede a deletion. Any writer can set the mark and use up the reserve, as an owner already could with
+policy entries. Other writes of the same `Vault` are marked too while a deletion runs. A primary of an earlier release ignores the mark.
+
+**Test.** `disks_that_refuse_blobs_still_save_a_deletion`, and `disks_that_refuse_blobs_still_delete_a_file`, which fails without the mark.

@@ -55,6 +55,21 @@ impl EntryHeader {
     pub fn id(&self) -> Digest {
         self.digest()
     }
+
+    /// Returns true if the write ID is from [`WriteId::mark_for_deletion`].
+    pub fn precedes_deletion(&self) -> bool {
+        self.write_id == self.write_id.mark_for_deletion(&self.blob_hash, self.write_id.0[15])
+    }
+}
+
+impl WriteId {
+    /// Returns an ID with the same time for a blob that a deletion needs first, which a nearly full disk still accepts.
+    ///
+    /// A function of `blob_hash`, and `last_byte`, replace the random bytes.
+    pub fn mark_for_deletion(&self, blob_hash: &Digest, last_byte: u8) -> Self {
+        let mark = hash_tagged("bucketlog/deletion-write/3", blob_hash).0;
+        Self::from_time(self.get_time_us(), [mark[0], mark[1], mark[2], mark[3], last_byte])
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

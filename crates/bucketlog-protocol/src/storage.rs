@@ -317,9 +317,14 @@ pub trait Storage: LogReader {
         self.has_capacity()
     }
 
-    /// Like [`Self::has_reserve`], but with a still lower bound on the free space. No entry of kind `Blob` may use that
-    /// margin, so that a full disk can still delete blobs and revoke keys.
+    /// Like [`Self::has_reserve`], but with a still lower bound on the free space. Only entries that lead to a deletion
+    /// or change the policy may use that margin, so that a full disk can still delete blobs and revoke keys.
     fn has_deletion_reserve(&self) -> bool {
         self.has_reserve()
+    }
+
+    /// Like [`Self::has_deletion_reserve`], for large blobs. They may use only half of that margin.
+    fn has_rewrite_reserve(&self) -> bool {
+        self.has_deletion_reserve()
     }
 }

@@ -80,6 +80,10 @@ impl Storage for Store {
         self.shared.journal.has_reserved_space.load(Ordering::Relaxed) && self.has_deletion_reserve()
     }
 
+    fn has_rewrite_reserve(&self) -> bool {
+        self.shared.journal.has_rewrite_space.load(Ordering::Relaxed) && self.has_deletion_reserve()
+    }
+
     fn has_deletion_reserve(&self) -> bool {
         let (shared, journal) = (&*self.shared, &self.shared.journal);
         journal.has_deletion_space.load(Ordering::Relaxed)

@@ -131,7 +131,12 @@ impl Bucket {
     /// Like [`Self::append`], but dropping the future discards the unsent part of `blob`. A blob that was sent
     /// completely may still be saved.
     pub async fn append_cancellable(&self, blob: Bytes) -> Result<Saved, Error> {
-        let (entry, appender) = (self.sign_blob(generate_write_id(), blob)?, &self.shared().appender);
+        self.submit_cancellable(self.sign_blob(generate_write_id(), blob)?).await
+    }
+
+    /// Like [`Self::append_cancellable`], for an entry that is already signed.
+    pub async fn submit_cancellable(&self, entry: SignedEntry) -> Result<Saved, Error> {
+        let appender = &self.shared().appender;
         self.check_submission(&entry)?;
         let permit = appender.acquire_permits(appender.get_permit_count(&entry)).await?;
         let (pending, observer) = PendingAppend::new(self.client().clone());

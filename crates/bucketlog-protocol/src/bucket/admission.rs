@@ -1,6 +1,6 @@
 //! Accepts entries from clients and peers into a bucket's queue.
 
-use bucketlog_proof::{Digest, EntryKind, ProviderId, SignedEntry, VerifyError};
+use bucketlog_proof::{Digest, EntryHeader, EntryKind, ProviderId, SignedEntry, VerifyError};
 
 use super::Bucket;
 use crate::api::{AppendReply, Refusal, load_later_peaks, prove_sequence};
@@ -12,6 +12,8 @@ use crate::{Message, RequestToken, Storage, StorageError};
 const MAX_TOKENS_PER_ENTRY: usize = 4;
 /// A primary that is at most this many rounds behind still queues entries. An adversary can keep it slightly behind.
 const MAX_ADMITTED_LAG: u64 = 8;
+/// A longer blob cannot take the last of the space that a deletion needs.
+const MAX_DELETION_RECORD_BYTES: u32 = 64 << 10;
 
 enum Admission {
     Queued,
@@ -191,12 +193,17 @@ impl Bucket {
     }
 }
 
-/// Returns true if `entries` may use the space that is kept from blobs.
+/// Returns true if `entries` may use the space that is kept from ordinary blobs.
 pub(super) fn fits_deletion_reserve<'a>(
     context: &Context<impl Storage>,
     mut entries: impl Iterator<Item = &'a SignedEntry>,
 ) -> bool {
-    entries.all(|signed| signed.entry.header.kind != EntryKind::Blob) && context.storage.has_deletion_reserve()
+    let is_admitted = |header: &EntryHeader| {
+        header.kind != EntryKind::Blob
+            || (header.precedes_deletion()
+                && (header.blob_length <= MAX_DELETION_RECORD_BYTES || context.storage.has_rewrite_reserve()))
+    };
+    context.storage.has_deletion_reserve() && entries.all(|signed| is_admitted(&signed.entry.header))
 }
 
 fn to_refusal(error: VerifyError) -> Refusal {

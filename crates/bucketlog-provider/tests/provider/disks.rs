@@ -8,10 +8,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bucketlog_proof::{Deletion, EntryKind};
 use bucketlog_store::{DiskLayer, FileLayer, SegmentFile};
+use bucketlog_vault::files::Vault;
+use bucketlog_vault::{Keys, RecoveryPhrase};
 use tokio::net::TcpStream;
 
 use crate::bucket::Bucket;
 use crate::cluster::{Cluster, wait_until};
+use crate::sdk::create_client;
 
 const DISK_BYTES: u64 = 1 << 40;
 
@@ -111,4 +114,38 @@ async fn disks_that_refuse_blobs_still_save_a_deletion() {
     let deletion = Deletion::split_ranges(std::iter::once(0..1)).remove(0);
     let entry = bucket.sign_entry(&bucket.owner, EntryKind::Delete, deletion.to_blob());
     assert_eq!(bucket.try_append(&client, &entry).await.unwrap(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disks_that_refuse_blobs_still_delete_a_file() {
+    let (mut cluster, disk, min_free_bytes) = (Cluster::new(), LimitedDisk::default(), 1 << 30);
+    for config in &mut cluster.configs[..2] {
+        config.file_layer = Some(Arc::new(disk.clone()));
+        config.min_free_bytes = Some(min_free_bytes);
+    }
+    cluster.start_all().await;
+    let (client, keys) = (create_client(&cluster), Keys::derive(&RecoveryPhrase::generate()));
+    let bucket = client.create_bucket(keys.signing_key(), 0, Some(cluster.get_primaries())).await.unwrap();
+    let vault = Vault::open(bucket.clone(), &keys, &keys.derive_owner_access(), Default::default()).await.unwrap();
+    // The files share a pack, which the deletion rewrites.
+    let (directory, mut contents) = (tempfile::tempdir().unwrap(), vec![0; 300_000]);
+    for name in ["deleted", "kept"] {
+        rand::fill(&mut contents[..]);
+        std::fs::write(directory.path().join(name), &contents).unwrap();
+    }
+    vault.put_tree(directory.path(), &"files".parse().unwrap()).await.unwrap();
+    let size = bucket.head().await.unwrap().checkpoint.size;
+    for index in 0..3 {
+        cluster.wait_for_metric(index, "entries", size).await;
+    }
+    // Accepted blobs have used up their part of the reserve.
+    let free_bytes = min_free_bytes / 2 - 1;
+    disk.0.used_bytes.store(DISK_BYTES - free_bytes, Relaxed);
+    for index in 0..2 {
+        cluster.wait_for_metric(index, "disk_available_bytes", free_bytes).await;
+    }
+    let (_, report) = vault.delete_tree(&"files/deleted".parse().unwrap()).await.unwrap();
+    assert!(report.rewritten_bytes >= 300_000);
+    assert!(bucket.head().await.unwrap().checkpoint.live_byte_count < 400_000);
+    assert_eq!(vault.read_file(&"files/kept".parse().unwrap(), None).await.unwrap(), contents);
 }

@@ -50,6 +50,8 @@ pub(crate) struct Journal {
     pub has_free_space: AtomicBool,
     /// True while at least half of `min_free_bytes` is free.
     pub has_reserved_space: AtomicBool,
+    /// True while at least three eighths of it are free.
+    pub has_rewrite_space: AtomicBool,
     /// True while at least a quarter of it is free.
     pub has_deletion_space: AtomicBool,
     /// True while a write is being repeated because the disk is full.
@@ -105,6 +107,7 @@ impl Journal {
             available_bytes: AtomicU64::new(0),
             has_free_space: AtomicBool::new(false),
             has_reserved_space: AtomicBool::new(false),
+            has_rewrite_space: AtomicBool::new(false),
             has_deletion_space: AtomicBool::new(false),
             is_disk_full: AtomicBool::new(false),
             identity,

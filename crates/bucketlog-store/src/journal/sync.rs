@@ -251,6 +251,7 @@ impl<'a> SyncWorker<'a> {
         let has_space =
             |bytes: u64| has_free_space || (spaces[self.directory_index] >= bytes && spaces[0] >= bytes / 4);
         journal.has_deletion_space.store(has_space(min_free_bytes / 4), Ordering::Relaxed);
+        journal.has_rewrite_space.store(has_space(min_free_bytes / 8 * 3), Ordering::Relaxed);
         journal.has_reserved_space.store(has_space(min_free_bytes / 2), Ordering::Relaxed);
         journal.has_free_space.store(has_free_space, Ordering::Relaxed);
         if !mem::replace(&mut self.is_space_low, !has_free_space) && !has_free_space {

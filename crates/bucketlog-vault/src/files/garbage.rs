@@ -58,6 +58,7 @@ impl Vault {
 
     /// Removes `path` and everything below it with all their versions, and frees the space. It cannot be undone.
     pub async fn delete_tree(&self, path: &VaultPath) -> Result<(usize, GarbageReport)> {
+        let _token = self.0.deletion_token.clone();
         match self.remove_paths(path, true).await {
             Err(FileError::NotFound { .. }) => Ok((0, self.resume_collection(path).await?)),
             result => Ok((result?, self.run_collection(&GarbageOptions::default(), true).await?)),
@@ -91,6 +92,7 @@ impl Vault {
     /// With `keeps_inline_versions`, it does not download and upload the history of all autosaves to compress it.
     async fn run_collection(&self, options: &GarbageOptions, keeps_inline_versions: bool) -> Result<GarbageReport> {
         let _guard = self.0.collection_lock.lock().await;
+        let _token = self.0.deletion_token.clone();
         self.check_deletion_grant().await?;
         let log_size = self.refresh_history().await?;
         if let Some(&sequence) = self.list_unreadable_entries().first() {

@@ -8,7 +8,7 @@ use bucketlog_client::{
 };
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::fresh::{REPLACED_POLICY_HASH, hash_policy};
-use bucketlog_proof::{BucketId, Digest, EntryKind, NetworkId, Policy, PublicKey, WriteId, encode};
+use bucketlog_proof::{BucketId, Digest, EntryHeader, EntryKind, NetworkId, Policy, PublicKey, WriteId, encode};
 use bytes::Bytes;
 use futures::future::{self, BoxFuture, FutureExt, TryFutureExt};
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
@@ -119,6 +119,11 @@ pub trait EntryLog: Send + Sync + 'static {
         self.append_blob(blob)
     }
 
+    /// Like [`Self::append_metadata`] or [`Self::append_cancellable`], for a blob that a deletion needs first. Full disks accept it.
+    fn append_for_deletion(&self, blob: Bytes, is_metadata: bool) -> BoxFuture<'_, Result<u64, Error>> {
+        if is_metadata { self.append_metadata(blob) } else { self.append_cancellable(blob) }
+    }
+
     /// Deletes the blobs of `ranges`.
     fn delete_entries(&self, ranges: Vec<Range<u64>>) -> BoxFuture<'_, Result<(), Error>>;
 
@@ -189,9 +194,22 @@ impl EntryLog for Bucket {
         async move { Ok(self.submit(self.sign_blob(write_id, blob)?).await?.await?.sequence) }.boxed()
     }
 
+    fn append_for_deletion(&self, blob: Bytes, is_metadata: bool) -> BoxFuture<'_, Result<u64, Error>> {
+        let write_id = generate_write_id().mark_for_deletion(&hash_chunk(&blob), is_metadata.into());
+        async move {
+            let entry = self.sign_blob(write_id, blob)?;
+            let saved =
+                if is_metadata { self.submit(entry).await?.await } else { self.submit_cancellable(entry).await };
+            Ok(saved?.sequence)
+        }
+        .boxed()
+    }
+
     fn is_marked_metadata(&self, sequence: u64) -> BoxFuture<'_, Result<bool, Error>> {
         self.read_header(sequence)
-            .map_ok(|header| header.write_id == mark_write_id(header.write_id, &header.blob_hash))
+            .map_ok(|EntryHeader { write_id, blob_hash, .. }| {
+                [mark_write_id(write_id, &blob_hash), write_id.mark_for_deletion(&blob_hash, 1)].contains(&write_id)
+            })
             .boxed()
     }
 

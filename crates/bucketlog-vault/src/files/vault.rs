@@ -111,6 +111,8 @@ pub(super) struct Shared {
     pub reserve_lock: SharedRequest,
     pub snapshot_lock: tokio::sync::Mutex<()>,
     pub collection_lock: tokio::sync::Mutex<()>,
+    /// Each running deletion holds a clone.
+    pub deletion_token: Arc<()>,
 }
 
 impl Vault {
@@ -165,6 +167,7 @@ impl Vault {
             reserve_lock: SharedRequest::default(),
             snapshot_lock: tokio::sync::Mutex::default(),
             collection_lock: tokio::sync::Mutex::default(),
+            deletion_token: Arc::default(),
         }));
         let access = access.clone();
         let adopt_edits = move |shared: &Shared| {

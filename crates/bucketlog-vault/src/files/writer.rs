@@ -242,8 +242,13 @@ impl Vault {
     async fn append_blob(&self, blob: Bytes, is_metadata: bool) -> Result<u64> {
         let confirmation = KeyConfirmation::start();
         let log = &self.0.log;
-        let result =
-            if is_metadata { log.append_metadata(blob.clone()) } else { log.append_cancellable(blob.clone()) }.await;
+        let result = match is_metadata {
+            _ if std::sync::Arc::strong_count(&self.0.deletion_token) > 1 => {
+                log.append_for_deletion(blob.clone(), is_metadata).await
+            }
+            true => log.append_metadata(blob.clone()).await,
+            false => log.append_cancellable(blob.clone()).await,
+        };
         if matches!(result, Err(Error::Refused { refusal: Refusal::Unauthorized, .. }))
             && let Err(error @ FileError::BucketReplaced { .. }) = self.refresh().await
         {
