@@ -1,6 +1,6 @@
 # Two full primaries refuse `rm`
 
-Status: fixed. Rank 3. Promises: F19, D6, W9.
+Status: open. Rank 3. Promises: F19, D6, W9.
 
 **Found by** an independent model-run test of the providers.
 
@@ -8,11 +8,11 @@ Status: fixed. Rank 3. Promises: F19, D6, W9.
 
 **Cause.** `has_reserve` applies one threshold to all entry kinds, so blobs leave no reserve for delete and policy entries.
 
-**Fix.** Delete, policy and collapse entries may use the free space down to a quarter of `min_free_bytes`. `rm` and `gc` write blobs first, so they
+**Fix.** Partial. Delete, policy and collapse entries may use the free space down to a quarter of `min_free_bytes`. `rm` and `gc` write blobs first, so they
 mark those in their write IDs, and primaries admit them to the same reserve. A marked blob of over 64 KiB stops at three eighths, so that copied packs
 leave space for the records and delete entries that free some.
 
-A primary below `min_free_bytes` still does not catch up, so one that has missed a round learns of no deletion in that bucket.
+A primary below `min_free_bytes` still does not catch up, so `rm` still fails if one of the two has missed a round.
 
 **Failed attempts.** Admitting all small blobs was rejected before it was built: small writes would exhaust the reserve. So was a peer message that
 announces a full disk, which would only make the refusal of `rm` earlier.
@@ -21,3 +21,4 @@ announces a full disk, which would only make the refusal of `rm` earlier.
 policy entries. Other writes of the same `Vault` are marked too while a deletion runs. A primary of an earlier release ignores the mark.
 
 **Test.** `disks_that_refuse_blobs_still_save_a_deletion`, and `disks_that_refuse_blobs_still_delete_a_file`, which fails without the mark.
+[An expected failure](../../tests/known-bugs/3-protocol/known-full-disks-refuse-delete.py) shows the rest.

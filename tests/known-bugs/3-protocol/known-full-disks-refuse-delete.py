@@ -17,10 +17,11 @@ def run_test():
         full_indexes = [0] if IS_CONTROL else [0, 1]
         mounts = [cluster.get_directory(index) / "data" for index in full_indexes]
         cluster.kill_nodes(*full_indexes, signal_number=signal.SIGTERM)
-        for mount in mounts:
+        # The smaller disk fills first, so its primary misses rounds.
+        for mount, size in zip(mounts, ("400m", "360m"), strict=False):
             original = mount.rename(mount.with_name("original"))
             mount.mkdir()
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=400m", "tmpfs", mount], check=True)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", mount], check=True)
             shutil.copytree(original, mount, dirs_exist_ok=True)
         try:
             cluster.start_nodes(*full_indexes)
