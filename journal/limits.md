@@ -133,5 +133,5 @@ A model wrote the arguments from the documents, the bug reports and parts of the
 ## 17. A migration of 300 GB
 
 - **Fixed:** copies end on [slow](bugs/copy-never-ends-on-slow-link.md) and [shared](bugs/copy-congestion-collapse.md) links.
-- **Not built:** a timeout that follows progress in place of `MAX_COPY_TIMEOUT_MS`. Within its 24 hours, 300 GB need 3.5 MB/s.
+  A large copy [may take over a day](bugs/copy-aborted-after-a-day.md).
 - **Unknown:** the behavior at that size. The largest run copied 11.2 GB at 130 MB/s.

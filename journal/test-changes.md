@@ -254,3 +254,4 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | The proxy of `slow_copies.rs` | Receive buffers of 64 KiB | As strict. No assertion or rate changed. |
 | The two scripts of missing volumes | One is renamed to `unrecorded-volumes-halt.py`, and the other deleted. | The first is unchanged. **Narrower**: an epoch that begins on unrecorded volumes still halts, and has no expected failure any more. |
 | Store `verify_ranges` | Split off `verify_entries`. | As strict. Every assertion remains. |
+| `a_provider_whose_registration_was_lost_*` | Waits until no bucket lags before it kills a peer. | Changed after a failure. As strict within the fault model, since a recovery needs both peers. The last append still needs this provider's vote. |
