@@ -11,7 +11,8 @@ use crate::encoding::hash_tagged;
 use crate::error::check_field;
 use crate::lookup::{ProgressQuery, ReadNonce, SignedProgress};
 use crate::{
-    BucketRecord, Checkpoint, Digest, Genesis, Policy, SignatureVerifier, Statement, StatementSignature, VerifyError,
+    BucketRecord, Checkpoint, Digest, Genesis, Policy, ProviderId, SignatureVerifier, Statement, StatementSignature,
+    VerifyError,
 };
 
 /// What a primary states in place of a policy hash while the ledger names a successor of the bucket.
@@ -24,6 +25,7 @@ pub struct FreshStatement {
     pub nonce: ReadNonce,
     pub checkpoint: Checkpoint,
     /// The [`hash_policy`] of the signer's log, which reaches at least `checkpoint`, or [`REPLACED_POLICY_HASH`].
+    /// It is [`hash_unknown_policy`] if the log is shorter.
     pub policy_hash: Digest,
 }
 
@@ -38,6 +40,11 @@ impl FreshStatement {
 /// A new bucket has the default policy and version 0.
 pub fn hash_policy(policy: &Policy, version: u64) -> Digest {
     hash_tagged("bucketlog/policy/2", &(version, policy))
+}
+
+/// Returns a value that matches no policy, no other primary's statement and no other read, so the reader fetches the policy.
+pub fn hash_unknown_policy(signer: &ProviderId, nonce: &ReadNonce) -> Digest {
+    hash_tagged("bucketlog/unknown-policy/1", &(signer, nonce))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

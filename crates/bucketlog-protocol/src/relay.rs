@@ -2,11 +2,14 @@
 //!
 //! The relay reaches a bucket only through [`Input::AwaitRound`], which succeeds only at an active primary that has
 //! completed every round that it voted in. That success is the only condition for signing a [`FreshStatement`].
+//! A primary whose disk is too full to catch up may have only the checkpoint of those rounds, and then states that.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::fresh::{FreshStatement, FreshnessProof, REPLACED_POLICY_HASH, SignedFreshStatement, hash_policy};
+use bucketlog_proof::fresh::{
+    FreshStatement, FreshnessProof, REPLACED_POLICY_HASH, SignedFreshStatement, hash_policy, hash_unknown_policy,
+};
 use bucketlog_proof::lookup::{ProgressQuery, SignedProgress};
 use bucketlog_proof::{BucketId, BucketRecord, ProviderId, Statement};
 use foldhash::HashMap;
@@ -14,10 +17,13 @@ use foldhash::HashMap;
 use crate::api::Refusal;
 use crate::context::Context;
 use crate::storage::Role;
-use crate::{Input, Message, Output, RequestToken, Storage, StorageError};
+use crate::timing::MAX_RELAY_TIMEOUT_US;
+use crate::{Input, Message, Output, Pending, RequestToken, Storage, StorageError};
 
 /// The [`RequestToken::connection_id`] of the relay's own [`Input::AwaitRound`]s. A driver must not use it.
 const RELAY_CONNECTION_ID: u64 = u64::MAX;
+/// The same for a wait on behalf of a peer, which needs a statement but no entries.
+pub(crate) const PEER_CONNECTION_ID: u64 = u64::MAX - 1;
 /// The most requests of one peer that wait for a round in one shard.
 const MAX_WAITS_PER_PEER: usize = 4096;
 /// A read fails after this many retry intervals, which allows for one stalled round to be completed.
@@ -134,7 +140,7 @@ impl Relay {
                 if self.wait_counts.get(&sender).is_some_and(|count| *count >= MAX_WAITS_PER_PEER) {
                     return send_answer(context, &wait, None);
                 }
-                self.start_wait(wait, min_round);
+                self.start_wait(wait, min_round, PEER_CONNECTION_ID);
             }
             RelayMessage::Answer { read_id, signed, .. } => {
                 let is_valid = |signed: &SignedFreshStatement| {
@@ -155,7 +161,10 @@ impl Relay {
         }
         let mut results = Vec::new();
         context.outputs.retain(|output| match output {
-            Output::RoundReached { token: RequestToken { connection_id: RELAY_CONNECTION_ID, request_id }, result } => {
+            Output::RoundReached {
+                token: RequestToken { connection_id: RELAY_CONNECTION_ID | PEER_CONNECTION_ID, request_id },
+                result,
+            } => {
                 results.push((*request_id, result.clone()));
                 false
             }
@@ -224,7 +233,11 @@ impl Relay {
         min_round: u64,
     ) -> Answer<SignedFreshStatement> {
         if primary == get_own_id(context) {
-            self.start_wait(Wait { relay: primary, read_id, query, needs_statement: true }, min_round);
+            self.start_wait(
+                Wait { relay: primary, read_id, query, needs_statement: true },
+                min_round,
+                RELAY_CONNECTION_ID,
+            );
         } else if context.peers.get(&primary).is_connected {
             context.send_message(primary, Message::Relay(RelayMessage::Ask { read_id, query, min_round }), true);
         } else {
@@ -237,16 +250,17 @@ impl Relay {
         let Some(read) = self.reads.get_mut(&read_id).filter(|read| read.progress.is_none()) else { return };
         read.progress = Some(Answer::Pending);
         self.deadlines.remove(&(read.deadline_us, read_id));
-        read.deadline_us = context.now_us() + TIMEOUT_INTERVAL_COUNT * context.get_retry_interval_us();
+        read.deadline_us =
+            context.now_us() + (TIMEOUT_INTERVAL_COUNT * context.get_retry_interval_us()).min(MAX_RELAY_TIMEOUT_US);
         self.deadlines.insert((read.deadline_us, read_id));
         context.outputs.push(Output::Relay(RelayOutput::AskLedger { read_id, query: read.query }));
     }
 
-    fn start_wait(&mut self, wait: Wait, min_round: u64) {
+    fn start_wait(&mut self, wait: Wait, min_round: u64, connection_id: u64) {
         self.last_id += 1;
         self.waits.insert(self.last_id, wait);
         *self.wait_counts.entry(wait.relay).or_default() += 1;
-        let token = RequestToken { connection_id: RELAY_CONNECTION_ID, request_id: self.last_id };
+        let token = RequestToken { connection_id, request_id: self.last_id };
         let (bucket, is_fresh) = (wait.query.bucket, wait.needs_statement);
         self.wait_inputs.push(Input::AwaitRound { token, bucket, min_round, is_fresh });
     }
@@ -265,13 +279,23 @@ impl Relay {
         let is_own_read = wait.relay == get_own_id(context);
         match result.and(state.ok_or(Refusal::Moved)) {
             Ok(state) => {
+                let target = state
+                    .pending
+                    .as_ref()
+                    .and_then(Pending::get_target)
+                    .filter(|_| !is_own_read)
+                    .map(|signed| signed.checkpoint);
                 if wait.needs_statement {
                     let policy_hash = match state.info.limits {
                         Some(limits) if limits.is_replaced() => REPLACED_POLICY_HASH,
+                        _ if target.is_some() => hash_unknown_policy(&get_own_id(context), &wait.query.nonce),
                         _ => hash_policy(&state.info.policy, state.info.policy_version),
                     };
-                    let statement =
-                        FreshStatement { nonce: wait.query.nonce, checkpoint: state.checkpoint, policy_hash };
+                    let statement = FreshStatement {
+                        nonce: wait.query.nonce,
+                        checkpoint: target.unwrap_or(state.checkpoint),
+                        policy_hash,
+                    };
                     // A majority has co-signed the checkpoint, so the statement depends on no journal record.
                     context.unsigned.push((0, Statement::Fresh(statement)));
                     self.unsigned.push_back((statement, wait));
@@ -318,7 +342,7 @@ impl Relay {
         read.statements[index] = Answer::Received(signed);
         if read.stored_round < Some(checkpoint.round) {
             let wait = Wait { relay: get_own_id(context), read_id, query: read.query, needs_statement: false };
-            self.start_wait(wait, checkpoint.round);
+            self.start_wait(wait, checkpoint.round, RELAY_CONNECTION_ID);
         }
         self.advance_read(context, read_id);
     }

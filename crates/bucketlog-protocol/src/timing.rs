@@ -34,6 +34,10 @@ pub(crate) const MAX_BACKOFF_FACTOR: u64 = 4;
 pub(crate) const MAX_BACKOFF_US: u64 = RETRY_FACTOR * MAX_VOTE_TIMEOUT_US;
 /// An entry is overdue after this many retry intervals, if two rounds have omitted it.
 pub(crate) const OVERDUE_INTERVAL_COUNT: u64 = 3;
+/// Under any load, it is overdue after this long at the head of its queue.
+pub(crate) const MAX_OVERDUE_US: u64 = 4_000_000;
+/// The longest wait of a relayed read for the ledger, which is a client's default timeout.
+pub(crate) const MAX_RELAY_TIMEOUT_US: u64 = 10_000_000;
 /// A primary with an overdue entry ignores competing proposals for this many retries of its own.
 pub(crate) const PRECEDENCE_RETRY_COUNT: u32 = 4;
 /// A fetch moves to the next source after this many retry intervals in which no bytes arrive.
@@ -77,6 +81,8 @@ const _: () = {
     assert!(TAKEOVER_FACTOR * MAX_VOTE_TIMEOUT_US <= 4_000_000);
     // A forwarded entry stays queued through two takeovers.
     assert!(2 * TAKEOVER_FACTOR * MAX_VOTE_TIMEOUT_US < QUEUE_EXPIRY_US);
+    // A censored entry becomes overdue before it expires.
+    assert!(2 * MAX_OVERDUE_US < QUEUE_EXPIRY_US);
     // A read outlasts the takeover of a stalled round, and one retry.
     assert!(TAKEOVER_FACTOR + 2 < READ_INTERVAL_COUNT);
     // Under any load, a round is repeated four times before its receipts lapse.
@@ -124,7 +130,7 @@ impl Timeouts {
     /// Records that a link needs `delay_us` for a proposal. Followers and contested rounds measure no first vote.
     pub fn record_link_delay(&mut self, delay_us: u64, now_us: u64) {
         if delay_us >= self.first_vote_us.max(self.min_vote_us) {
-            (self.first_vote_us, self.sample_time_us) = (delay_us.min(MAX_VOTE_TIMEOUT_US), now_us);
+            (self.first_vote_us, self.sample_time_us) = (delay_us.min(MAX_VOTE_TIMEOUT_US / LOAD_FACTOR), now_us);
         }
     }
 

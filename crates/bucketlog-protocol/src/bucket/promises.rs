@@ -12,11 +12,16 @@ use crate::{Storage, StorageError};
 impl Bucket {
     /// Keeps this primary's proposal of the round that ends, unless the round ends with its `checkpoint`.
     ///
-    /// A proposal repeats the entries of an earlier lost one, and so replaces it. A seal does not, because it has none.
+    /// A proposal repeats the entries of an earlier lost one, and so replaces it. A seal does not, because it has none,
+    /// and nor does a proposal that the paid limits have shortened.
     pub(super) fn keep_lost_proposal(&mut self, checkpoint: Option<&Checkpoint>) {
         let own_proposal = self.phase.round().and_then(|round| round.get_own_proposal());
         if let Some(lost) = own_proposal.filter(|own| Some(&own.checkpoint) != checkpoint && !own.proposal.is_seal()) {
-            self.lost_proposal = Some(lost.staged);
+            let promised_count = self.queue.iter().filter(|(_, queued)| queued.is_promised).count();
+            let covered_count = lost.list.ids.iter().filter(|id| self.queue.get(id).is_some()).count();
+            if covered_count >= promised_count || self.lost_proposal.is_none() {
+                self.lost_proposal = Some(lost.staged);
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 use super::Bucket;
 use crate::api::Refusal;
 use crate::context::Context;
+use crate::relay::PEER_CONNECTION_ID;
 use crate::timing::READ_INTERVAL_COUNT;
 use crate::{Output, RequestToken, Storage};
 
@@ -43,13 +44,17 @@ impl Bucket {
         let is_recovering = self.is_recovering(context) || !self.is_active() || !self.is_disk_confirmed(context);
         let refusal = self.get_membership_refusal();
         let (stored_round, fresh_round) = (self.checkpoint.round, self.get_fresh_round());
+        let unreachable_round =
+            self.phase.target().filter(|_| !context.storage.has_free_space()).map(|target| target.checkpoint.round);
         self.read_waiters.retain_mut(|waiter| {
+            let is_for_peer = waiter.token.connection_id == PEER_CONNECTION_ID;
+            let answered_round = unreachable_round.filter(|_| is_for_peer).unwrap_or(stored_round);
             if !is_recovering && std::mem::take(&mut waiter.needs_fresh_round) {
                 waiter.min_round = waiter.min_round.max(fresh_round);
             }
             let result = if let Some(refusal) = refusal.clone() {
                 Err(refusal)
-            } else if !is_recovering && stored_round >= waiter.min_round {
+            } else if !is_recovering && answered_round >= waiter.min_round {
                 Ok(())
             } else if waiter.expiry_us <= context.now_us() {
                 Err(Refusal::CatchingUp)

@@ -1,9 +1,16 @@
 //! Failures that other systems have had with power, disks, clocks and overload.
 
-use bucketlog_proof::{Statement, SupportKind};
-use bucketlog_protocol::ShardConfig;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bucketlog_proof::fresh::hash_policy;
+use bucketlog_proof::market::Limits;
+use bucketlog_proof::{Policy, Statement, SupportKind};
+use bucketlog_protocol::relay::RelayMessage;
+use bucketlog_protocol::{Input, Message, ShardConfig};
 use bucketlog_sim::client::{Operation, Outcome, WriteOptions};
-use bucketlog_sim::packet::Node;
+use bucketlog_sim::packet::{Node, Packet};
 
 use crate::script::*;
 
@@ -76,6 +83,51 @@ fn leader_refuses_writes_while_both_followers_accept_no_proposal() {
     assert_eq!(statistics.queued_entry_count, 1);
     script.providers[B].disk.0.borrow_mut().is_full = false;
     assert_eq!(script.wait_for_outcome(request_index), Outcome::Saved { sequence: 1 });
+}
+
+#[test]
+fn fresh_read_finishes_with_two_full_disks_and_an_unanswered_proposal() {
+    for missed_count in [1, 20] {
+        let mut script = Script::start_honest();
+        script.providers[X].disk.0.borrow_mut().is_full = true;
+        (0..missed_count).for_each(|_| script.save_entry_at(A));
+        script.providers[B].disk.0.borrow_mut().is_full = true;
+        script.propose_at(A);
+        script.run_for(10 * SECOND_US);
+        let hashes = Rc::new(RefCell::new(BTreeMap::new()));
+        let sent_hashes = hashes.clone();
+        script.drop_packets(move |envelope| {
+            if let Packet::Peer(Message::Relay(RelayMessage::Answer { signed: Some(signed), .. })) = &envelope.packet {
+                sent_hashes.borrow_mut().insert(envelope.sender, signed.statement.policy_hash);
+            }
+            false
+        });
+        let bucket = script.bucket;
+        let request_index = script.start_read(0, bucket, true);
+        assert_eq!(script.wait_for_outcome(request_index), Outcome::Read { size: missed_count });
+        assert_eq!(script.clients.restart_count, 0, "the read has timed out");
+        // A missed round may have replaced the policy that X has stored.
+        assert_ne!(hashes.borrow()[&Node::Provider(X)], hash_policy(&Policy::default(), 0));
+    }
+}
+
+#[test]
+fn lost_proposal_stays_on_disk_if_the_quota_shortens_its_repetition() {
+    let mut script = Script::start_honest();
+    let (bucket, sender) = (script.bucket, script.env.topology.get_provider_id(A));
+    let entries = vec![script.create_large_entry(bucket, 1000), script.create_large_entry(bucket, 1000)];
+    let limits = Limits { quota_bytes: 1500, write_limit_bytes: 1 << 40, paid_until_ms: u64::MAX };
+    script.drop_packets(|envelope| envelope.sender == Node::Provider(A) && matches!(envelope.packet, Packet::Peer(_)));
+    script.send_input(A, Input::Message { sender, message: Message::Forward { bucket, entries: entries.clone() } });
+    script.run_for(EXCHANGE_US);
+    script.set_limits(A, bucket, limits);
+    (0..2).for_each(|_| script.save_entry_at(B));
+    script.set_limits(A, bucket, Limits { quota_bytes: 1 << 40, ..limits });
+    script.run_for(2 * SECOND_US);
+    script.restart_provider(A);
+    script.heal_network();
+    script.run_for(10 * SECOND_US);
+    assert!(entries.iter().all(|signed| script.get_history().find_entry(&signed.entry).is_some()));
 }
 
 #[test]

@@ -123,9 +123,12 @@ impl Bucket {
     /// A bulk catch-up asks only if a write or read waits, or if a fetch is late or has not brought the round.
     fn request_decided_proposal(&mut self, context: &mut Context<impl Storage>) {
         let is_awaited = !self.queue.is_empty() || !self.read_waiters.is_empty();
+        // A full disk fetches nothing, but a fresh statement needs only the checkpoint with which a peer answers.
+        let needs_checkpoint = !self.read_waiters.is_empty() && !context.storage.has_free_space();
         let Some(catch_up) = &mut self.catch_up else { return };
         if catch_up.request_us.take_if(|time_us| is_awaited || *time_us <= context.now_us()).is_some()
-            && let Some(value) = self.decision.filter(|_| self.can_join_round(context) && self.is_lagging(context))
+            && let Some(value) =
+                self.decision.filter(|_| (needs_checkpoint || self.can_join_round(context)) && self.is_lagging(context))
         {
             for index in self.list_peer_indexes() {
                 context.send_message(self.get_primary(index), Message::Request(value), true);
