@@ -33,6 +33,13 @@ Each part was disabled alone in the simulator's `slow_rounds` tests:
 - Before link sockets had `TCP_NOTSENT_LOWAT` and long frames kept a link open, the 12 MiB `put` still failed, after 111 MiB of traffic.
 - When a `Forward` could fill the window, a sudden loss of bandwidth still caused repetitions. It now holds about 1 MiB, since votes wait behind it.
 - A pause that followed only the measured time was too short when a vote waited in the other direction, or a proxy buffered the proposal.
+- Longer timeouts failed 12 of the first 30,000 seeds with slow links, because other waits are multiples of them. An entry became overdue
+  after 18 s but expired after 15 s, so a leader could censor it. A relayed read lasted 30 s, and a joining primary repeated `Ready` after 64 s.
+  Each now has an upper bound. A leader's term of 1 s had the opposite fault: it ended within one slow round.
+- The simulator first counted a bandwidth fault as ended while its messages were still queued. It now waits for them.
+
+Seed 14945 of `--slow-links` fails. An [adversary and a disk loss](bugs/known-equivocator-and-disk-loss-halt.md) halt three buckets, whose writes fill that
+run's queue of 16 entries, so a write to the fourth is refused for 30 s.
 
 ## Cost and limits
 

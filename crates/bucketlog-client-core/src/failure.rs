@@ -94,6 +94,8 @@ struct LoggedFailure {
     /// When the provider first failed in this way.
     first_seen_at: Duration,
     last_seen_at: Duration,
+    /// When it first answered `Unauthorized`, if it has otherwise only reported a catch-up since.
+    unauthorized_at: Option<Duration>,
 }
 
 impl Failure {
@@ -139,11 +141,24 @@ impl FailureLog {
         now: Duration,
     ) -> Result<(), OperationError> {
         let previous = self.entries.iter().position(|entry| entry.provider == provider);
+        let previous = previous.map(|index| self.entries.remove(index));
+        // A Byzantine primary can keep its peers a round behind much of the time.
+        let unauthorized_at = previous.as_ref().and_then(|entry| entry.unauthorized_at);
+        let (start_time, unauthorized_at) = match failure {
+            Failure::Refused(Refusal::Unauthorized) => (unauthorized_at.unwrap_or(now), unauthorized_at.or(Some(now))),
+            Failure::Refused(Refusal::CatchingUp) => (now, unauthorized_at),
+            _ => (now, None),
+        };
         let first_seen_at = previous
-            .map(|index| self.entries.remove(index))
             .filter(|entry| entry.failure.is_same_kind(&failure))
-            .map_or(now, |entry| entry.first_seen_at);
-        self.entries.push(LoggedFailure { provider, failure: failure.clone(), first_seen_at, last_seen_at: now });
+            .map_or(start_time, |entry| entry.first_seen_at);
+        self.entries.push(LoggedFailure {
+            provider,
+            failure: failure.clone(),
+            first_seen_at,
+            last_seen_at: now,
+            unauthorized_at,
+        });
 
         let Some(grace_period) = failure.get_grace_period() else { return Ok(()) };
         let agreeing_count = self.entries.iter().filter(|entry| entry.failure.is_same_kind(&failure)).count();

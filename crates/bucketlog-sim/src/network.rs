@@ -50,6 +50,11 @@ impl Network {
         *idle_us - now_us
     }
 
+    /// Returns the time at which every queued message has left. Ending a limit does not speed those up.
+    pub(crate) fn get_idle_time_us(&self) -> u64 {
+        self.idle_times_us.values().copied().max().unwrap_or(0)
+    }
+
     pub fn is_connected(&self, first: Node, second: Node) -> bool {
         !self.blocked_links.contains(&(first, second)) && !self.blocked_links.contains(&(second, first))
     }

@@ -231,6 +231,9 @@ impl Bucket {
             }
             byte_offset += u64::from(entry.entry.header.blob_length);
         }
+        if self.queue.get_oldest().is_some_and(|oldest| oldest.is_saved) {
+            self.leadership.oldest_saved = (context.now_us(), self.checkpoint.round);
+        }
         self.queue.retain(|_, queued| !queued.is_saved);
     }
 

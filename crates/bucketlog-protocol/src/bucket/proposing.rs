@@ -15,7 +15,7 @@ use crate::leader::rank_primaries;
 use crate::message::count_entry_bytes;
 use crate::send_window::TransmissionStatus;
 use crate::timing::{
-    LEADER_MEMORY_US, MAX_WINDOW_POLL_US, MIN_WINDOW_POLL_US, OVERDUE_INTERVAL_COUNT, QUEUE_EXPIRY_US,
+    LEADER_MEMORY_US, MAX_OVERDUE_US, MAX_WINDOW_POLL_US, MIN_WINDOW_POLL_US, OVERDUE_INTERVAL_COUNT, QUEUE_EXPIRY_US,
 };
 use crate::{Message, Storage, StorageError};
 
@@ -31,6 +31,8 @@ pub(super) struct Leadership {
     last_contest: Option<(usize, u64)>,
     /// The earliest time to forward an overdue entry again.
     next_spread_us: u64,
+    /// The time and number of the latest round that saved the oldest queued entry.
+    pub oldest_saved: (u64, u64),
     /// When the queue was last examined.
     last_visit_us: u64,
     /// True if a full send window held back entries then.
@@ -52,8 +54,10 @@ impl Leadership {
     }
 }
 
-fn get_recent_index(event: Option<(usize, u64)>, now_us: u64) -> Option<usize> {
-    event.filter(|(_, time_us)| now_us < time_us + LEADER_MEMORY_US).map(|(index, _)| index)
+fn get_recent_index(event: Option<(usize, u64)>, context: &Context<impl Storage>) -> Option<usize> {
+    // It must outlast one round, or the leader of a slow bucket would change in each.
+    let lifetime_us = LEADER_MEMORY_US.max(2 * context.get_vote_timeout_us());
+    event.filter(|(_, time_us)| context.now_us() < time_us + lifetime_us).map(|(index, _)| index)
 }
 
 impl Bucket {
@@ -116,9 +120,12 @@ impl Bucket {
     /// Returns true if rounds keep omitting the seal or the oldest queued entry.
     pub(super) fn has_overdue_work(&self, context: &Context<impl Storage>) -> bool {
         let oldest = self.queue.get_oldest().map(|oldest| (oldest.arrival_us, oldest.arrival_round));
+        let is_omitted =
+            |deadline_us, start_round| context.now_us() >= deadline_us && self.checkpoint.round >= start_round + 2;
         oldest.into_iter().chain(self.get_seal_request()).any(|(start_us, start_round)| {
-            context.now_us() >= start_us + OVERDUE_INTERVAL_COUNT * context.get_retry_interval_us()
-                && self.checkpoint.round >= start_round + 2
+            let (saved_us, saved_round) = self.leadership.oldest_saved;
+            is_omitted(start_us + OVERDUE_INTERVAL_COUNT * context.get_retry_interval_us(), start_round)
+                || is_omitted(start_us.max(saved_us) + MAX_OVERDUE_US, start_round.max(saved_round))
         })
     }
 
@@ -221,7 +228,7 @@ impl Bucket {
             let peer = self.get_peer(context, *index);
             *index == self.own_index || (peer.is_responsive() && peer.is_active)
         };
-        let contest_winner = get_recent_index(self.leadership.last_contest, context.now_us());
+        let contest_winner = get_recent_index(self.leadership.last_contest, context);
         contest_winner.into_iter().chain(ranked_indexes).find(is_available).unwrap_or(self.own_index)
     }
 
@@ -229,7 +236,7 @@ impl Bucket {
         let is_leader_silent = self
             .get_waiting_start_us()
             .is_some_and(|start_us| context.now_us() >= start_us + self.get_takeover_timeout_us(context));
-        let is_leader_active = get_recent_index(self.leadership.last_round, context.now_us()) == Some(leader_index);
+        let is_leader_active = get_recent_index(self.leadership.last_round, context) == Some(leader_index);
         is_leader_silent || (!is_leader_active && self.queue.iter().any(|(_, queued)| queued.is_delegated))
     }
 

@@ -56,6 +56,18 @@ fn first_slow_link_seeds_pass() {
     assert!(total.byzantine_run_count > 50 && total.disk_loss_run_count > 25, "{total:?}");
 }
 
+/// Slow links extend the timeouts, which delayed overdue entries, relayed reads and `Ready` for too long.
+/// In seed 2422, an adversary also keeps a refusal from becoming final.
+#[test]
+fn slow_link_seeds_that_once_failed_pass() {
+    for seed in [2422, 2863, 4400, 4610, 6335, 7599, 10427, 12013, 12626] {
+        run_slow_link_seed(seed, false, false);
+    }
+    for seed in [8469, 10815, 10945, 11102] {
+        run_slow_link_seed(seed, true, false);
+    }
+}
+
 /// Seed 65 has two versions of one run in a read, and the others a wrong clock at a collapse, or a lagging primary.
 #[test]
 fn collapse_seeds_that_once_failed_pass() {
