@@ -149,7 +149,7 @@ fn import_of_a_bucket_whose_creation_the_ledger_lost_does_not_reuse_its_id() {
         cluster.kill_node(name);
         std::fs::remove_dir_all(cluster.cluster.get_node(name).unwrap().data_directory()).unwrap();
     }
-    names.iter().for_each(|name| _ = cluster.cluster.spawn_node(name).unwrap());
+    names.iter().for_each(|name| cluster.cluster.spawn_node(name).unwrap());
     let arguments = ["ledger", "resume", "--accept-data-loss", "--config", &node.config_file().display().to_string()];
     wait_until("the ledger resumes", || user.run_command(&arguments, b"").status.success().then_some(()));
     cluster.start_all();
