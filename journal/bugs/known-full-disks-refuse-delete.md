@@ -1,6 +1,6 @@
 # Two full primaries refuse `rm`
 
-Status: open. Rank 3. Promises: F19, D6, W9.
+Status: fixed. Rank 3. Promises: F19, D6, W9.
 
 **Found by** an independent model-run test of the providers.
 
@@ -8,11 +8,13 @@ Status: open. Rank 3. Promises: F19, D6, W9.
 
 **Cause.** `has_reserve` applies one threshold to all entry kinds, so blobs leave no reserve for delete and policy entries.
 
-**Fix.** Partial. Delete, policy and collapse entries may use the free space down to a quarter of `min_free_bytes`. `rm` and `gc` write blobs first, so they
+**Fix.** Delete, policy and collapse entries may use the free space down to a quarter of `min_free_bytes`. `rm` and `gc` write blobs first, so they
 mark those in their write IDs, and primaries admit them to the same reserve. A marked blob of over 64 KiB stops at three eighths, so that copied packs
 leave space for the records and delete entries that free some.
 
-A primary below `min_free_bytes` still does not catch up, so `rm` still fails if one of the two has missed a round.
+A primary below `min_free_bytes` still does not catch up, so one that has missed a round learns of no deletion in that bucket, and frees no space.
+`rm` then failed in its first read, until [full-disks-block-fresh-reads](full-disks-block-fresh-reads.md) was fixed. With both fixes, the script passed 8 of 8 runs
+with disks of different sizes. By reading, an ordinary blob that stays queued on both full primaries would still block a deletion; no run showed that.
 
 **Failed attempts.** Admitting all small blobs was rejected before it was built: small writes would exhaust the reserve. So was a peer message that
 announces a full disk, which would only make the refusal of `rm` earlier.
@@ -21,4 +23,3 @@ announces a full disk, which would only make the refusal of `rm` earlier.
 policy entries. Other writes of the same `Vault` are marked too while a deletion runs. A primary of an earlier release ignores the mark.
 
 **Test.** `disks_that_refuse_blobs_still_save_a_deletion`, and `disks_that_refuse_blobs_still_delete_a_file`, which fails without the mark.
-[An expected failure](../../tests/known-bugs/3-protocol/known-full-disks-refuse-delete.py) shows the rest.
