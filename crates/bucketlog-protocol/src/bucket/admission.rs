@@ -158,7 +158,10 @@ impl Bucket {
         if !is_delegated && self.is_blocked_by_fence(&entry.entry.header) {
             return Err(Refusal::Unauthorized);
         }
-        if let Err(error) = self.get_allowance(context.get_ledger_time_ms()).add_entry(&entry.entry.header) {
+        // A forwarded entry may have a receipt from before the end of the paid term.
+        let time_ms = context.get_ledger_time_ms();
+        let mut allowance = if is_delegated { self.get_round_allowance(time_ms) } else { self.get_allowance(time_ms) };
+        if let Err(error) = allowance.add_entry(&entry.entry.header) {
             return Err(if self.is_lagging(context) { Refusal::CatchingUp } else { error.into() });
         }
         let is_silent = |index: usize| self.get_peer(context, index).silent_until_us > context.now_us();

@@ -178,3 +178,15 @@ impl Script {
         }
     }
 }
+
+#[test]
+fn receipt_of_a_former_primary_is_honored_after_the_term_has_ended() {
+    let (mut script, candidate) = retire_with_receipt();
+    let (bucket, paid_until_ms) = (script.bucket, script.env.get_unix_ms(0));
+    [C, D, E]
+        .into_iter()
+        .for_each(|provider| script.set_limits(provider, bucket, Limits { paid_until_ms, ..UNLIMITED }));
+    script.heal_network();
+    script.run_for(10 * SECOND_US);
+    assert!(script.find_candidate(&candidate).is_some());
+}
