@@ -5,15 +5,15 @@ An independent model-run test examined these suspicions from reviews of `d96856e
 | Lead | Result |
 |---|---|
 | Rounds and reads 1: unreachable ledger leader | Its trigger is fixed with [unreachable-ledger-leader-stalls-buckets](../bugs/unreachable-ledger-leader-stalls-buckets.md), by reading that report. `Clock::advance` still counts all uptime; not run. |
-| Rounds and reads 2: `/health` misses a missing decided round | `read_unfinished` still tests only recovery, the target and staged proposals, by reading; not run. |
-| Rounds and reads 6: a lost proposal is replaced by a shorter one | `keep_lost_proposal` still replaces the earlier one, by reading. Whether the handling of deferred entries covers the quota was not traced; not run. |
+| Rounds and reads 2: `/health` misses a missing decided round | Fixed with [known-equivocator-and-disk-loss-halt](../bugs/known-equivocator-and-disk-loss-halt.md). |
+| Rounds and reads 6: a lost proposal is replaced by a shorter one | Fixed with [shortened-proposal-drops-receipts](../bugs/shortened-proposal-drops-receipts.md). |
 | Rounds and reads 7: a known lag does not block a revoked reader | Reproduced and [fixed](../bugs/lagging-primary-serves-revoked-reader.md). |
 | Rounds and reads 8: an audit during a migration | Reproduced in 4 of 4 overlapping audits: each exits 4 with "3 of 3 primaries could not be audited". Not filed, because E17 allows an inconclusive result. |
 | Rounds and reads 9: a timely save marked `is_saved_late` | Not run. It was seen only with a `dispute_retention` of 3 s, which must exceed 24 hours. By reading, a timely anchor dismisses the dispute even after the flag is set, and such a verdict always has an exemption. |
 | Migration 1: confirmation from an unclaimed empty disk | [Fixed](../bugs/unclaimed-disk-confirms-copy.md) for `Confirm`. |
 | Migration 2: unprunable bucket | Reproduced and fixed: [sealed-bucket-cannot-be-pruned](../bugs/sealed-bucket-cannot-be-pruned.md). |
 | Migration 3: final refusal from outdated limits | The state that it needs is fixed with [rejoin-stale-limits](../bugs/rejoin-stale-limits.md), by reading that report. |
-| Migration 4: receipt at the end of a term | `handle_forward` now resolves `Limit` only with current limits, by reading. The grace period was not traced; not run. |
+| Migration 4: receipt at the end of a term | Fixed with [term-end-cancels-transferred-receipt](../bugs/term-end-cancels-transferred-receipt.md). |
 | Migration 5: `migrate` during a resumption | `check_next_epoch` still returns `AlreadyOpen` for a sealed bucket, by reading; the command was not run. |
 | Migration 6: creation retry after a move | Not reproduced: `account create-buckets` with the same request exits 0 after a `migrate`. The ledger's `create_bucket` still compares with the current primaries, and rejects the request without a charge. |
 | Export: `switch` undoes the import of an empty archive | Not reproduced: after `export` and `import` of an empty bucket, `switch` selects bucket 1. |
