@@ -4,20 +4,27 @@
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bucketlog_proof::{BucketId, ProviderId};
 use bucketlog_protocol::LogReader;
+use bucketlog_protocol::backoff::Backoff;
 use foldhash::HashMap;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
+use tokio::time::sleep;
 
 use crate::audit::{self, RepairMode};
 use crate::node::run_blocking;
 use crate::peer;
 use crate::reader::{ReadError, ReadThreads};
 use crate::session::Session;
+
+/// Each retry may declare the loss again, which costs a fee.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(15), Duration::from_mins(5));
+const SOURCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Repairs {
@@ -62,7 +69,10 @@ impl ReadThreads {
         let sources = Vec::from_iter(peers.map(|peer| Source { peer, fetch_lock: Default::default() }));
         let (repair, (sender, receiver)) = (Repair { session: session.clone(), bucket, sequence }, oneshot::channel());
         session.spawn_task("repair", async move {
-            let result = repair.run_passes(&sources).await;
+            let result = tokio::select! {
+                result = repair.run_passes(&sources) => result,
+                result = repair.retry_idle_sources(&sources) => result,
+            };
             repair.session.reader.repairs.running.lock().remove(&(bucket, sequence));
             success.send_if_modified(|()| matches!(result, Ok(true)));
             sender.send(result).ok();
@@ -92,6 +102,23 @@ impl Repair {
             hook.handle_repair(&self.bucket, self.sequence);
         }
         Ok(is_repaired)
+    }
+
+    /// Asks the sources that have failed again, for as long as a slow one keeps the repair running.
+    async fn retry_idle_sources(&self, sources: &[Source]) -> Result<bool, ReadError> {
+        let is_idle = |source: &&Source| {
+            source.fetch_lock.try_lock().is_ok() && self.session.peers.get_outbox(&source.peer).is_some()
+        };
+        let mut backoff = RETRY_BACKOFF;
+        let mut delay = backoff.take_delay();
+        loop {
+            sleep(delay).await;
+            delay = match sources.iter().find(is_idle) {
+                Some(source) if self.run_passes(std::slice::from_ref(source)).await? => return Ok(true),
+                Some(_) => backoff.take_delay(),
+                None => SOURCE_POLL_INTERVAL,
+            };
+        }
     }
 
     /// Tries each source and then `fallback`. One that is overdue continues beside the later ones.

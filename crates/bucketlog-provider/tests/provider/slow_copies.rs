@@ -146,3 +146,20 @@ async fn proposal_is_not_repeated_while_a_slow_link_carries_it() {
     let byte_count = throttle.byte_count.load(Ordering::Relaxed) - 2 * BLOB_BYTES;
     assert!(byte_count < 7 * BLOB_BYTES, "the links have carried {byte_count} bytes");
 }
+
+#[tokio::test]
+async fn repair_asks_a_returning_peer_while_a_slow_one_still_sends() {
+    let (mut cluster, bucket, throttle) = start_cluster().await;
+    cluster.stop_provider(2);
+    damage_blob(&cluster, 0, &BLOB_START).await;
+    // The blob would take over 2 minutes.
+    throttle.bytes_per_second.store(BYTES_PER_SECOND / 12, Ordering::Relaxed);
+    let (client, request) = (cluster.connect_provider(0), bucket.build_read(0));
+    tokio::spawn(async move { client.read(request).await });
+    cluster.wait_for_metric(0, "declared_losses_total", 1).await;
+    // The second pass finds the slow peer overdue, and the other one down.
+    sleep(Duration::from_secs(12)).await;
+    cluster.configs[2].advertised_address = cluster.configs[2].listen_address.to_string();
+    cluster.start_provider(2).await;
+    cluster.wait_for_metric(0, "repaired_entries_total", 1).await;
+}
