@@ -17,5 +17,6 @@ upgrade.
 
 **Cost.** From such nodes, a salvage lacks the unfinished round.
 
-**Test.** None in the project, because it needs the released program. The case that showed it was run again against d96856e, and
+**Test.** `provider_without_read_pending_yields_its_log`, against a mock of the released service. It fails without the fix. The ledger's part has
+no test in the project. The case that showed it was run again against d96856e, and
 passed.

@@ -10,4 +10,4 @@ Status: fixed. Rank 4. Promises: F7.
 
 **Fix.** The lookup also matches a key without a volume ID.
 
-**Test.** None in the project. Only the case that showed it was run again.
+**Test.** `disk_that_version_2_recorded_without_a_volume_gets_its_states_back`. The case that showed it was also run again.

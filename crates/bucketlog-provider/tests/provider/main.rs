@@ -14,6 +14,7 @@ mod limits;
 mod losses;
 mod migrations;
 mod ordering;
+mod salvage;
 mod sdk;
 mod service;
 mod slow_copies;

@@ -1,0 +1,50 @@
+//! A salvage from a provider of the second release.
+
+use bucketlog_client::ExportOptions;
+use bucketlog_proof::salvage::{SalvageContent, SalvageResponse};
+use bucketlog_proof::{SigningKey, decode};
+use bucketlog_protocol::api::{FetchRequest, FetchResponse, read_range};
+use bucketlog_rpc::proto::Payload;
+use bucketlog_rpc::proto::salvage_server::{Salvage, SalvageServer};
+use bucketlog_rpc::{Routes, TlsIdentity, bind_listener, encode_bytes, serve};
+use bucketlog_store::{Store, StoreConfig};
+use tonic::{Request, Response, Status};
+
+use crate::cluster::Cluster;
+use crate::sdk::create_client;
+
+/// Has no `ReadPending`.
+struct ReleasedService(Store);
+
+#[tonic::async_trait]
+impl Salvage for ReleasedService {
+    async fn read(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
+        let FetchRequest { bucket, first_sequence, max_count } = decode(&request.get_ref().data).unwrap();
+        let FetchResponse { checkpoint, range } = read_range(&self.0, &bucket, first_sequence, max_count).unwrap();
+        let content = range.map_or(SalvageContent::None, SalvageContent::Range);
+        Ok(Response::new(Payload { data: encode_bytes(&SalvageResponse { checkpoint, content }) }))
+    }
+
+    async fn read_pending(&self, _: Request<Payload>) -> Result<Response<Payload>, Status> {
+        Err(Status::unimplemented(""))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn provider_without_read_pending_yields_its_log() {
+    let mut cluster = Cluster::start().await;
+    let (client, primaries) = (create_client(&cluster), cluster.get_primaries());
+    let bucket = client.create_bucket(&SigningKey::generate(), 0, Some(primaries)).await.unwrap();
+    bucket.append("saved").await.unwrap();
+    cluster.wait_for_metric(0, "entries", 1).await;
+    (0..3).for_each(|index| cluster.stop_provider(index));
+    let (config, key, network) = (&cluster.configs[0], &cluster.keys[0], cluster.genesis.network_id());
+    let store = Store::open(StoreConfig::new(&config.data_directory, network, key.public_key())).unwrap();
+    let (listener, identity) = (bind_listener(config.listen_address).unwrap(), TlsIdentity::new(key, network));
+    let path = config.data_directory.with_file_name("archive");
+    let options = ExportOptions { is_salvage: true, ..Default::default() };
+    tokio::select! {
+        never = serve(&listener, &identity, Routes::new(SalvageServer::new(ReleasedService(store)))) => match never {},
+        result = bucket.export_archive(&path, options, |_| ()) => assert_eq!(result.unwrap().checkpoint.size, 1),
+    }
+}
