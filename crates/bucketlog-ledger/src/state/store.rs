@@ -122,6 +122,7 @@ pub(crate) enum TableId {
     ClosureTimes = 110,
     Reservations = 111,
     ManagerTerms = 112,
+    PossibleRevocations = 113,
     ReplacedBuckets = 120,
     Replacements = 121,
     MarketConfig = 200,

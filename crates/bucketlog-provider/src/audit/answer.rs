@@ -1,7 +1,5 @@
 //! Reads the entries that an audit or a challenge samples.
 
-use std::cell::Cell;
-
 use bucketlog_proof::audit::{Challenge, ChallengeAnswer, Exoneration, ExonerationScope};
 use bucketlog_proof::{BucketRecord, Checkpoint, DirectVerifier};
 use bucketlog_protocol::api::Refusal;
@@ -64,6 +62,8 @@ pub(super) fn build_exoneration(
 }
 
 /// Returns a verified exoneration from the stored log, which is in the epoch of `record`, without the damaged blobs. Blocks.
+///
+/// It fails for a damaged delete entry, whose blobs could exceed the allowance for damage.
 pub(super) fn build_settlement(
     session: &Session,
     challenge: &Challenge,
@@ -72,20 +72,14 @@ pub(super) fn build_settlement(
     let store = &session.store;
     let signed = store.get_checkpoint(&bucket)?.ok_or(Refusal::CatchingUp)?;
     let mut scope = ExonerationScope { epoch, primaries, losses: Vec::new() };
-    let last_position = Cell::new(0);
-    let read = |checkpoint: &Checkpoint, position| {
-        last_position.set(position);
-        let (sequence, stored) = read_position(session, checkpoint, position)?;
-        // A damaged delete entry also leaves its position without a sample.
-        stored.deleted_by.map(|sequence| store.read_entries(&bucket, sequence..sequence + 1, 0)).transpose()?;
-        Ok((sequence, stored))
-    };
+    let read = |checkpoint: &Checkpoint, position| read_position(session, checkpoint, position);
     let exoneration = loop {
         match audit::build_scoped_exoneration(store, challenge, (&scope, signed.clone()), read) {
             Err(AnswerError::Storage(StorageError::DamagedEntry { sequence, .. }))
-                if scope.losses.len() < MAX_REPAIR_COUNT && is_entry_lost(session, &signed.checkpoint, sequence)? =>
+                if scope.losses.len() < MAX_REPAIR_COUNT
+                    && !list_deleting_sequences(session, challenge, &signed.checkpoint)?.contains(&sequence)
+                    && is_entry_lost(session, &signed.checkpoint, sequence)? =>
             {
-                let sequence = store.find_entry_at_offset(&signed.checkpoint, last_position.get())?;
                 scope.losses.push(store.get_entry_bytes(&bucket, sequence)?);
             }
             result => break result?,
@@ -94,6 +88,22 @@ pub(super) fn build_settlement(
     let result = exoneration.verify_in_scope(challenge, &scope, &session.identity.network, &DirectVerifier);
     result.map_err(|error| Refusal::Invalid(error.to_string()))?;
     Ok((scope, exoneration))
+}
+
+/// Lists the delete and collapse entries that prove positions of `challenge` to be deleted. Blocks.
+fn list_deleting_sequences(
+    session: &Session,
+    challenge: &Challenge,
+    checkpoint: &Checkpoint,
+) -> Result<Vec<u64>, StorageError> {
+    let mut sequences = Vec::new();
+    for position in challenge.list_positions().filter(|position| *position < checkpoint.byte_count) {
+        let sequence = session.store.find_entry_at_offset(checkpoint, position)?;
+        sequences.extend(
+            session.store.list_deleting_sequences(&checkpoint.bucket, sequence..sequence + 1)?.into_iter().flatten(),
+        );
+    }
+    Ok(sequences)
 }
 
 /// A loss costs a fee and can cost stake, so a failed read alone is not declared as one. Blocks.

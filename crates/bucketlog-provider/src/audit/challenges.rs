@@ -9,12 +9,13 @@ use std::time::Duration;
 use bucketlog_proof::audit::{AuditOperation, Challenge, ChallengeAnswer, Commitment};
 use bucketlog_proof::{Digest, DirectVerifier, Operation, Record, Transaction, encode};
 use bucketlog_protocol::storage::BucketState;
-use bucketlog_protocol::{Input, Message};
+use bucketlog_protocol::{Input, Message, StorageError};
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::answer::{build_exoneration, build_settlement};
+use super::deletions::copy_deletion;
 use super::{build_answer, read_at_round};
 use crate::reader::ReadError;
 use crate::session::Session;
@@ -116,9 +117,9 @@ async fn submit_settlement(session: &Arc<Session>, case: Digest, challenge: Box<
     let (bucket, threads, ledger) =
         (challenge.request.bucket(), &session.reader.challenge_threads, &session.node.ledger);
     let entry = ledger.get_bucket(bucket).await.map_err(|error| error.to_string())?;
-    if entry.is_none_or(|entry| entry.record.epoch == challenge.request.checkpoint.checkpoint.epoch) {
+    let Some(active) = entry.filter(|entry| entry.record.epoch != challenge.request.checkpoint.checkpoint.epoch) else {
         return Err("the challenged epoch has not ended".into());
-    }
+    };
     let read_epoch = |_: &Session, state: BucketState| Ok(state.checkpoint.epoch);
     let epoch = threads.read_bucket(session, bucket, read_epoch).await.map_err(|error| error.to_string())?;
     let proof = ledger.prove_epoch(bucket, epoch).await.map_err(|error| error.to_string())?;
@@ -127,7 +128,12 @@ async fn submit_settlement(session: &Arc<Session>, case: Digest, challenge: Box<
     };
     let terms = challenge.clone();
     let read = move |session: &Session| build_settlement(session, &terms, record);
-    let (scope, exoneration) = threads.run_read(session, read).await.map_err(|error| error.to_string())?;
+    let result = threads.run_read(session, read).await;
+    // The reply to the next heartbeat starts another attempt.
+    if let Err(ReadError::Storage(StorageError::DamagedEntry { sequence, .. })) = result {
+        copy_deletion(session, &active.record, sequence).await.map_err(|error| error.to_string())?;
+    }
+    let (scope, exoneration) = result.map_err(|error| error.to_string())?;
     upload_samples(session, AuditOperation::SettleOverdue { case, challenge, scope, exoneration: exoneration.into() })
         .await
 }

@@ -5,6 +5,7 @@ mod answer;
 mod auditor;
 mod challenges;
 mod commitment;
+mod deletions;
 mod escalation;
 mod gate;
 mod hook;
@@ -25,6 +26,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 pub(crate) use self::answer::build_answer;
 pub(crate) use self::challenges::start_answer;
+pub(crate) use self::deletions::serve_deletion;
 pub(crate) use self::gate::{get_fetch_counter, is_fetch_unrestricted, limit_fetch};
 pub(crate) use self::hook::limit_read;
 pub use self::hook::{BlobHook, RepairMode};

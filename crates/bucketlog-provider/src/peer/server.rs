@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bucketlog_proof::{PackedRange, PublicKey, decode};
-use bucketlog_protocol::api::{FetchRequest, authorize_fetch, read_range};
+use bucketlog_protocol::api::{FetchRequest, Refusal, authorize_fetch, read_range};
 use bucketlog_protocol::fetch_queue::{FULL_BATCH_BYTES, MAX_BATCH_LENGTH};
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::replication_server::{Replication, ReplicationServer};
@@ -56,7 +56,12 @@ impl Replication for PeerService {
         let result = match call {
             FetchCall::Range(fetch) => serve_range(session, caller, fetch, true).await,
             FetchCall::Repair(fetch) => {
-                serve_range(session, caller, FetchRequest { max_count: 1, ..fetch }, false).await
+                match serve_range(session, caller, FetchRequest { max_count: 1, ..fetch }, false).await {
+                    Err(ReadError::Refused(Refusal::Unauthorized)) => {
+                        audit::serve_deletion(session, caller, fetch).await
+                    }
+                    result => result,
+                }
             }
             FetchCall::Batch(requests) => Ok(serve_batch(session, caller, requests).await),
             FetchCall::ShortCollapses => Ok(Bytes::new()),

@@ -9,7 +9,7 @@ use bucketlog::cluster::{ClusterOptions, Signal};
 use bucketlog_client::{Client, ClientConfig, MemoryStore};
 use bucketlog_proof::audit::{AuditOperation, ByteRange, ChallengeRequest};
 use bucketlog_proof::market::Cause;
-use bucketlog_proof::{Credits, Operation, Record, SigningKey, Transaction};
+use bucketlog_proof::{Credits, Deletion, EntryKind, Operation, Record, SigningKey, Transaction};
 use serde_json::{Value, json};
 
 use crate::harness::{LONG_TIMEOUT, Owner, TestCluster, generate_bytes, list_files, wait_until};
@@ -28,6 +28,18 @@ fn damage_large_blob(cluster: &TestCluster, name: &str) {
     });
     assert_ne!(fs::read(&segment).unwrap()[600_000..600_064], [0; 64]);
     fs::File::options().write(true).open(segment).unwrap().write_all_at(&[0; 64], 600_000).unwrap();
+}
+
+/// Changes one byte of each copy of `blob` in the journal of provider `name`.
+fn damage_blob(cluster: &TestCluster, name: &str, blob: &[u8]) {
+    let mut copy_count = 0;
+    for path in list_files(&cluster.cluster.get_node(name).unwrap().data_directory().join("journal")) {
+        for offset in memchr::memmem::find_iter(&fs::read(&path).unwrap(), blob) {
+            fs::File::options().write(true).open(&path).unwrap().write_all_at(&[!blob[5]], offset as u64 + 5).unwrap();
+            copy_count += 1;
+        }
+    }
+    assert!(copy_count > 0, "the journal lacks the blob");
 }
 
 pub fn create_client(cluster: &TestCluster) -> Client {
@@ -167,8 +179,8 @@ fn primary_that_declares_a_challenged_loss_without_liability_is_not_slashed() {
     assert_eq!((verdict.get_cause(), verdict.is_penalty()), (Some(Cause::DeclaredLoss), false));
 }
 
-/// A primary misses a challenge of a damaged blob and is down while a migration replaces it, or else one of its peers.
-fn check_overdue_challenge_after_migration(is_replaced: bool) {
+/// A primary misses a challenge of a damaged entry and is down while a migration replaces it, or else one of its peers.
+fn check_overdue_challenge_after_migration(is_replaced: bool, damaged_kind: EntryKind) {
     let cluster = TestCluster::start_with(ClusterOptions {
         provider_count: 4,
         ledger_node_count: 1,
@@ -177,15 +189,27 @@ fn check_overdue_challenge_after_migration(is_replaced: bool) {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let (client, owner) = (runtime.block_on(async { create_client(&cluster) }), SigningKey::generate());
     let bucket = runtime.block_on(client.create_bucket(&owner, 0, None)).unwrap();
-    // A signature makes a provider liable only for earlier rounds.
-    for length in [1 << 20, 1] {
-        runtime.block_on(bucket.append(generate_bytes(length))).unwrap();
+    let deleted_ranges = [0..37, 38..71, 72..100];
+    if damaged_kind == EntryKind::Delete {
+        runtime.block_on(bucket.append_batch(vec![generate_bytes(4096).into(); 100])).unwrap();
+        runtime.block_on(bucket.delete(deleted_ranges.clone())).unwrap();
+    } else {
+        runtime.block_on(bucket.append(generate_bytes(1 << 20))).unwrap();
     }
+    // A signature makes a provider liable only for earlier rounds.
+    runtime.block_on(bucket.append(generate_bytes(1))).unwrap();
     let checkpoint = runtime.block_on(bucket.head()).unwrap().signed.unwrap();
     let (provider, mut primaries) = (checkpoint.signatures[0].signer, bucket.record().primaries);
     let peers: Vec<_> = primaries.0.iter().filter(|peer| **peer != provider).map(ToString::to_string).collect();
     peers.iter().for_each(|peer| cluster.kill_node(peer));
-    damage_large_blob(&cluster, &provider.to_string());
+    if damaged_kind == EntryKind::Delete {
+        // After a restart, the provider can answer only from its disk.
+        runtime.block_on(cluster.cluster.stop_node(&provider.to_string())).unwrap();
+        damage_blob(&cluster, &provider.to_string(), &Deletion::split_ranges(deleted_ranges)[0].to_blob());
+        runtime.block_on(cluster.cluster.start_node(&provider.to_string())).unwrap();
+    } else {
+        damage_large_blob(&cluster, &provider.to_string());
+    }
     let bytes = ByteRange::from_checkpoint(&checkpoint.checkpoint);
     let request = ChallengeRequest { provider, checkpoint, bytes, sample_count: 8, nonce: 0, vote: None };
     let operation = Operation::Audit(AuditOperation::OpenChallenges(vec![request]));
@@ -212,12 +236,17 @@ fn check_overdue_challenge_after_migration(is_replaced: bool) {
 
 #[test]
 fn former_primary_ends_an_overdue_challenge_of_a_damaged_blob() {
-    check_overdue_challenge_after_migration(true);
+    check_overdue_challenge_after_migration(true, EntryKind::Blob);
+}
+
+#[test]
+fn former_primary_ends_an_overdue_challenge_of_a_damaged_delete_entry() {
+    check_overdue_challenge_after_migration(true, EntryKind::Delete);
 }
 
 #[test]
 fn continuing_primary_answers_an_overdue_challenge_of_an_earlier_epoch() {
-    check_overdue_challenge_after_migration(false);
+    check_overdue_challenge_after_migration(false, EntryKind::Blob);
 }
 
 #[test]

@@ -200,6 +200,28 @@ fn receipt_that_was_honored_during_a_ledger_outage_is_not_blamed() {
 }
 
 #[test]
+fn revoked_writers_dispute_after_a_migration_counts_against_nobody() {
+    let fixture = Fixture::start(6);
+    let (writer, former) = (SigningKey::generate(), fixture.bucket.record().primaries.0);
+    fixture.runtime.block_on(fixture.bucket.grant_writer(writer.public_key())).unwrap();
+    let disputes = [fixture.collect_isolated_receipt(&writer)];
+    former[1..].iter().for_each(|primary| fixture.start_node(&primary.to_string()));
+    fixture.runtime.block_on(async {
+        fixture.bucket.revoke_key(writer.public_key()).await.unwrap();
+        fixture.bucket.append(vec![1]).await.unwrap();
+        let providers = fixture.client.list_listings().await.unwrap().into_iter().map(|listing| listing.id());
+        let others = Vec::from_iter(providers.filter(|provider| !former.contains(provider)));
+        fixture.bucket.request_migration(Primaries(others.try_into().unwrap())).await.unwrap();
+    });
+    let get_entry = || fixture.runtime.block_on(fixture.client.ledger().get_bucket(fixture.bucket.id())).unwrap();
+    wait_until("the new epoch is active", || get_entry().filter(|entry| entry.record.epoch > 0));
+    former[1..].iter().for_each(|primary| fixture.cluster.kill_node(&primary.to_string()));
+    fixture.open_disputes(&disputes);
+    let record = fixture.wait_for_closure(&disputes[0]);
+    assert!(matches!(&record, Record::Verdict(verdict) if verdict.get_cause().is_none()), "{record:?}");
+}
+
+#[test]
 fn revocation_300_rounds_after_a_receipt_dismisses_its_dispute() {
     let fixture = Fixture::start(3);
     let writer = SigningKey::generate();

@@ -40,6 +40,8 @@ const POSTPONEMENT_MS: u64 = 10_000;
 const MAX_POSTPONEMENT_COUNT: u8 = 30;
 
 const DISPUTES: Table<Digest, DisputeRow> = Table::new(TableId::Disputes);
+/// The open disputes that have been answered with [`Finding::PossiblyRevoked`].
+const POSSIBLE_REVOCATIONS: Table<Digest, ()> = Table::new(TableId::PossibleRevocations);
 /// For each provider, the uptime from which the answer timeout of its latest dispute counts.
 const QUEUE_ENDS: Table<ProviderId, u64> = Table::new(TableId::DisputeQueues);
 
@@ -136,6 +138,10 @@ impl<S: Store> Ledger<S> {
             {
                 return Err(DisputeRejection::WithinLimits.into());
             }
+            Finding::PossiblyRevoked => {
+                POSSIBLE_REVOCATIONS.put(&mut self.store, &case, &());
+                return Err(DisputeRejection::UndatedPolicy.into());
+            }
             Finding::Revoked | Finding::Usage { .. } | Finding::EntryUsage { .. } => {
                 return Ok(self.dismiss_dispute(&case, row, DismissalReason::Invalid, Credits::ZERO)?);
             }
@@ -187,7 +193,8 @@ impl<S: Store> Ledger<S> {
         DISPUTES.put(&mut self.store, case, &row);
         let deposit = self.take_deposit(case, DISPUTE_DEPOSIT)?;
         self.release_credits(&row.disputer, deposit)?;
-        let (provider, mut exemption) = (row.provider, self.find_exemption(&row)?);
+        let (provider, mut exemption) = (row.provider, self.find_exemption(case, &row)?);
+        POSSIBLE_REVOCATIONS.delete(&mut self.store, case);
         let (mut amount, mut sanction) = (Credits::ZERO, Sanction::None);
         // One crash lets receipts lapse in the buckets of many operators. It counts as downtime instead.
         let counts_toward_avoidance = exemption.is_none()
@@ -282,6 +289,7 @@ impl<S: Store> Ledger<S> {
     ) -> Result<(), StoreError> {
         row.is_closed = true;
         DISPUTES.put(&mut self.store, case, &row);
+        POSSIBLE_REVOCATIONS.delete(&mut self.store, case);
         let record = Record::Dispute(DisputeRecord::Dismissed { case: *case, reason });
         self.append_case_record(case, record, self.get_audience(&row)?);
         let deposit = self.take_deposit(case, DISPUTE_DEPOSIT)?;
@@ -305,8 +313,11 @@ impl<S: Store> Ledger<S> {
         Ok(self.view().find_active_epoch(&row.value.bucket)?.is_some_and(|(record, _)| record.epoch != row.value.epoch))
     }
 
-    /// Returns true if a primary may have had a proof of a timely save, and no longer has it.
-    fn may_lack_proof(&self, row: &DisputeRow) -> Result<bool, StoreError> {
+    /// Returns true if a primary may have had a proof of a timely save or of a revocation, and no longer has it.
+    fn may_lack_proof(&self, case: &Digest, row: &DisputeRow) -> Result<bool, StoreError> {
+        if POSSIBLE_REVOCATIONS.get(&self.store, case)?.is_some() && self.has_migrated(row)? {
+            return Ok(true);
+        }
         let has_lost_disk = row.primaries.0.iter().any(|primary| self.has_lost_disk_since(primary, row.start_time_ms));
         let is_deleted = self.view().get_agreement(&row.value.bucket)?.is_some_and(|agreement| agreement.is_closed);
         let may_be_saved = row.is_saved_late || row.testimonies == [None; 3];
@@ -322,10 +333,10 @@ impl<S: Store> Ledger<S> {
         row.start_time_ms.max(row.open_time_ms.saturating_sub(2 * RECEIPT_DEADLINE_MS))
     }
 
-    fn find_exemption(&self, row: &DisputeRow) -> Result<Option<Exemption>, StoreError> {
+    fn find_exemption(&self, case: &Digest, row: &DisputeRow) -> Result<Option<Exemption>, StoreError> {
         let mut peers = row.primaries.0.iter().filter(|peer| **peer != row.provider);
         let start_ms = self.get_exemption_start_ms(row);
-        Ok(if self.summary.rules >= RulesVersion::V2 && self.may_lack_proof(row)? {
+        Ok(if self.summary.rules >= RulesVersion::V2 && self.may_lack_proof(case, row)? {
             Some(Exemption::LostProof)
         } else if self.view().count_downtime_ms(start_ms..self.summary.clock.time_ms)? > MAX_ELECTION_MS {
             Some(Exemption::LedgerOutage)
