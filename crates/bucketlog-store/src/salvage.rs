@@ -80,10 +80,11 @@ impl Store {
 }
 
 impl Shared {
-    /// Returns the truncation of the bucket's log, unless the bucket has had a checkpoint or a new log since.
+    /// Returns the truncation of the bucket's log, unless the log has regained its size or was deleted since.
     pub fn find_truncation(&self, bucket: &BucketId) -> Result<Option<Truncation>, StorageError> {
         let Some(truncation) = self.salvage.truncations.lock().get(bucket).copied() else { return Ok(None) };
-        Ok((self.get_prefix(bucket)?.get_round_start() < truncation.journal_end).then_some(truncation))
+        let head = self.load_head(bucket)?.filter(|head| head.prefix.log_start < Some(truncation.journal_end));
+        Ok(head.is_some_and(|head| head.checkpoint.size < truncation.size).then_some(truncation))
     }
 
     /// Loads the truncations of earlier starts, and durably adds those of this one. Call it before any compaction.

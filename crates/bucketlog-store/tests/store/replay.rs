@@ -300,3 +300,22 @@ fn salvage_reads_the_entries_after_a_damaged_update_across_restarts_and_compacti
         run_salvage_seed(seed);
     }
 }
+
+#[test]
+fn salvage_keeps_the_later_entries_after_a_partial_catch_up() {
+    let mut primary = Primary::new(TestDisk::without_flushes());
+    primary.save_blobs(1, 100);
+    let mut lagging_peer = primary.bucket.clone();
+    (0..5).for_each(|_| primary.save_blobs(1, 100));
+    primary.store.close();
+    primary.disk.damage_pattern(&primary.bucket.checkpoints[1].checkpoint.root.0);
+    primary.reopen_store(true);
+    for _ in 0..2 {
+        lagging_peer.save_dated(&mut primary.store, lagging_peer.build_entries(&[100])).unwrap();
+    }
+    primary.compact_last_segment(2);
+    primary.reopen_store(true);
+    let copy = primary.open_for_salvage();
+    assert_eq!(copy.get_checkpoint(&primary.bucket.id).unwrap().unwrap().checkpoint.size, 6);
+    primary.bucket.verify_entries(&copy, 100);
+}
