@@ -188,7 +188,11 @@ impl Replacer {
         }
         // The owner may have revoked that manager in a candidate that has replaced the source.
         let delegation = source_status.delegation.as_deref().filter(|_| self.lineage.candidate_indexes.is_empty());
-        client.set_delegation(&target.key, target.id(), delegation.cloned()).await
+        // In this order, the change cannot follow a revocation in a target that another device has committed.
+        self.check_generation().await?;
+        client
+            .replace_delegation(&target.key, target.id(), status.summary.delegation_version, delegation.cloned())
+            .await
     }
 
     /// Makes the fenced `target` the current bucket, and removes its fence.

@@ -164,7 +164,9 @@ impl Client {
         let predecessor = self.inspect_predecessor(archive, owner, &options).await?;
         let plan = self.build_plan(archive, predecessor.as_ref(), &options).await?;
         let extension = predecessor.as_ref().filter(|predecessor| predecessor.extends_archive());
-        let log = ImportedLog::open(archive, extension.map(|item| item.replacer.source.clone())).await?;
+        let mut log = ImportedLog::open(archive, extension.map(|item| item.replacer.source.clone())).await?;
+        log.is_rollback =
+            options.is_rollback || predecessor.as_ref().is_some_and(|item| item.replacer.agreement.is_closed);
         let bucket_count = self.find_unused_bucket_index(&owner.public_key()).await?;
         let mut destination = None;
         if let Some(predecessor) = &predecessor {
@@ -218,6 +220,7 @@ impl Client {
             };
             copier.copy_entries(total_size, max_group_length, report_size).await
         };
+        predecessor.replacer.check_generation().await?;
         copy_entries(&mut copier, plan.entry_count).await?;
         for _ in 0..if predecessor.extends_archive() { CATCH_UP_COUNT } else { 0 } {
             let size = predecessor.replacer.source.head().await?.checkpoint.size;
@@ -413,7 +416,7 @@ impl Predecessor {
         Ok(is_complete
             && !state.is_unfinished_import
             && has_primaries(source, options)
-            && is_import_of(source, archive).await?)
+            && (is_import_of(source, archive, false).await? || is_import_of(source, archive, true).await?))
     }
 
     /// Returns the owner's last bucket, `bucket_index`, if it is unused or has the start of `log`, and can hold `plan`.
@@ -427,6 +430,15 @@ impl Predecessor {
         let Bucket { client, key, .. } = &self.replacer.source;
         let (owner, bucket) = (key.public_key(), client.open_owned_bucket(key, bucket_index).await?);
         let (state, agreement) = client.get_replacement_state(bucket.id()).await?;
+        // A program of format version 2 selects a complete copy before its commit.
+        if state.is_unfinished_import
+            && !agreement.is_closed
+            && !options.is_rollback
+            && bucket.holds_complete_import(&state).await
+        {
+            let sequence = bucket.get_known_checkpoint().size - 1;
+            return Err(refuse_import(&bucket, ImportConflict::OtherEntry { sequence }));
+        }
         // Devices may write to the current bucket even if it is empty, unless a payer has just created it on request.
         let is_unused =
             state.generation == 0 && (bucket_index != self.replacer.source_index || agreement.payer != owner);

@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Archive, run_blocking};
 use crate::replacement::extract_grants;
+use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
 use crate::{Bucket, EntryStream, Error, LogEntry, UnavailableCause};
 
 /// The first bytes of the first imported entry's write ID. The rest is 6 bytes of the archive's root, and the number
@@ -37,6 +38,8 @@ pub fn is_import_of_granted_entry(sequence: u64, header: &EntryHeader) -> bool {
 pub(super) struct ImportedLog {
     pub archive: Archive,
     pub extension: Option<Bucket>,
+    /// True if the log omits later entries that another attempt may still be copying. The two share no bucket.
+    pub is_rollback: bool,
     /// The runs of the archive's collapse entries, ascending. A resumed export can still hold their deleted blobs.
     collapsed_ranges: Arc<[Range<u64>]>,
     /// The entries that are lost or damaged in the archive, ascending.
@@ -76,7 +79,7 @@ impl ImportedLog {
             }
         }
         let [collapsed_ranges, omitted_ranges] = [ranges, omitted_ranges].map(|ranges| merge_ranges(ranges).into());
-        Ok(Self { archive: archive.clone(), extension, collapsed_ranges, omitted_ranges })
+        Ok(Self { is_rollback: false, archive: archive.clone(), extension, collapsed_ranges, omitted_ranges })
     }
 
     /// Returns the entries of `range`, with the kinds and blobs that they get in the new bucket.
@@ -113,7 +116,9 @@ impl Copier {
         if self.resumed_size == 0 {
             return Ok(true);
         }
-        if !is_import_of(&self.target, &self.log.archive).await? || !self.skip_copied_entries(end).await? {
+        if !is_import_of(&self.target, &self.log.archive, self.log.is_rollback).await?
+            || !self.skip_copied_entries(end).await?
+        {
             return Ok(false);
         }
         let is_fenced = self.target.get_policy().await?.get_successor_index(&self.target.id()).is_some();
@@ -130,7 +135,7 @@ impl Copier {
         max_group_length: u64,
         mut report_progress: impl FnMut(u64, u64),
     ) -> Result<(), Error> {
-        let (target, source) = (self.target.clone(), self.log.archive.checkpoint());
+        let (target, source) = (self.target.clone(), get_id_source(&self.log.archive, self.log.is_rollback));
         let report_reordering =
             |expected, actual| UnavailableCause::ImportReordered { bucket: target.id(), expected, actual }.into();
         if !self.skip_copied_entries(end).await? {
@@ -212,6 +217,18 @@ pub(crate) async fn is_unfinished_import(bucket: &Bucket, state: &ReplacementSta
     }
 }
 
+impl Bucket {
+    /// Returns true if the log shows an import that a device can have selected, and false if it cannot be read.
+    pub async fn holds_complete_import(&self, state: &ReplacementState) -> bool {
+        let inspect_log = async {
+            Ok(!is_unfinished_import(self, state).await?
+                && self.get_known_checkpoint().size > 0
+                && get_remaining_count(self.read_header_or_zeros(0).await?.write_id).is_some())
+        };
+        try_within(REPLACEMENT_TIMEOUT, inspect_log).await == Some(true)
+    }
+}
+
 /// Returns false unless `bucket`, which is not empty, starts with an imported or a collapsed entry.
 pub(crate) async fn may_start_with_import(bucket: &Bucket) -> Result<bool, Error> {
     let write_id = bucket.read_header_or_zeros(0).await?.write_id;
@@ -241,8 +258,8 @@ fn is_device_write(&EntryHeader { kind, write_id, .. }: &EntryHeader) -> bool {
 }
 
 /// Returns true if an import of `archive` has written the first entry of `bucket`, which is not empty.
-pub(super) async fn is_import_of(bucket: &Bucket, archive: &Archive) -> Result<bool, Error> {
-    let source = archive.checkpoint();
+pub(super) async fn is_import_of(bucket: &Bucket, archive: &Archive, is_rollback: bool) -> Result<bool, Error> {
+    let source = get_id_source(archive, is_rollback);
     Ok(source.size > 0 && bucket.read_header_or_zeros(0).await?.write_id == derive_write_id(&source, 0))
 }
 
@@ -324,6 +341,13 @@ async fn sign_group(
     }
     let sign = move || Ok(SignedEntry::sign_entries(group, &bucket.key, bucket.client.network_id()));
     Ok((run_blocking(sign).await?, entries))
+}
+
+/// Returns the checkpoint from which an import of `archive` derives its write IDs.
+fn get_id_source(archive: &Archive, is_rollback: bool) -> Checkpoint {
+    let mut checkpoint = archive.checkpoint();
+    checkpoint.root.0[0] ^= u8::from(is_rollback);
+    checkpoint
 }
 
 /// Returns the same ID in every attempt to import the archive whose checkpoint is `source`.

@@ -27,6 +27,17 @@ impl Client {
         delegation: Option<Delegation>,
     ) -> Result<(), Error> {
         let version = self.get_bucket_status(bucket).await?.summary.delegation_version;
+        self.replace_delegation(owner, bucket, version, delegation).await
+    }
+
+    /// Like [`Self::set_delegation`], but has no effect if the bucket's delegation is later than `version`.
+    pub(crate) async fn replace_delegation(
+        &self,
+        owner: &SigningKey,
+        bucket: BucketId,
+        version: u32,
+        delegation: Option<Delegation>,
+    ) -> Result<(), Error> {
         let version = version.max(DelegationRequest::FIRST_VERSION).saturating_add(1);
         let requests = vec![DelegationRequest::sign(owner, self.network_id(), bucket, version, delegation.as_ref())];
         let operation = Operation::Management(ManagementOperation::Delegate { delegation, requests });

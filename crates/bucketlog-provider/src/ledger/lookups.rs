@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -32,6 +33,8 @@ const SCAN_PAGE_LENGTH: usize = 256;
 pub(crate) struct StoredLookups {
     /// The buckets whose files are outdated, each with true if it is closed.
     outdated: Mutex<BTreeMap<BucketId, bool>>,
+    /// Set if a provider's address has changed since the files were last scanned.
+    has_new_address: AtomicBool,
     wakeup: Notify,
     pub(super) ledger_loss: Notify,
 }
@@ -72,6 +75,14 @@ pub(super) fn track_lookups(session: &Session, records: &[FeedRecord]) {
     }
 }
 
+/// Requests a scan for lookups with a provider's former address. Call it before the feed cursor passes the change.
+pub(crate) fn track_address_change(session: &Session) {
+    let _guard = session.lookups.outdated.lock();
+    std::fs::remove_file(get_marker_path(session)).ok();
+    session.lookups.has_new_address.store(true, Ordering::Relaxed);
+    session.lookups.wakeup.notify_one();
+}
+
 /// Returns the stored lookup of `bucket` and its epoch, unless it is missing or damaged. Blocks.
 pub(crate) fn load_lookup(session: &Session, bucket: &BucketId) -> Option<(u32, BucketLookup)> {
     load_file(session, bucket).map(|(epoch, file)| (epoch, file.lookup))
@@ -97,9 +108,13 @@ pub(super) fn list_stored_buckets(session: &Session) -> io::Result<Vec<BucketId>
 
 pub(crate) async fn store_lookups(session: Arc<Session>) -> Result<(), SessionError> {
     session.spawn_task("lost migrations", restore_epochs(session.clone()));
-    let is_complete = get_marker_path(&session).exists() || scan_buckets(&session).await;
-    let lookups = &session.lookups;
+    let (lookups, has_marker) = (&session.lookups, get_marker_path(&session).exists());
+    lookups.has_new_address.fetch_or(!has_marker, Ordering::Relaxed);
+    let is_complete = has_marker || scan_buckets(&session).await;
     loop {
+        if lookups.has_new_address.swap(false, Ordering::Relaxed) {
+            scan_addresses(&session).await;
+        }
         let next = lookups.outdated.lock().pop_first();
         let Some((bucket, is_closed)) = next else {
             if is_complete {
@@ -124,7 +139,8 @@ async fn write_marker(session: &Arc<Session>) {
     run_blocking(move || {
         create_directory(&get_directory(&session)).ok();
         let outdated = session.lookups.outdated.lock();
-        outdated.is_empty().then(|| std::fs::File::create(get_marker_path(&session)));
+        let is_current = outdated.is_empty() && !session.lookups.has_new_address.load(Ordering::Relaxed);
+        is_current.then(|| std::fs::File::create(get_marker_path(&session)));
     })
     .await
 }
@@ -176,5 +192,24 @@ async fn scan_buckets(session: &Arc<Session>) -> bool {
             result => return result.is_ok(),
         }
         sleep(STEP_INTERVAL).await;
+    }
+}
+
+/// Queues each bucket whose stored lookup has a peer's former address.
+async fn scan_addresses(session: &Arc<Session>) {
+    for prefix in 0..=u8::MAX {
+        let session = session.clone();
+        run_blocking(move || {
+            let is_outdated = |proof: &RecordProof| {
+                matches!(&proof.record, Record::Provider(record) if session.peers.has_other_address(record))
+            };
+            let files = std::fs::read_dir(get_directory(&session).join(format!("{prefix:02x}"))).into_iter().flatten();
+            for bucket in files.filter_map(|file| file.ok()?.file_name().to_str()?.parse().ok()) {
+                if load_lookup(&session, &bucket).is_some_and(|(_, lookup)| lookup.providers.iter().any(is_outdated)) {
+                    session.lookups.outdated.lock().entry(bucket).or_insert(false);
+                }
+            }
+        })
+        .await;
     }
 }

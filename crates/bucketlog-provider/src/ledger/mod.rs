@@ -22,7 +22,7 @@ pub(crate) use self::anchors::post_anchors;
 pub(crate) use self::claims::{MAX_QUEUED_CLAIMS, post_claims};
 pub(crate) use self::disputes::{OpenDisputes, answer_disputes};
 pub(crate) use self::feed::{FeedState, follow_feed};
-pub(crate) use self::lookups::{StoredLookups, load_lookup, store_lookups};
+pub(crate) use self::lookups::{StoredLookups, load_lookup, store_lookups, track_address_change};
 pub(crate) use self::migrations::{MAX_QUEUED_STEPS, locate_bucket, post_migration_steps};
 pub(crate) use self::position_claim::PositionClaim;
 pub(crate) use self::registration::register_incarnation;

@@ -82,6 +82,7 @@ pub(crate) fn register_peer(
     } else if let Some(peer) = table.get_peer(&record.provider) {
         if *peer.address.borrow() != record.address {
             peer.address.send_replace(record.address.clone());
+            crate::ledger::track_address_change(session);
         }
     } else {
         let last_batch = metadata::load_last_batch(&session.store, &record.provider)?;
@@ -134,6 +135,11 @@ impl PeerTable {
         let take_unsaved = |peer: &Arc<Peer>| Some((peer.id, peer.last_batch.lock().take_unsaved()?));
         let batches: Vec<_> = self.peers.read().values().filter_map(take_unsaved).collect();
         metadata::save_last_batches(store, &batches)
+    }
+
+    /// Returns true if the provider of `record` is a peer whose current address differs from it.
+    pub fn has_other_address(&self, record: &ProviderRecord) -> bool {
+        self.get_peer(&record.provider).is_some_and(|peer| *peer.address.borrow() != record.address)
     }
 
     fn get_peer(&self, id: &ProviderId) -> Option<Arc<Peer>> {

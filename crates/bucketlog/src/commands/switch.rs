@@ -47,6 +47,7 @@ pub async fn run_on_current_bucket<T>(context: &Context, command: impl AsyncFn()
             // The refusal may be a fence's, which is temporary.
             None if is_refused => match bucket.get_successor_index().await {
                 Ok(Some(index)) => index,
+                Ok(None) if keys.signing_key().public_key() == access.owner => access.bucket_index,
                 Err(cause) if cause.kind() == ErrorKind::Unavailable => return Err(cause.into()),
                 _ => return Err(error),
             },

@@ -113,6 +113,30 @@ fn entry_of_an_unknown_earlier_epoch_is_proven_without_the_ledger() {
 }
 
 #[test]
+fn stored_lookups_follow_a_change_of_address() {
+    let cluster = TestCluster::start_with(ClusterOptions { ledger_node_count: 1, ..Default::default() });
+    let Owner { user, primaries, .. } = cluster.create_owner();
+    let destinations = list_other_providers(&user, &primaries);
+    user.get_json(&["migrate", "--to", &destinations.join(",")]);
+    let directory = cluster.cluster.get_node(&primaries[0]).unwrap().data_directory().join("lookups");
+    let wait_for_address = |address: &str| {
+        let has_address = |path| fs::read(path).is_ok_and(|bytes| String::from_utf8_lossy(&bytes).contains(address));
+        wait_until("the stored lookup has the address", || {
+            crate::harness::list_files(&directory).into_iter().any(has_address).then_some(())
+        });
+    };
+    let config_file = cluster.cluster.get_node(&destinations[0]).unwrap().config_file();
+    let text = fs::read_to_string(&config_file).unwrap();
+    let old_address = text.parse::<toml::Table>().unwrap()["listen_address"].as_str().unwrap().to_owned();
+    wait_for_address(&old_address);
+    let new_address = format!("127.255.255.254:{}", old_address.rsplit_once(':').unwrap().1);
+    cluster.kill_node(&destinations[0]);
+    fs::write(config_file, text.replace(&old_address, &new_address)).unwrap();
+    cluster.cluster.spawn_node(&destinations[0]).unwrap();
+    wait_for_address(&new_address);
+}
+
+#[test]
 fn device_that_missed_a_migration_follows_it_without_the_ledger() {
     let cluster = TestCluster::start_with(ClusterOptions { ledger_node_count: 1, ..Default::default() });
     let Owner { user, phrase, primaries } = cluster.create_owner();

@@ -49,10 +49,15 @@ async fn is_current_after_import(client: &Client, owner: &SigningKey, bucket: Bu
     let (state, agreement) = client.get_replacement_state(bucket).await?;
     let has_index = |index| BucketId::derive(&owner.public_key(), index) == bucket;
     let is_replaced = agreement.successor_index.is_some_and(|index| !has_index(index));
-    if is_replaced || agreement.is_closed || state.is_unfinished_import || state.generation == 0 && has_index(0) {
+    if is_replaced || agreement.is_closed {
         return Ok(false);
     }
-    Ok(client.find_current_bucket_index(owner).await?.is_some_and(has_index))
+    // Earlier releases import and select a bucket without the ledger.
+    let is_unrecorded = state.is_unfinished_import || state.generation == 0 && has_index(0);
+    if is_unrecorded && !client.open_bucket(bucket, owner).await?.holds_complete_import(&state).await {
+        return Ok(false);
+    }
+    Ok(state.is_unfinished_import || client.find_current_bucket_index(owner).await?.is_some_and(has_index))
 }
 
 /// Prints the owner's consent to its first bucket, which a payer submits.

@@ -189,3 +189,33 @@ fn import_of_one_bucket_leaves_bucket_0_alone_whatever_its_first_entry_is() {
         assert_eq!(client.follow_successors(&owner.public_key(), 0, &owner).await, Ok(0));
     });
 }
+
+#[test]
+fn first_bucket_that_an_earlier_release_imported_is_protected() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    let owner = super::derive_key(&phrase);
+    let bucket = block_on(async {
+        let bucket = create_client(&cluster).open_owned_bucket(&owner, 0).await.unwrap();
+        append_imported_entry(&bucket, &owner).await;
+        bucket.id().to_string()
+    });
+    user.assert_failure(&["delete-bucket", &bucket], b"", 1, "--current");
+}
+
+#[test]
+fn uncommitted_import_with_a_write_of_an_earlier_release_is_protected() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    user.append_blob(b"archived");
+    user.get_json(&["export", "archive"]);
+    user.append_blob(b"later");
+    super::devices::interrupt_import(&cluster, &user, &phrase);
+    let bucket = block_on(async {
+        let bucket = create_client(&cluster).open_owned_bucket(&super::derive_key(&phrase), 1).await.unwrap();
+        bucket.append("saved").await.unwrap();
+        bucket.id().to_string()
+    });
+    user.assert_failure(&["import", "archive"], b"", 1, "that the archive lacks");
+    user.assert_failure(&["delete-bucket", &bucket], b"", 1, "--current");
+}
