@@ -10,7 +10,7 @@ and takes the name. The newer version becomes a conflict copy.
 **Cause.** `copy_put_bases` (vault `files/tree/state.rs`) drops the foreign base but keeps the first unsynced version,
 so `infer_bases` does not recognize the old version.
 
-**Fix.** A path whose base is dropped is compared with the whole history, as in a copy.
+**Fix.** A path whose base is dropped gets the version with its contents and time as its base.
 
 **Failed attempts.** None.
 

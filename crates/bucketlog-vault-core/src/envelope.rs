@@ -76,7 +76,8 @@ struct HeaderVersion1 {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Link {
     pub range: Range<u64>,
-    /// All metadata entries in `range`, so that a reader skips the packs between them.
+    /// All metadata entries in `range`, so that a reader skips the packs between them. An empty run marks the entry at
+    /// its start as an application's blob, whose deletion loses no record.
     pub runs: Vec<Range<u64>>,
     /// The latest snapshot, which may be the compaction.
     pub snapshot: Option<SnapshotPointer>,

@@ -25,6 +25,8 @@ const RUN_OVERHEAD_BYTES: u64 = SNAPSHOT_INTERVAL_BYTES / 4 / MAX_LINK_RUNS as u
 pub const MAX_OUTLINE_PAGES: usize = 128;
 /// A longer record has no outline.
 const MAX_OUTLINE_BYTES: usize = 8 << 10;
+/// The most blobs that a link marks.
+const MAX_LINK_BLOBS: usize = 16;
 const MAX_OUTLINE_RUNS: usize = 256;
 /// An outline page ends at this length, which leaves room for one more outline, the link and the earlier pages.
 const OUTLINE_PAGE_BYTES: usize = PACK_BYTES - 2 * MAX_OUTLINE_BYTES;
@@ -87,6 +89,8 @@ pub struct Replica {
     /// All metadata entries from `metadata_start` on.
     pub metadata_entries: RangeSet<u64>,
     pub metadata_start: u64,
+    /// The applications' blobs among them.
+    blob_entries: Vec<u64>,
     pub snapshot: Option<SnapshotPointer>,
     /// The pages of the current files in `snapshot`.
     pub snapshot_pages: Vec<u64>,
@@ -129,6 +133,7 @@ impl Replica {
             snapshot_pages: Vec::new(),
             metadata_entries: RangeSet::new(),
             metadata_start: 0,
+            blob_entries: Vec::new(),
             snapshot: None,
             compaction: None,
             compaction_pages: Vec::new(),
@@ -281,6 +286,8 @@ impl Replica {
             }
             link.runs.push(run.clone());
         }
+        let blobs = &self.blob_entries[self.blob_entries.partition_point(|blob| *blob < link.range.start)..];
+        link.runs.extend(blobs.iter().take(MAX_LINK_BLOBS).map(|blob| *blob..*blob));
         link
     }
 
@@ -388,6 +395,7 @@ impl Replica {
     /// A record that does not decode has no effect on any device, so that a writer cannot block the others with one.
     fn apply_record(&mut self, item: &MetadataEntry, device: u64) -> Option<RecordOutcome> {
         let (sequence, header) = (item.entry.sequence, self.keyring.open_header(&item.entry.blob)?);
+        self.blob_entries.extend(matches!(header.body_kind, BodyKind::Blob { .. }).then_some(sequence));
         let parts = header.body_kind.get_parts()?;
         self.record_entries.insert(sequence..sequence + 1);
         if header.link.compaction == self.compaction {

@@ -397,3 +397,14 @@ async fn restored_version_that_the_device_never_synchronized_is_stored() {
     laptop.sync_path("notes").await;
     assert_eq!(laptop.read_remote("notes/plan").await, b"final\n");
 }
+
+#[tokio::test]
+async fn restored_version_that_was_current_is_no_edit() {
+    let (device, path) = (TestBucket::new().open_device().await, parse_path("notes/plan"));
+    let first = device.vault.write_file(&path, "first", None).await.unwrap().version;
+    device.sync_path("notes").await;
+    let second = device.vault.write_file(&path, "second", Some(first)).await.unwrap().version;
+    device.vault.get_tree(&parse_path("notes"), &device.get_path("notes"), Some(second.number)).await.unwrap();
+    device.vault.write_file(&path, "third", Some(second)).await.unwrap();
+    assert_eq!(device.sync_path("notes").await.uploaded, []);
+}

@@ -211,3 +211,16 @@ async fn conflict_copy_with_a_shortened_name_belongs_only_to_its_own_file() {
     device.vault.delete_tree(&first).await.unwrap();
     assert!(matches!(device.vault.list_history(&copy).await, Err(FileError::NotFound { .. })));
 }
+
+#[tokio::test]
+async fn deleted_private_blob_is_no_lost_record() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    device.log.set_offline(true);
+    let blob = device.vault.encrypt_blob(b"text").await.unwrap().blob;
+    device.log.set_offline(false);
+    let sequence = device.log.append_blob(blob).await.unwrap();
+    device.vault.write_file(&parse_path("note"), "text", None).await.unwrap();
+    device.log.delete_entries(Vec::from_iter(Some(sequence..sequence + 1))).await.unwrap();
+    bucket.open_device().await.vault.delete_tree(&parse_path("note")).await.unwrap();
+}

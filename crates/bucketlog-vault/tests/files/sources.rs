@@ -76,3 +76,38 @@ async fn first_put_to_the_bucket_of_another_owner_removes_nothing() {
     }
     assert_eq!(other_bucket.reopen_device(device).await.put_path_as("camera", "photos").await.removed_count, 0);
 }
+
+#[tokio::test]
+async fn deleted_file_whose_name_is_reused_is_not_uploaded_as_a_conflict_copy() {
+    for (setup, is_put) in SETUPS.into_iter().flat_map(|setup| [(setup, false), (setup, true)]) {
+        let (device, path) = (create_device(setup).await, "home/notes/secret");
+        device.vault.delete_tree(&parse_path(path)).await.unwrap();
+        match is_put {
+            true => drop(device.put_path_as("scan", path).await),
+            false => drop(device.vault.write_file(&parse_path(path), "new", None).await.unwrap()),
+        }
+        let report = device.sync_path(NOTES).await;
+        assert_eq!((report.uploaded.len(), report.kept.len()), (0, 1), "{setup:?}, is_put {is_put}");
+    }
+}
+
+#[tokio::test]
+async fn first_sync_does_not_upload_a_deleted_source_of_put() {
+    for path in [NOTES, "home/notes/secret"] {
+        let device = create_device((None, path)).await;
+        device.vault.delete_tree(&parse_path(path)).await.unwrap();
+        assert!(!device.sync_path("home").await.uploaded.contains(&parse_path("home/notes/secret")), "{path}");
+    }
+}
+
+#[tokio::test]
+async fn put_state_of_version_2_survives_the_use_of_another_owners_bucket() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    device.run_script("mkdir notes; echo text | tee notes/{plan,deleted} other");
+    device.put_path("notes").await;
+    device.run_script("rm notes/deleted; cd profile/trees; rm put.last*; mv put.v3* put.v2");
+    let device = TestBucket::new().reopen_device(device).await;
+    device.put_path("other").await;
+    assert_eq!(bucket.reopen_device(device).await.put_path("notes").await.removed_count, 1);
+}

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use itertools::iproduct;
 
 use super::Command;
-use super::bases::{infer_bases, remove_unknown_bases};
+use super::bases::{infer_bases, recover_removed_bases, remove_unknown_bases};
 use super::copies::{check_mounts, inherit_bases, mark_missing_paths, resolve_missing_paths, update_uncompared_paths};
 use super::disks::{find_older_images, has_files, is_replaced_directory, may_be_other_disk, precedes_base};
 use super::pass::Trees;
@@ -26,6 +26,7 @@ impl Trees {
         let mut copies = self.find_copies(remote)?;
         self.remove_ignored_bases();
         self.resolve_intents(remote);
+        let is_put_state = self.state.is_put_state();
         let (local, synced) = (&self.local, &mut self.state.tree);
         remove_unknown_bases(remote, local, synced);
         let has_remote_tree = root.is_root() || remote.get_current(&root).is_some();
@@ -54,15 +55,15 @@ impl Trees {
                 compared_roots.iter().for_each(|root| synced.copy_tree(&compared_tree, root));
                 resolve_missing_paths(remote, local, synced, self.command);
             }
-            // The tree was removed after another state had stored this directory's files.
-            Command::Sync if !is_first_pass && synced.get_intent(&root) == Some(&Intent::Compare) => {
-                let copies = update_uncompared_paths(local, synced, &BTreeSet::new());
-                infer_bases(remote, local, synced, self.command, &copies);
-            }
             Command::Put => synced.clear_tree(&root),
             // The directory may be an outdated copy, whose other paths the next `sync` must not store as new.
             Command::Get if is_first_pass => drop(update_uncompared_paths(local, synced, &[root].into())),
             _ => {}
+        }
+        // A first `sync` to a tree that does not exist stores everything.
+        let is_upload = matches!(self.command, Command::Put | Command::Sync);
+        if is_upload && !is_put_state && (has_remote_tree || synced.get_base(&local.mapping.remote).is_some()) {
+            recover_removed_bases(remote, local, synced);
         }
         // The vault's root has no versions, and its base only records the change time.
         if let Some(item) =

@@ -4,9 +4,11 @@ use std::path::Path;
 
 use super::pass::{Pass, Trees};
 use super::plan::plan_restore;
+use super::synced::Intent;
 use super::{Command, MAX_PASS_COUNT, Transfer};
 use crate::files::error::{FileError, IoContext, Result};
 use crate::files::local::{LocalCopy, PathMapping, Selection};
+use crate::files::vault::Shared;
 use crate::files::{Conflict, Skipped, Vault, VaultPath};
 
 /// What [`Vault::get_tree`] restored.
@@ -92,6 +94,7 @@ impl Vault {
         }
         pass.pull_changes(plan).await?;
         if let Some(version) = version {
+            pass.run_step(Trees::unmark_current_versions).await;
             let paths = self.0.state.read().catalog.list_incomplete_directories(remote, version);
             for path in paths {
                 pass.trees.lock().fail_attributes(&path, FileError::ContentDeleted { path: path.clone(), version });
@@ -113,6 +116,17 @@ fn map_file(remote: &VaultPath, local: &Path) -> Result<PathMapping> {
 }
 
 impl Trees {
+    /// A file that `get --version` has only brought up to date is no edit.
+    fn unmark_current_versions(&mut self, shared: &Shared) {
+        let (remote, synced) = (&shared.state.read().catalog, &mut self.state.tree);
+        for path in &self.report.downloaded {
+            let Some((_, node)) = remote.get_current(path) else { continue };
+            if synced.get_intent(path) == Some(&Intent::RestoredVersion(node.content.compute_id())) {
+                synced.set_intent(path, None);
+            }
+        }
+    }
+
     fn finish_get(&mut self, earlier: GetReport) -> Result<Transfer<GetReport>> {
         let (report, error) = self.finish(Vec::new())?;
         let nodes = report.downloaded.iter().filter_map(|path| Some(&self.local.items.get(path)?.node));

@@ -185,14 +185,22 @@ impl SyncState {
     /// Takes the bases at and below `path` that `put` has stored from `source`.
     fn copy_put_bases(&mut self, put_tree: &SyncedTree, source: &StateRoot, path: &VaultPath) {
         self.tree.copy_tree(put_tree, path);
-        self.drop_put_bases(list_foreign_bases(put_tree, source, path), put_tree.list_removed_roots(path));
+        self.drop_put_bases(list_foreign_bases(put_tree, source, path));
+        self.copy_removal(put_tree, path);
     }
 
-    /// Drops `foreign_bases`. The local items there and at `removed_roots` have lost their own, so each may be an old version.
-    fn drop_put_bases(&mut self, foreign_bases: Vec<(VaultPath, Base)>, removed_roots: Vec<VaultPath>) {
-        for path in foreign_bases.into_iter().map(|(path, _)| path).chain(removed_roots) {
+    fn drop_put_bases(&mut self, foreign_bases: Vec<(VaultPath, Base)>) {
+        for (path, _) in foreign_bases {
             self.tree.set_base(&path, None);
-            self.tree.set_intent(&path, Some(Intent::Compare));
+            self.tree.set_intent(&path, Some(Intent::Removed));
+        }
+    }
+
+    /// Marks `root` if `put_tree` has lost its base with those of an ancestor.
+    fn copy_removal(&mut self, put_tree: &SyncedTree, root: &VaultPath) {
+        let is_removed = |path: VaultPath| put_tree.get_intent(&path) == Some(&Intent::Removed);
+        if put_tree.get_base(root).is_none() && root.list_ancestors().any(is_removed) {
+            self.tree.set_intent(root, Some(Intent::Removed));
         }
     }
 
@@ -261,10 +269,9 @@ impl SyncState {
             self.tree.copy_tree(&enclosing, &root);
             let mut foreign_bases = list_foreign_bases(&enclosing, &self.root, &root);
             foreign_bases.retain(|(path, _)| find_put_root(&enclosing, path).is_some_and(|source| source > root));
-            self.drop_put_bases(foreign_bases, enclosing.list_removed_roots(&root));
-        } else if root.list_ancestors().any(|path| enclosing.get_intent(&path) == Some(&Intent::Removed)) {
-            self.tree.set_intent(&root, Some(Intent::Compare));
+            self.drop_put_bases(foreign_bases);
         }
+        self.copy_removal(&enclosing, &root);
         self.tree.copy_pending_commits(&enclosing, &self.root.mapping.remote);
         self.tree.add_update(Update::EnclosingState(None));
         Ok(())

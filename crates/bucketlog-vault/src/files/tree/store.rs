@@ -31,6 +31,8 @@ const UNUSED_STATE_LIFETIME: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 pub(super) const PUT_STATE_NAME: &str = "put";
 /// Version 2 of the format had one file for all logs.
 const VERSION_2_EXTENSION: &str = "v2";
+/// Of such a file after its first use. It may also describe the buckets of other owners.
+const UPGRADED_EXTENSION: &str = "upgraded";
 /// Of the file that holds the extension of the state's last used file.
 const LAST_USED_EXTENSION: &str = "last";
 const LOCK_EXTENSION: &str = "lock";
@@ -249,7 +251,7 @@ impl StateFile {
 
 /// Returns the existing file of the state at `path`: the one with `extension`, or else the one that was used last.
 fn find_file(path: &Path, extension: &str) -> io::Result<Option<PathBuf>> {
-    for extension in [extension, &read_last_used_extension(path, extension)?] {
+    for extension in [extension, &read_last_used_extension(path, extension)?, UPGRADED_EXTENSION] {
         let path = path.with_extension(extension);
         if is_state_file(&path)? {
             return Ok(Some(path));
@@ -283,7 +285,10 @@ fn select_file(path: &Path, extension: &str) -> io::Result<()> {
     }
     if read_last_used_extension(path, extension)? != extension {
         replace_file(&get_last_used_path(path, extension), &encode_frame(&extension), PRIVATE_MODE)?;
-        fs::remove_file(path.with_extension(VERSION_2_EXTENSION)).ok();
+        let old_path = path.with_extension(VERSION_2_EXTENSION);
+        if old_path.is_file() {
+            fs::rename(old_path, path.with_extension(UPGRADED_EXTENSION)).ok();
+        }
     }
     Ok(())
 }

@@ -134,7 +134,8 @@ pub(super) enum Intent {
     ConfirmRemoval,
     /// `get --version` has written these contents, so a later `get` replaces them without a conflict copy.
     RestoredVersion(ContentId),
-    /// In the put state, `rm` has dropped the bases at and below the path, so that the next `put` stores them again.
+    /// The put state has lost the bases at and below the path, to `rm` or to another source. Its next `put` stores the
+    /// items again. Any other state finds their bases in the history.
     Removed,
 }
 
@@ -254,9 +255,9 @@ impl SyncedTree {
         entries.filter(|(_, first)| **first > version).map(|(path, _)| path.clone()).collect()
     }
 
-    /// Lists the paths below `root` that have [`Intent::Removed`].
+    /// Lists the paths at and below `root` that have [`Intent::Removed`].
     pub fn list_removed_roots(&self, root: &VaultPath) -> Vec<VaultPath> {
-        let states = self.paths.range(root.get_descendant_range());
+        let states = self.walk_tree(root);
         states
             .filter(|(_, state)| state.intent.as_deref() == Some(&Intent::Removed))
             .map(|(path, _)| path.clone())
