@@ -136,6 +136,9 @@ impl Vault {
                 _ => break,
             }
         }
+        if !report.lacks_quota {
+            self.restore_reserve().await?;
+        }
         report.unfinished_pack_count = self.list_packs(|pack| !pack.uncommitted_chunks.is_empty()).len();
         Ok(report)
     }

@@ -5,9 +5,10 @@
 
 use super::Vault;
 use super::catalog::RecordOutcome;
-use super::envelope::BodyKind;
+use super::envelope::{BodyKind, MAX_HEADER_BYTES};
 use super::error::{FileError, Result};
 use super::log::read_entry;
+use super::packs::fetch_free_bytes;
 use super::record::Operation;
 
 const RESERVE_BYTES: usize = 64 << 10;
@@ -20,6 +21,18 @@ impl Vault {
             self.append_record(vec![Operation::AddReserve { sequence }]).await.map(drop)
         };
         self.0.reserve_lock.run_request(|| self.0.state.read().catalog.chunks.reserves.is_empty(), request).await
+    }
+
+    /// Replaces a reserve that a collection has used up, before other appends take its room.
+    pub(super) async fn restore_reserve(&self) -> Result<()> {
+        let is_missing = {
+            let chunks = &self.0.state.read().catalog.chunks;
+            chunks.reserves.is_empty() && chunks.list_pack_usage().next().is_some()
+        };
+        if !is_missing || fetch_free_bytes(self.clone()).await < (RESERVE_BYTES + 2 * MAX_HEADER_BYTES) as u64 {
+            return Ok(());
+        }
+        self.store_reserve().await.or_else(|error| if error.is_refusal() { Ok(()) } else { Err(error) })
     }
 
     /// Appends a record, and uses up the reserve if the record needs that and leads to a deletion.

@@ -199,3 +199,18 @@ async fn deletion_also_deletes_the_unindexed_packs_of_an_interrupted_upload_of_t
         assert_eq!(collector.log.control.borrow().read_bytes > MIB, reads_blob);
     }
 }
+
+#[tokio::test]
+async fn deletion_works_again_after_appends_have_taken_the_freed_room() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    let paths = ["first", "second"].map(parse_path);
+    for path in &paths {
+        device.vault.write_file(path, generate_bytes(200_000), None).await.unwrap();
+    }
+    for path in &paths {
+        let quota_bytes = Some(bucket.count_stored_bytes());
+        device.log.control.send_modify(|control| (control.quota_bytes, control.reports_quota) = (quota_bytes, true));
+        device.vault.delete_tree(path).await.unwrap();
+    }
+}
