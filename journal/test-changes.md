@@ -255,3 +255,6 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | The two scripts of missing volumes | One is renamed to `unrecorded-volumes-halt.py`, and the other deleted. | The first is unchanged. **Narrower**: an epoch that begins on unrecorded volumes still halts, and has no expected failure any more. |
 | Store `verify_ranges` | Split off `verify_entries`. | As strict. Every assertion remains. |
 | `a_provider_whose_registration_was_lost_*` | Waits until no bucket lags before it kills a peer. | Changed after a failure. As strict within the fault model, since a recovery needs both peers. The last append still needs this provider's vote. |
+| Reservations in `conservation.rs` | An open migration reserves nothing. Two checks replace `check_joining_reservations`: only primaries reserve, and no activation oversells. | Not yet |
+| The simulator's `--slow-links` | Starts its progress checks once the queued messages have left. | Not yet |
+| File simulation, seeds 37700 and 69109 | At a rollback, the oracle also lists files that a killed pass has displaced. | Not yet. Changed after a failure. |

@@ -41,7 +41,7 @@ def run_test(network):
     print("ls:", result.returncode, result.stderr.splitlines()[-1:])
     print("switch selects bucket", network.run_json("switch", **laptop)["bucket_index"])
     sequence = network.run_json("append", "-", input="saved", **laptop)["sequence"]
-    print("the repeated import makes bucket", network.run_json("import", "backup.archive")["bucket_index"])
+    print("the repeated import exits", network.run_command("import", "backup.archive").returncode)
     buckets = [network.run_json("head", profile=profile)["bucket"] for profile in ("profile", "laptop")]
     print("the upgraded laptop uses the current bucket:", buckets[0] == buckets[1])
     if buckets[0] != buckets[1]:
