@@ -15,7 +15,7 @@ ledger lists a challenge of it in that bucket.
 **Failed attempts.** Rejected without being built: counting the damaged entry once. The ledger cannot check which blobs it covered, so any delete entry would
 excuse any dropped blob.
 
-**Cost.** The challenge stays open until a current primary answers. If they have all collapsed that delete entry meanwhile, it ends in a slash; that is
-by reading, and was not run.
+**Cost.** The challenge stays open until a current primary answers. [A delete entry that they have collapsed](collapsed-delete-entry-slashes-former-primary.md)
+needed a second fix.
 
 **Test.** `former_primary_ends_an_overdue_challenge_of_a_damaged_delete_entry`.

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::answer::{build_exoneration, build_settlement};
-use super::deletions::copy_deletion;
+use super::deletions::{copy_deletion, prove_later_deletion};
 use super::{build_answer, read_at_round};
 use crate::reader::ReadError;
 use crate::session::Session;
@@ -128,10 +128,15 @@ async fn submit_settlement(session: &Arc<Session>, case: Digest, challenge: Box<
     };
     let terms = challenge.clone();
     let read = move |session: &Session| build_settlement(session, &terms, record);
-    let result = threads.run_read(session, read).await;
+    let mut result = threads.run_read(session, read).await;
     // The reply to the next heartbeat starts another attempt.
-    if let Err(ReadError::Storage(StorageError::DamagedEntry { sequence, .. })) = result {
-        copy_deletion(session, &active.record, sequence).await.map_err(|error| error.to_string())?;
+    if let Err(ReadError::Storage(StorageError::DamagedEntry { sequence, .. })) = result
+        && !copy_deletion(session, &active.record, sequence).await.map_err(|error| error.to_string())?
+        // A primary copies the collapse entry instead.
+        && !active.record.primaries.0.contains(&session.id())
+        && let Some(settlement) = prove_later_deletion(session, &challenge, &active.record, sequence).await
+    {
+        result = Ok(settlement);
     }
     let (scope, exoneration) = result.map_err(|error| error.to_string())?;
     upload_samples(session, AuditOperation::SettleOverdue { case, challenge, scope, exoneration: exoneration.into() })

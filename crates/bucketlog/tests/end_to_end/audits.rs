@@ -180,7 +180,9 @@ fn primary_that_declares_a_challenged_loss_without_liability_is_not_slashed() {
 }
 
 /// A primary misses a challenge of a damaged entry and is down while a migration replaces it, or else one of its peers.
-fn check_overdue_challenge_after_migration(is_replaced: bool, damaged_kind: EntryKind) {
+///
+/// The other primaries collapse the deleted entries in `collapse_epoch`.
+fn check_overdue_challenge_after_migration(is_replaced: bool, damaged_kind: EntryKind, collapse_epoch: Option<u32>) {
     let cluster = TestCluster::start_with(ClusterOptions {
         provider_count: 4,
         ledger_node_count: 1,
@@ -217,6 +219,18 @@ fn check_overdue_challenge_after_migration(is_replaced: bool, damaged_kind: Entr
     wait_until("there is a verdict", || runtime.block_on(client.ledger().list_verdicts(0)).unwrap().pop());
     cluster.kill_node(&provider.to_string());
     peers.iter().for_each(|peer| runtime.block_on(cluster.cluster.start_node(peer)).unwrap());
+    let collapse_entries = || {
+        for name in bucket.record().primaries.0.iter().filter(|id| **id != provider).map(ToString::to_string) {
+            let path = cluster.cluster.get_node(&name).unwrap().config_file();
+            fs::write(&path, format!("dispute_retention = \"2s\"\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+            runtime.block_on(cluster.cluster.stop_node(&name)).unwrap();
+            runtime.block_on(cluster.cluster.start_node(&name)).unwrap();
+        }
+        wait_until("the delete entry is collapsed", || runtime.block_on(bucket.read(100)).unwrap().collapsed_run);
+    };
+    if collapse_epoch == Some(0) {
+        collapse_entries();
+    }
 
     let listings = runtime.block_on(client.list_listings()).unwrap();
     let spare = listings.iter().map(|listing| listing.id()).find(|id| !primaries.0.contains(id)).unwrap();
@@ -225,6 +239,9 @@ fn check_overdue_challenge_after_migration(is_replaced: bool, damaged_kind: Entr
     let get_epoch = || runtime.block_on(client.ledger().get_bucket(bucket.id())).unwrap().unwrap().record.epoch;
     wait_until("the new epoch is active", || (get_epoch() > 0).then_some(()));
     runtime.block_on(bucket.append(generate_bytes(1))).unwrap();
+    if collapse_epoch == Some(1) {
+        collapse_entries();
+    }
     let count_challenges =
         || runtime.block_on(client.ledger().get_audit_status(provider, None)).unwrap().challenges.len();
     assert_eq!(count_challenges(), 1);
@@ -236,17 +253,32 @@ fn check_overdue_challenge_after_migration(is_replaced: bool, damaged_kind: Entr
 
 #[test]
 fn former_primary_ends_an_overdue_challenge_of_a_damaged_blob() {
-    check_overdue_challenge_after_migration(true, EntryKind::Blob);
+    check_overdue_challenge_after_migration(true, EntryKind::Blob, None);
 }
 
 #[test]
 fn former_primary_ends_an_overdue_challenge_of_a_damaged_delete_entry() {
-    check_overdue_challenge_after_migration(true, EntryKind::Delete);
+    check_overdue_challenge_after_migration(true, EntryKind::Delete, None);
+}
+
+#[test]
+fn former_primary_ends_an_overdue_challenge_of_a_delete_entry_collapsed_before_the_seal() {
+    check_overdue_challenge_after_migration(true, EntryKind::Delete, Some(0));
+}
+
+#[test]
+fn former_primary_ends_an_overdue_challenge_of_a_delete_entry_collapsed_in_the_active_epoch() {
+    check_overdue_challenge_after_migration(true, EntryKind::Delete, Some(1));
+}
+
+#[test]
+fn continuing_primary_ends_an_overdue_challenge_of_a_collapsed_delete_entry() {
+    check_overdue_challenge_after_migration(false, EntryKind::Delete, Some(0));
 }
 
 #[test]
 fn continuing_primary_answers_an_overdue_challenge_of_an_earlier_epoch() {
-    check_overdue_challenge_after_migration(false, EntryKind::Blob);
+    check_overdue_challenge_after_migration(false, EntryKind::Blob, None);
 }
 
 #[test]
