@@ -31,6 +31,8 @@ pub(crate) struct Replacer {
     /// The source's state when it was opened, with the generation of this attempt's latest step.
     pub state: ReplacementState,
     pub agreement: Agreement,
+    /// Whether the source may start with an import, if that is known without its primaries.
+    pub may_be_import: Option<bool>,
     lineage: Lineage,
     /// The policy version of this attempt's fence in the source's log.
     fence_version: Option<u64>,
@@ -58,7 +60,8 @@ impl Client {
             return Err(InputError::UnfinishedImport { bucket: target.id() }.into());
         }
         let mut replacer = Replacer::open(self, owner, self.resolve_owner_lineage(owner).await?).await?;
-        if replacer.source_index == bucket_index && !replacer.is_in_cycle() {
+        // A candidate may have revoked the target's keys.
+        if replacer.source_index == bucket_index && replacer.has_certain_source() {
             replacer.record_lineage().await?;
             return target.get_successor_index().await.map(|_| Switched { has_grants: true });
         }
@@ -83,6 +86,36 @@ impl Client {
         lineage.get_unambiguous_index()?;
         let mut replacer = Replacer::open(self, owner, lineage).await?;
         if replacer.is_in_cycle() { Ok(()) } else { replacer.record_lineage().await }
+    }
+
+    /// Records on the ledger a successor that only the log of `owner`'s `bucket` names, unless that log cannot be read.
+    pub async fn record_logged_successor(&self, owner: &SigningKey, bucket: BucketId) -> Result<(), Error> {
+        let Some(index) = self.find_bucket_index(&owner.public_key(), bucket).await? else { return Ok(()) };
+        let (_, agreement) = self.get_replacement_state(bucket).await?;
+        if agreement.is_closed || agreement.successor_index.is_some() {
+            return Ok(());
+        }
+        let handle = self.open_bucket(bucket, owner).await?;
+        let Some((_, Some(_))) = try_within(REPLACEMENT_TIMEOUT, handle.fetch_logged_successor()).await else {
+            return Ok(());
+        };
+        let lineage = self.resolve_lineage(&owner.public_key(), index, owner).await?;
+        let mut replacer = Replacer::open(self, owner, lineage).await?;
+        if replacer.has_certain_source() { replacer.record_lineage().await } else { Ok(()) }
+    }
+
+    /// Like [`Self::delete_bucket`], but fails if `bucket` has taken part in an import or a switch since it had the
+    /// [`ReplacementState::generation`] `generation`. Call [`Self::record_logged_successor`] before reading that.
+    pub async fn delete_unchanged_bucket(
+        &self,
+        owner: &SigningKey,
+        bucket: BucketId,
+        generation: u64,
+    ) -> Result<(), Error> {
+        match self.find_bucket_index(&owner.public_key(), bucket).await? {
+            Some(index) => self.execute_step(owner, index, generation, ReplacementStep::Delete).await,
+            None => self.delete_bucket(owner, bucket).await,
+        }
     }
 
     /// Executes `step` for `owner`'s bucket `bucket_index`, if that still has `generation`.
@@ -116,7 +149,15 @@ impl Replacer {
         if agreement.successor_index.is_some_and(|index| index != lineage.current_index) {
             return Err(UnavailableCause::ReplacementConflict { bucket: source.id() }.into());
         }
-        Ok(Self { source, source_index: lineage.current_index, state, agreement, lineage, fence_version: None })
+        Ok(Self {
+            source,
+            source_index: lineage.current_index,
+            state,
+            agreement,
+            may_be_import: None,
+            lineage,
+            fence_version: None,
+        })
     }
 
     /// Invalidates every earlier attempt, and removes its fence.
@@ -181,7 +222,8 @@ impl Replacer {
             Some(current) => requested.manager == current.manager && allows_no_more_operators(requested, current),
             None => source_status.summary.delegation_version == 0,
         };
-        if status.delegation == source_status.delegation
+        let is_outdated = target.id() == self.source.id() && !self.lineage.candidate_indexes.is_empty();
+        if status.delegation == source_status.delegation && !(is_outdated && status.delegation.is_some())
             || is_new && status.delegation.as_deref().is_some_and(is_chosen)
         {
             return Ok(());
@@ -229,8 +271,23 @@ impl Replacer {
         self.lineage.unrecorded_indexes.contains(&self.source_index)
     }
 
+    fn has_certain_source(&self) -> bool {
+        self.lineage.candidate_indexes.is_empty() && !self.is_in_cycle()
+    }
+
     /// Makes the source the successor, on the ledger, of the buckets that earlier releases have left.
     async fn record_lineage(&mut self) -> Result<(), Error> {
+        // Buckets that the lineage lacks may lead to the source only because it counts as an unrecorded import.
+        if self.state.generation == 0 && self.source_index > 0 {
+            let Bucket { client, key, .. } = &self.source;
+            let may_be_import = match self.may_be_import {
+                Some(may_be_import) => may_be_import,
+                None => client.may_be_unrecorded_import(&key.public_key(), self.source_index, key).await?,
+            };
+            if may_be_import {
+                self.execute_step(ReplacementStep::MarkUnrecordedImport).await?;
+            }
+        }
         let indexes = self.lineage.unrecorded_indexes.iter().chain(&self.lineage.candidate_indexes);
         for target_index in Vec::from_iter(indexes.copied().filter(|index| *index != self.source_index)) {
             self.execute_step(ReplacementStep::BeginSwitch { target_index }).await?;
@@ -238,7 +295,7 @@ impl Replacer {
         Ok(())
     }
 
-    async fn execute_step(&mut self, step: ReplacementStep) -> Result<(), Error> {
+    pub async fn execute_step(&mut self, step: ReplacementStep) -> Result<(), Error> {
         self.source.client.execute_step(&self.source.key, self.source_index, self.state.generation, step).await?;
         self.state.generation += 1;
         Ok(())

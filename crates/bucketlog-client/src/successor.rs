@@ -102,7 +102,7 @@ impl Bucket {
     }
 
     /// Returns a fresh head, and the successor's index in its policy, which for a fence is the bucket's own.
-    async fn fetch_logged_successor(&self) -> Result<(VerifiedHead, Option<u32>), Error> {
+    pub(crate) async fn fetch_logged_successor(&self) -> Result<(VerifiedHead, Option<u32>), Error> {
         let head = self.head().await?;
         if head.policy_hash.is_some() && head.policy_hash == *self.state.unfenced_policy_hash.lock() {
             return Ok((head, None));
@@ -246,7 +246,7 @@ impl Client {
         Ok(Lineage { current_index, unrecorded_indexes, candidate_indexes: Vec::new() })
     }
 
-    /// Returns true if devices have written to the complete import `index`, or it has at least `min_size` entries.
+    /// Returns true if the owner has written to or selected the complete import `index`, or it has at least `min_size` entries.
     async fn is_import_in_use(
         &self,
         owner: &PublicKey,
@@ -256,27 +256,30 @@ impl Client {
     ) -> Result<bool, Error> {
         let bucket = self.open_bucket(BucketId::derive(owner, index), reader).await?;
         let size = bucket.head().await?.checkpoint.size;
-        Ok(size >= min_size || ends_with_device_write(&bucket, size).await?)
+        let (state, _) = self.get_replacement_state(bucket.id()).await?;
+        Ok(state.continues_unrecorded_import || size >= min_size || ends_with_device_write(&bucket, size).await?)
     }
 
-    /// Returns false unless the bucket may be a complete import by an earlier release, without a successor.
-    async fn may_be_unrecorded_import(
+    /// Returns false unless the bucket may be, or continues, a complete import by an earlier release, and has no successor.
+    pub(crate) async fn may_be_unrecorded_import(
         &self,
         owner: &PublicKey,
         index: u32,
         reader: &SigningKey,
     ) -> Result<bool, Error> {
         let (state, agreement) = self.get_replacement_state(BucketId::derive(owner, index)).await?;
-        if state.generation > 0 || agreement.is_closed || agreement.successor_index.is_some() {
+        let is_marked = state.continues_unrecorded_import;
+        let is_last = |successor_index: Option<u32>| successor_index.is_none_or(|successor| successor == index);
+        if state.generation > 0 && !is_marked || agreement.is_closed || !is_last(agreement.successor_index) {
             return Ok(false);
         }
         let bucket = self.open_bucket(BucketId::derive(owner, index), reader).await?;
         let inspect_bucket = async {
             let (head, successor_index) = bucket.fetch_logged_successor().await?;
             Ok(head.checkpoint.size > 0
-                && successor_index.is_none()
-                && may_start_with_import(&bucket).await?
-                && !is_unfinished_import(&bucket, &state).await?)
+                && is_last(successor_index)
+                && (is_marked
+                    || may_start_with_import(&bucket).await? && !is_unfinished_import(&bucket, &state).await?))
         };
         let result = timeout(REPLACEMENT_TIMEOUT, inspect_bucket).await;
         Ok(!matches!(result, Ok(Ok(false) | Err(Error::Refused { refusal: Refusal::Unauthorized, .. }))))

@@ -6,8 +6,12 @@ use bucketlog_proof::limits::{ENTRY_CHARGE_BYTES, MAX_ENTRIES_PER_SIGNATURE};
 use bucketlog_proof::market::{Agreement, Delegation, MONTH_MS, Plan, Purchase, ReplacementStep};
 use bucketlog_proof::{BucketId, Credits, EntryKind, Policy, Primaries, PublicKey, SigningKey};
 
-use super::import_check::{Relation, check_unavailable_bucket, compare_bucket, find_write, refuse_import};
-use super::import_copy::{Copier, ImportedLog, find_device_write, has_only_policies, is_import_of};
+use super::import_check::{
+    Relation, check_unavailable_bucket, compare_bucket, find_write, has_common_origin, refuse_import,
+};
+use super::import_copy::{
+    Copier, ImportKind, ImportedLog, find_device_write, has_only_policies, is_import_of, may_begin_import,
+};
 use super::{Archive, CopyProgress};
 use crate::replacement::{FencedSource, Replacer};
 use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
@@ -165,8 +169,9 @@ impl Client {
         let plan = self.build_plan(archive, predecessor.as_ref(), &options).await?;
         let extension = predecessor.as_ref().filter(|predecessor| predecessor.extends_archive());
         let mut log = ImportedLog::open(archive, extension.map(|item| item.replacer.source.clone())).await?;
-        log.is_rollback =
-            options.is_rollback || predecessor.as_ref().is_some_and(|item| item.replacer.agreement.is_closed);
+        if options.is_rollback || predecessor.as_ref().is_some_and(|item| item.replacer.agreement.is_closed) {
+            log.kind = ImportKind::Rollback;
+        }
         let bucket_count = self.find_unused_bucket_index(&owner.public_key()).await?;
         let mut destination = None;
         if let Some(predecessor) = &predecessor {
@@ -213,14 +218,17 @@ impl Client {
         imported.cost = self.buy_capacity(&imported.bucket, &plan, &options, Credits::ZERO).await?;
 
         let max_group_length = self.select_group_length(&owner.public_key(), target_index).await?;
-        let mut copy_entries = async |copier: &mut Copier, total_size: u64| {
+        let mut copy_entries = async |copier: &mut Copier, end: u64| {
             let report_size = |size, byte_count: u64| {
-                let total_byte_count = plan.byte_count.max(byte_count);
+                let (total_size, total_byte_count) = (plan.entry_count.max(end), plan.byte_count.max(byte_count));
                 report_progress(CopyProgress { size, byte_count, total_size, total_byte_count });
             };
-            copier.copy_entries(total_size, max_group_length, report_size).await
+            copier.copy_entries(end, max_group_length, report_size).await
         };
         predecessor.replacer.check_generation().await?;
+        // A program of format version 2 imports into an empty bucket, and selects one that has the archive's last entry.
+        copy_entries(&mut copier, u64::from(archive_size > 1)).await?;
+        predecessor.replacer.execute_step(ReplacementStep::ReferToSource { target_index }).await?;
         copy_entries(&mut copier, plan.entry_count).await?;
         for _ in 0..if predecessor.extends_archive() { CATCH_UP_COUNT } else { 0 } {
             let size = predecessor.replacer.source.head().await?.checkpoint.size;
@@ -320,10 +328,23 @@ impl Client {
             let whole = self.resolve_lineage(&owner.public_key(), 0, owner).await?;
             lineage = if whole.current_index == lineage.current_index { whole } else { lineage };
         }
+        let last_bucket = BucketId::derive(&owner.public_key(), lineage.current_index);
+        if options.replaced_index.is_none() && self.get_replacement_state(last_bucket).await?.0.generation == 0 {
+            // Only its contents tell an import of format version 1 from an application's independent bucket.
+            let whole = self.resolve_owner_lineage(owner).await?;
+            if whole.unrecorded_indexes.contains(&lineage.current_index)
+                && has_common_origin(archive, &self.open_owned_bucket(owner, whole.current_index).await?).await?
+            {
+                lineage = whole;
+            }
+        }
         if !options.is_rollback {
             lineage.get_unambiguous_index()?;
         }
-        let replacer = Replacer::open(self, owner, lineage).await?;
+        let mut replacer = Replacer::open(self, owner, lineage).await?;
+        if (replacer.source.id(), self.network_id()) == (archive.id(), &archive.summary().network) {
+            replacer.may_be_import = archive.read(0).await.ok().map(|entry| may_begin_import(&entry.header));
+        }
         if replacer.agreement.is_closed {
             return Ok(Some(Predecessor { replacer, size: None, relation: None }));
         }
@@ -416,7 +437,8 @@ impl Predecessor {
         Ok(is_complete
             && !state.is_unfinished_import
             && has_primaries(source, options)
-            && (is_import_of(source, archive, false).await? || is_import_of(source, archive, true).await?))
+            && is_import_of(source, archive, &[ImportKind::Unrecorded, ImportKind::Rollback, ImportKind::Complete])
+                .await?)
     }
 
     /// Returns the owner's last bucket, `bucket_index`, if it is unused or has the start of `log`, and can hold `plan`.

@@ -33,13 +33,22 @@ pub fn is_import_of_granted_entry(sequence: u64, header: &EntryHeader) -> bool {
     header.write_id == WriteId::from_time(sequence, GRANTED_WRITER_TAG)
 }
 
+/// What the first write ID of an import states beside its archive. An import resumes only one of its own kind.
+#[derive(Clone, Copy)]
+pub(super) enum ImportKind {
+    /// By an earlier release, which commits nothing on the ledger.
+    Unrecorded = 0,
+    /// It omits later entries that another attempt may still be copying.
+    Rollback = 1,
+    Complete = 2,
+}
+
 /// The log that an import copies: an archive, and then the later entries of a bucket that extends it.
 #[derive(Clone)]
 pub(super) struct ImportedLog {
     pub archive: Archive,
     pub extension: Option<Bucket>,
-    /// True if the log omits later entries that another attempt may still be copying. The two share no bucket.
-    pub is_rollback: bool,
+    pub kind: ImportKind,
     /// The runs of the archive's collapse entries, ascending. A resumed export can still hold their deleted blobs.
     collapsed_ranges: Arc<[Range<u64>]>,
     /// The entries that are lost or damaged in the archive, ascending.
@@ -79,7 +88,7 @@ impl ImportedLog {
             }
         }
         let [collapsed_ranges, omitted_ranges] = [ranges, omitted_ranges].map(|ranges| merge_ranges(ranges).into());
-        Ok(Self { is_rollback: false, archive: archive.clone(), extension, collapsed_ranges, omitted_ranges })
+        Ok(Self { kind: ImportKind::Complete, archive: archive.clone(), extension, collapsed_ranges, omitted_ranges })
     }
 
     /// Returns the entries of `range`, with the kinds and blobs that they get in the new bucket.
@@ -116,7 +125,7 @@ impl Copier {
         if self.resumed_size == 0 {
             return Ok(true);
         }
-        if !is_import_of(&self.target, &self.log.archive, self.log.is_rollback).await?
+        if !is_import_of(&self.target, &self.log.archive, &[self.log.kind]).await?
             || !self.skip_copied_entries(end).await?
         {
             return Ok(false);
@@ -135,7 +144,7 @@ impl Copier {
         max_group_length: u64,
         mut report_progress: impl FnMut(u64, u64),
     ) -> Result<(), Error> {
-        let (target, source) = (self.target.clone(), get_id_source(&self.log.archive, self.log.is_rollback));
+        let (target, source) = (self.target.clone(), get_id_source(&self.log.archive, self.log.kind));
         let report_reordering =
             |expected, actual| UnavailableCause::ImportReordered { bucket: target.id(), expected, actual }.into();
         if !self.skip_copied_entries(end).await? {
@@ -231,8 +240,12 @@ impl Bucket {
 
 /// Returns false unless `bucket`, which is not empty, starts with an imported or a collapsed entry.
 pub(crate) async fn may_start_with_import(bucket: &Bucket) -> Result<bool, Error> {
-    let write_id = bucket.read_header_or_zeros(0).await?.write_id;
-    Ok(get_remaining_count(write_id).is_some() || write_id == Entry::for_collapsed(bucket.id()).header.write_id)
+    Ok(may_begin_import(&bucket.read_header_or_zeros(0).await?))
+}
+
+/// Returns true if `header` is that of an import's first entry, or of a collapsed one.
+pub(super) fn may_begin_import(&EntryHeader { bucket, write_id, .. }: &EntryHeader) -> bool {
+    get_remaining_count(write_id).is_some() || write_id == Entry::for_collapsed(bucket).header.write_id
 }
 
 /// Returns true if the last write among the `size` entries of `bucket` is not imported.
@@ -257,10 +270,13 @@ fn is_device_write(&EntryHeader { kind, write_id, .. }: &EntryHeader) -> bool {
     matches!(kind, EntryKind::Blob | EntryKind::Delete) && !is_imported
 }
 
-/// Returns true if an import of `archive` has written the first entry of `bucket`, which is not empty.
-pub(super) async fn is_import_of(bucket: &Bucket, archive: &Archive, is_rollback: bool) -> Result<bool, Error> {
-    let source = get_id_source(archive, is_rollback);
-    Ok(source.size > 0 && bucket.read_header_or_zeros(0).await?.write_id == derive_write_id(&source, 0))
+/// Returns true if an import of `archive`, of one of `kinds`, has written the first entry of `bucket`, which is not empty.
+pub(super) async fn is_import_of(bucket: &Bucket, archive: &Archive, kinds: &[ImportKind]) -> Result<bool, Error> {
+    if archive.checkpoint().size == 0 {
+        return Ok(false);
+    }
+    let write_id = bucket.read_header_or_zeros(0).await?.write_id;
+    Ok(kinds.iter().any(|kind| write_id == derive_write_id(&get_id_source(archive, *kind), 0)))
 }
 
 pub(super) async fn has_only_policies(entries: EntryStream) -> Result<bool, Error> {
@@ -344,9 +360,9 @@ async fn sign_group(
 }
 
 /// Returns the checkpoint from which an import of `archive` derives its write IDs.
-fn get_id_source(archive: &Archive, is_rollback: bool) -> Checkpoint {
+fn get_id_source(archive: &Archive, kind: ImportKind) -> Checkpoint {
     let mut checkpoint = archive.checkpoint();
-    checkpoint.root.0[0] ^= u8::from(is_rollback);
+    checkpoint.root.0[0] ^= kind as u8;
     checkpoint
 }
 

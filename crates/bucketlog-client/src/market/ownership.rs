@@ -46,6 +46,7 @@ impl Client {
 
     /// Has all providers delete `owner`'s `bucket` for good. Its escrow beyond one day returns to those who paid it.
     pub async fn delete_bucket(&self, owner: &SigningKey, bucket: BucketId) -> Result<(), Error> {
+        Box::pin(self.record_logged_successor(owner, bucket)).await?;
         self.submit_operation(Operation::Management(ManagementOperation::DeleteBucket(bucket)), owner).await?;
         Ok(())
     }

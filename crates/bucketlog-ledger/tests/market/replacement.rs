@@ -57,6 +57,18 @@ fn abort_removes_the_fence_and_invalidates_the_commit() {
 }
 
 #[test]
+fn deletion_that_was_decided_before_a_commit_to_the_bucket_is_rejected() {
+    let mut harness = Harness::with_three_buckets();
+    assert!(harness.try_step(OWNER, 0, 0, BeginImport { target_index: 1 }));
+    let generation = harness.get_replacement_state(1).generation;
+    assert!(harness.try_step(OWNER, 0, 1, Commit { target_index: 1 }));
+    assert!(!harness.try_step(OWNER, 1, generation, Delete));
+    assert!(!harness.try_step(PAYER, 0, 2, Delete));
+    assert!(harness.try_step(OWNER, 0, 2, Delete));
+    assert_eq!([0, 1].map(|index| harness.get_agreement(index).is_closed), [true, false]);
+}
+
+#[test]
 fn deleted_bucket_gets_a_successor_and_is_never_one() {
     let mut harness = Harness::with_three_buckets();
     for bucket in [0, 1].map(get_bucket_id) {

@@ -27,6 +27,12 @@ pub enum ReplacementStep {
     Commit { target_index: u32 },
     /// States that the log's fence is removed.
     Finish,
+    /// Sets [`ReplacementState::source_index`] of the unfinished import `target_index` to the bucket's index.
+    ReferToSource { target_index: u32 },
+    /// Sets [`ReplacementState::continues_unrecorded_import`].
+    MarkUnrecordedImport,
+    /// Deletes the bucket, which may have a successor. Unlike a plain deletion, it cannot follow a commit to that bucket.
+    Delete,
 }
 
 /// What the ledger stores about the replacement of one bucket. A bucket that never took part in one has the default.
@@ -38,6 +44,11 @@ pub struct ReplacementState {
     pub is_unfinished_import: bool,
     /// Set while the bucket may be fenced: the ledger time from which another device may abort the replacement.
     pub fence_expiry_ms: Option<u64>,
+    /// The bucket that this unfinished import is to replace. Programs of format version 2 select any complete copy, so
+    /// [`MarketQuery::Agreement`](super::MarketQuery::Agreement), which they send, names it as the successor.
+    pub source_index: Option<u32>,
+    /// True if the bucket, or one that it has replaced, counted as an earlier release's import before its first step.
+    pub continues_unrecorded_import: bool,
 }
 
 impl ReplacementState {

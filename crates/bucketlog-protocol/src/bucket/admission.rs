@@ -155,7 +155,7 @@ impl Bucket {
                 },
             );
         }
-        if !is_delegated && self.is_blocked_by_fence(&entry.entry.header) {
+        if !is_delegated && self.is_blocked_by_fence(&entry.entry) {
             return Err(Refusal::Unauthorized);
         }
         // A forwarded entry may have a receipt from before the end of the paid term.

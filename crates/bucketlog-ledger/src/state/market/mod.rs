@@ -253,7 +253,9 @@ impl<S: Store> View<'_, S> {
                 let (successor, is_retired) = (self.get_successor(key)?, self.get_current_key(key)? != *key);
                 MarketAnswer::Account(Account { balance: row.balance, nonce: row.nonce, successor, is_retired })
             }
-            MarketQuery::Agreement(bucket) => MarketAnswer::Agreement(self.get_agreement(bucket)?.map(Box::new)),
+            MarketQuery::Agreement(bucket) => {
+                MarketAnswer::Agreement(self.get_referring_agreement(bucket)?.map(Box::new))
+            }
             MarketQuery::AccountBuckets(filter, first_bucket) => {
                 MarketAnswer::AccountBuckets(self.list_account_buckets(filter, first_bucket)?)
             }

@@ -1,7 +1,7 @@
 //! The commit point of an import or a switch: one transaction selects the bucket that replaces another.
 
 use bucketlog_proof::error::check_field;
-use bucketlog_proof::market::{Replacement, ReplacementState, ReplacementStep};
+use bucketlog_proof::market::{Agreement, Replacement, ReplacementState, ReplacementStep};
 use bucketlog_proof::{BucketId, PublicKey};
 
 use super::MarketRejection;
@@ -25,13 +25,17 @@ impl<S: Store> Ledger<S> {
         let agreement = self.view().get_agreement(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?;
         let mut state = self.view().get_replacement_state(&bucket)?;
         check_field("generation", state.generation, generation)?;
+        if step == ReplacementStep::Delete {
+            return Ok(self.delete_bucket(&bucket)?);
+        }
         check_field("current bucket index", agreement.successor_index.unwrap_or(bucket_index), bucket_index)?;
         state.generation += u64::from(step != ReplacementStep::Finish);
         let target_index = match step {
             ReplacementStep::BeginImport { target_index }
             | ReplacementStep::BeginSwitch { target_index }
+            | ReplacementStep::ReferToSource { target_index }
             | ReplacementStep::Commit { target_index } => target_index,
-            ReplacementStep::Fence { .. } | ReplacementStep::Finish => bucket_index,
+            _ => bucket_index,
         };
         let target = BucketId::derive(sender, target_index);
         let mut target_state = state;
@@ -56,12 +60,20 @@ impl<S: Store> Ledger<S> {
             ReplacementStep::Commit { .. } => {
                 // Any device of the owner may now remove the fence from the target's log.
                 (target_state.is_unfinished_import, target_state.fence_expiry_ms) = (false, Some(0));
+                target_state.source_index = None;
+                target_state.continues_unrecorded_import = state.continues_unrecorded_import;
                 if target != bucket {
                     self.store_successor(bucket, Some(target_index))?;
                 }
                 self.store_successor(target, None)?;
             }
             ReplacementStep::Finish => target_state.fence_expiry_ms = None,
+            ReplacementStep::ReferToSource { .. } => {
+                check_field("is_unfinished_import", true, target_state.is_unfinished_import)?;
+                target_state.source_index = (target != bucket).then_some(bucket_index);
+            }
+            ReplacementStep::MarkUnrecordedImport => target_state.continues_unrecorded_import = true,
+            ReplacementStep::Delete => {}
         }
         REPLACEMENTS.put(&mut self.store, &target, &target_state);
         Ok(())
@@ -86,6 +98,13 @@ impl<S: Store> Ledger<S> {
 impl<S: Store> View<'_, S> {
     pub fn get_replacement_state(&self, bucket: &BucketId) -> Result<ReplacementState, StoreError> {
         Ok(REPLACEMENTS.get(self.store, bucket)?.unwrap_or_default())
+    }
+
+    /// Returns the agreement of `bucket`, with the source of an unfinished import as its successor.
+    pub(super) fn get_referring_agreement(&self, bucket: &BucketId) -> Result<Option<Agreement>, StoreError> {
+        let Some(agreement) = self.get_agreement(bucket)? else { return Ok(None) };
+        let successor_index = agreement.successor_index.or(self.get_replacement_state(bucket)?.source_index);
+        Ok(Some(Agreement { successor_index, ..agreement }))
     }
 
     /// Returns true if another bucket has replaced `bucket`, and the current one of its successors is not deleted.

@@ -22,6 +22,8 @@ impl<S: Store> Ledger<S> {
         check_field("owner", &record.owner, sender)?;
         let agreement = self.view().get_agreement(&bucket)?.filter(|agreement| !agreement.is_closed);
         let limits = agreement.ok_or(MarketRejection::Closed { bucket })?.limits;
+        // Only a commit selects an unfinished import.
+        check_field("is_unfinished_import", false, self.view().get_replacement_state(&bucket)?.source_index.is_some())?;
         match successor_index {
             Some(index) => _ = REPLACED_BUCKETS.put(&mut self.store, &bucket, &index),
             None => REPLACED_BUCKETS.delete(&mut self.store, &bucket),

@@ -32,14 +32,18 @@ pub async fn run_manager_command(context: &Context, command: Option<ManagerComma
 pub async fn delete_bucket(context: &Context, bucket: BucketId, allows_current: bool) -> Result<()> {
     let phrase = context.get_profile()?.load_phrase()?.context("this profile has no key; check --profile")?;
     let (client, keys) = (context.create_transient_client()?, Keys::derive(&phrase));
-    // A restore ends with the deletion of the previous bucket, which is still the current one if the import did nothing.
-    if !allows_current {
+    if allows_current {
+        client.delete_bucket(keys.signing_key(), bucket).await?;
+    } else {
+        client.record_logged_successor(keys.signing_key(), bucket).await?;
+        let generation = client.get_replacement_state(bucket).await?.0.generation;
+        // A restore ends with the deletion of the previous bucket, which is still the current one if the import did nothing.
         let advice = "pass --current to delete it with all its contents";
         let result = is_current_after_import(&client, keys.signing_key(), bucket).await;
         let is_protected = result.with_context(|| format!("bucket {bucket} may be the current one; {advice}"))?;
         ensure!(!is_protected, "bucket {bucket} is the current one, and no import has replaced it; {advice}");
+        client.delete_unchanged_bucket(keys.signing_key(), bucket, generation).await?;
     }
-    client.delete_bucket(keys.signing_key(), bucket).await?;
     let text = format!("Bucket {bucket} is deleted. What was paid beyond the next day has been refunded.");
     context.print_result(json!({ "bucket": bucket, "is_deleted": true }), &text)
 }

@@ -2,6 +2,7 @@
 
 mod contents;
 mod devices;
+mod interruptions;
 mod model;
 mod outages;
 mod saved_writes;

@@ -38,14 +38,15 @@ fn successors_that_only_logs_name_are_followed_past_deleted_buckets_and_cycles()
         let (owner, buckets) = create_buckets(&client, &[Some(1), None, Some(1)]).await;
         assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(1)));
         buckets[1].export_archive(&path, ExportOptions::default(), |_| ()).await.unwrap();
-        client.delete_bucket(&owner, buckets[0].id()).await.unwrap();
+        // Like that program's deletion, this one records no successor.
+        client.delete_unchanged_bucket(&owner, buckets[0].id(), 0).await.unwrap();
         assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(1)));
         let archive = Archive::open(&path).unwrap();
         let imported = client.import_archive(&archive, &owner, ImportOptions::default(), |_| ()).await.unwrap();
         assert_eq!((imported.replaced_index, client.find_current_bucket_index(&owner).await), (Some(1), Ok(Some(3))));
 
         let (owner, buckets) = create_buckets(&client, &[Some(1), None, None]).await;
-        client.delete_bucket(&owner, buckets[0].id()).await.unwrap();
+        client.delete_unchanged_bucket(&owner, buckets[0].id(), 0).await.unwrap();
         let cause = UnavailableCause::AmbiguousSuccessor { bucket_index: 0, candidate_indexes: vec![1, 2] };
         assert_eq!(client.find_current_bucket_index(&owner).await, Err(Error::Unavailable(cause)));
         client.switch_bucket(&owner, 1).await.unwrap();
@@ -218,4 +219,56 @@ fn uncommitted_import_with_a_write_of_an_earlier_release_is_protected() {
     });
     user.assert_failure(&["import", "archive"], b"", 1, "that the archive lacks");
     user.assert_failure(&["delete-bucket", &bucket], b"", 1, "--current");
+}
+
+#[test]
+fn import_keeps_recovery_on_the_lineage_of_the_first_release() {
+    let (cluster, directory) = (TestCluster::start_minimal(), tempfile::tempdir().unwrap());
+    block_on(async {
+        let (client, mut results) = (create_client(&cluster), Vec::new());
+        for index in [0, 1] {
+            let ((owner, buckets), path) =
+                (create_buckets(&client, &[None, None]).await, directory.path().join(index.to_string()));
+            buckets[1].append("later").await.unwrap();
+            buckets[index].export_archive(&path, ExportOptions::default(), |_| ()).await.unwrap();
+            let archive = Archive::open(&path).unwrap();
+            let imported = client.import_archive(&archive, &owner, ImportOptions::default(), |_| ()).await.unwrap();
+            client.delete_bucket(&owner, buckets[1].id()).await.unwrap();
+            let has_later_blob = imported.bucket.read(1).await.unwrap().blob == "later";
+            results.push((client.find_current_bucket_index(&owner).await, has_later_blob));
+        }
+        assert_eq!(results, [(Ok(Some(2)), true), (Ok(Some(2)), true)]);
+    });
+}
+
+#[test]
+fn deleted_bucket_leads_to_the_current_one_after_successors_are_recorded() {
+    let cluster = TestCluster::start_minimal();
+    block_on(async {
+        let (client, mut indexes) = (create_client(&cluster), Vec::new());
+        // No log names the successor of a bucket that an earlier release has deleted. The second owner undid its import.
+        for successor_indexes in [&[Some(2), None, None][..], &[None, Some(0)]] {
+            let (owner, buckets) = create_buckets(&client, successor_indexes).await;
+            client.record_successors(&owner).await.unwrap();
+            if successor_indexes[0].is_none() {
+                let empty = client.create_bucket(&owner, 2, None).await.unwrap();
+                client.switch_bucket(&owner, 2).await.unwrap();
+                empty.append("later").await.unwrap();
+            }
+            client.delete_bucket(&owner, buckets[1].id()).await.unwrap();
+            indexes.push(client.follow_successors(&owner.public_key(), 1, &owner).await);
+        }
+        assert_eq!(indexes, [Ok(2), Ok(2)]);
+    });
+}
+
+#[test]
+fn choice_of_a_bucket_that_may_be_replaced_removes_its_grants_and_manager() {
+    let cluster = TestCluster::start_minimal();
+    let (user, _) = create_ambiguous_import(&cluster);
+    user.get_json(&["manager", "set", &SigningKey::generate().public_key().to_string()]);
+    user.get_json(&["switch", "--bucket-index", "0"]);
+    assert_eq!(user.get_json(&["grants"])["writers"], serde_json::json!([]));
+    assert!(user.get_json(&["manager"])["delegation"].is_null());
+    assert_eq!(user.read_blob(user.append_blob(b"next")), b"next");
 }
