@@ -1,5 +1,7 @@
 //! A directory that takes its bases from another state takes only those that describe it.
 
+use itertools::iproduct;
+
 use crate::support::{Device, TestBucket, parse_path};
 
 const NOTES: &str = "home/notes";
@@ -110,4 +112,74 @@ async fn put_state_of_version_2_survives_the_use_of_another_owners_bucket() {
     let device = TestBucket::new().reopen_device(device).await;
     device.put_path("other").await;
     assert_eq!(bucket.reopen_device(device).await.put_path("notes").await.removed_count, 1);
+}
+
+#[tokio::test]
+async fn command_inside_a_deleted_tree_does_not_make_sync_upload_the_rest() {
+    for (setup, root, has_get) in iproduct!(SETUPS, [NOTES, "home"], [false, true]) {
+        let device = create_device(setup).await;
+        device.vault.delete_tree(&parse_path(root)).await.unwrap();
+        device.put_path("home/notes/plan").await;
+        if has_get {
+            device.get_path_as(NOTES, NOTES).await;
+        }
+        device.sync_path(NOTES).await;
+        assert_eq!(device.read_remote_files().await, ["home/notes/plan=old"], "{setup:?}, {root}, has_get {has_get}");
+    }
+}
+
+#[tokio::test]
+async fn first_sync_does_not_upload_a_source_of_put_whose_parent_was_deleted() {
+    let device = create_device((None, "home/notes/secret")).await;
+    device.vault.delete_tree(&parse_path(NOTES)).await.unwrap();
+    device.sync_path("home").await;
+    assert_eq!(device.read_remote_files().await, ["home/notes/plan=old"]);
+}
+
+#[tokio::test]
+async fn sync_does_not_upload_a_deleted_file_with_a_new_time() {
+    for setup in SETUPS {
+        let device = create_device(setup).await;
+        device.run_script("touch -d @100 home/notes/secret");
+        device.vault.delete_tree(&parse_path("home/notes/secret")).await.unwrap();
+        for _ in 0..2 {
+            assert_eq!(device.sync_path(NOTES).await.uploaded, [], "{setup:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn file_that_is_moved_back_is_uploaded_if_a_put_has_followed_rm() {
+    for target in ["home", NOTES] {
+        let device = create_device((None, "home")).await;
+        device.vault.delete_tree(&parse_path("home")).await.unwrap();
+        for script in ["true", "mv home/notes/secret ."] {
+            device.run_script(script);
+            device.put_path(target).await;
+        }
+        device.run_script("mv secret home/notes");
+        assert_eq!(device.sync_path(NOTES).await.uploaded, [parse_path("home/notes/secret")], "{target}");
+    }
+}
+
+#[tokio::test]
+async fn version_that_is_restored_into_a_removed_tree_is_uploaded() {
+    let (device, path) = (create_device((None, "home")).await, parse_path("home/notes/plan"));
+    let version = device.vault.list_history(&path).await.unwrap()[0].1.number;
+    device.vault.remove_tree(&parse_path(NOTES)).await.unwrap();
+    device.run_script("rm home/notes/plan");
+    device.vault.get_tree(&path, &device.get_path("home/notes/plan"), Some(version)).await.unwrap();
+    device.sync_path("home").await;
+    assert_eq!(device.read_remote_files().await, ["home/notes/plan=old"]);
+}
+
+#[tokio::test]
+async fn first_sync_does_not_download_a_deleted_target_of_get() {
+    let device = create_device((None, NOTES)).await;
+    for name in ["plan", "secret"] {
+        device.get_path_as(&format!("{NOTES}/{name}"), &format!("copy/{name}")).await;
+    }
+    device.run_script("rm copy/secret");
+    let report = device.vault.sync_directory(&device.get_path("copy"), &parse_path(NOTES)).await.unwrap();
+    assert_eq!((report.downloaded, report.removed_remotely), (vec![], vec![parse_path("home/notes/secret")]));
 }

@@ -41,6 +41,8 @@ pub(in crate::files) struct IgnoreRules {
     /// The files of the local directories above `root`, innermost first, each with the relative path of `root`.
     outer_files: Vec<(PathBuf, Gitignore)>,
     root: VaultPath,
+    /// The local paths above the scanned tree that were tried, each with whether it had a file.
+    pub(super) ancestor_files: BTreeMap<PathBuf, bool>,
 }
 
 impl IgnoreRules {
@@ -59,11 +61,13 @@ impl IgnoreRules {
         while let Some(parent) = root.parent().filter(|_| root.remote != *state_root) {
             root = parent;
             self.check_directory(&root.remote)?;
+            self.ancestor_files.insert(root.local.join(IGNORE_FILE_NAME), false);
             for entry in root.local.read_dir()? {
                 let entry = entry?;
                 let path = root.remote.join(entry.file_name().as_encoded_bytes()).map_err(io::Error::other)?;
                 if let Some(rules) = self.load_local_file(&path, &entry.path())? {
                     self.add_local_file(path, rules);
+                    self.ancestor_files.insert(entry.path(), true);
                 }
             }
         }
@@ -74,7 +78,9 @@ impl IgnoreRules {
         }
         for directory in root.local.ancestors().skip(1) {
             let path = directory.join(IGNORE_FILE_NAME);
-            if !path.try_exists()? {
+            let has_file = path.try_exists()?;
+            self.ancestor_files.insert(path.clone(), has_file);
+            if !has_file {
                 continue;
             }
             let rules = load_ignore_file(&path).map_err(|error| describe_error(&path, error))?;
@@ -143,9 +149,8 @@ impl IgnoreRules {
         }
     }
 
-    pub(super) fn has_local_file(&self, path: &VaultPath) -> bool {
-        let mut files = path.parent().and_then(|directory| self.files.get(&directory)).into_iter().flatten();
-        files.any(|(file, _)| file.as_ref() == Some(path))
+    pub(super) fn list_local_files(&self) -> impl Iterator<Item = &VaultPath> {
+        self.files.values().flatten().filter_map(|(path, _)| path.as_ref())
     }
 
     pub(super) fn add_local_file(&mut self, path: VaultPath, rules: Gitignore) {

@@ -164,9 +164,21 @@ impl LocalTree {
             && !path.list_ancestors().any(|ancestor| self.skipped.contains_key(&ancestor))
     }
 
-    /// Returns true if the scan applies ignore rules, and has loaded none from `path`.
-    pub fn lacks_ignore_file(&self, path: &VaultPath) -> bool {
-        matches!(self.selection, Selection::Unignored { .. }) && !self.rules.has_local_file(path)
+    /// Lists the local paths of the ignore files that the scan has applied.
+    pub fn list_ignore_files(&self) -> BTreeSet<PathBuf> {
+        let paths =
+            self.rules.list_local_files().filter(|path| self.mapping.remote.get_descendant_range().contains(path));
+        let ancestor_files = self.rules.ancestor_files.iter().filter(|(_, has_file)| **has_file);
+        paths.map(|path| self.mapping.to_local(path)).chain(ancestor_files.map(|(path, _)| path.clone())).collect()
+    }
+
+    /// Returns true if the scan would have loaded an ignore file at the local `path`.
+    pub fn covers_ignore_file(&self, path: &Path) -> bool {
+        let find_parent = || {
+            let mut names = path.parent()?.strip_prefix(&self.mapping.local).ok()?.iter();
+            self.items.get(&names.try_fold(self.mapping.remote.clone(), |path, name| path.join(name.as_bytes()).ok())?)
+        };
+        self.rules.ancestor_files.contains_key(path) || find_parent().is_some_and(|item| item.node.is_directory())
     }
 
     /// Lists those of `removed_files` without which an existing path would not be ignored.

@@ -25,7 +25,6 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
             | Intent::ConfirmRename { .. }
             | Intent::RestoreRemoteMode(_)
             | Intent::ConfirmRemoval
-            | Intent::Removed
             | Intent::RestoredVersion(_) => continue,
             Intent::Upload { base, node } => {
                 let to_base = |version| Base {
@@ -217,34 +216,6 @@ pub(super) fn infer_bases(
     }
     bases.into_iter().for_each(|(path, base)| synced.set_base(&path, base));
     unconfirmed_paths.into_iter().for_each(|path| synced.set_intent(path, Some(Intent::ConfirmRemoval)));
-}
-
-/// Ends each [`Intent::Removed`]. A local item there that has the contents and time of a version gets that as its base.
-pub(super) fn recover_removed_bases(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree) {
-    for root in synced.list_removed_roots(&local.mapping.remote) {
-        if local.items.contains_key(&root) || local.is_known_absent(&root, false) {
-            synced.set_intent(&root, None);
-        }
-        for (path, item) in
-            local.items.get_key_value(&root).into_iter().chain(local.items.range(root.get_descendant_range()))
-        {
-            let to_base = |summary: VersionSummary| {
-                let node = summary.node.filter(|node| {
-                    node.content_id == item.node.content.compute_id()
-                        && (item.node.is_directory() || is_same_time(node.modified, item.node.modified))
-                })?;
-                let content_version = find_content_version(remote, synced, path, summary.number);
-                Some(Base { content_version, ..Base::for_copy(summary.number, node, item) })
-            };
-            if let Some(base) = remote.list_summaries(path).into_iter().rev().find_map(to_base)
-                && synced
-                    .get_base(path)
-                    .is_none_or(|stored| stored.version < base.version && !has_content(item, stored))
-            {
-                synced.set_base(path, Some(base));
-            }
-        }
-    }
 }
 
 /// Returns the number of the first version after `base` that has other contents or is a removal.

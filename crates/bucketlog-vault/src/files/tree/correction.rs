@@ -1,13 +1,14 @@
-//! Applies the corrections of `bases`, `copies` and `disks` to the synced tree, in their order.
+//! Applies the corrections of `bases`, `copies`, `disks` and `lost` to the synced tree, in their order.
 
 use std::collections::BTreeSet;
 
 use itertools::iproduct;
 
 use super::Command;
-use super::bases::{infer_bases, recover_removed_bases, remove_unknown_bases};
+use super::bases::{infer_bases, remove_unknown_bases};
 use super::copies::{check_mounts, inherit_bases, mark_missing_paths, resolve_missing_paths, update_uncompared_paths};
 use super::disks::{find_older_images, has_files, is_replaced_directory, may_be_other_disk, precedes_base};
+use super::lost::recover_lost_bases;
 use super::pass::Trees;
 use super::synced::{Base, Intent, SyncedTree};
 use crate::files::catalog::Catalog;
@@ -60,10 +61,12 @@ impl Trees {
             Command::Get if is_first_pass => drop(update_uncompared_paths(local, synced, &[root].into())),
             _ => {}
         }
-        // A first `sync` to a tree that does not exist stores everything.
-        let is_upload = matches!(self.command, Command::Put | Command::Sync);
-        if is_upload && !is_put_state && (has_remote_tree || synced.get_base(&local.mapping.remote).is_some()) {
-            recover_removed_bases(remote, local, synced);
+        if matches!(self.command, Command::Put | Command::Sync) {
+            // A first `sync` to a tree that does not exist stores everything.
+            if !is_put_state && (has_remote_tree || synced.get_base(&local.mapping.remote).is_some()) {
+                recover_lost_bases(remote, local, synced);
+            }
+            synced.end_marks(local);
         }
         // The vault's root has no versions, and its base only records the change time.
         if let Some(item) =

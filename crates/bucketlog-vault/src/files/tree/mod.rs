@@ -10,6 +10,7 @@ mod correction;
 mod disks;
 mod download;
 mod get;
+mod lost;
 mod migration;
 mod pass;
 mod plan;

@@ -32,6 +32,8 @@ pub(super) struct Pass {
 pub(super) struct Trees {
     pub command: Command,
     pub local: LocalTree,
+    /// The size of the replayed log before the scan.
+    pub scan_log_size: u64,
     /// By the root of their mount.
     pub staging_directories: BTreeMap<PathBuf, StagingDirectory>,
     pub subtrees: Subtrees,
@@ -83,6 +85,7 @@ impl Pass {
         mut state: SyncState,
         selection: Selection,
     ) -> Result<Self> {
+        let scan_log_size = vault.0.state.read().log_size;
         let (rules, known_ignore_files) = match selection {
             Selection::Unignored { .. } => vault.load_ignore_rules(&state, &mapping, command).await?,
             Selection::Paths(_) => Default::default(),
@@ -106,12 +109,13 @@ impl Pass {
             state.root.check_identity()?;
             // The put state first needs its new source.
             if !state.is_put_state() {
-                state.merge_nested_states(&shared.tree_states, &local)?;
+                state.merge_nested_states(shared, &local)?;
             }
             let (staging_directories, subtrees, unrestorable_paths, deferred_removals, report) = Default::default();
             let mut trees = Trees {
                 command,
                 local,
+                scan_log_size,
                 staging_directories,
                 subtrees,
                 displacer: Displacer::new(),
@@ -131,7 +135,9 @@ impl Pass {
                 trees.local = scan_directory()?;
                 trees.state.root.check_identity()?;
             }
-            trees.check_missing_ignore_files();
+            if matches!(selection, Selection::Unignored { .. }) {
+                trees.check_missing_ignore_files(&shared.tree_states)?;
+            }
             Ok::<_, FileError>(trees)
         };
         Ok(Self { vault: vault.clone(), trees: Arc::new(Mutex::new(vault.run_blocking(scan_tree).await?)) })
@@ -146,14 +152,18 @@ impl Pass {
     pub async fn prepare_trees(&self) -> Result<()> {
         self.cancel_pending_commits().await?;
         if self.run_step(|trees, shared| trees.needs_history(shared)).await {
-            // The catalog is fresh, so this needs no further checkpoint.
-            let log_size = self.vault.0.state.read().log_size;
-            self.vault.0.raise_depth(ReplayDepth::History);
-            self.vault.replay_log(log_size).await?;
+            self.load_history().await?;
         }
         let paths = self.run_step(|trees, shared| trees.list_files_to_hash(shared)).await?;
         self.read_files(paths, ReadMode::Hash).await?;
         self.run_step(|trees, shared| trees.correct_bases(shared)).await
+    }
+
+    /// The catalog is fresh, so this needs no further checkpoint.
+    pub async fn load_history(&self) -> Result<()> {
+        let log_size = self.vault.0.state.read().log_size;
+        self.vault.0.raise_depth(ReplayDepth::History);
+        self.vault.replay_log(log_size).await.map(drop)
     }
 
     /// Plans `sync` or `put`, and records the paths that are equal on both sides.

@@ -16,11 +16,11 @@ use crate::files::catalog::Catalog;
 use crate::files::commit::{Change, Commit, CommitOptions, MAX_RECORD_CHANGES, Outcome};
 use crate::files::envelope::PACK_BYTES;
 use crate::files::error::{FileError, MAX_ATTEMPTS, Result};
-use crate::files::local::{Fingerprint, LocalItem};
+use crate::files::local::Fingerprint;
 use crate::files::packs::{Upload, add_pack_overhead, fetch_free_bytes};
 use crate::files::record::Operation;
 use crate::files::vault::Shared;
-use crate::files::{Conflict, Node, NodeSummary, SkipReason, Vault, VaultPath, Version};
+use crate::files::{Conflict, Node, NodeSummary, SkipReason, Vault, VaultPath};
 
 /// Up to this total length, several files are uploaded without asking for the free space.
 const MAX_UNCHECKED_BYTES: u64 = 64 << 10;
@@ -111,10 +111,9 @@ impl Pass {
             let item_count = plan.uploads.len() + plan.remote_changes.len() + chunk_count;
             let mode = ReadMode::Upload { allows_inline: item_count <= MAX_INLINE_RECORD_ITEMS };
             let Upload { operations, byte_count, refusal, .. } = self.upload_files(paths, mode, space).await?;
-            self.vault.update_catalog().await?;
+            self.skip_superseded_uploads(&plan).await?;
             {
                 let (mut trees, catalog) = (self.trees.lock(), &self.vault.0.state.read().catalog);
-                trees.skip_superseded_uploads(catalog, &plan, self.vault.0.device);
                 let failed_uploads = trees.select_failed_uploads(catalog, sizes, &operations, refusal.is_some());
                 if let Some(error) = refusal.as_ref().filter(|_| !failed_uploads.is_empty()) {
                     trees.record_error(FileError::clone(error));
@@ -148,6 +147,32 @@ impl Pass {
         let mut trees = self.trees.lock();
         trees.needs_next_pass |= trees.error.is_none() && !(plan.uploads.is_empty() && plan.remote_changes.is_empty());
         Ok((plan, summary))
+    }
+
+    /// Skips each upload whose item has changed since the scan, if its path has been removed since, or another command
+    /// of this device has stored it.
+    async fn skip_superseded_uploads(&self, plan: &Plan) -> Result<()> {
+        let mut paths: Vec<_> = plan.uploads.iter().map(|upload| upload.path.clone()).collect();
+        let select_changed_paths = |trees: &mut Trees, _: &Shared| {
+            paths.retain(|path| trees.has_changed_since_scan(path));
+            paths
+        };
+        let paths = self.run_step(select_changed_paths).await;
+        self.vault.update_catalog().await?;
+        let scan_log_size = self.trees.lock().scan_log_size;
+        if paths.is_empty() || self.vault.0.state.read().log_size == scan_log_size {
+            return Ok(());
+        }
+        self.load_history().await?;
+        let (mut trees, remote) = (self.trees.lock(), &self.vault.0.state.read().catalog);
+        for path in paths {
+            if remote.list_summaries(&path).last().is_some_and(|last| last.number >= scan_log_size)
+                && remote.get_current(&path).is_none_or(|(current, _)| current.device == self.vault.0.device)
+            {
+                trees.local.skip_path(path, SkipReason::Changing);
+            }
+        }
+        Ok(())
     }
 
     /// Appends the `index` of an upload and the changes of `plan`. Their commit is pending until its outcome is known.
@@ -228,19 +253,12 @@ impl Trees {
         files
     }
 
-    /// Skips each upload whose file has changed since the scan, if another command of `device` has stored the path.
-    fn skip_superseded_uploads(&mut self, remote: &Catalog, plan: &Plan, device: u64) {
-        for PlannedUpload { path, base, .. } in plan.uploads.iter().filter(|_| self.state.is_put_state()) {
-            let is_stored = |(current, _): (&Version, _)| current.device == device && Some(current.number) > *base;
-            let has_changed = |item: &LocalItem| {
-                let metadata = self.local.mapping.to_local(path).symlink_metadata();
-                !item.node.is_directory()
-                    && !metadata.is_ok_and(|metadata| Fingerprint::new(&metadata) == item.fingerprint)
-            };
-            if remote.get_current(path).is_some_and(is_stored) && self.local.items.get(path).is_some_and(has_changed) {
-                self.local.skip_path(path.clone(), SkipReason::Changing);
-            }
-        }
+    fn has_changed_since_scan(&self, path: &VaultPath) -> bool {
+        let Some(item) = self.local.items.get(path) else { return false };
+        !self.local.mapping.to_local(path).symlink_metadata().is_ok_and(|metadata| match item.node.is_directory() {
+            true => metadata.is_dir(),
+            false => Fingerprint::new(&metadata) == item.fingerprint,
+        })
     }
 
     /// Returns the changes of `plan` in the order of their record, without those of files that were skipped since.

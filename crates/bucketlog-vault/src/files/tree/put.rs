@@ -114,7 +114,7 @@ impl Trees {
         }
         let other_roots = self.state.set_put_source(&self.local)?;
         if self.state.is_put_state() {
-            self.state.merge_nested_states(&shared.tree_states, &self.local)?;
+            self.state.merge_nested_states(shared, &self.local)?;
         }
         other_roots.iter().for_each(|root| self.local.ignore_path(root.clone()));
         let catalog = &shared.state.read().catalog;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 
 use bucketlog_client::ErrorKind;
 
@@ -11,6 +12,8 @@ use super::Command;
 use super::pass::Trees;
 use super::plan::Plan;
 use super::state::SyncState;
+use super::store::{StateFile, StateStore};
+use super::synced::Update;
 use crate::files::catalog::Catalog;
 use crate::files::error::{FileError, IoContext, Result};
 use crate::files::local::{
@@ -85,22 +88,40 @@ impl Vault {
 }
 
 impl Trees {
-    /// Skips each directory whose ignore file the scan has missed because an editor had renamed it during a save.
-    pub fn check_missing_ignore_files(&mut self) {
-        let paths = self.state.tree.walk_bases(&self.local.mapping.remote).map(|(path, _)| path);
-        let is_missing = |path: &&VaultPath| {
-            is_ignore_file_name(path.name())
-                && path.parent().is_some_and(|parent| self.local.items.contains_key(&parent))
-                && self.local.lacks_ignore_file(path)
+    /// Skips each directory whose ignore file the scan has missed because an editor had renamed it during a save. It
+    /// expects the files that have a base, and those that an earlier scan has loaded.
+    pub fn check_missing_ignore_files(&mut self, store: &StateStore) -> Result<()> {
+        let (mut file, mut ignore_tree) = StateFile::load_ignore_state(store)?;
+        let known_paths: BTreeSet<PathBuf> =
+            ignore_tree.ignore_files().iter().map(|path| OsStr::from_bytes(path).into()).collect();
+        let mut record_file = |path: &Path, exists| {
+            ignore_tree.add_update(Update::IgnoreFile(path.as_os_str().as_bytes().into(), exists))
         };
-        for (index, path) in Vec::from_iter(paths.filter(is_missing)).into_iter().enumerate() {
-            if index == 0 {
-                std::thread::sleep(MAX_SAVE_TIME);
+        let (mapping, loaded_paths) = (self.local.mapping.clone(), self.local.list_ignore_files());
+        let bases = self.state.tree.walk_bases(&mapping.remote).filter(|(path, _)| is_ignore_file_name(path.name()));
+        let expected_paths = bases.map(|(path, _)| mapping.to_local(path)).chain(known_paths.iter().cloned());
+        let missing_paths: BTreeSet<_> =
+            expected_paths.filter(|path| !loaded_paths.contains(path) && self.local.covers_ignore_file(path)).collect();
+        if !missing_paths.is_empty() {
+            std::thread::sleep(MAX_SAVE_TIME);
+        }
+        for path in &missing_paths {
+            if !path.exists() {
+                record_file(path, false);
+                continue;
             }
-            if self.local.mapping.to_local(path).exists() {
-                self.local.skip_path(path.parent().unwrap_or_default(), SkipReason::Changing);
+            let mut directories = self.local.items.keys();
+            let is_covered = |directory: &&VaultPath| mapping.to_local(directory).starts_with(path.with_file_name(""));
+            if let Some(directory) = directories.find(is_covered).cloned() {
+                self.local.skip_path(directory, SkipReason::Changing);
             }
         }
+        if !loaded_paths.is_subset(&known_paths) {
+            let is_in_removed_directory = |path: &&PathBuf| !path.parent().is_some_and(Path::exists);
+            known_paths.iter().filter(is_in_removed_directory).for_each(|path| record_file(path, false));
+            loaded_paths.difference(&known_paths).for_each(|path| record_file(path, true));
+        }
+        file.save(&mut ignore_tree)
     }
 
     /// Returns true if another device has stored rules since the scan.

@@ -13,9 +13,11 @@ use super::disks::is_replaced_directory;
 use super::store::{PUT_STATE_NAME, StateFile, StateStore, get_state_name};
 use super::synced::{Base, Intent, PutSource, SyncedTree, Update};
 use crate::files::VaultPath;
+use crate::files::catalog::Catalog;
 use crate::files::error::{FileError, IoContext, Result};
 use crate::files::local::{DirectoryId, LocalTree, PathMapping, UnflushedPaths, correct_case, is_alias};
 use crate::files::packs::hash_chunk;
+use crate::files::vault::Shared;
 
 /// A pair of a local and a remote path that can have a state.
 #[derive(Clone)]
@@ -47,6 +49,20 @@ impl StateRoot {
         let local = self.mapping.to_local(path);
         let is_directory = local.symlink_metadata().ok()?.is_dir();
         Self::read(PathMapping { local, remote: path.clone() }, is_directory).ok()
+    }
+
+    /// Returns the root of a file at `path`, which may have been deleted.
+    fn read_nested_file(&self, path: &VaultPath) -> Option<Self> {
+        Self::read(PathMapping { local: self.mapping.to_local(path), remote: path.clone() }, false).ok()
+    }
+
+    /// Returns false if the directory may be on another disk, or `local` may list the file in another case.
+    fn is_deleted_file(&self, local: &LocalTree) -> bool {
+        let fold_case = |path: &VaultPath| String::from_utf8_lossy(path.as_bytes()).to_lowercase();
+        let (parent, folded_path) = (self.mapping.remote.parent().unwrap_or_default(), fold_case(&self.mapping.remote));
+        self.directory_id.is_unique()
+            && self.mapping.local.symlink_metadata().is_err()
+            && local.items.range(parent.get_descendant_range()).all(|(path, _)| fold_case(path) != folded_path)
     }
 
     fn get_name(&self) -> String {
@@ -186,21 +202,12 @@ impl SyncState {
     fn copy_put_bases(&mut self, put_tree: &SyncedTree, source: &StateRoot, path: &VaultPath) {
         self.tree.copy_tree(put_tree, path);
         self.drop_put_bases(list_foreign_bases(put_tree, source, path));
-        self.copy_removal(put_tree, path);
     }
 
     fn drop_put_bases(&mut self, foreign_bases: Vec<(VaultPath, Base)>) {
         for (path, _) in foreign_bases {
             self.tree.set_base(&path, None);
-            self.tree.set_intent(&path, Some(Intent::Removed));
-        }
-    }
-
-    /// Marks `root` if `put_tree` has lost its base with those of an ancestor.
-    fn copy_removal(&mut self, put_tree: &SyncedTree, root: &VaultPath) {
-        let is_removed = |path: VaultPath| put_tree.get_intent(&path) == Some(&Intent::Removed);
-        if put_tree.get_base(root).is_none() && root.list_ancestors().any(is_removed) {
-            self.tree.set_intent(root, Some(Intent::Removed));
+            self.tree.mark_lost_bases(&path);
         }
     }
 
@@ -208,16 +215,23 @@ impl SyncState {
     /// have compared a subtree, the later one describes it.
     ///
     /// The put state serves no other command, so a directory takes its bases back from that at its next use.
-    pub fn merge_nested_states(&mut self, store: &StateStore, local: &LocalTree) -> Result<()> {
+    pub fn merge_nested_states(&mut self, shared: &Shared, local: &LocalTree) -> Result<()> {
+        let store = &shared.tree_states;
         let prefixes = store.list_name_prefixes();
         if prefixes.iter().all(|prefix| self.file.name.starts_with(prefix)) {
             return Ok(());
         }
         let outer_path = self.root.mapping.remote.clone();
-        let paths = local.mapping.remote.list_ancestors().chain(local.items.keys().cloned());
         let may_have_state = |path: &VaultPath| *path > outer_path && prefixes.contains(&get_state_name(path, None));
+        let missing_paths = list_missing_paths(&shared.state.read().catalog, local);
+        let paths = local.mapping.remote.list_ancestors().chain(local.items.keys().chain(&missing_paths).cloned());
         for path in paths.filter(may_have_state).collect::<BTreeSet<_>>() {
-            let Some(root) = self.root.read_nested(&path) else { continue };
+            let Some(root) = self.root.read_nested(&path).or_else(|| self.root.read_nested_file(&path)) else {
+                continue;
+            };
+            if missing_paths.contains(&path) && !root.is_deleted_file(local) {
+                continue;
+            }
             if !root.has_state(store)? || self.root.find_changed_mount(&self.tree, &path)?.is_some() {
                 continue;
             }
@@ -270,8 +284,9 @@ impl SyncState {
             let mut foreign_bases = list_foreign_bases(&enclosing, &self.root, &root);
             foreign_bases.retain(|(path, _)| find_put_root(&enclosing, path).is_some_and(|source| source > root));
             self.drop_put_bases(foreign_bases);
+        } else {
+            self.tree.copy_marks(&enclosing, &root);
         }
-        self.copy_removal(&enclosing, &root);
         self.tree.copy_pending_commits(&enclosing, &self.root.mapping.remote);
         self.tree.add_update(Update::EnclosingState(None));
         Ok(())
@@ -371,16 +386,23 @@ impl SyncState {
 /// Lists the bases at and below `path` that were stored from neither `root` nor one of its subdirectories.
 fn list_foreign_bases(put_tree: &SyncedTree, root: &StateRoot, path: &VaultPath) -> Vec<(VaultPath, Base)> {
     let is_own_source = |path: &VaultPath| {
-        // A source that is a file may have been deleted since.
-        let read_file =
-            || StateRoot::read(PathMapping { local: root.mapping.to_local(path), remote: path.clone() }, false).ok();
-        root.read_nested(path).or_else(read_file).is_some_and(|root| root.replaces_put_source(put_tree))
+        root.read_nested(path)
+            .or_else(|| root.read_nested_file(path))
+            .is_some_and(|root| root.replaces_put_source(put_tree))
     };
     let own_roots: BTreeSet<_> =
         put_tree.list_put_roots(&root.mapping.remote).into_iter().filter(is_own_source).collect();
     let is_foreign = |path: &VaultPath| find_put_root(put_tree, path).is_none_or(|root| !own_roots.contains(&root));
     let bases = put_tree.walk_bases(path).filter(|(path, _)| is_foreign(path));
     bases.map(|(path, base)| (path.clone(), base.clone())).collect()
+}
+
+/// Lists the stored paths that `local` lacks.
+fn list_missing_paths(remote: &Catalog, local: &LocalTree) -> BTreeSet<VaultPath> {
+    let is_missing = |path: &&VaultPath| {
+        !local.items.contains_key(path) && remote.get_current(path).is_some() && local.is_known_absent(path, false)
+    };
+    remote.walk_tree(&local.mapping.remote).map(|(path, _)| path).filter(is_missing).cloned().collect()
 }
 
 /// Returns the remote path of the `put` that stored `path`.

@@ -18,7 +18,7 @@ use bucketlog_proof::{Digest, PublicKey, encode};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use super::synced::{Intent, SyncedTree, Update};
+use super::synced::{SyncedTree, Update};
 use crate::atomic_file::{PRIVATE_MODE, create_private_directory, replace_file};
 use crate::files::error::{IoContext, Result};
 use crate::files::frames::{append_frame, encode_frame, open_locked, parse_frame, read_frames};
@@ -29,6 +29,8 @@ use crate::files::{EditId, EntryLog, VaultOptions, VaultPath};
 /// The state of a `get` whose target is gone is removed after this time without a change.
 const UNUSED_STATE_LIFETIME: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 pub(super) const PUT_STATE_NAME: &str = "put";
+/// The state that only lists the profile's ignore files.
+const IGNORE_STATE_NAME: &str = "ignore";
 /// Version 2 of the format had one file for all logs.
 const VERSION_2_EXTENSION: &str = "v2";
 /// Of such a file after its first use. It may also describe the buckets of other owners.
@@ -58,9 +60,10 @@ impl StateStore {
 
     pub fn clear_put_state(&self, root: &VaultPath) -> Result<()> {
         let (mut file, mut tree) = StateFile::load_put_state(self)?;
-        let has_base = tree.get_base(root).is_some() || tree.get_intent(root) == Some(&Intent::Removed);
-        tree.clear_tree(root);
-        tree.set_intent(root, has_base.then_some(Intent::Removed));
+        if tree.walk_tree(root).next().is_some() {
+            tree.clear_tree(root);
+            tree.mark_lost_bases(root);
+        }
         file.save(&mut tree)
     }
 
@@ -210,7 +213,7 @@ impl StateStore {
 pub(super) struct StateFile {
     store: StateStore,
     pub name: String,
-    /// `None` for the put state, which is locked only while it is loaded or saved.
+    /// `None` for the put and ignore states, which are locked only while they are loaded or saved.
     lock: Option<File>,
 }
 
@@ -230,7 +233,15 @@ impl StateFile {
     }
 
     pub fn load_put_state(store: &StateStore) -> Result<(Self, SyncedTree)> {
-        Self::load(store, PUT_STATE_NAME).map(|(file, tree)| (Self { lock: None, ..file }, tree))
+        Self::load_unlocked(store, PUT_STATE_NAME)
+    }
+
+    pub fn load_ignore_state(store: &StateStore) -> Result<(Self, SyncedTree)> {
+        Self::load_unlocked(store, IGNORE_STATE_NAME)
+    }
+
+    fn load_unlocked(store: &StateStore, name: &str) -> Result<(Self, SyncedTree)> {
+        Self::load(store, name).map(|(file, tree)| (Self { lock: None, ..file }, tree))
     }
 
     /// Returns once the changes of `tree` are durable. After an error, all or none of them are stored.

@@ -1,7 +1,7 @@
 //! The synced tree: the version that each local path derives from. It performs no I/O.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -134,9 +134,6 @@ pub(super) enum Intent {
     ConfirmRemoval,
     /// `get --version` has written these contents, so a later `get` replaces them without a conflict copy.
     RestoredVersion(ContentId),
-    /// The put state has lost the bases at and below the path, to `rm` or to another source. Its next `put` stores the
-    /// items again. Any other state finds their bases in the history.
-    Removed,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -179,6 +176,9 @@ pub(in crate::files) enum Update {
     FirstUnsyncedVersion(VaultPath, u64),
     EnclosingState(Option<String>),
     PendingCommit(EditId, Option<VaultPath>),
+    LostBases(VaultPath, Option<bool>),
+    /// A local path, and whether the file exists.
+    IgnoreFile(Vec<u8>, bool),
 }
 
 #[derive(Default)]
@@ -197,6 +197,10 @@ pub(super) struct SyncedTree {
     enclosing_state: Option<String>,
     /// The commits that may still be saved, each with the root of the paths that it changes.
     pending_commits: BTreeMap<EditId, VaultPath>,
+    /// By the root of a subtree, whether a local item there may have lost its base. The innermost root applies.
+    lost_base_marks: BTreeMap<VaultPath, bool>,
+    /// In the ignore state, the local paths of the ignore files that any scan has loaded.
+    ignore_files: BTreeSet<Vec<u8>>,
     unsaved_updates: Vec<Update>,
     /// The subtree that the running command compares. It is not stored.
     pub compared_root: VaultPath,
@@ -255,13 +259,12 @@ impl SyncedTree {
         entries.filter(|(_, first)| **first > version).map(|(path, _)| path.clone()).collect()
     }
 
-    /// Lists the paths at and below `root` that have [`Intent::Removed`].
-    pub fn list_removed_roots(&self, root: &VaultPath) -> Vec<VaultPath> {
-        let states = self.walk_tree(root);
-        states
-            .filter(|(_, state)| state.intent.as_deref() == Some(&Intent::Removed))
-            .map(|(path, _)| path.clone())
-            .collect()
+    pub fn ignore_files(&self) -> &BTreeSet<Vec<u8>> {
+        &self.ignore_files
+    }
+
+    pub fn lost_base_marks(&self) -> &BTreeMap<VaultPath, bool> {
+        &self.lost_base_marks
     }
 
     /// Lists the commits that may still change a path at or below `root`.
@@ -283,7 +286,11 @@ impl SyncedTree {
     }
 
     pub fn count_entries(&self) -> usize {
-        self.paths.len() + self.put_sources.len() + self.first_unsynced_versions.len()
+        self.paths.len()
+            + self.put_sources.len()
+            + self.first_unsynced_versions.len()
+            + self.lost_base_marks.len()
+            + self.ignore_files.len()
     }
 
     /// Returns the states of `root` and of all paths below it, parents first.
@@ -377,6 +384,7 @@ impl SyncedTree {
             self.add_update(Update::SourceContent(path, content_id));
         }
         self.add_update(Update::FirstUnsyncedVersion(root.clone(), other.get_first_unsynced_version(root)));
+        self.copy_marks(other, root);
     }
 
     pub fn add_update(&mut self, update: Update) {
@@ -409,6 +417,10 @@ impl SyncedTree {
             Update::UnmountedStates(key, states) => drop(self.unmounted_states.insert(key, states)),
             Update::PendingCommit(id, None) => drop(self.pending_commits.remove(&id)),
             Update::PendingCommit(id, Some(root)) => drop(self.pending_commits.insert(id, root)),
+            Update::LostBases(root, None) => drop(self.lost_base_marks.remove(&root)),
+            Update::LostBases(root, Some(is_lost)) => drop(self.lost_base_marks.insert(root, is_lost)),
+            Update::IgnoreFile(path, false) => drop(self.ignore_files.remove(&path)),
+            Update::IgnoreFile(path, true) => drop(self.ignore_files.insert(path)),
             Update::SourceContent(path, None) => drop(self.source_contents.remove(&path)),
             Update::SourceContent(path, Some(id)) => drop(self.source_contents.insert(path, id)),
         }
@@ -434,7 +446,10 @@ impl SyncedTree {
             self.unmounted_states.iter().map(|(key, states)| Update::UnmountedStates(key.clone(), states.clone()));
         let contents = self.source_contents.iter().map(|(path, id)| Update::SourceContent(path.clone(), Some(*id)));
         let commits = self.pending_commits.iter().map(|(id, root)| Update::PendingCommit(*id, Some(root.clone())));
-        paths.chain(commits).chain(sources).chain(unmounted).chain(contents).chain(versions).chain(fields).collect()
+        let marks = self.lost_base_marks.iter().map(|(root, is_lost)| Update::LostBases(root.clone(), Some(*is_lost)));
+        let updates = paths.chain(commits).chain(sources).chain(unmounted).chain(contents);
+        let ignore_files = self.ignore_files.iter().map(|path| Update::IgnoreFile(path.clone(), true));
+        updates.chain(versions).chain(marks).chain(ignore_files).chain(fields).collect()
     }
 
     fn change_state(&mut self, path: &VaultPath, change: impl FnOnce(&mut PathState)) {

@@ -316,3 +316,22 @@ fn ignore_file_that_is_absent_only_during_the_scan_lets_nothing_through() {
     let mut process = devices.start_pass(0).continue_with(Program::GetPath("key".into()));
     assert!(matches!(process.run_steps(ALL_MESSAGES), Some(Err(FileError::NotFound { .. }))));
 }
+
+#[test]
+fn ignore_file_without_a_base_that_is_absent_only_during_the_scan_lets_nothing_through() {
+    for name in [".bucketlogignore", "../.bucketlogignore"] {
+        let devices = Devices::new();
+        devices.write_file(1, "key", "secret");
+        devices.write_file(1, name, "key\n.bucketlogignore");
+        devices.run_passes(&[1]);
+        let (path, backup_path) = (devices.get_path(1, name), devices.directory.path().join("backup"));
+        fs::rename(&path, &backup_path).unwrap();
+        fs::create_dir(devices.get_path(1, ".bucketlog-partial-0000000000000000")).unwrap();
+        assert!(run_with_action(&devices, 0, |_| fs::rename(backup_path, path).unwrap()));
+        devices.run_passes(&[1, 0]);
+        assert_eq!(devices.list_texts(0, ""), [""; 0], "{name}");
+        fs::remove_file(devices.get_path(1, name)).unwrap();
+        devices.run_passes(&[1, 0]);
+        assert_eq!(devices.list_texts(0, ""), ["secret"], "{name}");
+    }
+}
