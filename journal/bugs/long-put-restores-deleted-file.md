@@ -1,6 +1,6 @@
 # A long `put` restores a file that a later `put` and `rm` have deleted
 
-Status: open. Rank 2. **Promises.** F4, F19. The fix of overlapping-puts-revert-edit covers edits only. d96856e shows it too.
+Status: fixed. Rank 2. **Promises.** F4, F19. The fix of overlapping-puts-revert-edit covers edits only. d96856e shows it too.
 
 **Found by** an independent model-run test of the file fixes.
 
@@ -11,10 +11,11 @@ file again and exits 0. The deletion follows the edit in the same directory, so 
 **Cause.** `skip_superseded_uploads` (vault `files/tree/push.rs`) uses `remote.get_current(path)`, which is `None` after a removal. The
 first `put` has no pending commit yet that `rm` could cancel.
 
-**Fix.** None has been attempted yet.
+**Fix.** Before its commit, a `put` or `sync` of any state skips each item that has changed since the scan, if the path has since been
+removed, or stored by the same profile. It exits 1. A file that still exists unchanged is stored, as if `rm` had run first.
 
 **Failed attempts.** None.
 
-**Cost.** None.
+**Cost.** One `lstat` per uploaded path.
 
-**Test.** [An expected failure](../../tests/known-bugs/2-files/long-put-restores-deleted-file.py).
+**Test.** `overlap::long_put_does_not_restore_a_file_that_was_deleted_on_both_sides`.
