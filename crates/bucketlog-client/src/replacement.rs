@@ -163,10 +163,15 @@ impl Replacer {
     /// Invalidates every earlier attempt, and removes its fence.
     pub async fn begin_replacement(&mut self, step: ReplacementStep) -> Result<(), Error> {
         self.record_lineage().await?;
-        if self.state.fence_expiry_ms.is_some() {
+        self.abort_earlier_attempt().await;
+        self.execute_step(step).await
+    }
+
+    /// Removes the fence of an earlier attempt, during which the ledger creates no further bucket for the owner.
+    pub async fn abort_earlier_attempt(&mut self) {
+        if self.state.fence_expiry_ms.take().is_some() {
             self.abort_replacement().await;
         }
-        self.execute_step(step).await
     }
 
     /// Fails if another device has begun or aborted a replacement since this attempt's latest step.
@@ -322,6 +327,11 @@ impl Replacer {
 }
 
 impl Bucket {
+    /// Like [`Self::get_policy`], but returns the grants behind a fence in place of the fence.
+    pub async fn get_grants(&self) -> Result<Policy, Error> {
+        Ok(extract_grants(&self.get_policy().await?, &self.record().owner))
+    }
+
     /// Removes the fence of the owner's current bucket if it has expired. It does nothing if another device is faster.
     pub(crate) async fn remove_expired_fence(&self) -> Result<(), Error> {
         self.remove_fence(None).await

@@ -77,6 +77,26 @@ define_id!(
 );
 
 impl WriteId {
+    /// The first bytes of the ID of an import's first entry.
+    pub const IMPORT_PREFIX: [u8; 4] = *b"impt";
+    /// The last bytes of the ID of a later imported entry that the owner wrote. Its time is its sequence number.
+    pub const IMPORTED_OWNER_SUFFIX: [u8; 5] = *b"owner";
+    /// Like [`Self::IMPORTED_OWNER_SUFFIX`], for an entry that another key wrote.
+    pub const IMPORTED_GRANT_SUFFIX: [u8; 5] = *b"grant";
+
+    /// Returns the only sequence number at which an import may save the entry, or `None` if the ID is no import's.
+    pub fn get_imported_sequence(&self) -> Option<u64> {
+        // The zeros are the high bytes of an entry count.
+        if self.0.starts_with(&Self::IMPORT_PREFIX) && self.0.ends_with(&[0; 2]) {
+            return Some(0);
+        }
+        let suffixes = [Self::IMPORTED_OWNER_SUFFIX, Self::IMPORTED_GRANT_SUFFIX];
+        // No clock's time is this low.
+        Some(self.get_time_us()).filter(|time_us| {
+            time_us >> 40 == 0 && suffixes.map(|suffix| Self::from_time(*time_us, suffix)).contains(self)
+        })
+    }
+
     /// Returns an ID that starts with `time_us` as 11 big-endian bytes. Any ID is valid, but primaries find no duplicate
     /// of an ID whose time is above all others in the log without searching their index.
     pub fn from_time(time_us: u64, random_bytes: [u8; 5]) -> Self {

@@ -89,6 +89,15 @@ impl Policy {
         if self.successor.as_deref() == Some(&INACTIVE_MARKER) { self.invert_keys() } else { self.clone() }
     }
 
+    /// Returns true for an inactive policy and for a fence, in a bucket of `owner`. Primaries then admit only the owner,
+    /// because the inverse of a granted key can be a key that somebody holds.
+    pub fn has_inverted_keys(&self, owner: &PublicKey) -> bool {
+        self.successor.as_deref().is_some_and(|successor| {
+            *successor == INACTIVE_MARKER
+                || BucketId::derive(owner, successor.bucket_index) == successor.replaced_bucket
+        })
+    }
+
     /// Returns true if both policies give the same keys the same access.
     pub fn has_same_grants(&self, other: &Self) -> bool {
         (&self.writers, &self.readers, &self.deleters) == (&other.writers, &other.readers, &other.deleters)
@@ -128,7 +137,7 @@ impl Policy {
     }
 
     pub fn may_read(&self, owner: &PublicKey, key: &PublicKey) -> bool {
-        self.may_write(owner, key) || self.readers.contains(key)
+        key == owner || !self.has_inverted_keys(owner) && (self.writers.contains(key) || self.readers.contains(key))
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use bucketlog_proof::Checkpoint;
 use bucketlog_proof::file::archive::{ArchiveClaims, ArchiveSummary, ArchiveTrailer};
+use bucketlog_proof::{BucketId, Checkpoint};
 use futures::TryStreamExt;
 use futures::future::join_all;
 
@@ -11,7 +11,7 @@ use super::partial::{PartialArchive, check_replaceable};
 use super::salvage::{Copies, OpenRound, Page, Tail};
 use super::{CopyProgress, run_blocking, to_file_error};
 use crate::client::get_unix_ms;
-use crate::{Bucket, Error, InputError, UnavailableCause, VerifiedHead};
+use crate::{Bucket, DestinationConflict, Error, InputError, UnavailableCause, VerifiedHead};
 
 /// The options of [`Bucket::export_archive`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,7 +42,7 @@ impl Bucket {
     ///
     /// It writes to `PATH.partial`, where a later call resumes, and renames that file once the recomputed root equals
     /// the checkpoint's. It replaces only an empty file or an earlier archive of this bucket. It needs a fresh
-    /// [`Self::head`], or [`ExportOptions::is_salvage`].
+    /// [`Self::head`], or [`ExportOptions::is_salvage`]. It discards the partial file of a bucket that this one has replaced.
     pub async fn export_archive(
         &self,
         path: &Path,
@@ -63,8 +63,8 @@ impl Bucket {
     ) -> Result<ArchiveSummary, Error> {
         let time_ms = get_unix_ms();
         let mut source = self.select_source(options).await?;
-        let (path, genesis, id) = (path.to_owned(), self.client.genesis().clone(), self.id());
-        let mut partial = run_blocking(move || {
+        let (destination, path, genesis, id) = (path, path.to_owned(), self.client.genesis().clone(), self.id());
+        let open_partial = move || {
             // The archive replaces a symbolic link's target, and not the link.
             let path = if path.is_symlink() {
                 path.canonicalize().map_err(|error| to_file_error(&path, error))?
@@ -73,8 +73,20 @@ impl Bucket {
             };
             check_replaceable(&path, &genesis, id, None)?;
             PartialArchive::open(&path, genesis, id)
-        })
-        .await?;
+        };
+        let mut partial = match run_blocking(open_partial.clone()).await {
+            Err(Error::InvalidInput(InputError::Destination {
+                path: other_path,
+                conflict: DestinationConflict::OtherBucket { bucket, network },
+            })) if network == *self.client.network_id()
+                && !same_file::is_same_file(&other_path, destination).unwrap_or(false)
+                && Box::pin(self.has_replaced(bucket)).await == Ok(true) =>
+            {
+                std::fs::remove_file(&other_path).map_err(|error| to_file_error(&other_path, error))?;
+                run_blocking(open_partial).await?
+            }
+            result => result?,
+        };
         loop {
             partial = source.copy_entries(partial, options, &mut report_progress).await?;
             let (size, uncovered) = (partial.writer.log().size(), partial.writer.log().find_uncovered_entry());
@@ -112,6 +124,13 @@ impl Bucket {
         };
         let (trailer, key) = (ArchiveTrailer::sign(claims, &self.key, self.client.network_id()), self.key.clone());
         run_blocking(move || partial.write_tail(&tail.entries, &key)?.finish(trailer, is_metadata)).await
+    }
+
+    /// Returns true if this bucket is the last successor of `other`.
+    async fn has_replaced(&self, other: BucketId) -> Result<bool, Error> {
+        let owner = self.record().owner;
+        let Some(index) = self.client.find_bucket_index(&owner, other).await? else { return Ok(false) };
+        Ok(BucketId::derive(&owner, self.client.follow_successors(&owner, index, &self.key).await?) == self.id())
     }
 
     async fn select_source(&self, options: ExportOptions) -> Result<Source, Error> {

@@ -9,9 +9,7 @@ use bucketlog_proof::{BucketId, Credits, EntryKind, Policy, Primaries, PublicKey
 use super::import_check::{
     Relation, check_unavailable_bucket, compare_bucket, find_write, has_common_origin, refuse_import,
 };
-use super::import_copy::{
-    Copier, ImportKind, ImportedLog, find_device_write, has_only_policies, is_import_of, may_begin_import,
-};
+use super::import_copy::{Copier, ImportedLog, find_device_write, has_only_policies, may_begin_import};
 use super::{Archive, CopyProgress};
 use crate::replacement::{FencedSource, Replacer};
 use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
@@ -157,7 +155,9 @@ impl Client {
         options: ImportOptions,
         mut report_progress: impl FnMut(CopyProgress),
     ) -> Result<Imported, Error> {
-        let archive_size = archive.checkpoint().size;
+        // The checks must see the same losses as the copy, even on a failing disk.
+        let mut log = ImportedLog::open(archive).await?;
+        let (archive, archive_size) = (&log.archive.clone(), archive.checkpoint().size);
         for index in self.find_lost_indexes(archive, &owner.public_key()).await? {
             // The archive's primaries may still hold the log, so others would start a second one under its ID.
             match self.create_bucket(owner, index, Some(archive.summary().primaries)).await {
@@ -165,18 +165,19 @@ impl Client {
                 result => result?,
             };
         }
-        let predecessor = self.inspect_predecessor(archive, owner, &options).await?;
+        let mut predecessor = self.inspect_predecessor(archive, owner, &options).await?;
         let plan = self.build_plan(archive, predecessor.as_ref(), &options).await?;
         let extension = predecessor.as_ref().filter(|predecessor| predecessor.extends_archive());
-        let mut log = ImportedLog::open(archive, extension.map(|item| item.replacer.source.clone())).await?;
-        if options.is_rollback || predecessor.as_ref().is_some_and(|item| item.replacer.agreement.is_closed) {
-            log.kind = ImportKind::Rollback;
-        }
+        log.select_source(
+            predecessor.as_ref().map_or(0, |item| item.replacer.source_index),
+            extension.map(|item| item.replacer.source.clone()),
+            options.is_rollback || predecessor.as_ref().is_some_and(|item| item.replacer.agreement.is_closed),
+        );
         let bucket_count = self.find_unused_bucket_index(&owner.public_key()).await?;
         let mut destination = None;
         if let Some(predecessor) = &predecessor {
             destination = predecessor.find_resumable(bucket_count.saturating_sub(1), &log, &plan, &options).await?;
-            if destination.is_none() && predecessor.is_result_of(archive, &options).await? {
+            if destination.is_none() && predecessor.is_result_of(&log, &options).await? {
                 let Replacer { source, source_index, .. } = &predecessor.replacer;
                 source.remove_expired_fence().await?;
                 return Ok(Imported {
@@ -192,13 +193,19 @@ impl Client {
                     Some(primaries) => primaries,
                     None => self.select_primaries_with_quota(plan.get_min_plan().quota_bytes).await?,
                 };
-                let bucket =
-                    self.create_bucket(owner, bucket_count, Some(primaries)).await.map_err(|error| match error {
-                        Error::InvalidInput(InputError::BucketExists { bucket, .. }) => {
-                            UnavailableCause::ReplacementConflict { bucket }.into()
-                        }
-                        error => error,
-                    })?;
+                if let Some(predecessor) = &mut predecessor {
+                    predecessor.replacer.abort_earlier_attempt().await;
+                }
+                let result = self.create_bucket(owner, bucket_count, Some(primaries)).await;
+                if let (Err(Error::LedgerRejected(_)), Some(predecessor)) = (&result, &predecessor) {
+                    predecessor.replacer.check_generation().await?;
+                }
+                let bucket = result.map_err(|error| match error {
+                    Error::InvalidInput(InputError::BucketExists { bucket, .. }) => {
+                        UnavailableCause::ReplacementConflict { bucket }.into()
+                    }
+                    error => error,
+                })?;
                 let copier = Copier::new(log, &bucket, 0);
                 (Imported::new(bucket, bucket_count, 0), copier)
             }
@@ -431,14 +438,13 @@ impl Predecessor {
     }
 
     /// Returns true if an earlier call with the same arguments has made this bucket, and another would make its equal.
-    async fn is_result_of(&self, archive: &Archive, options: &ImportOptions) -> Result<bool, Error> {
+    async fn is_result_of(&self, log: &ImportedLog, options: &ImportOptions) -> Result<bool, Error> {
         let Replacer { source, state, .. } = &self.replacer;
         let is_complete = matches!(self.relation, Some(Relation::Extension { has_gaps: false, .. }));
         Ok(is_complete
             && !state.is_unfinished_import
             && has_primaries(source, options)
-            && is_import_of(source, archive, &[ImportKind::Unrecorded, ImportKind::Rollback, ImportKind::Complete])
-                .await?)
+            && log.is_archive_imported(source).await?)
     }
 
     /// Returns the owner's last bucket, `bucket_index`, if it is unused or has the start of `log`, and can hold `plan`.
@@ -452,13 +458,15 @@ impl Predecessor {
         let Bucket { client, key, .. } = &self.replacer.source;
         let (owner, bucket) = (key.public_key(), client.open_owned_bucket(key, bucket_index).await?);
         let (state, agreement) = client.get_replacement_state(bucket.id()).await?;
-        // A program of format version 2 selects a complete copy before its commit.
+        // A program of format version 2 can select the bucket by its index before the commit.
         if state.is_unfinished_import
             && !agreement.is_closed
             && !options.is_rollback
             && bucket.holds_complete_import(&state).await
         {
-            let sequence = bucket.get_known_checkpoint().size - 1;
+            let size = bucket.get_known_checkpoint().size;
+            let start = size.saturating_sub(MAX_ENTRIES_PER_SIGNATURE as u64 + 1);
+            let sequence = find_device_write(&bucket, start..size).await?.unwrap_or(start);
             return Err(refuse_import(&bucket, ImportConflict::OtherEntry { sequence }));
         }
         // Devices may write to the current bucket even if it is empty, unless a payer has just created it on request.

@@ -4,43 +4,35 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bucketlog_proof::deletion::merge_ranges;
-use bucketlog_proof::limits::{MAX_BLOB_BYTES, MAX_ROUND_BYTES};
+use bucketlog_proof::encoding::hash_tagged;
+use bucketlog_proof::limits::{MAX_BLOB_BYTES, MAX_ENTRIES_PER_SIGNATURE, MAX_ROUND_BYTES};
 use bucketlog_proof::market::ReplacementState;
 use bucketlog_proof::{
-    Checkpoint, Collapse, Deletion, Entry, EntryHeader, EntryKind, Policy, PublicKey, RangeEntry, SignedEntry, WriteId,
-    encode,
+    Checkpoint, Collapse, Deletion, Digest, Entry, EntryHeader, EntryKind, Policy, PublicKey, RangeEntry, SignedEntry,
+    WriteId, encode,
 };
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::reader::contains_sequence;
 use super::{Archive, run_blocking};
 use crate::replacement::extract_grants;
 use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
-use crate::{Bucket, EntryStream, Error, LogEntry, UnavailableCause};
+use crate::{Bucket, EntryStream, Error, LogEntry, Refusal, UnavailableCause};
 
-/// The first bytes of the first imported entry's write ID. The rest is 6 bytes of the archive's root, and the number
-/// of entries that follow in the archive, so an unfinished import is recognizable.
-const WRITE_ID_TAG: [u8; 4] = *b"impt";
+/// The first imported entry's write ID has [`WriteId::IMPORT_PREFIX`], 3 bytes of the archive's root, 3 bytes of
+/// [`ImportedLog::variant`], and the number of entries that follow in the archive, so an unfinished import is recognizable.
 const REMAINING_COUNT_BYTES: usize = 6;
-/// The last bytes of the write ID of an imported entry that the owner did not write.
-const GRANTED_WRITER_TAG: [u8; 5] = *b"grant";
+/// The first bytes of that ID, which all imports of one archive share, including those of earlier releases.
+const ARCHIVE_ID_BYTES: usize = 7;
 /// An imported entry's write ID has its sequence number as its time, which is below this. No clock's time is.
 const MAX_IMPORTED_TIME_US: u64 = 1 << 40;
+const HEADER_READ_CONCURRENCY: usize = 64;
 
 /// Returns true if an import has copied the entry `sequence` from a writer other than the owner, who is now its writer.
 pub fn is_import_of_granted_entry(sequence: u64, header: &EntryHeader) -> bool {
-    header.write_id == WriteId::from_time(sequence, GRANTED_WRITER_TAG)
-}
-
-/// What the first write ID of an import states beside its archive. An import resumes only one of its own kind.
-#[derive(Clone, Copy)]
-pub(super) enum ImportKind {
-    /// By an earlier release, which commits nothing on the ledger.
-    Unrecorded = 0,
-    /// It omits later entries that another attempt may still be copying.
-    Rollback = 1,
-    Complete = 2,
+    header.write_id == WriteId::from_time(sequence, WriteId::IMPORTED_GRANT_SUFFIX)
 }
 
 /// The log that an import copies: an archive, and then the later entries of a bucket that extends it.
@@ -48,7 +40,8 @@ pub(super) enum ImportKind {
 pub(super) struct ImportedLog {
     pub archive: Archive,
     pub extension: Option<Bucket>,
-    pub kind: ImportKind,
+    /// Differs between imports of one archive whose entries may differ. They share no bucket, because one may still be copying.
+    variant: Digest,
     /// The runs of the archive's collapse entries, ascending. A resumed export can still hold their deleted blobs.
     collapsed_ranges: Arc<[Range<u64>]>,
     /// The entries that are lost or damaged in the archive, ascending.
@@ -69,8 +62,8 @@ pub(super) struct Copier {
 }
 
 impl ImportedLog {
-    /// Reads the whole archive.
-    pub async fn open(archive: &Archive, extension: Option<Bucket>) -> Result<Self, Error> {
+    /// Reads the whole archive, and determines which entries are omitted.
+    pub async fn open(archive: &Archive) -> Result<Self, Error> {
         let (mut entries, mut ranges, mut omitted_ranges) = (archive.read_range(..), Vec::new(), Vec::new());
         loop {
             match entries.try_next().await {
@@ -88,19 +81,39 @@ impl ImportedLog {
             }
         }
         let [collapsed_ranges, omitted_ranges] = [ranges, omitted_ranges].map(|ranges| merge_ranges(ranges).into());
-        Ok(Self { kind: ImportKind::Complete, archive: archive.clone(), extension, collapsed_ranges, omitted_ranges })
+        let archive = archive.fix_losses(Arc::clone(&omitted_ranges));
+        Ok(Self { archive, extension: None, variant: Digest([0; _]), collapsed_ranges, omitted_ranges })
+    }
+
+    /// Makes this the log that replaces the owner's bucket `source_index`. With `is_rollback`, it omits later entries.
+    pub fn select_source(&mut self, source_index: u32, extension: Option<Bucket>, is_rollback: bool) {
+        let omitted = Vec::from_iter(self.omitted_ranges.iter().map(|range| (range.start, range.end)));
+        let inputs = (self.archive.checkpoint().root, source_index, is_rollback, omitted);
+        (self.extension, self.variant) = (extension, hash_tagged("bucketlog/import-variant/3", &inputs));
+    }
+
+    fn build_first_write_id(&self) -> WriteId {
+        let Checkpoint { root, size, .. } = self.archive.checkpoint();
+        let remaining_count = &size.saturating_sub(1).to_le_bytes()[..REMAINING_COUNT_BYTES];
+        let bytes = [&WriteId::IMPORT_PREFIX, &root.0[..3], &self.variant.0[..3], remaining_count].concat();
+        WriteId(bytes.try_into().expect("the parts have 16 bytes"))
+    }
+
+    /// Returns true if any import of the archive has written the first entry of `bucket`, which extends the archive.
+    pub async fn is_archive_imported(&self, bucket: &Bucket) -> Result<bool, Error> {
+        let extract_archive_id = |id: WriteId| (id.0[..ARCHIVE_ID_BYTES].to_vec(), get_remaining_count(id));
+        Ok(self.archive.checkpoint().size > 0
+            && extract_archive_id(bucket.read_header_or_zeros(0).await?.write_id)
+                == extract_archive_id(self.build_first_write_id()))
     }
 
     /// Returns the entries of `range`, with the kinds and blobs that they get in the new bucket.
     pub fn read_range(&self, range: Range<u64>) -> EntryStream {
         let archive_size = self.archive.checkpoint().size;
         let ranges = self.collapsed_ranges.clone();
-        let remove_collapsed = move |entry: LogEntry| {
-            let run = ranges.get(ranges.partition_point(|run| run.end <= entry.sequence));
-            match run.is_some_and(|run| run.contains(&entry.sequence)) {
-                true => build_placeholder(entry.sequence, Deletion::default().to_blob(), entry.checkpoint),
-                false => entry,
-            }
+        let remove_collapsed = move |entry: LogEntry| match contains_sequence(&ranges, entry.sequence) {
+            true => build_placeholder(entry.sequence, Deletion::default().to_blob(), entry.checkpoint),
+            false => entry,
         };
         let archived = read_archived_entries(&self.archive, range.start..range.end.min(archive_size));
         let archived = archived.map_ok(remove_collapsed).boxed();
@@ -125,7 +138,7 @@ impl Copier {
         if self.resumed_size == 0 {
             return Ok(true);
         }
-        if !is_import_of(&self.target, &self.log.archive, &[self.log.kind]).await?
+        if self.target.read_header_or_zeros(0).await?.write_id != self.log.build_first_write_id()
             || !self.skip_copied_entries(end).await?
         {
             return Ok(false);
@@ -144,7 +157,8 @@ impl Copier {
         max_group_length: u64,
         mut report_progress: impl FnMut(u64, u64),
     ) -> Result<(), Error> {
-        let (target, source) = (self.target.clone(), get_id_source(&self.log.archive, self.log.kind));
+        let (target, first_id) = (self.target.clone(), self.log.build_first_write_id());
+        let archive_size = self.log.archive.checkpoint().size;
         let report_reordering =
             |expected, actual| UnavailableCause::ImportReordered { bucket: target.id(), expected, actual }.into();
         if !self.skip_copied_entries(end).await? {
@@ -152,12 +166,12 @@ impl Copier {
         }
         let spawn_signing = |entries, first_sequence: u64| {
             // The archive's first entry identifies the import and its last one completes it, so neither may be reordered.
-            let max_length = match source.size.checked_sub(first_sequence + 1) {
+            let max_length = match archive_size.checked_sub(first_sequence + 1) {
                 _ if first_sequence == 0 => 1,
                 Some(remaining_count) => remaining_count.clamp(1, max_group_length),
                 None => max_group_length,
             };
-            AbortOnDropHandle::new(tokio::spawn(sign_group(target.clone(), source, entries, max_length)))
+            AbortOnDropHandle::new(tokio::spawn(sign_group(target.clone(), first_id, entries, max_length)))
         };
         let mut signing = spawn_signing(self.log.read_range(self.size..end), self.size);
         while self.size < end {
@@ -166,7 +180,14 @@ impl Copier {
             let last = &group.last().ok_or(Error::EntryNotFound { sequence: self.size, size: self.size })?.entry;
             self.record_grants(last.header.kind, &last.blob);
             signing = spawn_signing(remaining, self.size + group.len() as u64);
-            for saved in target.submit_batch(group).await? {
+            let saved_entries = match target.submit_batch(group).await {
+                // Another entry has taken the sequence number, or another attempt has fenced the bucket.
+                Err(Error::Refused { refusal: Refusal::Unauthorized, .. }) => {
+                    return Err(report_reordering(self.size, target.head().await?.checkpoint.size));
+                }
+                result => result?,
+            };
+            for saved in saved_entries {
                 if saved.sequence != self.size {
                     return Err(report_reordering(self.size, saved.sequence));
                 }
@@ -230,6 +251,14 @@ impl Bucket {
     /// Returns true if the log shows an import that a device can have selected, and false if it cannot be read.
     pub async fn holds_complete_import(&self, state: &ReplacementState) -> bool {
         let inspect_log = async {
+            if state.is_unfinished_import {
+                // A device's write ends the import within one group.
+                let size = self.head().await?.checkpoint.size;
+                let sequences = futures::stream::iter((0..size).rev().take(MAX_ENTRIES_PER_SIGNATURE + 1));
+                let headers = sequences.map(|sequence| self.read_header_or_zeros(sequence));
+                let headers = headers.buffered(HEADER_READ_CONCURRENCY).boxed();
+                return headers.try_any(|header| future::ready(is_device_write(&header))).await;
+            }
             Ok(!is_unfinished_import(self, state).await?
                 && self.get_known_checkpoint().size > 0
                 && get_remaining_count(self.read_header_or_zeros(0).await?.write_id).is_some())
@@ -268,15 +297,6 @@ pub(super) async fn find_device_write(bucket: &Bucket, range: Range<u64>) -> Res
 fn is_device_write(&EntryHeader { kind, write_id, .. }: &EntryHeader) -> bool {
     let is_imported = get_remaining_count(write_id).is_some() || write_id.get_time_us() < MAX_IMPORTED_TIME_US;
     matches!(kind, EntryKind::Blob | EntryKind::Delete) && !is_imported
-}
-
-/// Returns true if an import of `archive`, of one of `kinds`, has written the first entry of `bucket`, which is not empty.
-pub(super) async fn is_import_of(bucket: &Bucket, archive: &Archive, kinds: &[ImportKind]) -> Result<bool, Error> {
-    if archive.checkpoint().size == 0 {
-        return Ok(false);
-    }
-    let write_id = bucket.read_header_or_zeros(0).await?.write_id;
-    Ok(kinds.iter().any(|kind| write_id == derive_write_id(&get_id_source(archive, *kind), 0)))
 }
 
 pub(super) async fn has_only_policies(entries: EntryStream) -> Result<bool, Error> {
@@ -334,7 +354,7 @@ fn build_placeholder(sequence: u64, blob: Bytes, checkpoint: Checkpoint) -> LogE
 /// Signs up to `max_length` of `entries`, as far as they fit in one round, and returns the rest.
 async fn sign_group(
     bucket: Bucket,
-    source: Checkpoint,
+    first_id: WriteId,
     mut entries: EntryStream,
     max_length: u64,
 ) -> Result<(Vec<SignedEntry>, EntryStream), Error> {
@@ -347,9 +367,11 @@ async fn sign_group(
         byte_count += blob.len();
         let is_granted = header.writer != bucket.key.public_key() || is_import_of_granted_entry(sequence, &header);
         // Entry 0 precedes every grant, and has no writer if it is collapsed.
-        let write_id = match is_granted && sequence > 0 {
-            true => WriteId::from_time(sequence, GRANTED_WRITER_TAG),
-            false => derive_write_id(&source, sequence),
+        let write_id = match is_granted {
+            _ if sequence == 0 => first_id,
+            // A time that rises, and stays below those of later writes, spares the primaries a search for a duplicate.
+            true => WriteId::from_time(sequence, WriteId::IMPORTED_GRANT_SUFFIX),
+            false => WriteId::from_time(sequence, WriteId::IMPORTED_OWNER_SUFFIX),
         };
         group.push(
             Entry::new(bucket.id(), header.kind, write_id, bucket.key.public_key(), blob).map_err(Error::from_input)?,
@@ -359,26 +381,8 @@ async fn sign_group(
     Ok((run_blocking(sign).await?, entries))
 }
 
-/// Returns the checkpoint from which an import of `archive` derives its write IDs.
-fn get_id_source(archive: &Archive, kind: ImportKind) -> Checkpoint {
-    let mut checkpoint = archive.checkpoint();
-    checkpoint.root.0[0] ^= kind as u8;
-    checkpoint
-}
-
-/// Returns the same ID in every attempt to import the archive whose checkpoint is `source`.
-fn derive_write_id(source: &Checkpoint, sequence: u64) -> WriteId {
-    if sequence > 0 {
-        // A time that rises, and stays below those of later writes, spares the primaries a search for a duplicate.
-        return WriteId::from_time(sequence, std::array::from_fn(|index| source.root.0[index]));
-    }
-    let remaining_count = source.size.saturating_sub(1).to_le_bytes();
-    let bytes = [&WRITE_ID_TAG, &source.root.0[..6], &remaining_count[..REMAINING_COUNT_BYTES]].concat();
-    WriteId(bytes.try_into().expect("the parts have 16 bytes"))
-}
-
 /// Returns the number of entries that follow the first entry of an import, or `None` if it was not imported.
 fn get_remaining_count(write_id: WriteId) -> Option<u64> {
     let count = u128::from_le_bytes(write_id.0) >> (8 * (write_id.0.len() - REMAINING_COUNT_BYTES));
-    write_id.0.starts_with(&WRITE_ID_TAG).then_some(count as u64)
+    write_id.0.starts_with(&WriteId::IMPORT_PREFIX).then_some(count as u64)
 }

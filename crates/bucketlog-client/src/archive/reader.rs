@@ -31,6 +31,8 @@ pub struct Archive {
     index: Arc<Index>,
     /// The entries that [`Self::skip_entry`] has accepted, or `None` if it accepts none.
     skipped_entries: Option<Arc<Mutex<BTreeSet<u64>>>>,
+    /// If set, exactly these entries are lost, in ascending order, whatever the disk returns later.
+    lost_ranges: Option<Arc<[Range<u64>]>>,
 }
 
 /// An entry whose blob the archive cannot prove.
@@ -90,7 +92,7 @@ impl Archive {
             };
         }
         let index = Arc::new(Index { path: path.to_owned(), file, summary, log, checkpoint, offsets });
-        Ok(Self { index, skipped_entries: None })
+        Ok(Self { index, skipped_entries: None, lost_ranges: None })
     }
 
     /// Returns a handle on which an import or a vault continues without the damaged entries, instead of failing.
@@ -98,6 +100,11 @@ impl Archive {
     /// A vault's files may then be absent or outdated, unless [`Self::list_skipped_entries`] stays empty.
     pub fn allow_damage(self) -> Self {
         Self { skipped_entries: Some(Arc::default()), ..self }
+    }
+
+    /// Returns a handle on which a read fails with [`Error::EntryLost`] exactly for the entries of `lost_ranges`.
+    pub(super) fn fix_losses(&self, lost_ranges: Arc<[Range<u64>]>) -> Self {
+        Self { lost_ranges: Some(lost_ranges), skipped_entries: None, ..self.clone() }
     }
 
     /// Records that a reader continues without `entry`, or returns its error unless [`Self::allow_damage`] was called.
@@ -108,7 +115,11 @@ impl Archive {
 
     /// Returns the first entry for which a read can fail with [`Error::EntryLost`].
     pub(super) fn find_earliest_possible_loss(&self) -> Option<u64> {
-        if self.skipped_entries.is_some() { Some(0) } else { self.summary().first_lost_sequence }
+        match &self.lost_ranges {
+            Some(ranges) => ranges.first().map(|range| range.start),
+            None if self.skipped_entries.is_some() => Some(0),
+            None => self.summary().first_lost_sequence,
+        }
     }
 
     /// Lists the sequence numbers that [`Self::skip_entry`] has recorded.
@@ -162,7 +173,11 @@ impl Archive {
     }
 
     fn check_entry(&self, entry: ScannedEntry) -> Result<LogEntry, Error> {
-        entry.map_err(|DamagedEntry { sequence, error, .. }| match self.skipped_entries {
+        let (Ok(LogEntry { sequence, .. }) | Err(DamagedEntry { sequence, .. })) = entry;
+        if self.lost_ranges.as_ref().is_some_and(|ranges| contains_sequence(ranges, sequence)) {
+            return Err(Error::EntryLost { sequence });
+        }
+        entry.map_err(|DamagedEntry { error, .. }| match self.skipped_entries {
             Some(_) => Error::EntryLost { sequence },
             None => error,
         })
@@ -222,6 +237,11 @@ impl Index {
         }
         Ok(entries)
     }
+}
+
+/// `ranges` are disjoint and ascending.
+pub(super) fn contains_sequence(ranges: &[Range<u64>], sequence: u64) -> bool {
+    ranges.get(ranges.partition_point(|range| range.end <= sequence)).is_some_and(|range| range.contains(&sequence))
 }
 
 fn describe_loss(sequence: u64, kind: Option<EntryKind>) -> DamagedEntry {

@@ -64,6 +64,7 @@ impl<S: Store> Ledger<S> {
             Some(_) => return Err(Rejection::BucketExists { bucket }.into()),
             None => self.check_operators(&primaries)?,
         }
+        self.check_no_pending_commit(&owner, bucket_index)?;
         let record = BucketRecord { bucket, owner, epoch: 0, primaries };
         self.add_initial_agreement(purchase, &record)?;
         let record_index = self.append_record(Record::Bucket(record), Audience::Primaries(primaries));

@@ -16,12 +16,18 @@ impl Bucket {
         self.is_replaced() && !self.is_fenced_by_policy()
     }
 
-    /// Returns true if a client may not submit the entry because the bucket has either fence.
+    /// Returns true if a client may not submit the entry because of either fence, or of an import into the bucket.
     pub(super) fn is_blocked_by_fence(&self, entry @ Entry { header, .. }: &Entry) -> bool {
+        let owner = &self.info.record.owner;
         let is_blocked = match header.kind {
+            EntryKind::Collapse => false,
+            // Another attempt may have committed the bucket, in which the entry would take effect as a new write.
+            _ if header.write_id.get_imported_sequence().is_some_and(|sequence| sequence < self.checkpoint.size) => {
+                true
+            }
+            _ if header.writer != *owner && self.info.policy.has_inverted_keys(owner) => true,
             EntryKind::Blob | EntryKind::Delete => self.is_fenced_by_policy() || self.is_fenced_by_ledger(),
             EntryKind::Policy => self.is_uncommitted_reopening(entry),
-            EntryKind::Collapse => false,
         };
         // A final refusal would be false for an entry that the open round may still append.
         let candidates = self.phase.round().into_iter().flat_map(|round| &round.candidates);

@@ -1,5 +1,6 @@
 //! `key`, `grant`, `revoke`, `grants` and `join`.
 
+use std::cell::Cell;
 use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
@@ -11,7 +12,7 @@ use serde_json::json;
 use super::files::{convert_error, open_vault};
 use super::init::describe_bucket;
 use super::read_input;
-use super::switch::open_current_session;
+use super::switch::{open_current_session, run_on_current_bucket};
 use crate::context::{Context, Session};
 use crate::output::format_table;
 
@@ -25,6 +26,10 @@ pub fn print_key(context: &Context) -> Result<()> {
 }
 
 pub async fn grant_key(context: &Context, key: PublicKey, access: KeyAccess) -> Result<()> {
+    run_on_current_bucket(context, async || invite_key(context, key, access).await).await
+}
+
+async fn invite_key(context: &Context, key: PublicKey, access: KeyAccess) -> Result<()> {
     let session = open_owner_session(context, &key).await?;
     let mut invitation =
         Invitation::create(&session.keys, session.access.bucket_index, &session.network, key)?.to_string();
@@ -44,9 +49,11 @@ pub async fn grant_key(context: &Context, key: PublicKey, access: KeyAccess) -> 
 
 /// An auditor is a reader that gets neither an invitation nor a file key.
 pub async fn grant_auditor(context: &Context, key: PublicKey) -> Result<()> {
-    let session = open_owner_session(context, &key).await?;
-    let sequence = session.bucket.set_access(key, Some(KeyAccess::Audit)).await?.sequence;
-    let bucket = session.bucket.id();
+    let grant_access = async || {
+        let bucket = open_owner_session(context, &key).await?.bucket;
+        Ok((bucket.id(), bucket.set_access(key, Some(KeyAccess::Audit)).await?.sequence))
+    };
+    let (bucket, sequence) = run_on_current_bucket(context, grant_access).await?;
     let text =
         format!("Granted in entry {sequence}. On the auditor's profile, run:\n  bucketlog audit --bucket {bucket}");
     context.print_result(json!({ "sequence": sequence, "bucket": bucket }), &text)
@@ -54,12 +61,16 @@ pub async fn grant_auditor(context: &Context, key: PublicKey) -> Result<()> {
 
 /// It reads no file metadata, which the key may have damaged. The next write of a file replaces the file key.
 pub async fn revoke_key(context: &Context, key: PublicKey) -> Result<()> {
-    let session = open_owner_session(context, &key).await?;
-    let has_access = session.bucket.get_policy().await?.may_read(&session.access.owner, &key);
-    // The entry also outdates every grant that is not confirmed yet.
-    let sequence = session.bucket.revoke_key(key).await?.sequence;
+    let has_access = Cell::new(false);
+    let revoke_access = async || {
+        let session = open_owner_session(context, &key).await?;
+        has_access.set(has_access.get() || session.bucket.get_grants().await?.may_read(&session.access.owner, &key));
+        // The entry also outdates every grant that is not confirmed yet.
+        Ok(session.bucket.revoke_key(key).await?.sequence)
+    };
+    let sequence = run_on_current_bucket(context, revoke_access).await?;
     ensure!(
-        has_access,
+        has_access.get(),
         "key {key} has no access to revoke, and no unconfirmed grant can give it any now; `bucketlog grants` lists \
          the keys that have"
     );
@@ -68,7 +79,7 @@ pub async fn revoke_key(context: &Context, key: PublicKey) -> Result<()> {
 
 pub async fn list_grants(context: &Context) -> Result<()> {
     let session = open_current_session(context).await?;
-    let policy = session.bucket.get_policy().await?;
+    let policy = session.bucket.get_grants().await?;
     let owner = session.access.owner;
     let (deleters, writers): (Vec<_>, Vec<_>) =
         policy.writers.iter().copied().partition(|key| policy.may_delete(&owner, key));

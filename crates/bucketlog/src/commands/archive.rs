@@ -9,7 +9,7 @@ use bucketlog_proof::file::archive::ArchiveSummary;
 use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase, build_metadata_filter};
 
 use super::init::read_phrase;
-use super::switch::{open_current_session, open_selected_session, warn_if_replaced};
+use super::switch::{open_current_session, open_selected_session, run_on_current_bucket, warn_if_replaced};
 use crate::context::Context;
 use crate::output::print_diagnostic;
 use crate::progress::{create_byte_bar, set_copy_progress};
@@ -22,6 +22,10 @@ pub struct ArchiveSession {
 }
 
 pub async fn export_bucket(context: &Context, path: &Path, options: ExportOptions) -> Result<()> {
+    run_on_current_bucket(context, async || write_archive(context, path, options).await).await
+}
+
+async fn write_archive(context: &Context, path: &Path, options: ExportOptions) -> Result<()> {
     let session = match options.is_salvage {
         true => open_selected_session(context).await?,
         false => open_current_session(context).await.map_err(|error| match error.downcast_ref() {

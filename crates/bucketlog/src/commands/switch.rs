@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use bucketlog_client::{Bucket, Error, ErrorKind, InputError, Refusal};
 use bucketlog_proof::file::format_time;
+use bucketlog_proof::market::ReplacementState;
 use bucketlog_proof::{BucketId, Policy};
 use bucketlog_vault::BucketAccess;
 use bucketlog_vault::files::FileError;
@@ -25,6 +26,7 @@ const LEDGER_DELAY: Duration = Duration::from_millis(300);
 
 /// Runs `command`. If that fails because the profile's bucket is replaced, it selects the successor and runs it again.
 pub async fn run_on_current_bucket<T>(context: &Context, command: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let mut previous_state = ReplacementState::default();
     for _ in 0..MAX_SUCCESSOR_COUNT {
         let error = match command().await {
             Err(error) if context.opened_bucket.get().is_some() => error,
@@ -48,6 +50,14 @@ pub async fn run_on_current_bucket<T>(context: &Context, command: impl AsyncFn()
             None if is_refused => match bucket.get_successor_index().await {
                 Ok(Some(index)) => index,
                 Ok(None) if keys.signing_key().public_key() == access.owner => access.bucket_index,
+                // Another key's refusal is final unless a fence can have come and gone.
+                Ok(None) => match timeout(LOOKUP_TIMEOUT, bucket.client().get_replacement_state(bucket.id())).await {
+                    Ok(Ok((state, _))) if state != previous_state => {
+                        previous_state = state;
+                        access.bucket_index
+                    }
+                    _ => return Err(error),
+                },
                 Err(cause) if cause.kind() == ErrorKind::Unavailable => return Err(cause.into()),
                 _ => return Err(error),
             },

@@ -7,6 +7,7 @@ use bucketlog_client::{Archive, CopyProgress, EntryStream, ExportOptions, Import
 use bucketlog_proof::market::{Allocation, MarketConfig, Plan, Purchase};
 use bucketlog_proof::{Credits, EntryKind, Policy, SigningKey, encode};
 use bucketlog_vault::{BlobCipher, Keys};
+use bucketlog_vault_core::keyring::Keyring;
 use futures::TryStreamExt;
 
 use crate::harness::{Owner, TestCluster, User, block_on, generate_bytes, wait_until};
@@ -63,15 +64,14 @@ fn archive_and_phrase_restore_the_data_offline_and_on_another_network() {
     // Two policy entries and a key entry replace the owner key, which a grant on the first network may have revealed.
     assert_eq!(importer.append_blob(b"next"), 9);
     let keys = Keys::derive(&phrase.parse().unwrap());
-    let can_decrypt = |sequence| {
-        let client = create_client(&other_cluster);
-        let (keys, cipher) = (&keys, BlobCipher::new(&keys.derive_owner_access()));
-        async move {
-            let entry = client.open_owned_bucket(keys.signing_key(), 0).await.unwrap().read(sequence).await.unwrap();
-            cipher.decrypt_blob(&entry.blob).is_ok()
-        }
-    };
-    assert_eq!(block_on(async { [can_decrypt(4).await, can_decrypt(9).await] }), [false, false]);
+    let (access, client) = (keys.derive_owner_access(), || create_client(&other_cluster));
+    let [archived_key, later_key] = [4, 9].map(|sequence| {
+        let read_entry = async { client().open_owned_bucket(keys.signing_key(), 0).await?.read(sequence).await };
+        let blob = block_on(read_entry).unwrap().blob;
+        assert!(BlobCipher::new(&access).decrypt_blob(&blob).is_err());
+        Keyring::new(&keys, &access).open_header(&blob).unwrap().key
+    });
+    assert_ne!(archived_key, later_key);
     assert_eq!(importer.read_blob(9), b"next");
 }
 
@@ -238,7 +238,12 @@ fn import_whose_last_entry_is_displaced_is_never_selected_and_retries_send_small
                     std::thread::scope(|scope| scope.spawn(|| block_on(append)).join().unwrap().unwrap());
                 }
             };
-            let result = client.import_archive(&archive, &owner, ImportOptions::default(), displace_entry).await;
+            let options = ImportOptions { is_rollback: bucket_index > 1, ..Default::default() };
+            if options.is_rollback {
+                let result = client.import_archive(&archive, &owner, ImportOptions::default(), |_| ()).await;
+                assert!(result.unwrap_err().to_string().contains("has an entry 49 that the archive lacks"));
+            }
+            let result = client.import_archive(&archive, &owner, options, displace_entry).await;
             assert_eq!((result.is_ok(), sizes), (bucket_index == 3, expected_sizes));
             let expected_index = if result.is_ok() { bucket_index } else { 0 };
             assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(expected_index)));

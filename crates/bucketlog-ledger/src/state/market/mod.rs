@@ -71,6 +71,8 @@ pub enum MarketRejection {
     InsufficientBalance { account: PublicKey, balance: Credits, required: Credits },
     #[error("nonce {actual} is not the account's next nonce, {expected}; nothing was done, so repeat the operation")]
     WrongNonce { expected: u64, actual: u64 },
+    #[error("an import or a switch has fenced bucket {bucket}; its owner must repeat that command with this release")]
+    PendingCommit { bucket: BucketId },
     #[error("provider {provider} belongs to operator {operator}; use that operator's key")]
     WrongOperator { provider: ProviderId, operator: PublicKey },
     #[error("provider {provider} cannot take the bucket: {reason}; `bucketlog providers` lists the others")]

@@ -79,6 +79,30 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
+    /// Rejects `owner`'s new bucket `bucket_index` while the previous one leads to a bucket that is fenced for a commit. An
+    /// import of format version 2 takes the fence for a successor, and would succeed without replacing that bucket.
+    pub(in crate::state) fn check_no_pending_commit(
+        &self,
+        owner: &PublicKey,
+        bucket_index: u32,
+    ) -> Result<(), ApplyError> {
+        let Some(mut index) = bucket_index.checked_sub(1) else { return Ok(()) };
+        for _ in 0..MAX_SUCCESSOR_DEPTH {
+            let bucket = BucketId::derive(owner, index);
+            let state = self.view().get_replacement_state(&bucket)?;
+            // No step removes the fence of a deleted bucket or of an unfinished import.
+            let is_pending = state.fence_expiry_ms > Some(0) && !state.is_unfinished_import;
+            match REPLACED_BUCKETS.get(&self.store, &bucket)?.or(state.source_index) {
+                Some(next_index) if next_index != index => index = next_index,
+                _ if is_pending && !self.view().is_closed(&bucket)? => {
+                    return Err(MarketRejection::PendingCommit { bucket }.into());
+                }
+                _ => break,
+            }
+        }
+        Ok(())
+    }
+
     fn store_successor(&mut self, bucket: BucketId, successor_index: Option<u32>) -> Result<(), StoreError> {
         let agreement = self.view().get_agreement(&bucket)?;
         match successor_index {

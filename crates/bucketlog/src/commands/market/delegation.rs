@@ -8,20 +8,31 @@ use bucketlog_vault::Keys;
 use serde_json::json;
 
 use super::arguments::{ManagerCommand, OperatorOptions, RequestOptions};
-use crate::commands::switch::open_ledger_session;
+use crate::commands::switch::{check_not_replaced, open_ledger_session, run_on_current_bucket};
 use crate::context::Context;
 use crate::output::{format_count, print_diagnostic};
 
 pub async fn run_manager_command(context: &Context, command: Option<ManagerCommand>) -> Result<()> {
-    let (session, client) = (open_ledger_session(context).await?, context.create_transient_client()?);
-    let (bucket, key) = (session.bucket.id(), session.keys.signing_key());
-    match command {
-        Some(ManagerCommand::Set { manager, operators }) => {
-            client.set_delegation(key, bucket, Some(build_delegation(&client, manager, &operators).await?)).await?;
+    let client = context.create_transient_client()?;
+    let update_delegation = async || {
+        let session = open_ledger_session(context).await?;
+        let bucket = session.bucket.id();
+        let delegation = match &command {
+            Some(ManagerCommand::Set { manager, operators }) => {
+                Some(build_delegation(&client, *manager, operators).await?)
+            }
+            Some(ManagerCommand::Revoke) => None,
+            None => return Ok(bucket),
+        };
+        client.set_delegation(session.keys.signing_key(), bucket, delegation).await?;
+        // An import or a switch copies the delegation between its fence and its commit.
+        let (state, agreement) = client.get_replacement_state(bucket).await?;
+        if state.fence_expiry_ms > Some(0) || agreement.successor_index.is_some() {
+            check_not_replaced(&session).await?;
         }
-        Some(ManagerCommand::Revoke) => client.set_delegation(key, bucket, None).await?,
-        None => {}
-    }
+        Ok(bucket)
+    };
+    let bucket = run_on_current_bucket(context, update_delegation).await?;
     let delegation = client.get_bucket_status(bucket).await?.delegation;
     let operators = delegation.iter().flat_map(|delegation| delegation.operators.iter().flatten());
     let lines: String = operators.map(|operator| format!("\n  {operator}")).collect();

@@ -4,7 +4,7 @@ use bucketlog_client::{Archive, CopyProgress, Error, ImportOptions, InputError, 
 use tokio::sync::Notify;
 
 use super::{derive_key, get_file, invite_guest, put_file};
-use crate::harness::{Owner, TestCluster, User, block_on, wait_until};
+use crate::harness::{Owner, TestCluster, User, block_on, list_files, wait_until};
 use crate::migration_sdk::create_client;
 
 /// Starts to import the file `archive` of `user`, and stops before its last entry.
@@ -168,4 +168,26 @@ fn rollback_shares_no_bucket_with_an_import_that_may_copy_later_entries() {
     assert_eq!(user.get_json(&["import", "archive", "--roll-back"])["bucket_index"], 2);
     assert_eq!(user.get_json(&["import", "archive"])["is_repeated"], true);
     assert_eq!(get_file(&user, "note"), "old");
+}
+
+#[test]
+fn grant_continues_in_a_successor_that_is_committed_while_it_runs() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    put_file(&user, "note", "text");
+    user.get_json(&["export", "archive"]);
+    let (device, key) = (cluster.recover_user(&phrase), bucketlog_proof::SigningKey::generate().public_key());
+    // The command reads this file between its policy entry and its key entry, so a pipe pauses it there.
+    let access_path = list_files(&device.get_path("")).into_iter().find(|path| path.ends_with("bucket.json"));
+    let path = access_path.unwrap().with_file_name("file-keys");
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let grant = device.build_command(&["grant", &key.to_string()]).spawn().unwrap();
+    let flags = rustix::fs::OFlags::WRONLY | rustix::fs::OFlags::NONBLOCK | rustix::fs::OFlags::CLOEXEC;
+    let pipe =
+        wait_until("the grant reads the pipe", || rustix::fs::open(&path, flags, rustix::fs::Mode::empty()).ok());
+    std::fs::remove_file(&path).unwrap();
+    user.get_json(&["import", "archive"]);
+    drop(pipe);
+    let output = grant.wait_with_output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }

@@ -5,6 +5,7 @@ mod devices;
 mod interruptions;
 mod model;
 mod outages;
+mod released_ledger;
 mod saved_writes;
 mod version_2;
 

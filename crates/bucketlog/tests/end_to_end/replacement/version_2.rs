@@ -272,3 +272,19 @@ fn choice_of_a_bucket_that_may_be_replaced_removes_its_grants_and_manager() {
     assert!(user.get_json(&["manager"])["delegation"].is_null());
     assert_eq!(user.read_blob(user.append_blob(b"next")), b"next");
 }
+
+#[test]
+fn incomplete_copy_with_a_write_of_an_earlier_release_is_protected() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    (0..3).for_each(|_| _ = user.append_blob(b"archived"));
+    user.get_json(&["export", "archive"]);
+    user.assert_failure(&["import", "archive", "--term", "300d", "--max-cost", "0"], b"", 1, "cost");
+    let bucket = block_on(async {
+        let bucket = create_client(&cluster).open_owned_bucket(&super::derive_key(&phrase), 1).await.unwrap();
+        bucket.append("saved").await.unwrap();
+        bucket.id().to_string()
+    });
+    user.assert_failure(&["import", "archive"], b"", 1, "that the archive lacks");
+    user.assert_failure(&["delete-bucket", &bucket], b"", 1, "--current");
+}
