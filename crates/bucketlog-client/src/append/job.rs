@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bucketlog_client_core::{Answer, CheckpointUpdate, OperationError};
+use bucketlog_proof::market::LimitError;
 use bucketlog_proof::{EntryHeader, Receipt};
 use bucketlog_protocol::api::Refusal;
 use parking_lot::Mutex;
@@ -107,10 +108,15 @@ impl Job {
         update: Option<CheckpointUpdate>,
         shared: &Arc<Shared>,
     ) {
-        // At least one honest primary has given such a refusal, so a dispute would only cost its deposit.
+        // At least one honest primary has given such a refusal, so a dispute would only cost its deposit. The end of the
+        // term cancels no receipt.
         let is_invalid = matches!(
             result,
-            Err(OperationError::Refused(Refusal::Unauthorized | Refusal::Limit(_) | Refusal::Expired { .. }))
+            Err(OperationError::Refused(
+                Refusal::Unauthorized
+                    | Refusal::Limit(LimitError::QuotaExceeded { .. } | LimitError::WriteLimitExceeded { .. })
+                    | Refusal::Expired { .. }
+            ))
         );
         let mut release = None;
         if result.is_ok() || is_invalid {

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use bucketlog_client::*;
 use bucketlog_proof::SignedEntry;
+use bucketlog_proof::market::LimitError;
 
 use crate::mock::*;
 
@@ -80,4 +81,18 @@ async fn prompt_save_releases_its_receipt_although_the_clock_is_fast() {
     world.receipt_age_ms.store(120_000, Ordering::SeqCst);
     bucket.append(build_blob(0)).await.unwrap();
     assert_eq!(bucket.list_receipts().await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn refusal_releases_a_receipt_only_if_it_would_dismiss_a_dispute() {
+    for (limit, is_kept) in [(LimitError::Unpaid, true), (LimitError::QuotaExceeded { quota_bytes: 1 }, false)] {
+        let world = World::start();
+        let bucket = world.open_bucket(LONG_TIMEOUT).await;
+        world.set_all_behaviors(Behavior::Withholding);
+        let mut pending = bucket.submit(bucket.sign_blob(generate_write_id(), build_blob(0)).unwrap()).await.unwrap();
+        let receipt = pending.wait_for_receipt().await.unwrap();
+        world.set_all_behaviors(Behavior::Refusing(limit.into()));
+        assert_eq!(pending.await, Err(Error::Refused { bucket: bucket.id(), refusal: limit.into() }));
+        assert_eq!(bucket.list_receipts().await.unwrap().iter().any(|kept| kept.receipt == receipt), is_kept);
+    }
 }
