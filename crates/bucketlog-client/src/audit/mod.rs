@@ -82,12 +82,16 @@ impl Bucket {
     ///
     /// A primary that fails is challenged on the ledger, with deposits unless the key is the owner's. The call then takes
     /// about 35 s, because the primary has 30 s to answer.
-    pub async fn audit(&self, scope: AuditScope) -> Result<AuditReport, Error> {
+    pub async fn audit(&self, mut scope: AuditScope) -> Result<AuditReport, Error> {
         for _ in 1..MAX_ATTEMPT_COUNT {
             let mut may_repeat = false;
             let report = self.audit_primaries(scope, &mut may_repeat).await?;
             if !may_repeat {
                 return Ok(report);
+            }
+            // Each attempt can miss a loss. If the first does with probability p, the next do with p^2 and p^4.
+            if let AuditScope::Samples { count } = &mut scope {
+                *count = count.saturating_mul(2);
             }
         }
         self.audit_primaries(scope, &mut false).await
@@ -132,7 +136,7 @@ impl Bucket {
             }
             let permission = self.client().find_fetch_permission(audit.provider, start_time_ms.clone()).await;
             let fetch = start_counters[index].find_fetch(&end_counters[index], audit.provider, &record);
-            if let Some(reason) = permission.or(fetch) {
+            if let Some(reason) = fetch.or(permission) {
                 audit.outcome = AuditOutcome::Inconclusive { reason };
                 *may_repeat = have_all_answered && start_time_ms.is_ok();
             }

@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use bucketlog_proof::audit::{ByteRange, MAX_SAMPLE_COUNT};
 use bucketlog_proof::random::{create_generator, generate_bytes};
-use bucketlog_proof::{BucketId, Digest, ProviderId};
+use bucketlog_proof::{BucketId, Checkpoint, Digest, ProviderId};
+use bucketlog_protocol::LogReader;
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::storage::{BucketState, Role};
 use foldhash::HashMap;
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -28,6 +30,9 @@ use crate::session::Session;
 const PAGE_BUCKET_COUNT: usize = 512;
 /// The most positions that are drawn to find one in a live blob.
 const MAX_DRAW_COUNT: usize = 32;
+/// If those are all deleted, up to this many pages of entries are scanned for a live one.
+const MAX_SCANNED_PAGE_COUNT: usize = 256;
+const PAGE_ENTRY_COUNT: u64 = 256;
 /// Allows the peer to catch up, or to declare a loss and repair it.
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Further audits are skipped. A silent peer holds a slot for [`AUDIT_TIMEOUT`].
@@ -120,6 +125,26 @@ fn draw_live_entry(session: &Session, BucketState { checkpoint, .. }: &BucketSta
         if !session.store.is_entry_deleted(&checkpoint.bucket, sequence)? {
             return Ok(Some(sequence));
         }
+    }
+    scan_for_live_entry(session, checkpoint)
+}
+
+/// Draws a live byte from the first page that has one, starting at a random entry. Returns that byte's entry.
+fn scan_for_live_entry(session: &Session, checkpoint: &Checkpoint) -> Result<Option<u64>, ReadError> {
+    let (store, Checkpoint { bucket, size, .. }) = (&session.store, *checkpoint);
+    if size == 0 {
+        return Ok(None);
+    }
+    let mut start = create_generator().random_range(0..size);
+    for _ in 0..MAX_SCANNED_PAGE_COUNT {
+        let (end, mut blobs) = (size.min(start + PAGE_ENTRY_COUNT), Vec::new());
+        for (sequence, _) in (start..).zip(store.list_live_blobs(&bucket, start..end)?).filter(|item| item.1) {
+            blobs.push((sequence, store.get_entry_bytes(&bucket, sequence)?.get_length()));
+        }
+        if let Ok((sequence, _)) = blobs.choose_weighted(&mut create_generator(), |(_, length)| *length) {
+            return Ok(Some(*sequence));
+        }
+        start = store.list_runs(&bucket, end - 1..end)?.first().map_or(end, |run| run.bounds.sequences.end) % size;
     }
     Ok(None)
 }

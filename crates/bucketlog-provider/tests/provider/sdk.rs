@@ -9,7 +9,7 @@ use bucketlog_proof::market::{Delegation, GIB, SignUpRequest};
 use bucketlog_proof::{BucketId, Checkpoint, PublicKey, SigningKey};
 use bucketlog_provider::{BlobHook, RepairMode};
 
-use crate::audits::{OLD_ENTRY_AGE, start_with_adversary, start_without_audits};
+use crate::audits::{Adversary, OLD_ENTRY_AGE, start_with_adversary, start_without_audits};
 use crate::cluster::{Cluster, wait_until};
 
 /// Lacks the entry with this sequence number.
@@ -172,4 +172,44 @@ async fn delete_entries_with_wide_ranges_are_collapsed() {
     for sequence in 2000..2080 {
         wait_until("the entry is collapsed", || is_collapsed(sequence)).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_doubles_the_samples_of_a_primary_that_has_fetched_a_blob() {
+    let repair_mode = RepairMode::DeclareAndFetch;
+    let hook = Arc::new(Adversary { repair_mode, is_armed: false.into(), repair_count: 0.into() });
+    let cluster = start_without_audits(|cluster| cluster.configs[0].blob_hook = Some(hook.clone())).await;
+    let client = create_client(&cluster);
+    let bucket = client.create_bucket(&SigningKey::generate(), 0, Some(cluster.get_primaries())).await.unwrap();
+    bucket.append(vec![1; 3000]).await.unwrap();
+    tokio::time::sleep(OLD_ENTRY_AGE).await;
+    hook.is_armed.store(true, Ordering::Relaxed);
+    let pinned_bucket = bucket.pin_provider(cluster.keys[0].public_key()).unwrap();
+    let count_losses = async || {
+        pinned_bucket.read(0).await.ok()?;
+        hook.repair_count.store(0, Ordering::Relaxed);
+        cluster.get_metric(0, "declared_losses_total").await.filter(|count| *count > 0)
+    };
+    wait_until("both peers treat the entry as old", count_losses).await;
+    let audit = bucket.audit(AuditScope::Samples { count: 64 }).await.unwrap().providers.remove(0);
+    assert!(audit.outcome == AuditOutcome::Passed && audit.verified_count >= 128, "{audit:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn peer_audit_finds_a_loss_in_a_bucket_whose_bytes_are_nearly_all_deleted() {
+    let hook = Arc::new(Adversary { repair_mode: RepairMode::None, is_armed: false.into(), repair_count: 0.into() });
+    let cluster = start_without_audits(|cluster| {
+        cluster.configs[0].blob_hook = Some(hook.clone());
+        cluster.configs[1].audit_samples_per_second = 4;
+    });
+    let cluster = cluster.await;
+    let client = create_client(&cluster);
+    let bucket = client.create_bucket(&SigningKey::generate(), 0, Some(cluster.get_primaries())).await.unwrap();
+    for length in [1, 1 << 20, 1 << 20] {
+        bucket.append(vec![1; length]).await.unwrap();
+    }
+    bucket.delete(Some(1..3)).await.unwrap();
+    hook.is_armed.store(true, Ordering::Relaxed);
+    let count_failures = async || cluster.get_metric(1, "audit_failures_total").await.filter(|count| *count > 0);
+    wait_until("a peer audit has failed", count_failures).await;
 }
