@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bucketlog_ledger::state::{BucketEntry, VerifiedMigrationRequest};
-use bucketlog_proof::market::{DAY_MS, MarketAction, MarketConfig};
-use bucketlog_proof::{Credits, MigrationStep, PublicKey};
+use bucketlog_proof::market::{Agreement, DAY_MS, MarketAction, MarketConfig};
+use bucketlog_proof::{BucketId, BucketRecord, Credits, MigrationStep, Primaries, PublicKey};
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
 use rand::{RngExt, SeedableRng};
@@ -24,10 +24,11 @@ fn credits_are_conserved() {
     for seed in 0..SEED_COUNT {
         println!("seed {seed}");
         let (mut harness, mut random) = (Harness::with_offers(), StdRng::seed_from_u64(seed));
+        let mut reservations = ReservationModel::default();
         for _ in 0..STEP_COUNT {
             // The harness compares the sum of all rows with the issued credits after each command.
             apply_random_step(&mut harness, &mut random);
-            check_totals(&harness);
+            check_totals(&harness, &mut reservations);
         }
         check_final_supply(&mut harness);
     }
@@ -39,6 +40,7 @@ fn credits_are_conserved_through_disputes_and_challenges() {
     for seed in 0..SEED_COUNT / 4 {
         println!("seed {seed}");
         let (mut harness, mut random) = (Harness::with_offers(), StdRng::seed_from_u64(seed));
+        let mut reservations = ReservationModel::default();
         for _ in 0..STEP_COUNT {
             apply_random_step(&mut harness, &mut random);
             if let Some(entry) =
@@ -46,7 +48,7 @@ fn credits_are_conserved_through_disputes_and_challenges() {
             {
                 apply_random_case(&mut harness, &mut random, entry.record);
             }
-            check_totals(&harness);
+            check_totals(&harness, &mut reservations);
         }
         // Every case reaches its deadline.
         harness.run_heartbeats(500_000, &[]);
@@ -282,8 +284,26 @@ fn advance_migration(harness: &mut Harness, random: &mut StdRng, bucket_index: u
     _ = harness.submit_request(VerifiedMigrationRequest { owner, bucket, epoch, primaries });
 }
 
+/// Each bucket's primaries, and the day on which its reservation ends if that precedes the end of its grace period.
+#[derive(Default)]
+struct ReservationModel(BTreeMap<BucketId, (Primaries, Option<u64>)>);
+
+impl ReservationModel {
+    /// Applies the bucket's state after a step, and returns true if it must reserve its quota.
+    fn update_bucket(&mut self, record: &BucketRecord, agreement: &Agreement) -> bool {
+        let (primaries, end_day) = self.0.entry(record.bucket).or_insert((record.primaries, None));
+        if std::mem::replace(primaries, record.primaries) != record.primaries {
+            *end_day = Some(0);
+        }
+        let day = agreement.time_ms / DAY_MS;
+        let min_end_day = day + 2 * (agreement.limits.paid_until_ms / DAY_MS).saturating_sub(day);
+        *end_day = end_day.map(|end_day| end_day.max(min_end_day)).filter(|day| day * DAY_MS < agreement.kept_until_ms);
+        agreement.is_kept() && end_day.is_none_or(|end_day| day < end_day)
+    }
+}
+
 /// Compares each provider's incrementally maintained totals with a sum over all buckets.
-fn check_totals(harness: &Harness) {
+fn check_totals(harness: &Harness, reservations: &mut ReservationModel) {
     let view = harness.view();
     let period_ms = view.summary.market.config.billing_period_ms.get();
     for listing in view.list_listings().unwrap() {
@@ -296,11 +316,7 @@ fn check_totals(harness: &Harness) {
             }
             bucket_count += u64::from(index.is_some() && !agreement.is_closed);
             assert!(!(agreement.is_closed && agreement.is_kept()));
-            let is_reserved = view.list_reserving_providers(&entry.record).unwrap().contains(&listing.id());
-            // Only a bucket that has moved, or is moving, may lose its reservation in its grace period.
-            let must_reserve = agreement.is_paid() || entry.record.epoch == 0;
-            assert!(is_reserved || !(index.is_some() && agreement.is_kept() && must_reserve));
-            assert!(!is_reserved || (index.is_some() && agreement.is_kept()));
+            let is_reserved = reservations.update_bucket(&entry.record, &agreement) && index.is_some();
             reserved_bytes += if is_reserved { agreement.plan.quota_bytes } else { 0 };
         }
         assert_eq!((listing.monthly_income, listing.reserved_bytes), (rate * 30, reserved_bytes));

@@ -95,7 +95,14 @@ fn audit_of_a_killed_primary_yields_evidence_that_a_third_party_verifies() {
     let output = user.run_command(&["audit", "--json", "--evidence-dir", directory.to_str().unwrap()], b"");
     assert_eq!(output.status.code(), Some(3), "{output:?}");
     // The others are inconclusive, because a primary that only they reach could supply their blobs.
-    assert_eq!(list_results(&serde_json::from_slice(&output.stdout).unwrap(), "passed"), [false; 3]);
+    let summary = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(list_results(&summary, "passed"), [false; 3]);
+    assert_eq!(list_results(&summary, "verified_count"), [512, 0, 512]);
+    let expected =
+        format!("it answered, but primary {} did not report whether it has supplied the blobs", primaries[1]);
+    for index in [0, 2] {
+        assert_eq!(summary["providers"][index]["reason"], expected);
+    }
 
     cluster.start_all();
     wait_until("the restarted primary passes", || user.run_command(&["audit"], b"").status.success().then_some(()));

@@ -5,7 +5,7 @@
 //! An open migration pays its destinations nothing and its source can prolong it, so it reserves nothing.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{BucketId, BucketRecord, ProviderId};
+use bucketlog_proof::{BucketId, ProviderId};
 
 use super::agreements::AgreementRow;
 use crate::state::store::{Table, TableId};
@@ -67,16 +67,5 @@ impl<S: Store> View<'_, S> {
             }
         }
         Ok(None)
-    }
-
-    /// Lists the providers at which the bucket of `record`, its active epoch, now reserves its quota.
-    pub fn list_reserving_providers(&self, record: &BucketRecord) -> Result<Vec<ProviderId>, StoreError> {
-        let row = self.load_agreement(&record.bucket)?;
-        let loads = row.list_loads(&self.summary.market.config, &record.primaries);
-        let period = self.summary.get_billing_period();
-        Ok(loads
-            .filter(|(_, end_period, load)| *end_period > period && load.reserved_bytes > 0)
-            .map(|item| item.0)
-            .collect())
     }
 }

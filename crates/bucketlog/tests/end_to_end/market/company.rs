@@ -2,6 +2,7 @@
 
 use bucketlog_client::{Goal, MoveOptions, MoveOutcome, RebalanceOptions};
 use bucketlog_proof::market::{DAY_MS, Plan, Purchase, Renewal};
+use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{BucketRequest, Credits};
 use serde_json::{Value, json};
 
@@ -191,6 +192,14 @@ fn interrupted_audit_resumes_and_pays_for_each_sample_once() {
         result["inconclusive"].as_array().unwrap().iter().all(|item| item.to_string().contains("recovery")),
         "{result}"
     );
+    let is_conclusive = result["inconclusive"] == json!([]);
+    assert_eq!(result["passed"], is_conclusive);
+    assert_eq!(output.status.code(), Some(if is_conclusive { 0 } else { 4 }), "{output:?}");
+    let recovery_end = crate::harness::block_on(async {
+        let query = MarketQuery::RecoveryEnd(provider.parse().unwrap());
+        crate::audits::create_client(&market.cluster).ledger().query_market(&query).await.unwrap()
+    });
+    assert!(is_conclusive || recovery_end != MarketAnswer::Time(0), "the ledger has no recovery period: {result}");
     assert_eq!(initial_balance - get_balance(), parse_credits(&json!("1")));
 }
 
