@@ -12,7 +12,7 @@ Status: fixed. Rank 1. Promises: C12.
 
 **Failed attempts.** Rejected: a minimum of one billing period still buys 30 days for the price of an hour.
 
-**Cost.** Version 3 of the rules. A raise late in a term costs up to 30 days of the new plan. An owner can still buy a
-large plan at staked providers that charge nothing, and migrate it to others, because C5 lets an unpaid bucket migrate.
+**Cost.** Version 3 of the rules. A raise late in a term costs up to 30 days of the new plan. Buying a
+large plan at providers that charge nothing, and migrating it, needed [a second fix](free-providers-reserve-capacity.md).
 
 **Test.** `larger_plan_is_paid_for_at_least_30_days`. Without the fix, the owner's raise succeeded.

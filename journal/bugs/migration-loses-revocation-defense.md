@@ -12,7 +12,7 @@ Status: fixed. Rank 3. Promises: E7.
 
 **Failed attempts.** Rejected without being built: dismissing on that proof, because a policy from before the writer's grant also excludes it.
 
-**Cost.** The guest still gets an evidence file, which says that it shows no blame. By reading, the verdict still counts if the writer was granted again, if over
-65,536 entries follow the policy, or if an exhausted quota cancelled the receipt and was freed before the migration. It never leads to avoidance.
+**Cost.** The guest still gets an evidence file, which says that it shows no blame. This proof missed three cases, and
+[a rule of the ledger](migration-hides-cancellation.md) has replaced it.
 
 **Test.** `revoked_writers_dispute_after_a_migration_counts_against_nobody`.

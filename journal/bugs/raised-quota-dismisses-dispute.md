@@ -14,6 +14,6 @@ the receipt's first 8 rounds.
 **Failed attempts.** Rejected: using the current limits lets an owner frame a leader by buying quota afterwards.
 
 **Cost.** Version 3 of the rules. Up to 10 answers per dispute instead of 2. A checkpoint within one entry of the old
-limit still dismisses, even if it is late; closing that needs a timely anchor in the answer.
+limit needed [a second fix](earlier-quota-dismisses-dispute.md).
 
 **Test.** `quota_that_a_checkpoint_exceeds_does_not_dismiss_a_dispute`.

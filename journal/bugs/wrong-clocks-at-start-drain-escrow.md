@@ -1,17 +1,18 @@
 # Most ledger nodes start with clocks far ahead, and the escrow is paid out
 
-Status: open. Rank 3. Promises: C3, C5.
+Status: open. Rank 3. Promises: C3.
 
 **Found by** the developer of [the fix for clock steps](known-clock-step-drains-escrow.md).
 
-**Symptom.** Two of three ledger nodes start 400 days ahead. The escrow drops to 0, and after a grace period of uptime without a renewal, `provider prune`
-deletes the bucket. A step that lasts over an hour is accepted in the same way.
+**Symptom.** Two of three ledger nodes start 400 days ahead. The escrow drops to 0, and the bucket is read-only until it is paid again.
+It is [kept for its whole term](clock-jump-lets-paid-bucket-be-pruned.md). A step that lasts over an hour is accepted in the same way.
 
 **Cause.** Billing periods follow ledger time, and time counts toward a term while the ledger is down.
 
 **Fix.** No node can detect it: if all start with such clocks, their disks and readings equal those after a real outage of 400 days.
 
 **Failed attempts.** Rejected without being built: billing by uptime leaves providers unpaid in outages and changes what each signed `paid_until_ms`
-means. Waiting for an operator's confirmation after a long gap breaks L3.
+means. Waiting for an operator's confirmation after a long gap breaks L3. Following a minority of slower clocks after a long gap breaks L8, because a
+node without a hardware clock resumes at its last saved time. Billing only a part of an outage breaks C12.
 
 **Test.** [An expected failure](../../tests/known-bugs/3-rules/wrong-clocks-at-start-drain-escrow.py).

@@ -99,7 +99,6 @@ pub enum Defense {
     Saved { proof: EntryProof, anchor: Option<InclusionPath> },
     /// The checkpoint is of the promised round or a later one, and ends with a policy that excludes the entry's writer
     /// or outdates the entry. Or `policy` is a collapse entry in it, whose horizon covers the entry.
-    /// An earlier policy yields only [`Finding::PossiblyRevoked`].
     Revoked { policy: Entry, proof: EntryProof },
     /// The checkpoint is of the promised round or a later one, and the bucket's limits left no room for the entry.
     OverLimit,
@@ -125,8 +124,6 @@ pub enum Finding {
         live_byte_count: u64,
         byte_count: u64,
     },
-    /// A policy in the log excludes the entry, but the answer does not show in which rounds it was in force.
-    PossiblyRevoked,
 }
 
 impl DisputeAnswer {
@@ -154,10 +151,11 @@ impl DisputeAnswer {
                 proof.verify(&policy.header, &verified)?;
                 // A policy is the last entry of its round, so this shows that it was in force at the checkpoint.
                 // A horizon never recedes.
-                let is_in_force = policy.header.kind == EntryKind::Collapse || proof.sequence == checkpoint.size - 1;
+                if policy.header.kind != EntryKind::Collapse {
+                    check_field("sequence of the policy", checkpoint.size - 1, proof.sequence)?;
+                }
                 policy.verify_blob()?;
-                check_field("is_revoked", true, is_revoked_by(entry, policy))?;
-                Ok(if is_in_force { Finding::Revoked } else { Finding::PossiblyRevoked })
+                check_field("is_revoked", true, is_revoked_by(entry, policy)).map(|()| Finding::Revoked)
             }
             Defense::OverLimit => {
                 let add_entry = |count: u64| count.saturating_add(entry.blob_length.into());

@@ -86,7 +86,7 @@ pub enum Exemption {
     Uncorroborated,
     /// They did, but too few other operators have found fault with the provider to rule out their collusion.
     FewWitnesses,
-    /// The receipt may have been honored: a disk loss, a migration or a deletion may have erased the proof.
+    /// The receipt may have been cancelled, or honored before a disk loss, a migration or a deletion erased the proof.
     LostProof,
 }
 

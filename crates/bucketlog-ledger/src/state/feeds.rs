@@ -22,6 +22,8 @@ pub enum Audience {
     Primaries(Primaries),
     /// The primaries of a migration's source and target.
     Handover([Primaries; 2]),
+    /// The primaries of a receipt's epoch, of its dispute's opening, and of an epoch that began during the dispute.
+    Epochs([Primaries; 3]),
     Provider(ProviderId),
     AllProviders,
 }
@@ -33,13 +35,15 @@ impl Audience {
 
     /// Lists, once each, the providers that the audience names. `AllProviders` names none.
     pub fn list_named(&self) -> impl Iterator<Item = &ProviderId> {
-        let (first, second): (&[ProviderId], &[ProviderId]) = match self {
-            Self::Nobody | Self::AllProviders => (&[], &[]),
-            Self::Primaries(primaries) => (&primaries.0, &[]),
-            Self::Handover([source, target]) => (&source.0, &target.0),
-            Self::Provider(provider) => (std::slice::from_ref(provider), &[]),
+        let [first, second, third]: [&[ProviderId]; 3] = match self {
+            Self::Nobody | Self::AllProviders => [&[]; 3],
+            Self::Primaries(primaries) => [&primaries.0, &[], &[]],
+            Self::Handover([source, target]) => [&source.0, &target.0, &[]],
+            Self::Epochs([first, second, third]) => [&first.0, &second.0, &third.0],
+            Self::Provider(provider) => [std::slice::from_ref(provider), &[], &[]],
         };
-        first.iter().chain(second.iter().filter(|provider| !first.contains(provider)))
+        let later = second.iter().chain(third.iter().filter(|provider| !second.contains(provider)));
+        first.iter().chain(later.filter(|provider| !first.contains(provider)))
     }
 }
 

@@ -3,10 +3,16 @@
 use std::ops::{ControlFlow, Range};
 
 use super::store::{OrderedIndex, Table, TableId};
-use super::{Clock, Ledger, Store, StoreError, View};
+use super::{Clock, Ledger, RulesVersion, Store, StoreError, View};
 
 /// Each outage's end and length in milliseconds, by its end.
-const OUTAGES: Table<OrderedIndex, (u64, u64)> = Table::new(TableId::Outages);
+type OutageTable = Table<OrderedIndex, (u64, u64)>;
+
+const OUTAGES: OutageTable = Table::new(TableId::Outages);
+/// Those of at least [`MIN_LONG_OUTAGE_MS`], which are few enough to scan for a whole term.
+const LONG_OUTAGES: OutageTable = Table::new(TableId::LongOutages);
+
+const MIN_LONG_OUTAGE_MS: u64 = 3_600_000;
 
 impl<S: Store> Ledger<S> {
     /// Advances the clock, and records the part of the step that is not uptime.
@@ -18,14 +24,27 @@ impl<S: Store> Ledger<S> {
         if length_ms > 0 {
             OUTAGES.put(&mut self.store, &time_ms.to_be_bytes(), &(time_ms, length_ms));
         }
+        // Ledger time is 0 before the first command.
+        if length_ms >= MIN_LONG_OUTAGE_MS && previous.time_ms > 0 && self.summary.rules >= RulesVersion::V3 {
+            LONG_OUTAGES.put(&mut self.store, &time_ms.to_be_bytes(), &(time_ms, length_ms));
+        }
     }
 }
 
 impl<S: Store> View<'_, S> {
     /// Returns how much of `period_ms`, in ledger time, was not uptime.
     pub(super) fn count_downtime_ms(&self, period_ms: Range<u64>) -> Result<u64, StoreError> {
+        self.sum_outages_ms(OUTAGES, period_ms)
+    }
+
+    /// Returns how much of `period_ms` lies in outages of at least [`MIN_LONG_OUTAGE_MS`].
+    pub(super) fn count_long_downtime_ms(&self, period_ms: Range<u64>) -> Result<u64, StoreError> {
+        self.sum_outages_ms(LONG_OUTAGES, period_ms)
+    }
+
+    fn sum_outages_ms(&self, table: OutageTable, period_ms: Range<u64>) -> Result<u64, StoreError> {
         let mut downtime_ms = 0;
-        OUTAGES.scan(self.store, &period_ms.start.to_be_bytes(), &u64::MAX.to_be_bytes(), |(end_ms, length_ms)| {
+        table.scan(self.store, &period_ms.start.to_be_bytes(), &u64::MAX.to_be_bytes(), |(end_ms, length_ms)| {
             downtime_ms += end_ms.min(period_ms.end).saturating_sub((end_ms - length_ms).max(period_ms.start));
             if end_ms < period_ms.end { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;

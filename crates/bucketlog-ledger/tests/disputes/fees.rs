@@ -1,6 +1,7 @@
 //! What a bucket's owner may do for free, and others may not.
 
 use bucketlog_ledger::state::Command;
+use bucketlog_proof::market::{MAX_REGION_BYTES, MarketAction, MarketOperation, Offer};
 use bucketlog_proof::*;
 
 use crate::audit_harness::*;
@@ -32,5 +33,18 @@ fn stranger_without_credits_cannot_post_a_checkpoint() {
         let command = Command::verify(&transaction, &network, &CachingVerifier::new(8)).unwrap();
         assert_eq!(harness.ledger.apply(&command, harness.time_ms).unwrap().result.is_ok(), is_accepted);
         assert_eq!(harness.get_balance(&key), balance);
+    }
+}
+
+#[test]
+fn oversized_market_operation_does_not_become_a_command() {
+    let AuditHarness { harness, .. } = AuditHarness::new();
+    let (provider, network) = (harness.get_id(0), harness.parties.network);
+    let offer = Offer { region: "x".repeat(MAX_REGION_BYTES + 1), ..harness.get_listing(0).offer.unwrap() };
+    let buckets = vec![BucketId([0; 32]); limits::MAX_BUCKETS_PER_TRANSACTION + 1];
+    for action in [MarketAction::PublishOffer { provider, offer }, MarketAction::Close { provider, buckets }] {
+        let operation = Operation::Market(MarketOperation { nonce: 0, request_id: 0, action });
+        let transaction = Transaction::sign(operation, &harness.disputer, &network);
+        assert!(Command::verify(&transaction, &network, &CachingVerifier::new(8)).is_err());
     }
 }

@@ -367,3 +367,21 @@ fn deletion_of_the_bucket_dismisses_a_dispute_only_within_the_deadline() {
         harness.check_supply();
     }
 }
+
+#[test]
+fn quota_that_was_raised_before_the_receipt_yields_evidence_without_blame() {
+    let mut harness = Harness::new();
+    let (bucket, plan) = (harness.parties.get_bucket_id(0), MarketConfig::for_test_network().initial_plan);
+    let min_plan = Plan { quota_bytes: 2 * plan.quota_bytes, ..plan };
+    let purchase = Purchase { buckets: vec![bucket], min_plan, min_paid_until_ms: 0, max_cost: Credits(u128::MAX) };
+    harness.execute_action(&harness.parties.owner.clone(), MarketAction::Purchase(purchase));
+    harness.run_ticks(1_000);
+    let (_, dispute) = harness.acknowledge_entry();
+    let checkpoint = harness.save_entry(&harness.create_entry()).checkpoint.checkpoint;
+    harness.open_dispute(&dispute).unwrap();
+    let signed = harness.sign_checkpoint(Checkpoint { live_byte_count: plan.quota_bytes, ..checkpoint }, [1, 2]);
+    harness.answer_dispute(ACCUSED, &dispute, &signed, Defense::OverLimit).unwrap_err();
+    harness.run_ticks(RECEIPT_DEADLINE_MS + ANSWER_TIMEOUT_MS);
+    assert_eq!(harness.get_verdict(&dispute).unwrap().1.exemption, Some(Exemption::LostProof));
+    harness.check_supply();
+}

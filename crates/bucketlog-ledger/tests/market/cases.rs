@@ -67,7 +67,7 @@ pub fn apply_random_case(harness: &mut Harness, random: &mut StdRng, record: Buc
     _ = harness.apply_command(&command);
 }
 
-fn create_promise(value: RoundValue, proposer: ProviderId, time_ms: u64) -> Promise {
+pub fn create_promise(value: RoundValue, proposer: ProviderId, time_ms: u64) -> Promise {
     let RoundValue { bucket, epoch, round, proposal: digest } = value;
     let (kind, write_id, writer) = (EntryKind::Blob, WriteId([0; 16]), PublicKey([200; 32]));
     Promise {

@@ -10,7 +10,7 @@ use bucketlog_proof::market::{
 };
 use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId, PublicKey};
 
-const OUTAGE_TABLE_ID: u8 = 22;
+const OUTAGE_TABLE_IDS: [u8; 2] = [22, 115];
 
 pub const START_TIME_MS: u64 = 1000 * DAY_MS;
 pub const PROVIDER_COUNT: u8 = 6;
@@ -138,7 +138,9 @@ impl Harness {
     pub fn advance_days(&mut self, day_count: u64) {
         self.add_outage(day_count);
         let mut store = self.view().store.clone();
-        store.delete(&[&[OUTAGE_TABLE_ID][..], &self.time_ms.to_be_bytes()].concat());
+        for table_id in OUTAGE_TABLE_IDS {
+            store.delete(&[&[table_id][..], &self.time_ms.to_be_bytes()].concat());
+        }
         self.ledger = Ledger::open(store).unwrap();
     }
 

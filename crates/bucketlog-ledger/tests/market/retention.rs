@@ -62,3 +62,41 @@ fn bucket_is_renewed_after_its_capacity_was_sold_again() {
     harness.pay_until(100).unwrap();
     assert_eq!(harness.get_end_day(0), 100);
 }
+
+/// Checks that bucket 0 can be closed in exactly `day_count` days.
+fn check_retention(harness: &mut Harness, day_count: u64) {
+    harness.advance_days(day_count - 1);
+    assert!(!prune_bucket(harness));
+    harness.advance_days(1);
+    assert!(prune_bucket(harness));
+}
+
+/// To the ledger, a start with clocks that are ahead is an outage.
+#[test]
+fn jump_of_ledger_time_does_not_bring_the_deletion_forward() {
+    for jump_days in [100, 400] {
+        let mut harness = Harness::with_bucket();
+        harness.pay_until(365).unwrap();
+        harness.add_outage(jump_days);
+        check_retention(&mut harness, 365 + 30);
+    }
+}
+
+#[test]
+fn term_that_a_jump_has_consumed_outlasts_a_migration_and_a_renewal() {
+    let mut harness = Harness::with_bucket();
+    harness.pay_until(365).unwrap();
+    harness.add_outage(400);
+    harness.request_migration(1, Some([2, 3, 4])).unwrap();
+    harness.finish_migration(0);
+    harness.pay_until(430).unwrap();
+    check_retention(&mut harness, 365 + 30 + 30);
+}
+
+#[test]
+fn jump_before_the_creation_of_a_bucket_does_not_postpone_its_deletion() {
+    let mut harness = Harness::with_offers();
+    harness.add_outage(400);
+    assert_eq!(harness.create_buckets(PAYER, 0..1, [0, 1, 2]), [None]);
+    check_retention(&mut harness, 31 + 30);
+}

@@ -70,3 +70,23 @@ fn successor_that_has_taken_over_another_account_can_be_replaced() {
     harness.execute_action(OWNER, action).unwrap();
     harness.execute_action(replacement, MarketAction::TakeOver { predecessor: OWNER }).unwrap();
 }
+
+#[test]
+fn open_migration_of_a_retired_key_is_aborted() {
+    for is_copied in [true, false] {
+        let (mut harness, [predecessor, successor, _]) = (Harness::with_bucket(), KEYS);
+        harness.delegate_bucket(0, 1, Some(Delegation { manager: predecessor, operators: None })).unwrap();
+        harness.execute_action(predecessor, MarketAction::NameSuccessor { successor }).unwrap();
+        harness.request_as(predecessor, Some([3, 4, 5])).unwrap();
+        harness.execute_action(successor, MarketAction::TakeOver { predecessor }).unwrap();
+        if is_copied {
+            harness.activate_target(0);
+        } else {
+            harness.run_heartbeats(10_000, &[]);
+        }
+        // A sealed bucket resumes on its own primaries.
+        let (entry, primaries) = (harness.get_entry(0), get_primaries([0, 1, 2]));
+        assert_eq!(entry.record.primaries, primaries);
+        assert_eq!(entry.migration.target.map(|target| target.primaries), is_copied.then_some(primaries));
+    }
+}

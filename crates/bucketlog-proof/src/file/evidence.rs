@@ -232,7 +232,10 @@ fn describe_exemption(exemption: Exemption) -> String {
             "The other two primaries say that it withheld the entry, but they could have ignored it, and too few other \
              operators say the same"
         }
-        Exemption::LostProof => "A disk loss, a migration or a deletion may have erased the proof of a timely save",
+        Exemption::LostProof => {
+            "The entry may have been invalid, or a disk loss, a migration or a deletion may have erased the proof of a \
+             timely save"
+        }
     };
     format!("{reason}, so this does not show that the provider is to blame.")
 }

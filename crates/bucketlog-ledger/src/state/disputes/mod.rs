@@ -35,8 +35,8 @@ pub enum DisputeRejection {
     QueueFull { provider: ProviderId },
     #[error("the entry is saved, but the answer has no anchor within the deadline")]
     NoTimelyAnchor,
-    #[error("the checkpoint does not end with the policy, so the policy may precede the receipt")]
-    UndatedPolicy,
+    #[error("the entry exceeds only limits that were raised before the receipt")]
+    OutdatedLimits,
     #[error("the bucket's limits had room for the entry")]
     WithinLimits,
 }

@@ -9,8 +9,8 @@ use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::market::Limits;
 use bucketlog_proof::verdict::{Exemption, Fault, LapsedReceipt, Sanction};
 use bucketlog_proof::{
-    BucketId, BucketRecord, Credits, Digest, EntryHeader, EntryKind, Primaries, ProviderId, PublicKey, Record,
-    RoundValue,
+    BucketId, BucketRecord, Credits, Digest, EntryHeader, EntryKind, MigrationRecord, Primaries, ProviderId, PublicKey,
+    Record, RoundValue,
 };
 
 use super::DisputeRejection;
@@ -40,8 +40,10 @@ const POSTPONEMENT_MS: u64 = 10_000;
 const MAX_POSTPONEMENT_COUNT: u8 = 30;
 
 const DISPUTES: Table<Digest, DisputeRow> = Table::new(TableId::Disputes);
-/// The open disputes that have been answered with [`Finding::PossiblyRevoked`].
-const POSSIBLE_REVOCATIONS: Table<Digest, ()> = Table::new(TableId::PossibleRevocations);
+/// The open disputes whose entry exceeds only limits that a lagging feed may have left in force.
+const POSSIBLE_CANCELLATIONS: Table<Digest, ()> = Table::new(TableId::PossibleCancellations);
+/// For an open dispute, the primaries of an epoch that began after its opening, once they have been sent it.
+const LATER_PRIMARIES: Table<Digest, Primaries> = Table::new(TableId::LaterPrimaries);
 /// For each provider, the uptime from which the answer timeout of its latest dispute counts.
 const QUEUE_ENDS: Table<ProviderId, u64> = Table::new(TableId::DisputeQueues);
 
@@ -105,7 +107,7 @@ impl<S: Store> Ledger<S> {
         };
         DISPUTES.put(&mut self.store, &case, &row);
         let record = Record::Dispute(DisputeRecord::Opened(Box::new(promise.clone())));
-        self.append_case_record(&case, record, self.get_audience(&row)?);
+        self.append_case_record(&case, record, self.get_audience(&case, &row)?);
         Ok(())
     }
 
@@ -127,22 +129,25 @@ impl<S: Store> Ledger<S> {
             {
                 return Err(DisputeRejection::WithinLimits.into());
             }
-            Finding::EntryUsage { kind, size, live_byte_count, byte_count }
-                if self.find_limits_of_checkpoint(&case, &row, (size, live_byte_count, byte_count))?.is_none_or(
-                    |limits| {
+            Finding::EntryUsage { kind, size, live_byte_count, byte_count } => {
+                let has_room = |time_ms| -> Result<bool, StoreError> {
+                    let limits =
+                        self.find_limits_of_checkpoint(&case, &row, time_ms, (size, live_byte_count, byte_count))?;
+                    Ok(limits.is_none_or(|limits| {
                         limits.check_entry_count(kind, size, byte_count).is_ok()
-                            && (kind != bucketlog_proof::EntryKind::Blob
-                                || limits.check_append(live_byte_count, byte_count, 0).is_ok())
-                    },
-                ) =>
-            {
-                return Err(DisputeRejection::WithinLimits.into());
+                            && (kind != EntryKind::Blob || limits.check_append(live_byte_count, byte_count, 0).is_ok())
+                    }))
+                };
+                if has_room(row.start_time_ms.saturating_sub(MAX_FEED_DELAY_MS))? {
+                    return Err(DisputeRejection::WithinLimits.into());
+                }
+                if self.summary.rules >= RulesVersion::V3 && has_room(row.start_time_ms)? {
+                    POSSIBLE_CANCELLATIONS.put(&mut self.store, &case, &());
+                    return Err(DisputeRejection::OutdatedLimits.into());
+                }
+                return Ok(self.dismiss_dispute(&case, row, DismissalReason::Invalid, Credits::ZERO)?);
             }
-            Finding::PossiblyRevoked => {
-                POSSIBLE_REVOCATIONS.put(&mut self.store, &case, &());
-                return Err(DisputeRejection::UndatedPolicy.into());
-            }
-            Finding::Revoked | Finding::Usage { .. } | Finding::EntryUsage { .. } => {
+            Finding::Revoked | Finding::Usage { .. } => {
                 return Ok(self.dismiss_dispute(&case, row, DismissalReason::Invalid, Credits::ZERO)?);
             }
         };
@@ -183,7 +188,7 @@ impl<S: Store> Ledger<S> {
         {
             return self.dismiss_dispute(case, row, DismissalReason::Invalid, DISPUTE_DEPOSIT - DISPUTE_FEE);
         }
-        if self.is_awaiting_response(&row) {
+        if self.notify_later_primaries(case, &row)? || self.is_awaiting_response(&row) {
             row.postponement_count += 1;
             DISPUTES.put(&mut self.store, case, &row);
             self.schedule_deadline(self.summary.clock.uptime_ms + POSTPONEMENT_MS, Deadline::Dispute(*case));
@@ -194,7 +199,8 @@ impl<S: Store> Ledger<S> {
         let deposit = self.take_deposit(case, DISPUTE_DEPOSIT)?;
         self.release_credits(&row.disputer, deposit)?;
         let (provider, mut exemption) = (row.provider, self.find_exemption(case, &row)?);
-        POSSIBLE_REVOCATIONS.delete(&mut self.store, case);
+        let audience = self.get_audience(case, &row)?;
+        self.delete_open_dispute_rows(case);
         let (mut amount, mut sanction) = (Credits::ZERO, Sanction::None);
         // One crash lets receipts lapse in the buckets of many operators. It counts as downtime instead.
         let counts_toward_avoidance = exemption.is_none()
@@ -223,7 +229,7 @@ impl<S: Store> Ledger<S> {
             amount,
             reward: self.view().get_payer(&row.value.bucket)?.map(|payer| (payer, amount)),
             sanction,
-            audience: self.get_audience(&row)?,
+            audience,
             context: Some(FaultContext { bucket: row.value.bucket, primaries: row.primaries, counts_toward_avoidance }),
         })?;
         Ok(())
@@ -241,11 +247,35 @@ impl<S: Store> Ledger<S> {
         Ok(is_dismissed)
     }
 
+    fn delete_open_dispute_rows(&mut self, case: &Digest) {
+        POSSIBLE_CANCELLATIONS.delete(&mut self.store, case);
+        LATER_PRIMARIES.delete(&mut self.store, case);
+    }
+
+    /// Sends `case`, at most once, to the primaries that have joined since its opening. Returns true if it did.
+    fn notify_later_primaries(&mut self, case: &Digest, row: &DisputeRow) -> Result<bool, StoreError> {
+        if self.summary.rules < RulesVersion::V3 || LATER_PRIMARIES.get(&self.store, case)?.is_some() {
+            return Ok(false);
+        }
+        let (view, audience) = (self.view(), self.get_audience(case, row)?);
+        let found = view.find_active_epoch(&row.value.bucket)?.zip(view.find_case(case)?);
+        let Some(((active, _), record_index)) = found else { return Ok(false) };
+        let joined = Vec::from_iter(active.primaries.0.into_iter().filter(|primary| !audience.contains(primary)));
+        for &primary in &joined {
+            self.append_record(get_record(&self.store, record_index)?.record, Audience::Provider(primary));
+            LATER_PRIMARIES.put(&mut self.store, case, &active.primaries);
+        }
+        Ok(!joined.is_empty())
+    }
+
     /// Includes the primaries of the receipt's epoch, which keep their anchor proofs after their release.
-    fn get_audience(&self, row: &DisputeRow) -> Result<Audience, StoreError> {
+    fn get_audience(&self, case: &Digest, row: &DisputeRow) -> Result<Audience, StoreError> {
         Ok(match self.view().find_epoch(&row.value.bucket, row.value.epoch)? {
             Some((record, _)) if self.summary.rules >= RulesVersion::V2 => {
-                Audience::Handover([record.primaries, row.primaries])
+                match LATER_PRIMARIES.get(&self.store, case)? {
+                    Some(later) => Audience::Epochs([record.primaries, row.primaries, later]),
+                    None => Audience::Handover([record.primaries, row.primaries]),
+                }
             }
             _ => Audience::Primaries(row.primaries),
         })
@@ -289,9 +319,9 @@ impl<S: Store> Ledger<S> {
     ) -> Result<(), StoreError> {
         row.is_closed = true;
         DISPUTES.put(&mut self.store, case, &row);
-        POSSIBLE_REVOCATIONS.delete(&mut self.store, case);
         let record = Record::Dispute(DisputeRecord::Dismissed { case: *case, reason });
-        self.append_case_record(case, record, self.get_audience(&row)?);
+        self.append_case_record(case, record, self.get_audience(case, &row)?);
+        self.delete_open_dispute_rows(case);
         let deposit = self.take_deposit(case, DISPUTE_DEPOSIT)?;
         self.distribute_held_credits(deposit, Some((row.disputer, refund)))
     }
@@ -313,15 +343,41 @@ impl<S: Store> Ledger<S> {
         Ok(self.view().find_active_epoch(&row.value.bucket)?.is_some_and(|(record, _)| record.epoch != row.value.epoch))
     }
 
-    /// Returns true if a primary may have had a proof of a timely save or of a revocation, and no longer has it.
+    /// Returns true if a primary may have had a proof of a timely save or of a cancellation, and no longer has it.
     fn may_lack_proof(&self, case: &Digest, row: &DisputeRow) -> Result<bool, StoreError> {
-        if POSSIBLE_REVOCATIONS.get(&self.store, case)?.is_some() && self.has_migrated(row)? {
+        if POSSIBLE_CANCELLATIONS.get(&self.store, case)?.is_some()
+            || self.may_migration_hide_cancellation(case, row)?
+        {
             return Ok(true);
         }
         let has_lost_disk = row.primaries.0.iter().any(|primary| self.has_lost_disk_since(primary, row.start_time_ms));
         let is_deleted = self.view().get_agreement(&row.value.bucket)?.is_some_and(|agreement| agreement.is_closed);
         let may_be_saved = row.is_saved_late || row.testimonies == [None; 3];
         Ok(may_be_saved && (has_lost_disk || is_deleted || self.has_migrated(row)?))
+    }
+
+    /// Returns true if a policy or the quota can have cancelled the entry, and one faulty primary may be the only one
+    /// that has the checkpoints of the receipt's epoch. A primary that joins copies none of them.
+    fn may_migration_hide_cancellation(&self, case: &Digest, row: &DisputeRow) -> Result<bool, StoreError> {
+        let (view, RoundValue { bucket, epoch, .. }) = (self.view(), row.value);
+        if self.summary.rules >= RulesVersion::V3
+            && let Some((active, record_index)) = view.find_active_epoch(&bucket)?.filter(|item| item.0.epoch != epoch)
+            && let Record::Migration(MigrationRecord::Activated { seal, .. }) =
+                get_record(&self.store, record_index + 1)?.record
+            && let Some(((former, _), entry)) = view.find_epoch(&bucket, epoch)?.zip(self.find_disputed_entry(case)?)
+        {
+            let continuing_count =
+                active.primaries.0.iter().filter(|primary| former.primaries.0.contains(primary)).count();
+            let max_live_bytes = seal.checkpoint.byte_count.saturating_add(entry.blob_length.into());
+            let is_cancellable = entry.writer != active.owner
+                || entry.kind != EntryKind::Blob
+                // The policy of a replaced bucket also excludes its owner.
+                || view.get_replacement_state(&bucket)?.generation > 0
+                || view.get_agreement(&bucket)?.is_some_and(|agreement| agreement.successor_index.is_some())
+                || self.find_limits(row)?.is_some_and(|limits| max_live_bytes > limits.quota_bytes);
+            return Ok(is_cancellable && (continuing_count < 2 || seal.checkpoint.epoch != epoch));
+        }
+        Ok(false)
     }
 
     /// Returns the ledger time from which an outage can explain the lapse. The provider chooses a receipt's time, so
@@ -357,12 +413,13 @@ impl<S: Store> Ledger<S> {
         self.find_limits_at(&row.value.bucket, row.start_time_ms.saturating_sub(MAX_FEED_DELAY_MS), |_| true)
     }
 
-    /// Like [`Self::find_limits`], for a checkpoint that has these totals with the disputed entry. It skips limits that
+    /// Returns the limits at `time_ms`, for a checkpoint that has these totals with the disputed entry. It skips limits that
     /// the checkpoint exceeds by itself, because those had been raised before it.
     fn find_limits_of_checkpoint(
         &self,
         case: &Digest,
         row: &DisputeRow,
+        time_ms: u64,
         (size, live_byte_count, byte_count): (u64, u64, u64),
     ) -> Result<Option<Limits>, StoreError> {
         let Some(entry) = self.find_disputed_entry(case)?.filter(|_| self.summary.rules >= RulesVersion::V3) else {
@@ -370,7 +427,7 @@ impl<S: Store> Ledger<S> {
         };
         let [live_bytes, written_bytes] =
             [live_byte_count, byte_count].map(|count| count.saturating_sub(entry.blob_length.into()));
-        self.find_limits_at(&row.value.bucket, row.start_time_ms.saturating_sub(MAX_FEED_DELAY_MS), |limits| {
+        self.find_limits_at(&row.value.bucket, time_ms, |limits| {
             limits.check_append(live_bytes, written_bytes, 0).is_ok()
                 && limits.check_entry_count(entry.kind, size.saturating_sub(1), written_bytes).is_ok()
         })

@@ -1,5 +1,7 @@
 //! What each bucket has paid for: its creation, later purchases, and the move of its payments in a migration.
 
+mod retention;
+
 use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -364,17 +366,6 @@ impl<S: Store> View<'_, S> {
     /// Gives `row` the current key of its payer.
     fn resolve_payer(&self, row: AgreementRow) -> Result<AgreementRow, StoreError> {
         Ok(AgreementRow { payer: self.get_current_key(&row.payer)?, ..row })
-    }
-
-    /// Returns true if `bucket` is open, and its primaries need no longer keep it. Nobody can pay during an outage of
-    /// the ledger, so each one since the end of the term extends the grace period.
-    pub(in crate::state) fn is_expired(&self, bucket: &BucketId) -> Result<bool, StoreError> {
-        let Some(mut row) = AGREEMENTS.get(self.store, bucket)?.filter(|row| !row.is_closed) else { return Ok(false) };
-        row.end_period = row.end_period.max(RETENTION_PERIODS.get(self.store, bucket)?.unwrap_or(0));
-        let (config, time_ms) = (&self.summary.market.config, self.summary.clock.time_ms);
-        let Some(overdue_ms) = time_ms.checked_sub(row.get_kept_until_ms(config)) else { return Ok(false) };
-        Ok(self.summary.rules < RulesVersion::V2
-            || overdue_ms >= self.count_downtime_ms(row.get_limits(config).paid_until_ms..time_ms)?)
     }
 
     /// Returns the first `max_count` buckets from `first_bucket` on. Each that is not closed has its [`PaidTerm`].

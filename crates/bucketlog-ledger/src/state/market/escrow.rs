@@ -160,7 +160,11 @@ impl<S: Store> Ledger<S> {
         for ((bucket, manager), refund) in batch.prepayment_refunds {
             self.reduce_prepayment(&bucket, manager, refund)?;
         }
+        let has_long_outage = self.view().count_long_downtime_ms(0..u64::MAX)? > 0;
         for (bucket, primaries, row) in batch.agreements {
+            if has_long_outage {
+                self.update_postponement(&bucket)?;
+            }
             AGREEMENTS.put(&mut self.store, &bucket, &row);
             self.save_reservation(&bucket, &row.reservation)?;
             if let Some(shares) = batch.shares.get(&bucket) {

@@ -106,6 +106,12 @@ impl<S: Store> Ledger<S> {
         .map(drop)
     }
 
+    /// Returns true if a manager requested the open migration with a key whose successor has since taken over.
+    pub(super) fn is_requester_retired(&self, migration: &Migration) -> Result<bool, StoreError> {
+        let Some(Cause::Manager(key)) = migration.row.open.map(|open| open.cause) else { return Ok(false) };
+        Ok(self.summary.rules >= RulesVersion::V3 && self.view().get_current_key(&key)? != key)
+    }
+
     /// `cause` is that of the sender's own migrations. The owner may also cancel its manager's.
     fn cancel_migration(
         &mut self,

@@ -21,11 +21,11 @@ impl<S: Store> Ledger<S> {
                 MigrationStep::Activate { seal, first_checkpoint }
                     if ledger.is_activation(migration, seal, first_checkpoint) =>
                 {
-                    if let Some(provider) =
-                        ledger.view().find_full_provider(&step.bucket(), &migration.list_joining())?
-                    {
+                    let full_provider = ledger.view().find_full_provider(&step.bucket(), &migration.list_joining())?;
+                    let cancellation = ledger.is_requester_retired(migration)?.then_some(AbortReason::Cancelled);
+                    if let Some(reason) = cancellation.or(full_provider.map(AbortReason::DestinationFull)) {
                         migration.row.is_sealed = true;
-                        ledger.abort_migration(migration, AbortReason::DestinationFull(provider));
+                        ledger.abort_migration(migration, reason);
                     } else {
                         ledger.activate_epoch(migration, seal, first_checkpoint)?;
                     }

@@ -61,7 +61,10 @@ impl<S: Store> Ledger<S> {
     pub(in crate::state) fn check_migration(&mut self, bucket: &BucketId, epoch: u32) -> Result<(), StoreError> {
         self.update_migration(bucket, |ledger, migration| match migration.row.open {
             Some(open) if migration.is_open(epoch) => {
-                ledger.check_destinations(migration, open);
+                match ledger.is_requester_retired(migration)? {
+                    true => ledger.abort_migration(migration, AbortReason::Cancelled),
+                    false => ledger.check_destinations(migration, open),
+                }
                 Ok(())
             }
             _ if migration.active.epoch == epoch => ledger.check_copies(migration),

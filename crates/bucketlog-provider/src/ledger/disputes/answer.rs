@@ -14,12 +14,10 @@ use crate::reader::find_round_start;
 const MAX_SEARCHED_ROUNDS: usize = 256;
 /// The same if the current policy excludes the entry. A leader that was cut off may have missed any number of rounds.
 const MAX_ROUNDS_UNTIL_REVOCATION: usize = 1 << 16;
-/// The most entries at the end of a copied log that are searched for its policy.
-const MAX_ENTRIES_AFTER_POLICY: u64 = 1 << 16;
 /// Each of a receipt's first rounds is offered, because later ones may follow a purchase of higher limits.
 const OFFERED_ROUND_COUNT: usize = 8;
 
-pub(super) const MAX_ANSWERS_PER_DISPUTE: usize = OFFERED_ROUND_COUNT + 3;
+pub(super) const MAX_ANSWERS_PER_DISPUTE: usize = OFFERED_ROUND_COUNT + 2;
 
 /// Returns what the log offers in defense of `promise`, which may be nothing. Blocks.
 pub(super) fn build_answers(store: &Store, promise: &Promise) -> Result<Vec<DisputeAnswer>, StorageError> {
@@ -81,28 +79,5 @@ fn prove_invalid(
         checkpoints.iter().take(OFFERED_ROUND_COUNT).chain(fullest).chain(checkpoints.last()).collect();
     candidates.sort_by_key(|signed| signed.checkpoint.size);
     candidates.dedup();
-    let has_migrated = info.record.epoch > promise.proposal.epoch;
-    let revocation = if has_migrated && !may_append { prove_latest_policy(store, bucket)? } else { None };
-    Ok(candidates.into_iter().map(|signed| (signed.clone(), Defense::OverLimit)).chain(revocation).collect())
-}
-
-/// A primary that has copied the log has no checkpoint that ends with this entry.
-fn prove_latest_policy(store: &Store, bucket: &BucketId) -> Result<Option<(SignedCheckpoint, Defense)>, StorageError> {
-    let Some(signed) = store.get_checkpoint(bucket)? else { return Ok(None) };
-    let size = signed.checkpoint.size;
-    let first_sequence = size.saturating_sub(MAX_ENTRIES_AFTER_POLICY);
-    let live_flags = store.list_live_blobs(bucket, first_sequence..size)?;
-    let deletions = store.list_deleting_sequences(bucket, first_sequence..size)?;
-    for (index, (is_live_blob, deleted_by)) in live_flags.into_iter().zip(deletions).enumerate().rev() {
-        let sequence = first_sequence + index as u64;
-        if !is_live_blob
-            && deleted_by.is_none()
-            && let policy = store.read_entries(bucket, sequence..sequence + 1, 0)?.swap_remove(0).entry
-            && policy.header.kind == EntryKind::Policy
-        {
-            let (_, proof) = prove_entry(store, bucket, sequence, size)?;
-            return Ok(Some((signed, Defense::Revoked { policy, proof })));
-        }
-    }
-    Ok(None)
+    Ok(candidates.into_iter().map(|signed| (signed.clone(), Defense::OverLimit)).collect())
 }
