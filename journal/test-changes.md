@@ -258,3 +258,7 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | Reservations in `conservation.rs` | An open migration reserves nothing. Two checks replace `check_joining_reservations`: only primaries reserve, and no activation oversells. | Not yet |
 | The simulator's `--slow-links` | Starts its progress checks once the queued messages have left. | Not yet |
 | File simulation, seeds 37700 and 69109 | At a rollback, the oracle also lists files that a killed pass has displaced. | Not yet. Changed after a failure. |
+| Market `check_totals`, with `ReservationModel` | Exact for every bucket. The test derives each reservation from the documented rule, and `list_reserving_providers` is removed. | Not yet |
+| `interrupted_audit_resumes_*`, again | Checks `passed` and the exit code, and accepts an inconclusive result only if the ledger lists a recovery period. | Not yet |
+| `audit_of_a_killed_primary_*`, again | Checks the running primaries' sample counts and exact reason. | Not yet |
+| Market harness `advance_days`, again | Also removes its jump from the new table of long outages. | Not yet |
