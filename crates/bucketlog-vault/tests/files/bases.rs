@@ -408,3 +408,20 @@ async fn restored_version_that_was_current_is_no_edit() {
     device.vault.write_file(&path, "third", Some(second)).await.unwrap();
     assert_eq!(device.sync_path("notes").await.uploaded, []);
 }
+
+#[tokio::test]
+async fn restored_version_that_was_current_becomes_the_base() {
+    let bucket = TestBucket::new();
+    let (laptop, desktop) = (bucket.open_device().await, bucket.open_device().await);
+    desktop.run_script("mkdir notes; echo 1 | tee notes/{deleted,edited,secret}");
+    desktop.sync_path("notes").await;
+    laptop.sync_path("notes").await;
+    desktop.run_script("for name in deleted edited secret; do echo $name > notes/$name; done");
+    let version = desktop.put_path("notes").await.version;
+    laptop.vault.get_tree(&parse_path("notes"), &laptop.get_path("notes"), version).await.unwrap();
+    desktop.vault.delete_tree(&parse_path("notes/secret")).await.unwrap();
+    desktop.vault.write_file(&parse_path("notes/secret"), "redacted", None).await.unwrap();
+    laptop.run_script("rm notes/deleted; echo 3 > notes/edited");
+    laptop.sync_path("notes").await;
+    assert_eq!(laptop.read_remote_files().await, ["notes/edited=3", "notes/secret=redacted"]);
+}

@@ -15,6 +15,7 @@ mod queue;
 mod snapshots;
 mod sources;
 mod support;
+mod switches;
 mod sync;
 mod transfer;
 mod turns;

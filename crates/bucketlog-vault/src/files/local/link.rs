@@ -25,9 +25,10 @@ pub(super) fn create_link_marker(source: &Path) {
 pub(super) fn was_linked(source: &Path) -> bool {
     let marker = get_marker_path(source).and_then(|path| path.symlink_metadata().ok());
     let (Ok(file), Some(marker)) = (source.symlink_metadata(), marker) else { return false };
-    let has_status_change = |item: &Metadata| get_change_time(item) != (item.mtime(), item.mtime_nsec());
-    let was_unlinked = has_status_change(&file) && get_change_time(&file) > get_change_time(&marker);
-    !has_status_change(&marker) && (file.nlink() > marker.nlink() || was_unlinked)
+    let (marker_time, get_modified) = (get_change_time(&marker), |item: &Metadata| (item.mtime(), item.mtime_nsec()));
+    // A `touch` of both leaves the marker's two times equal, and gives the file a modification time that is no earlier.
+    let was_unlinked = get_modified(&file) < marker_time && marker_time < get_change_time(&file);
+    get_modified(&marker) == marker_time && (file.nlink() > marker.nlink() || was_unlinked)
 }
 
 /// Returns `None` if `source` is absent or a directory.

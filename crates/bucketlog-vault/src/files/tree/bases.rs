@@ -9,7 +9,7 @@ use super::synced::{Base, Intent, SyncedTree, Update};
 use crate::files::catalog::{Catalog, VersionSummary};
 use crate::files::commit::Change;
 use crate::files::local::{LocalItem, LocalTree, is_same_time};
-use crate::files::{NodeSummary, VaultPath};
+use crate::files::{NodeSummary, Timestamp, VaultPath};
 
 /// Ends the intents whose effect the remote or local tree shows. A removal that is not in the log keeps its
 /// intent, because a request that timed out may still be saved. So does an upload, until its commit is cancelled.
@@ -65,6 +65,10 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
                 );
                 None
             }
+            Intent::DownloadFromOtherLog(base) => item
+                .filter(|item| has_content(item, base) && has_time(item, base.local_modified))
+                .and_then(|item| convert_base(remote, path, item, base, state.base.as_ref()))
+                .or(state.base.clone()),
             Intent::SetLocalMode(base) if item.is_some_and(|item| item.node.mode == base.local_mode) => {
                 Some(base.clone())
             }
@@ -76,6 +80,25 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
     updates.into_iter().for_each(|update| synced.add_update(update));
     modes.into_iter().for_each(|(path, mode)| synced.set_intent(&path, Some(Intent::RestoreRemoteMode(mode))));
     uploads
+}
+
+/// Returns the base in this log of an unchanged `item` that was downloaded from another log, in which it has `base`.
+/// Returns `None` if the item is a change of `own_base` that conflicts with nothing.
+fn convert_base(
+    remote: &Catalog,
+    path: &VaultPath,
+    item: &LocalItem,
+    base: &Base,
+    own_base: Option<&Base>,
+) -> Option<Base> {
+    let is_equal = |summary: &VersionSummary| {
+        summary.number >= base.content_version
+            && summary.node.is_some_and(|node| node.content_id == base.content_id && has_time(item, node.modified))
+    };
+    let version = remote.list_summaries(path).into_iter().rfind(is_equal).map(|summary| summary.number);
+    // `remove_unknown_bases` decides which side gets the name.
+    let unknown_version = own_base.is_none_or(|base| find_remote_edit(remote, path, base).is_some()).then_some(0);
+    Some(Base { version: version.or(unknown_version)?, ..base.clone() })
 }
 
 /// Returns the mode of the version that an edit of `previous` has replaced, if it differs from `uploaded_mode` although
@@ -237,4 +260,9 @@ pub(super) fn find_copy_removal(remote: &Catalog, path: &VaultPath, base: &Base)
 
 pub(super) fn has_content(item: &LocalItem, base: &Base) -> bool {
     item.node.content.compute_id() == base.content_id
+}
+
+/// Any time matches that of a directory, which changes with its entries.
+pub(super) fn has_time(item: &LocalItem, modified: Timestamp) -> bool {
+    item.node.is_directory() || is_same_time(modified, item.node.modified)
 }

@@ -2,9 +2,10 @@
 
 use std::path::Path;
 
+use super::bases::find_content_version;
 use super::pass::{Pass, Trees};
 use super::plan::plan_restore;
-use super::synced::Intent;
+use super::synced::{Base, Intent};
 use super::{Command, MAX_PASS_COUNT, Transfer};
 use crate::files::error::{FileError, IoContext, Result};
 use crate::files::local::{LocalCopy, PathMapping, Selection};
@@ -116,13 +117,22 @@ fn map_file(remote: &VaultPath, local: &Path) -> Result<PathMapping> {
 }
 
 impl Trees {
-    /// A file that `get --version` has only brought up to date is no edit.
+    /// A file that `get --version` has only brought up to date is no edit. A directory without bases gets none, so that
+    /// its first `sync` still takes it for a copy.
     fn unmark_current_versions(&mut self, shared: &Shared) {
         let (remote, synced) = (&shared.state.read().catalog, &mut self.state.tree);
-        for path in &self.report.downloaded {
-            let Some((_, node)) = remote.get_current(path) else { continue };
-            if synced.get_intent(path) == Some(&Intent::RestoredVersion(node.content.compute_id())) {
-                synced.set_intent(path, None);
+        for (path, item) in &self.local.items {
+            let Some((current, node)) = remote.get_current(path) else { continue };
+            if node.content != item.node.content
+                || synced.get_intent(path) != Some(&Intent::RestoredVersion(node.content.compute_id()))
+            {
+                continue;
+            }
+            synced.set_intent(path, None);
+            if synced.get_first_unsynced_version(path) > 0 {
+                let content_version = find_content_version(remote, synced, path, current.number);
+                let base = Base::for_copy(current.number, node.to_summary(), item);
+                synced.set_base(path, Some(Base { content_version, is_downloaded: true, ..base }));
             }
         }
     }

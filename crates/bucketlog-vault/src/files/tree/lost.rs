@@ -3,11 +3,11 @@
 
 use std::collections::BTreeSet;
 
-use super::bases::{find_content_version, has_content};
+use super::bases::{find_content_version, has_content, has_time};
 use super::synced::{Base, Intent, SyncedTree, Update};
 use crate::files::VaultPath;
 use crate::files::catalog::Catalog;
-use crate::files::local::{LocalTree, is_same_time};
+use crate::files::local::LocalTree;
 
 impl SyncedTree {
     /// Applies to `root` and all paths below it.
@@ -71,9 +71,7 @@ pub(super) fn recover_lost_bases(remote: &Catalog, local: &LocalTree, synced: &m
         let synced_version = versions.clone().map(|(number, _)| number).find(|number| *number < first_unsynced_version);
         let removal_version = summaries.iter().rfind(|summary| summary.node.is_none()).map(|summary| summary.number);
         let mut equal_versions = versions.filter(|(_, node)| node.content_id == item.node.content.compute_id());
-        let exact_version = equal_versions
-            .clone()
-            .find(|(_, node)| item.node.is_directory() || is_same_time(node.modified, item.node.modified));
+        let exact_version = equal_versions.clone().find(|(_, node)| has_time(item, node.modified));
         if let Some((version, node)) = exact_version
             .or_else(|| equal_versions.find(|(number, _)| (synced_version..removal_version).contains(&Some(*number))))
             && synced.get_base(path).is_none_or(|stored| stored.version < version && !has_content(item, stored))

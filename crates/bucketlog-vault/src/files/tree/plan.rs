@@ -325,7 +325,8 @@ impl Planner<'_> {
             let change = Change::SetAttributes { path: path.clone(), base: version, mode, modified };
             return self.plan.remote_changes.push(change);
         }
-        let mut new_base = Base::new(version, summary, item);
+        let is_downloaded = base.is_some_and(|base| base.is_downloaded);
+        let mut new_base = Base { is_downloaded, ..Base::new(version, summary, item) };
         match base {
             Some(base) if !is_put => new_base.local_modified = base.local_modified,
             Some(base) if is_remote_mode_changed => new_base.remote_mode = base.remote_mode,

@@ -499,8 +499,11 @@ fn read_staged_item(Download { plan, file, .. }: &Download) -> io::Result<(Local
     plan.local_mode.map_or(Ok(()), |mode| set_mode(&file.path, false, mode))?;
     // A directory loses its temporary permissions later.
     local.node.mode &= if item.node.is_directory() { item.node.mode | !OWNER_ACCESS } else { MODE_MASK };
-    let base =
-        Base { content_version: plan.content_version, ..Base::new(item.version, item.node.to_summary(), &local) };
+    let base = Base {
+        content_version: plan.content_version,
+        is_downloaded: true,
+        ..Base::new(item.version, item.node.to_summary(), &local)
+    };
     Ok((local, base))
 }
 

@@ -1,7 +1,8 @@
 //! The files of the synced trees. Each has a lock file, which also holds its [`Origin`].
 //!
 //! Version numbers have a meaning only in one log, so a state has one file per log. The first use with another log, as
-//! after an import, starts from a copy of the file that was used last with a bucket of the same owner.
+//! after an import, starts from a copy of the file that was used last with a bucket of the same owner. A later use
+//! takes only the downloads from that file.
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
@@ -292,9 +293,15 @@ fn read_last_used_extension(path: &Path, extension: &str) -> io::Result<String> 
 /// Makes `path`, which has `extension`, the last used file. If it is missing, it becomes a copy of the previous one.
 fn select_file(path: &Path, extension: &str) -> io::Result<()> {
     if let Some(previous_path) = find_file(path, extension)?.filter(|found| found != path) {
-        replace_file(path, &encode_frame(&load_tree(&previous_path)?.0.to_updates()), PRIVATE_MODE)?;
+        replace_tree(path, &load_tree(&previous_path)?.0)?;
     }
-    if read_last_used_extension(path, extension)? != extension {
+    let last_used_path = path.with_extension(read_last_used_extension(path, extension)?);
+    if last_used_path != path {
+        if is_state_file(&last_used_path)? {
+            let mut tree = load_tree(path)?.0;
+            tree.copy_downloads(&load_tree(&last_used_path)?.0);
+            replace_tree(path, &tree)?;
+        }
         replace_file(&get_last_used_path(path, extension), &encode_frame(&extension), PRIVATE_MODE)?;
         let old_path = path.with_extension(VERSION_2_EXTENSION);
         if old_path.is_file() {
@@ -317,11 +324,15 @@ fn load_tree(path: &Path) -> io::Result<(SyncedTree, usize)> {
     Ok((tree, update_count))
 }
 
+fn replace_tree(path: &Path, tree: &SyncedTree) -> io::Result<()> {
+    replace_file(path, &encode_frame(&tree.to_updates()), PRIVATE_MODE)
+}
+
 fn load_and_compact(path: &Path) -> io::Result<SyncedTree> {
     let (tree, update_count) = load_tree(path)?;
     if update_count > 3 * tree.count_entries() + COMPACTION_SLACK {
         check_fault()?;
-        replace_file(path, &encode_frame(&tree.to_updates()), PRIVATE_MODE)?;
+        replace_tree(path, &tree)?;
     }
     Ok(tree)
 }

@@ -26,12 +26,15 @@ pub(super) struct Base {
     pub local_modified: Timestamp,
     /// True if the local item equals this old version in a directory that may never have synchronized it.
     pub is_inferred: bool,
+    /// True if a pass has written the contents, and not the user.
+    pub is_downloaded: bool,
     /// The local item's inode number and change time.
     pub local_identity: Option<(u64, Timestamp)>,
 }
 
-/// The byte of `is_inferred` also has this flag, so that a base of version 2 decodes unchanged.
+/// The byte of `is_inferred` also has these flags, so that a base of version 2 decodes unchanged.
 const HAS_LOCAL_IDENTITY: u8 = 2;
+const IS_DOWNLOADED: u8 = 4;
 
 impl BorshSerialize for Base {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -43,9 +46,12 @@ impl BorshSerialize for Base {
             local_mode,
             local_modified,
             is_inferred,
+            is_downloaded,
             local_identity,
         } = self;
-        let flags = u8::from(*is_inferred) | local_identity.map_or(0, |_| HAS_LOCAL_IDENTITY);
+        let flags = u8::from(*is_inferred)
+            | local_identity.map_or(0, |_| HAS_LOCAL_IDENTITY)
+            | if *is_downloaded { IS_DOWNLOADED } else { 0 };
         (version, content_version, content_id, remote_mode, local_mode, local_modified, flags).serialize(writer)?;
         local_identity.map_or(Ok(()), |identity| identity.serialize(writer))
     }
@@ -67,6 +73,7 @@ impl BorshDeserialize for Base {
             local_mode,
             local_modified,
             is_inferred,
+            is_downloaded: flags & IS_DOWNLOADED != 0,
             local_identity,
         })
     }
@@ -95,6 +102,7 @@ impl Base {
             local_mode,
             local_modified: modified,
             is_inferred: false,
+            is_downloaded: false,
             local_identity: None,
         }
     }
@@ -134,6 +142,8 @@ pub(super) enum Intent {
     ConfirmRemoval,
     /// `get --version` has written these contents, so a later `get` replaces them without a conflict copy.
     RestoredVersion(ContentId),
+    /// A pass with another log has downloaded this version of that log.
+    DownloadFromOtherLog(Base),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -313,7 +323,14 @@ impl SyncedTree {
         if *path == self.compared_root || self.compared_root.get_descendant_range().contains(path) {
             self.raise_first_unsynced_version(base.as_ref().map_or(0, |base| base.version.saturating_add(1)));
         }
-        self.change_state(path, |state| (state.base, state.intent) = (base, None));
+        self.change_state(path, |state| {
+            let downloaded_id = state.base.as_ref().filter(|base| base.is_downloaded).map(|base| base.content_id);
+            let keep_flag = |base: Base| Base {
+                is_downloaded: base.is_downloaded || downloaded_id == Some(base.content_id),
+                ..base
+            };
+            (state.base, state.intent) = (base.map(keep_flag), None);
+        });
     }
 
     /// [`Self::set_base`] and [`Self::set_cache`] with one lookup.
@@ -385,6 +402,17 @@ impl SyncedTree {
         }
         self.add_update(Update::FirstUnsyncedVersion(root.clone(), other.get_first_unsynced_version(root)));
         self.copy_marks(other, root);
+    }
+
+    /// Notes what the directory has downloaded while `other`, the tree of another log, was in use.
+    pub fn copy_downloads(&mut self, other: &Self) {
+        for (path, base) in other.walk_bases(&VaultPath::default()).filter(|(_, base)| base.is_downloaded) {
+            if self.get_base(path).is_none_or(|own| own.content_id != base.content_id)
+                && matches!(self.get_intent(path), None | Some(Intent::DownloadFromOtherLog(_)))
+            {
+                self.set_intent(path, Some(Intent::DownloadFromOtherLog(base.clone())));
+            }
+        }
     }
 
     pub fn add_update(&mut self, update: Update) {

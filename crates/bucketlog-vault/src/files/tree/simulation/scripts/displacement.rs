@@ -250,6 +250,20 @@ fn recursive_change_after_a_kill_removes_no_staged_file() {
     }
 }
 
+/// The kernel can read its clock twice for one `touch`.
+#[test]
+fn touch_that_sets_a_later_change_time_removes_no_staged_file() {
+    let script = "find . -type f | sort -r | xargs -rn1 touch; sleep 0.02; \
+        find . -type f ! -name '*.link-*' | xargs -r touch -a";
+    kill_linking_pass(|devices| {
+        assert!(
+            Command::new("sh").args(["-c", script]).current_dir(devices.get_path(1, "")).status().unwrap().success()
+        );
+        devices.run_passes(&[1, 0]);
+        assert_eq!([0, 1].map(|device| devices.list_texts(device, "")), [["new"]; 2]);
+    });
+}
+
 /// Returns devices of which device 1 was killed after it had displaced `directory/note`, and before it replaced it.
 fn kill_between_renames(prepare: impl Fn(&Devices)) -> Devices {
     let kill_pass = |step_count| {

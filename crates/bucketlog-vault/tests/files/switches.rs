@@ -1,0 +1,49 @@
+//! A directory that returns to an earlier bucket does not take its downloads from another one for edits.
+
+use crate::support::{Device, TestBucket, parse_path};
+
+async fn create_devices(bucket: &TestBucket) -> (Device, Device) {
+    let (laptop, desktop) = (bucket.open_device().await, bucket.open_device().await);
+    laptop.write_at("notes/plan", "first", 1000);
+    laptop.sync_path("notes").await;
+    desktop.sync_path("notes").await;
+    (laptop, desktop)
+}
+
+async fn sync_with(bucket: &TestBucket, device: Device) -> Device {
+    let device = bucket.reopen_device(device).await;
+    device.sync_path("notes").await;
+    device.sync_path("notes").await;
+    device
+}
+
+#[tokio::test]
+async fn download_from_an_undone_import_takes_the_name_only_without_a_later_edit() {
+    for has_later_edit in [false, true] {
+        let bucket = TestBucket::new();
+        let (laptop, desktop) = create_devices(&bucket).await;
+        let import = bucket.copy_bucket();
+        laptop.write_at("notes/plan", "second", 2000);
+        let (laptop, desktop) = (sync_with(&import, laptop).await, sync_with(&import, desktop).await);
+        let mut expected = vec!["notes/plan=second"];
+        if has_later_edit {
+            laptop.write_at("notes/plan", "third", 3000);
+            sync_with(&bucket, laptop).await;
+            expected = vec!["notes/plan=third", "notes/plan (conflict local)=second"];
+        }
+        assert_eq!(sync_with(&bucket, desktop).await.read_remote_files().await, expected);
+    }
+}
+
+#[tokio::test]
+async fn download_from_an_undone_rollback_does_not_undo_rm() {
+    let bucket = TestBucket::new();
+    let (laptop, desktop) = create_devices(&bucket).await;
+    laptop.write_local("notes/tax/secret", "secret");
+    laptop.sync_path("notes").await;
+    let import = bucket.copy_bucket();
+    laptop.vault.delete_tree(&parse_path("notes/tax")).await.unwrap();
+    let desktop = sync_with(&import, sync_with(&bucket, desktop).await).await;
+    assert!(desktop.get_path("notes/tax/secret").exists());
+    assert_eq!(sync_with(&bucket, desktop).await.list_remote().await, ["notes", "notes/plan"]);
+}
