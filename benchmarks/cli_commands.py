@@ -69,7 +69,8 @@ def measure_bucket(runner: Runner, file_count: int) -> None:
     run("second rm", owner, "rm", "tree/0/2")
     run("gc", owner, "gc")
     key = run(None, guest, "key")["key"]
-    run(None, guest, "join", run("grant", owner, "grant", key)["invitation"])
+    invitation = run("grant", owner, "grant", key)["invitation"]
+    run(None, guest, "join", invitation, "--owner", run(None, owner, "key")["key"])
     assert len(run("ls on a granted device", guest, "ls")["files"]) == len(listing) - 1
     run("revoke", owner, "revoke", key)
 

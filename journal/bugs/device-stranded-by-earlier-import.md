@@ -1,6 +1,6 @@
 # A device on a deleted bucket that d96856e replaced does not follow to the current one
 
-Status: open. Rank 3. Promises: X10, U1. No fault. A remaining trigger of `devices-stranded-by-deleted-old-bucket`.
+Status: fixed. Rank 3. Promises: X10, U1. No fault. A remaining trigger of `devices-stranded-by-deleted-old-bucket`.
 
 **Found by** an independent model-run test of upgrades.
 
@@ -13,10 +13,13 @@ with `bucketlog import`, or start again", although bucket 2 is intact. A device 
 `delete-bucket` does not record the successor of the log that it destroys. `may_be_unrecorded_import` in `successor.rs` then excludes bucket
 2 for its generation, or bucket 0 as no import.
 
-**Fix.** None has been attempted yet.
+**Fix.** A deletion first records the successor that the log names. The current bucket also [stays a candidate](sdk-import-is-forgotten.md)
+after its first step, for buckets that d96856e has deleted.
 
 **Failed attempts.** None.
 
-**Cost.** None.
+**Cost.** A deletion reads the bucket's head, and waits up to 10 s for it. If d96856e both undid an import and deleted its bucket, nothing
+links that to bucket 0, and its devices need `switch`.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-import/device-stranded-by-earlier-import.py).
+**Test.** `deleted_bucket_leads_to_the_current_one_after_successors_are_recorded` failed in both cases without the fix. The script that
+showed it passes.

@@ -18,5 +18,4 @@ itself has the same effect.
 
 **Cost.** None.
 
-**Test.** None in the project yet. The finder's script, which kills an import beside other commands, failed without the fix and passes with
-it.
+**Test.** `append_that_an_abandoned_fence_refuses_is_repeated` failed without the fix, as did the finder's script.

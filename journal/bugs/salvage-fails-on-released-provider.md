@@ -17,6 +17,5 @@ upgrade.
 
 **Cost.** From such nodes, a salvage lacks the unfinished round.
 
-**Test.** `provider_without_read_pending_yields_its_log`, against a mock of the released service. It fails without the fix. The ledger's part has
-no test in the project. The case that showed it was run again against d96856e, and
-passed.
+**Test.** `provider_without_read_pending_yields_its_log` and `ledger_without_the_query_for_posted_checkpoints_permits_a_salvage`, against
+mocks of the released services. Both failed without the fix. The case that showed it was run again against d96856e, and passed.

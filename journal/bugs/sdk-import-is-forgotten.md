@@ -1,6 +1,6 @@
 # After an SDK import, recovery selects the bucket from before the first release's import
 
-Status: open. Rank 2. Promises: P5, X10, U1. No fault. By the diff, a regression of 17a99da; not run on its parent.
+Status: fixed. Rank 2. Promises: P5, X10, U1. No fault. By the diff, a regression of 17a99da; not run on its parent.
 
 **Found by** an independent model-run test of upgrades.
 
@@ -14,11 +14,15 @@ The CLI's import is not affected.
 `resolve_owner_lineage`, which does not see an import of version 1, so 0 -> 1 is not recorded. The import raises the generations of 1 and 2,
 and `may_be_unrecorded_import` then excludes both for good.
 
-**Fix.** None yet. Such a bucket 1 cannot be told from an application's independent bucket, and following the owner's lineage fenced that
-application's bucket 0.
+**Fix.** Before the first step of a bucket that counts as an earlier release's import, the client marks it on the ledger, and a commit
+passes the mark on. Recovery accepts a marked bucket at any generation, so it selects bucket 2, and bucket 0 is not fenced. An SDK import of
+bucket 0's archive had the opposite fault: it replaced bucket 0, and recovery lost bucket 1's writes. It now replaces bucket 1 if that has
+the archive's first common blob.
 
-**Failed attempts.** None.
+**Failed attempts.** Following the owner's lineage in every import [fenced an application's independent bucket
+0](collapsed-bucket-replaces-bucket-0.md).
 
-**Cost.** None.
+**Cost.** One ledger transaction. The first SDK import of a bucket inspects the owner's later buckets.
 
-**Test.** [An expected failure](../../tests/known-bugs/2-import/sdk-import-is-forgotten.py).
+**Test.** `import_keeps_recovery_on_the_lineage_of_the_first_release` failed in both cases without the fix. The script that showed it
+passes.

@@ -19,5 +19,4 @@ commit fails.
 
 **Cost.** None.
 
-**Test.** None in the project yet. The finder's script, which pauses a command between two requests, failed without the fix and passes with
-it.
+**Test.** `superseded_switch_does_not_restore_a_revoked_manager` failed without the fix, as did the finder's script.

@@ -20,8 +20,6 @@ An independent model-run test examined these suspicions from reviews of `d96856e
 | Export: one damaged journal record cuts off a salvage | Reproduced with 8 inverted bytes in the journal of a lone primary with 40 entries: in 5 of 48 trials after SIGKILL (up to 23 entries), and 1 of 23 after SIGTERM. Each such salvage counted them as missing. In the trials after SIGKILL, the start left the segment's bytes unchanged. Not filed, because X1 and X4 allow a reported gap. |
 | Export: `export` replaces a symbolic link | Not reproduced: the link stays, and its target has the new entry. |
 | Import: a writer makes an unfinished import look complete | Fixed with [revoked-key-keeps-unfinished-import](../bugs/revoked-key-keeps-unfinished-import.md) for granted keys, by reading: every policy is copied inactive. For the owner's devices, see [import-in-place-drops-write](../bugs/import-in-place-drops-write.md). |
-| Import: a grant to the inverse of a key | Cause still present by reading (`Policy::to_inactive`, which fences now use too); not run. The owner must have granted the inverted key. |
-| Import: a writer's copy of a deleter's record becomes privileged | Cause still present by reading (`may_be_author` accepts any signer but the owner for an imported entry of a granted key); not run. |
 | Import: `replace_policy` overwrites a concurrent revocation | Fixed with [import-loses-concurrent-revoke](../bugs/import-loses-concurrent-revoke.md), by reading: each policy of a replacement names the version that it has read. |
 | Import: a kill during `switch` leaves two writable buckets | Fixed with [recover-selects-abandoned-import](../bugs/recover-selects-abandoned-import.md), by reading: the source is fenced first, and the target stays fenced until the ledger's commit. |
 | Import: an interruption after the final policy pays again | Fixed by reading: `Copier::can_resume` accepts the fences of earlier attempts. |

@@ -24,12 +24,15 @@ const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const FENCE_TIMEOUT_FACTOR: u32 = 3;
 
 /// The end of a chain of successors.
+#[derive(Default)]
 pub(crate) struct Lineage {
     pub current_index: u32,
     /// The buckets of the chain whose successors the ledger does not name. It has `current_index` if they form a cycle.
     pub unrecorded_indexes: Vec<u32>,
     /// Complete imports that may have replaced `current_index`, whose log does not say so or cannot be read.
     pub candidate_indexes: Vec<u32>,
+    /// The first lost or deleted bucket of the chain whose successor is only inferred.
+    pub unreadable_index: Option<u32>,
 }
 
 impl Lineage {
@@ -197,6 +200,7 @@ impl Client {
         reader: &SigningKey,
     ) -> Result<Lineage, Error> {
         let (mut visited_indexes, mut unrecorded_indexes) = (BTreeSet::new(), Vec::new());
+        let mut unreadable_index = None;
         loop {
             if !visited_indexes.insert(current_index) {
                 // Only a bucket without a successor on the ledger can be replaced.
@@ -224,7 +228,10 @@ impl Client {
                 }
                 successor_index = match candidate_indexes[..] {
                     [] => Some(None),
-                    [index] if agreement.is_closed => Some(Some(index)),
+                    [index] if agreement.is_closed => {
+                        unreadable_index.get_or_insert(current_index);
+                        Some(Some(index))
+                    }
                     _ => read_successor(REPLACEMENT_TIMEOUT).await,
                 };
                 if successor_index.is_none()
@@ -233,9 +240,10 @@ impl Client {
                     let is_used =
                         try_within(REPLACEMENT_TIMEOUT, self.is_import_in_use(owner, index, u64::MAX, reader));
                     successor_index = (is_used.await == Some(true)).then_some(Some(index));
+                    unreadable_index = unreadable_index.or(successor_index.and(Some(current_index)));
                 }
                 if successor_index.is_none() {
-                    return Ok(Lineage { current_index, unrecorded_indexes, candidate_indexes });
+                    return Ok(Lineage { current_index, unrecorded_indexes, candidate_indexes, unreadable_index });
                 }
             }
             let Some(successor_index) = successor_index.flatten().filter(|index| *index != current_index) else {
@@ -243,7 +251,7 @@ impl Client {
             };
             unrecorded_indexes.push(std::mem::replace(&mut current_index, successor_index));
         }
-        Ok(Lineage { current_index, unrecorded_indexes, candidate_indexes: Vec::new() })
+        Ok(Lineage { current_index, unrecorded_indexes, candidate_indexes: Vec::new(), unreadable_index })
     }
 
     /// Returns true if the owner has written to or selected the complete import `index`, or it has at least `min_size` entries.

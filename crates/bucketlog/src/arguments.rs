@@ -183,6 +183,9 @@ pub enum Command {
     Join {
         /// The invitation; `-` is stdin
         invitation: String,
+        /// The expected owner, as that profile's `key` prints it [default: the owner of this profile's bucket]
+        #[arg(long, value_name = "KEY")]
+        owner: Option<PublicKey>,
     },
 }
 

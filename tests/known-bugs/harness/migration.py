@@ -147,11 +147,6 @@ class Cluster:
             raise RuntimeError(f"{arguments} exited {result.returncode}: {result.stderr.decode()}")
         return json.loads(result.stdout)
 
-    def add_guest(self, profile, *options):
-        key = self.get_json(profile, "key")["key"]
-        self.get_json(profile, "join", self.get_json("owner", "grant", key, *options)["invitation"])
-        return key
-
     def send_signal(self, signal_number, *nodes):
         for node in nodes:
             self.processes[self.get_name(node)].send_signal(signal_number)

@@ -7,12 +7,12 @@ use bucketlog_proof::market::{Agreement, Delegation, MONTH_MS, Plan, Purchase, R
 use bucketlog_proof::{BucketId, Credits, EntryKind, Policy, Primaries, PublicKey, SigningKey};
 
 use super::import_check::{
-    Relation, check_unavailable_bucket, compare_bucket, find_write, has_common_origin, refuse_import,
+    Relation, check_unavailable_bucket, compare_bucket, compare_origin, find_write, refuse_import,
 };
 use super::import_copy::{Copier, ImportedLog, find_device_write, has_only_policies, may_begin_import};
 use super::{Archive, CopyProgress};
 use crate::replacement::{FencedSource, Replacer};
-use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
+use crate::successor::{Lineage, REPLACEMENT_TIMEOUT, try_within};
 use crate::{Bucket, Client, Error, ErrorKind, ImportConflict, InputError, UnavailableCause};
 
 /// The number of unused indexes at which an import looks for the archive's bucket.
@@ -330,6 +330,22 @@ impl Client {
             }
             result => result?,
         };
+        // Only its contents tell an unrecorded import from an application's independent bucket.
+        let is_related = async |index| compare_origin(archive, &self.open_owned_bucket(owner, index).await?).await;
+        if options.replaced_index.is_none()
+            && BucketId::derive(&owner.public_key(), first_index) == archive.id()
+            && archive.summary().network == *self.network_id()
+        {
+            if lineage.unreadable_index == Some(first_index)
+                && try_within(REPLACEMENT_TIMEOUT, is_related(lineage.current_index)).await == Some(Some(false))
+            {
+                lineage = Lineage { current_index: first_index, ..Lineage::default() };
+            }
+            for index in std::mem::take(&mut lineage.candidate_indexes) {
+                let is_independent = try_within(REPLACEMENT_TIMEOUT, is_related(index)).await == Some(Some(false));
+                lineage.candidate_indexes.extend((!is_independent).then_some(index));
+            }
+        }
         if first_index > 0 {
             // The import records the chain on the ledger, which must include the part that recovery starts with.
             let whole = self.resolve_lineage(&owner.public_key(), 0, owner).await?;
@@ -337,10 +353,9 @@ impl Client {
         }
         let last_bucket = BucketId::derive(&owner.public_key(), lineage.current_index);
         if options.replaced_index.is_none() && self.get_replacement_state(last_bucket).await?.0.generation == 0 {
-            // Only its contents tell an import of format version 1 from an application's independent bucket.
             let whole = self.resolve_owner_lineage(owner).await?;
             if whole.unrecorded_indexes.contains(&lineage.current_index)
-                && has_common_origin(archive, &self.open_owned_bucket(owner, whole.current_index).await?).await?
+                && is_related(whole.current_index).await? == Some(true)
             {
                 lineage = whole;
             }

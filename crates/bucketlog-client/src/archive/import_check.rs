@@ -91,17 +91,17 @@ pub(super) async fn check_unavailable_bucket(archive: &Archive, bucket: &Bucket)
     check_lost_entries(archive, bucket).await
 }
 
-/// Returns true if `archive` and `bucket` have the same blob at the first sequence number at which both have one.
-pub(super) async fn has_common_origin(archive: &Archive, bucket: &Bucket) -> Result<bool, Error> {
+/// Returns whether `archive` and `bucket` have the same blob at the first sequence number at which both have one, if any.
+pub(super) async fn compare_origin(archive: &Archive, bucket: &Bucket) -> Result<Option<bool>, Error> {
     let range = 0..archive.checkpoint().size.min(bucket.head().await?.checkpoint.size);
     let mut pairs = read_archived_entries(archive, range.clone()).zip(read_bucket_entries(bucket, range));
     while let Some((archived, current)) = pairs.next().await {
         if let [Content::Blob(archived), Content::Blob(current)] = [archived?, current?].each_ref().map(classify_entry)
         {
-            return Ok(archived == current);
+            return Ok(Some(archived == current));
         }
     }
-    Ok(false)
+    Ok(None)
 }
 
 /// Returns the sequence number of the first blob or delete entry of `bucket` in `range`.

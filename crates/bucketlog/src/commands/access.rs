@@ -43,7 +43,9 @@ async fn invite_key(context: &Context, key: PublicKey, access: KeyAccess) -> Res
         }
         result => result.map_err(convert_error)?,
     }
-    let text = format!("Granted in entry {sequence}. On the other profile, run:\n  bucketlog join {invitation}");
+    let text = format!(
+        "Granted in entry {sequence}. On the other profile, run this with your `bucketlog key` as KEY:\n  bucketlog join --owner KEY {invitation}"
+    );
     context.print_result(json!({ "sequence": sequence, "invitation": invitation }), &text)
 }
 
@@ -103,7 +105,7 @@ pub async fn list_grants(context: &Context) -> Result<()> {
     context.print_result(json, &format_table(["KEY", "ACCESS"], rows))
 }
 
-pub async fn join_bucket(context: &Context, mut invitation: String) -> Result<()> {
+pub async fn join_bucket(context: &Context, mut invitation: String, owner: Option<PublicKey>) -> Result<()> {
     if invitation == "-" {
         invitation = String::from_utf8_lossy(&read_input(Path::new("-"), MAX_INVITATION_BYTES)?).into_owned();
     }
@@ -113,6 +115,16 @@ pub async fn join_bucket(context: &Context, mut invitation: String) -> Result<()
     let (invitation, file_keys) = invitation.split_once(FILE_KEYS_SEPARATOR).unwrap_or((&invitation, ""));
     let file_keys = hex::decode(String::from_iter(file_keys.split_whitespace())).or(Err(InvitationError::Malformed))?;
     let access = invitation.parse::<Invitation>()?.accept(&keys, &network)?;
+    // The messages have no complete key to copy, because only one from another source authenticates the sender.
+    let owner = owner.or(profile.load_access(&network)?.map(|access| access.owner)).context(
+        "anyone who knows this profile's key can invite it, and then read what it stores; ask the person whose bucket \
+         you expect for the output of `bucketlog key`, and pass that as --owner",
+    )?;
+    ensure!(
+        access.owner == owner,
+        "the invitation is from key {:.12}, but the expected owner is {owner}",
+        access.owner
+    );
     let bucket = context.open_bucket(genesis, &profile, &keys, &access).await?;
     profile.save_access(&network, &access)?;
     if !file_keys.is_empty() {

@@ -111,7 +111,7 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Grant { key, .. } => block_on(access::grant_key(context, key, KeyAccess::Write)),
         Command::Revoke { key } => block_on(access::revoke_key(context, key)),
         Command::Grants => block_on(access::list_grants(context)),
-        Command::Join { invitation } => block_on(access::join_bucket(context, invitation)),
+        Command::Join { invitation, owner } => block_on(access::join_bucket(context, invitation, owner)),
     }
 }
 

@@ -87,7 +87,12 @@ fn grant_and_revoke_control_appends_and_reads() {
 
     let invitation = owner.user.get_json(&["grant", &key, "--read-only"])["invitation"].as_str().unwrap().to_owned();
     cluster.create_owner().user.assert_failure(&["join", &invitation], b"", 1, "is for key");
-    device.get_stdout(&["join", "-"], invitation.as_bytes());
+    let (granted, owner_key) = (cluster.create_owner().user.get_json(&["grant", &key]), owner.user.get_key());
+    let other_invitation = granted["invitation"].as_str().unwrap();
+    device.assert_failure(&["join", other_invitation], b"", 1, "pass that as --owner");
+    device.assert_failure(&["join", other_invitation, "--owner", &owner_key], b"", 1, "the expected owner is");
+    device.get_stdout(&["join", "-", "--owner", &owner_key], invitation.as_bytes());
+    device.get_json(&["join", &invitation]);
     assert_eq!(device.get_json(&["grants"])["readers"][0], key.as_str());
     assert_eq!(device.read_blob(0), b"note");
     device.assert_failure(&["read", "1"], b"", 1, "change of access");
@@ -187,8 +192,7 @@ fn concurrent_grants_of_several_devices_all_take_effect() {
 /// Returns a new user who has joined the owner's bucket, and its key.
 pub fn invite_guest(cluster: &TestCluster, owner: &User) -> (User, String) {
     let guest = cluster.create_user();
-    let key = guest.get_json(&["key"])["key"].as_str().unwrap().to_owned();
-    guest.get_json(&["join", owner.get_json(&["grant", &key])["invitation"].as_str().unwrap()]);
+    let key = guest.join_bucket(owner, &[]);
     (guest, key)
 }
 

@@ -159,11 +159,7 @@ fn continuous_sync_exchanges_changes_while_a_primary_dies() {
 fn revoked_device_cannot_decrypt_later_files_in_a_copy_of_the_log() {
     let cluster = TestCluster::start_minimal();
     let owner = cluster.create_owner().user;
-    let join_device = |device: &User| {
-        let key = device.get_json(&["key"])["key"].as_str().unwrap().to_owned();
-        device.get_json(&["join", owner.get_json(&["grant", &key, "--read-only"])["invitation"].as_str().unwrap()]);
-        key
-    };
+    let join_device = |device: &User| device.join_bucket(&owner, &["--read-only"]);
     let (revoked, late) = (cluster.create_user(), cluster.create_user());
     fs::write(owner.get_path("note"), "text").unwrap();
     fs::write(revoked.get_path("note"), "denied").unwrap();

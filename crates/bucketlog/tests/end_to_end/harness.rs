@@ -28,6 +28,18 @@ impl User {
         self.home.path().join(name)
     }
 
+    /// Has `owner` grant this user's key with `options`, joins that bucket, and returns the key.
+    pub fn join_bucket(&self, owner: &User, options: &[&str]) -> String {
+        let key = self.get_key();
+        let granted = owner.get_json(&[&["grant", &key], options].concat());
+        self.get_json(&["join", granted["invitation"].as_str().unwrap(), "--owner", &owner.get_key()]);
+        key
+    }
+
+    pub fn get_key(&self) -> String {
+        self.get_json(&["key"])["key"].as_str().unwrap().to_owned()
+    }
+
     pub fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(EXECUTABLE);
         command.args(arguments).current_dir(self.home.path()).env("HOME", self.home.path());

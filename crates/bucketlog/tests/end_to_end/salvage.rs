@@ -261,8 +261,7 @@ fn damaged_entry_before_a_collapsed_run_and_its_collapse_entry_are_left_out() {
 fn damaged_policy_entry_is_rebuilt_so_that_a_guests_compaction_stays_valid() {
     let cluster = TestCluster::start_minimal();
     let (Owner { user, primaries, .. }, guest) = (cluster.create_owner(), cluster.create_user());
-    let granted = user.get_json(&["grant", guest.get_json(&["key"])["key"].as_str().unwrap(), "--delete"]);
-    guest.get_json(&["join", granted["invitation"].as_str().unwrap()]);
+    guest.join_bucket(&user, &["--delete"]);
     let [_, contents] = put_files(&user, ["file", "file"]);
     guest.get_json(&["gc", "--keep", "0"]);
     user.get_json(&["audit", "--full"]);

@@ -113,8 +113,7 @@ fn archive_of_a_read_only_key_is_imported_on_another_network() {
     let [first_cluster, second_cluster] = [(); 2].map(|()| TestCluster::start_minimal());
     let (Owner { mut user, phrase, .. }, guest) = (first_cluster.create_owner(), first_cluster.create_user());
     put_file(&user, "note", "text");
-    let invitation = user.get_json(&["grant", guest.get_json(&["key"])["key"].as_str().unwrap(), "--read-only"]);
-    guest.get_json(&["join", invitation["invitation"].as_str().unwrap()]);
+    guest.join_bucket(&user, &["--read-only"]);
     let (path, network_file) = (guest.get_path("archive"), first_cluster.cluster.network_file());
     let import = ["import", path.to_str().unwrap()];
     guest.get_json(&["export", import[1]]);

@@ -37,7 +37,6 @@ fn get_file(user: &User, name: &str) -> String {
 /// Returns a guest that may delete, and its key.
 fn invite_guest(cluster: &TestCluster, owner: &User) -> (User, String) {
     let guest = cluster.create_user();
-    let key = guest.get_json(&["key"])["key"].as_str().unwrap().to_owned();
-    guest.get_json(&["join", owner.get_json(&["grant", &key, "--delete"])["invitation"].as_str().unwrap()]);
+    let key = guest.join_bucket(owner, &["--delete"]);
     (guest, key)
 }

@@ -288,3 +288,21 @@ fn incomplete_copy_with_a_write_of_an_earlier_release_is_protected() {
     user.assert_failure(&["import", "archive"], b"", 1, "that the archive lacks");
     user.assert_failure(&["delete-bucket", &bucket], b"", 1, "--current");
 }
+
+#[test]
+fn restore_of_a_deleted_bucket_leaves_an_import_of_other_contents_alone() {
+    let (cluster, directory) = (TestCluster::start_minimal(), tempfile::tempdir().unwrap());
+    block_on(async {
+        let (client, path, owner) = (create_client(&cluster), directory.path().join("archive"), SigningKey::generate());
+        let deleted = client.create_bucket(&owner, 0, None).await.unwrap();
+        deleted.append("archived").await.unwrap();
+        deleted.export_archive(&path, ExportOptions::default(), |_| ()).await.unwrap();
+        let independent = client.create_bucket(&owner, 1, None).await.unwrap();
+        append_imported_entry(&independent, &owner).await;
+        client.delete_bucket(&owner, deleted.id()).await.unwrap();
+        let (archive, options) =
+            (Archive::open(&path).unwrap(), ImportOptions { is_rollback: true, ..Default::default() });
+        assert_eq!(client.import_archive(&archive, &owner, options, |_| ()).await.unwrap().replaced_index, Some(0));
+        independent.append("later").await.unwrap();
+    });
+}

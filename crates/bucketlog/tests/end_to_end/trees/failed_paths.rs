@@ -97,8 +97,7 @@ fn file_over_the_local_free_space_stops_no_other() {
 fn read_only_device_with_a_stray_file_keeps_watching() {
     let (cluster, owner, _) = start_devices();
     let reader = cluster.create_user();
-    let key = reader.get_json(&["key"])["key"].as_str().unwrap().to_owned();
-    reader.get_json(&["join", owner.get_json(&["grant", &key, "--read-only"])["invitation"].as_str().unwrap()]);
+    reader.join_bucket(&owner, &["--read-only"]);
     reader.run_script("mkdir notes; echo text > notes/stray");
     let mut command = RunningCommand::spawn(&reader, &["sync", "notes", "tree", "--watch"]);
     for name in ["notes/first", "notes/second"] {

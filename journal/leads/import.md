@@ -1,0 +1,19 @@
+# Suspected faults of imports, exports and keys
+
+[clients-and-protocol.md](clients-and-protocol.md) has further ones.
+
+| Lead | Result |
+|---|---|
+| An ambiguous `switch --bucket-index 0` keeps revoked grants | [Reproduced and fixed](../bugs/ambiguous-switch-keeps-grants.md). |
+| `delete-bucket` races with a commit | [Reproduced and fixed](../bugs/delete-bucket-races-with-commit.md). |
+| `manager revoke` races with a commit | [Reproduced and fixed](../bugs/import-loses-manager-revocation.md). |
+| A grant to the inverse of a key | [Reproduced and fixed](../bugs/inverse-key-has-access-during-import.md). |
+| A restore replaces an independent bucket that starts like an import | [Reproduced and fixed](../bugs/restore-replaces-independent-bucket.md). |
+| `fund` races with a commit | Not run. By reading, a payment in the last round trips before the commit stays with the old bucket, whose deletion refunds it. |
+| After an import, a writer's copy of a deleter's record is privileged | Not run; the cause is present in `may_be_author`. The record must be one that a deleter has signed, such as one that a rollback discarded. An imported write ID has no room for the writer, and d96856e takes any other form for the owner's. |
+| A writer replays ciphertext between an owner's buckets | Not run. An import copies ciphertext unchanged, so a blob cannot be bound to one of them. |
+| Another guest's `gc` precedes the sharing of a private blob's key | Not run. The owner and the writer can always decrypt such a blob. |
+| `import` selects providers that have just died | Not run. By reading, it exits 4 before the fence, and the next attempt takes another bucket. |
+| Anyone with the ciphertext can sign an old archive as fresh | Not run. `is_fresh` is a statement by `exporter`, which `verify` prints. By reading, `import` compares the archive with the bucket whatever it states. |
+| A bucket confirms writes although the ledger has fenced it | Not run. Three primaries that cannot reach the ledger cannot learn of the fence, and must keep saving during a ledger outage. |
+| A writer on d96856e seals keys to auditors | Not run. It takes an auditor for a reader, and providers cannot inspect a key entry. The changelog has the upgrade step. |
