@@ -262,3 +262,7 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | `interrupted_audit_resumes_*`, again | Checks `passed` and the exit code, and accepts an inconclusive result only if the ledger lists a recovery period. | Not yet |
 | `audit_of_a_killed_primary_*`, again | Checks the running primaries' sample counts and exact reason. | Not yet |
 | Market harness `advance_days`, again | Also removes its jump from the new table of long outages. | Not yet |
+| `archive_and_phrase_restore_*` | Also requires different key IDs before and after the import, which restores what it had lost. It failed with a key share that reuses the key. | Not yet |
+| `successors_that_only_logs_name_*` | Deletes with `delete_unchanged_bucket`, which records no successor, like the release that it imitates. No assertion changed. | Not yet. Changed after a failure. |
+| `import_whose_last_entry_is_displaced_*` | A retry must refuse to leave the displacing write behind, and then runs as a rollback. The other assertions are unchanged. | Not yet. Changed after a failure. |
+| Process tests that run `join` | Pass `--owner`. `grant_and_revoke_control_*` also tries a stranger's invitation. | Not yet |
