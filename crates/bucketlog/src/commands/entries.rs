@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result, bail, ensure};
 use bucketlog_client::{Error, KeptReceipt, Refusal, generate_write_id};
 use bucketlog_proof::fresh::hash_policy;
-use bucketlog_proof::{Checkpoint, EntryKind, Policy, ProviderId};
+use bucketlog_proof::{Checkpoint, Deletion, EntryKind, Policy, ProviderId};
 use bucketlog_vault::files::{EncryptedBlob, FileError, is_file_entry};
 use bucketlog_vault::{BlobCipher, CipherError, LockedWrite, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
 use futures::stream::{self, StreamExt};
@@ -26,8 +26,8 @@ const MIN_POLICY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RETRY_AGE: Duration = Duration::from_secs(24 * 60 * 60);
 const HEADER_READ_CONCURRENCY: usize = 64;
 
-/// After a timeout or a crash the entry may still be saved. The profile keeps it until the result is printed, and the
-/// next append of the same plaintext submits that entry again, so a retry does not duplicate it.
+/// After a timeout, a refusal or a crash the entry may still be saved. The profile keeps it until the result is printed,
+/// and the next append of the same plaintext submits that entry again, so a retry does not duplicate it.
 pub async fn append_file(context: &Context, file: &Path, receipt_file: Option<&Path>) -> Result<()> {
     let plaintext = read_input(file, MAX_PLAINTEXT_BYTES)?;
     ensure!(plaintext.len() <= MAX_PLAINTEXT_BYTES, CipherError::PlaintextTooLarge);
@@ -47,7 +47,7 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
         None => session.access.bucket_index > 0,
     };
     if let Some(locked) = earlier.take_if(may_be_imported) {
-        let found = signals.run_until_signal(find_write(&session, &locked.write)).await;
+        let found = signals.run_until_signal(find_write(&session, &locked)).await;
         match found.context("the write is not confirmed")? {
             Some(position) => return report_append(context, &locked, position, Some(known_size), None),
             None if locked.write.origin.is_some() => locked.remove_file()?,
@@ -76,22 +76,26 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
         })
         .await;
     let is_refused = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Refused { .. }));
-    if !is_retry && result.as_ref().is_err_and(is_refused) {
-        locked.remove_file()?;
-    }
     // A replaced bucket still confirms a retry, although its successor may lack the entry.
     if result.as_ref().map_or_else(is_refused, |_| is_retry)
         && let Err(error) = check_not_replaced(&session).await
         && error.is::<FileError>()
     {
+        if !is_retry {
+            locked.remove_file()?;
+        }
         return Err(error);
     }
     let is_expired = |error: &anyhow::Error| {
         matches!(error.downcast_ref(), Some(Error::Refused { refusal: Refusal::Expired { .. }, .. }))
     };
+    // After any other refusal, a primary may hold the entry, and save it once a purchase or a grant allows that.
+    if !is_retry && result.as_ref().is_err_and(is_expired) {
+        locked.remove_file()?;
+    }
     // No primary saves the write ID any more, so the bytes need a new one unless the log has them.
     if is_retry && result.as_ref().is_err_and(is_expired) {
-        let found = signals.run_until_signal(find_write(&session, &locked.write)).await;
+        let found = signals.run_until_signal(find_write(&session, &locked)).await;
         if let Some(position) = found.context("the write is not confirmed")? {
             return report_append(context, &locked, position, Some(known_size), None);
         }
@@ -121,23 +125,33 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
     report_append(context, &locked, position, is_retry.then_some(known_size), receipt_path)
 }
 
-/// Returns the sequence number of the entry with the blob of `write`, and a checkpoint that includes it.
-async fn find_write(session: &Session, write: &UnconfirmedWrite) -> Result<Option<(u64, Checkpoint)>> {
+/// Returns the sequence number of the entry with the blob of `locked`, and a checkpoint that includes it.
+///
+/// Fails and removes the write from the profile if it may be a deleted entry whose hash is gone.
+async fn find_write(session: &Session, locked: &LockedWrite) -> Result<Option<(u64, Checkpoint)>> {
     check_not_replaced(session).await?;
-    let bucket = &session.bucket;
+    let (bucket, write) = (&session.bucket, &locked.write);
     let checkpoint = bucket.head().await?.checkpoint;
-    let blob_hash = bucket.sign_blob(write.write_id, write.blob.clone().into())?.entry.header.blob_hash;
-    let match_entry = async |sequence| {
-        bucket.read_header_or_zeros(sequence).await.map(|header| (header.blob_hash == blob_hash).then_some(sequence))
-    };
+    let hash_blob = |blob| bucket.sign_blob(write.write_id, blob).map(|signed| signed.entry.header.blob_hash);
+    let (blob_hash, placeholder_hash) =
+        (hash_blob(write.blob.clone().into())?, hash_blob(Deletion::default().to_blob())?);
+    let read_header = async |sequence| bucket.read_header_or_zeros(sequence).await.map(|header| (sequence, header));
     let sequences = write.origin.map_or(0, |(_, size)| size)..checkpoint.size;
-    let mut matches = stream::iter(sequences).map(match_entry).buffered(HEADER_READ_CONCURRENCY);
-    while let Some(result) = matches.next().await {
-        match result {
-            Ok(Some(sequence)) => return Ok(Some((sequence, checkpoint))),
-            Ok(None) => {}
-            Err(error) => return Err(error.into()),
+    let mut headers = stream::iter(sequences).map(read_header).buffered(HEADER_READ_CONCURRENCY);
+    let mut may_be_deleted = false;
+    while let Some((sequence, header)) = headers.next().await.transpose()? {
+        if header.blob_hash == blob_hash {
+            return Ok(Some((sequence, checkpoint)));
         }
+        // An import copies a deleted blob as an empty one, and a collapsed entry as an empty deletion.
+        may_be_deleted |= header.blob_length == 0 || header.blob_hash == placeholder_hash;
+    }
+    if may_be_deleted {
+        locked.remove_file()?;
+        bail!(
+            "nothing was appended: an unconfirmed `append` of the same bytes may have been saved and then deleted; \
+             to append them as a new entry, run the command again"
+        );
     }
     Ok(None)
 }

@@ -6,7 +6,7 @@ use bucketlog_proof::WriteId;
 use bucketlog_vault::{BlobCipher, Keys, Profile, UnconfirmedWrite};
 
 use crate::collapse::add_collapsed_run;
-use crate::harness::{Owner, TestCluster, block_on};
+use crate::harness::{Owner, TestCluster, block_on, generate_bytes};
 use crate::migration_sdk::create_client;
 
 /// Leaves the profile and bucket 0 as an `append` of `plaintext` does that is killed before it prints its result.
@@ -55,7 +55,7 @@ fn append_that_may_be_a_retry_is_never_merged_silently() {
 }
 
 #[test]
-fn expired_write_is_searched_across_a_collapsed_run_and_appended_again() {
+fn expired_write_that_may_be_collapsed_is_appended_again_only_after_a_refusal() {
     let mut options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ..Default::default() };
     options.provider_settings.insert("dispute_retention".into(), "2s".into());
     let cluster = TestCluster::start_with(options);
@@ -65,5 +65,38 @@ fn expired_write_is_searched_across_a_collapsed_run_and_appended_again() {
     block_on(async {
         add_collapsed_run(&create_client(&cluster).open_owned_bucket(keys.signing_key(), 0).await.unwrap()).await
     });
+    owner.user.assert_failure(&["append", "-"], b"unsent", 1, "may have been saved and then deleted");
     assert_eq!(owner.user.read_blob(owner.user.append_blob(b"unsent")), b"unsent");
+}
+
+#[test]
+fn retry_after_an_import_does_not_restore_a_deleted_entry() {
+    let cluster = TestCluster::start_minimal();
+    let owner = cluster.create_owner();
+    store_unconfirmed_write(&cluster, &owner, b"deleted", generate_write_id(), true);
+    let keys = Keys::derive(&owner.phrase.parse().unwrap());
+    block_on(async {
+        let bucket = create_client(&cluster).open_owned_bucket(keys.signing_key(), 0).await.unwrap();
+        bucket.delete(std::iter::once(0..1)).await.unwrap();
+    });
+    owner.user.get_json(&["export", "archive"]);
+    owner.user.get_json(&["import", "archive"]);
+    owner.user.assert_failure(&["append", "-"], b"deleted", 1, "may have been saved and then deleted");
+    assert_eq!(owner.user.read_blob(owner.user.append_blob(b"deleted")), b"deleted");
+}
+
+/// A primary that was down during the refusal may still save the first entry.
+#[test]
+fn append_after_a_refusal_submits_the_same_entry() {
+    let mut options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ..Default::default() };
+    options.market.initial_plan.quota_bytes = 1 << 20;
+    let cluster = TestCluster::start_with(options);
+    let (user, plaintext) = (cluster.create_owner().user, generate_bytes(700_000));
+    user.append_blob(&generate_bytes(700_000));
+    user.assert_failure(&["append", "-"], &plaintext, 1, "quota");
+    user.get_json(&["fund", "--quota", "10MiB"]);
+    let result: serde_json::Value =
+        serde_json::from_slice(&user.get_stdout(&["--json", "append", "-"], &plaintext)).unwrap();
+    assert_eq!(result["is_retry"], true);
+    assert_eq!(user.read_blob(result["sequence"].as_u64().unwrap()), plaintext);
 }
