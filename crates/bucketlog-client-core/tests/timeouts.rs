@@ -100,6 +100,12 @@ fn small_entries_of_a_batch_neither_overtake_nor_time_out_behind_a_slow_upload()
 }
 
 #[test]
+fn later_uploads_do_not_postpone_the_failover_of_a_complete_one() {
+    let (history, upload_time) = (upload_batch(&[1_000_000; 4], 100_000), Duration::from_secs(10));
+    assert!((upload_time..2 * upload_time).contains(&history.connect_times[1]), "{history:?}");
+}
+
+#[test]
 fn upload_below_the_minimum_rate_moves_and_ends_and_leaves_no_timer() {
     let history = upload_one_megabyte(2_000);
     assert!(history.connect_times[2] < Duration::from_secs(8), "{history:?}");

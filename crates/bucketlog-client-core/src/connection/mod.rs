@@ -162,6 +162,15 @@ impl Connection {
             || self.chains.iter().flat_map(|chain| &chain.requests).rev().any(|item| item.0 == id)
     }
 
+    /// Advances the `wait` of request `id`. Chunks that are written after its last one are no progress.
+    pub fn update_wait(&self, id: u64, wait: &mut Wait) {
+        let (credit, sent_bytes) = (wait.upload_credit_mut(), self.encoder.count_sent_chunk_bytes());
+        if credit.end > sent_bytes && !self.is_uploading(id) {
+            credit.end = sent_bytes;
+        }
+        self.progress.update_wait(wait);
+    }
+
     /// Discards what is unsent of request `id`, or else tells the provider to drop it.
     pub fn cancel_request(&mut self, id: u64) {
         let remove = |chain: &mut Chain| chain.requests.remove(chain.requests.iter().position(|item| item.0 == id)?);

@@ -73,6 +73,11 @@ impl Wait {
     pub fn new(now: Duration) -> Self {
         Self { started_at: now, progress_at: now, ..Self::default() }
     }
+
+    /// Returns the upload bytes that are yet to count as its progress.
+    pub(super) fn upload_credit_mut(&mut self) -> &mut Range<u64> {
+        &mut self.credits[Lane::Upload as usize]
+    }
 }
 
 impl Progress {

@@ -86,7 +86,7 @@ impl ClientCore {
         let predecessor = self.find_predecessor(operation);
         for attempt in operation.attempts.iter_mut().filter(|attempt| attempt.phase == Phase::Sent) {
             let previous = attempt.wait.progress_at;
-            self.get_connection(attempt.provider_index).progress.update_wait(&mut attempt.wait);
+            self.get_connection(attempt.provider_index).update_wait(attempt.request_id, &mut attempt.wait);
             // An entry of a batch that became late before its predecessor would overtake it at another primary.
             if let Some(earlier) = predecessor.and_then(|other| other.find_attempt(attempt.provider_index)) {
                 attempt.wait.progress_at = attempt.wait.progress_at.max(earlier.wait.progress_at);
