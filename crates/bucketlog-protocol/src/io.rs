@@ -59,8 +59,8 @@ pub enum Input {
     Provider(ProviderRecord),
     /// A bucket record from the ledger's feed. A repeated record has no effect.
     Bucket(BucketRecord),
-    /// The answer to [`Output::Locate`].
-    Located(BucketRecord),
+    /// The answer to [`Output::Locate`]: the active epoch, and the target of the open migration.
+    Located(BucketRecord, Option<Box<BucketRecord>>),
     /// A migration record from the ledger's feed. A repeated record has no effect.
     Migration(MigrationRecord),
     /// A bucket's paid limits, from the ledger's feed. The latest record applies.

@@ -154,7 +154,10 @@ impl LedgerNode {
                 let is_accepted = self.apply_command(&command, env) == Some(Outcome::Items(vec![Ok(())]));
                 is_accepted.then_some(Packet::ClaimReply { incarnation, claim })
             }
-            (_, Packet::Locate(bucket)) => Some(Packet::LocateReply(self.get_bucket(&bucket).record)),
+            (_, Packet::Locate(bucket)) => {
+                let entry = self.get_bucket(&bucket);
+                Some(Packet::LocateReply(entry.record, entry.migration.target.map(Box::new)))
+            }
             (Node::Provider(sender), Packet::Migrate(step)) => {
                 let key = env.topology.provider_keys[sender].clone();
                 self.submit_operation(&key, Operation::Migration(MigrationOperation::Report(vec![step])), env);

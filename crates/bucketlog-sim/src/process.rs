@@ -276,7 +276,7 @@ impl Process {
             (_, Packet::ClaimReply { incarnation, claim }) => {
                 (incarnation == self.incarnation).then_some(Input::Claimed(claim))?
             }
-            (_, Packet::LocateReply(record)) => Input::Located(record),
+            (_, Packet::LocateReply(record, target)) => Input::Located(record, target),
             (_, Packet::SubmitReply(value)) => Input::Decision(value),
             (_, packet) => unreachable!("a provider does not serve {packet:?}"),
         };

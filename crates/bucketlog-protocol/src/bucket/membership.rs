@@ -1,7 +1,7 @@
 //! Applies the ledger's migration records to a bucket.
 //!
 //! After a restart the feed may repeat records that the stored state already reflects, so each is applied only if its
-//! epoch is new. A pruned feed omits records, so none requires an earlier one, except that a release follows the
+//! epoch is new or it can undo no activation. A pruned feed omits records, so none requires an earlier one, except that a release follows the
 //! activation that it rests on. The ledger repeats both for a provider that has read a pruned feed.
 
 use bucketlog_proof::{BucketRecord, Checkpoint, LogPosition, MigrationRecord, Policy, SignedCheckpoint};
@@ -22,7 +22,9 @@ impl Bucket {
     ) -> Result<(), StorageError> {
         let own_id = context.identity.key.public_key();
         match record {
-            MigrationRecord::Opened { source, target } if target.epoch > self.info.latest_epoch => {
+            MigrationRecord::Opened { source, target }
+                if target.epoch > self.info.latest_epoch || self.may_replace_successor(&source) =>
+            {
                 self.info.latest_epoch = target.epoch;
                 if self.is_superseded_by(&source) && !source.primaries.0.contains(&own_id) {
                     self.retire(context);
@@ -116,6 +118,16 @@ impl Bucket {
     /// Returns true if this provider acts as a primary of an epoch before `activated`, which the ledger has activated.
     fn is_superseded_by(&self, activated: &BucketRecord) -> bool {
         self.is_active() && activated.epoch > self.info.record.epoch
+    }
+
+    /// Returns true if any migration from `source` may replace the known one. A ledger that has accepted a loss reuses
+    /// epochs. An active primary that knows a seal cannot tell whether the lost records had an activation.
+    fn may_replace_successor(&self, source: &BucketRecord) -> bool {
+        match self.info.role {
+            Role::Active { .. } if self.is_seal_known() => false,
+            Role::Active { .. } | Role::Joining { .. } => self.get_source() == source,
+            Role::Retired => false,
+        }
     }
 
     fn activate(

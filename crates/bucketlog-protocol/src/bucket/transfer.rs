@@ -62,7 +62,6 @@ impl Bucket {
 
     /// Forwards the entries that have receipts to the primaries of `record`, an epoch that the ledger has activated.
     pub fn handle_located(&mut self, context: &mut Context<impl Storage>, record: BucketRecord) {
-        self.confirm_ledger_for_seal(context);
         if !self.needs_transfer() {
             return;
         }

@@ -50,7 +50,7 @@ pub(crate) fn locate_bucket(session: &Arc<Session>, bucket: BucketId) {
         let input = if entry.migration.target.is_none() && is_closed(&task_session, bucket).await {
             Input::Migration(MigrationRecord::Closed { bucket })
         } else {
-            Input::Located(entry.record)
+            Input::Located(entry.record, entry.migration.target.map(Box::new))
         };
         task_session.shards.send_inputs(vec![input], 0).await;
         Ok(())

@@ -169,6 +169,22 @@ fn migration_resumes_after_a_destination_was_offline_for_20_seconds() {
 }
 
 #[test]
+fn destinations_that_are_cut_off_from_different_sources_delay_no_write() {
+    let mut script = Script::start_for_migration();
+    script.cut_link(Node::Provider(C), Node::Provider(X));
+    script.cut_link(Node::Provider(D), Node::Provider(A));
+    script.start_migration([C, D, E]);
+    for _ in 0..60 {
+        script.run_with_writes(SECOND_US);
+        assert!(script.clients.requests.iter().all(|request| request.outcome.is_some()));
+    }
+    script.heal_network();
+    script.cut_link(Node::Provider(C), Node::Provider(X));
+    script.wait_for_members([C, D, E]);
+    script.check_final_state();
+}
+
+#[test]
 fn destinations_that_die_after_the_seal_return_the_bucket_to_the_old_set() {
     let mut script = Script::start_for_migration();
     script.start_migration([C, D, E]);

@@ -79,3 +79,28 @@ fn restored_activation_is_confirmed_again() {
     [C, D, E].into_iter().for_each(|provider| script.send_input(provider, Input::Migration(record.clone())));
     script.run_until_sent(|envelope| matches!(envelope.packet, Packet::Migrate(MigrationStep::Confirm { .. })));
 }
+
+/// Gives the providers the record of a migration to `C`, `D` and `E`, which the ledger has lost.
+fn open_lost_migration(epoch: u32) -> Script {
+    let mut script = Script::start_for_migration();
+    let (source, target) = (build_record(&script, 0, [X, A, B]), build_record(&script, epoch, [C, D, E]));
+    (X..=E).for_each(|index| script.send_input(index, Input::Migration(MigrationRecord::Opened { source, target })));
+    script
+}
+
+#[test]
+fn migration_that_the_ledger_has_lost_causes_no_seal() {
+    let mut script = open_lost_migration(1);
+    script.run_with_writes(10 * SECOND_US);
+    script.check_writes();
+    assert_eq!(script.get_history().latest_epoch, 0);
+}
+
+#[test]
+fn migration_replaces_one_that_the_ledger_has_lost() {
+    for (lost_epoch, members) in [(1, [C, D, E]), (1, [A, C, D]), (3, [C, D, E])] {
+        let mut script = open_lost_migration(lost_epoch);
+        script.migrate_to(members);
+        script.check_writes();
+    }
+}
