@@ -38,13 +38,8 @@ Each part was disabled alone in the simulator's `slow_rounds` tests:
   Each now has an upper bound. A leader's term of 1 s had the opposite fault: it ended within one slow round.
 - The simulator first counted a bandwidth fault as ended while its messages were still queued. It now waits for them.
 
-Of 100,000 seeds, 45,000 of them with slow links, two fail a progress check and none a safety check.
-
-Seed 14945 of `--slow-links` fails. An [adversary and a disk loss](bugs/known-equivocator-and-disk-loss-halt.md) halt three buckets, whose writes fill that
-run's queue of 16 entries, so a write to the fourth is refused for 30 s.
-
-In seed 18726, one append neither finishes nor times out for 44 s, while its device keeps retrying writes to a bucket that is halted in
-the same way. Probably its requests were lost, and those uploads count as its progress (`SHARING_FACTOR`). That is not confirmed.
+Of 100,000 seeds, 45,000 of them with slow links, none failed a safety check. Two failed a progress check, and are fixed:
+[14945](bugs/stalled-buckets-fill-shard-queue.md) and [18726](bugs/later-uploads-postpone-failover.md).
 
 ## Cost and limits
 

@@ -54,6 +54,10 @@ pub(crate) const READ_INTERVAL_COUNT: u64 = 5;
 pub(crate) const LEADER_MEMORY_US: u64 = 1_000_000;
 /// An entry without a receipt leaves the queue after this time.
 pub(crate) const QUEUE_EXPIRY_US: u64 = RECEIPT_DEADLINE_US / 2;
+/// A round that has been repeated this often counts as stalled.
+pub(crate) const STALLED_RETRY_COUNT: u32 = 3;
+/// The shortest time for which one full send window holds back a proposal that the other peer could take.
+pub(crate) const WINDOW_TIMEOUT_US: u64 = 2_000_000;
 /// A proposal of this age yields no more receipts, because their deadline counts from its creation.
 pub(crate) const MAX_RECEIPT_AGE_MS: u64 = RECEIPT_DEADLINE_MS / 3;
 /// The range of intervals at which a queue checks a full send window, which another shard may have filled.

@@ -78,12 +78,15 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the mutations to apply (default: all)")
     parser.add_argument("--jobs", type=int, default=1, help="the number of copies that build in parallel")
+    parser.add_argument("--check-patterns", action="store_true", help="only check that each mutation applies")
     arguments = parser.parse_args()
     if unknown_names := set(arguments.names) - {mutation["name"] for mutation in mutations}:
         parser.error(f"unknown mutations: {', '.join(sorted(unknown_names))}")
     mutations = [mutation for mutation in mutations if not arguments.names or mutation["name"] in arguments.names]
     for mutation in mutations:
         patch_source(mutation, REPOSITORY)
+    if arguments.check_patterns:
+        return 0
 
     with tempfile.TemporaryDirectory(prefix="bucketlog-mutations-") as directory:
         paths = [Path(directory) / str(index) for index in range(arguments.jobs)]

@@ -5,6 +5,7 @@ use bucketlog_proof::{Digest, EntryHeader, EntryKind, ProviderId, SignedEntry, V
 use super::Bucket;
 use crate::api::{AppendReply, Refusal, load_later_peaks, prove_sequence};
 use crate::context::Context;
+use crate::timing::STALLED_RETRY_COUNT;
 use crate::verification::EntryCheck;
 use crate::{Message, RequestToken, Storage, StorageError};
 
@@ -181,10 +182,19 @@ impl Bucket {
         if context.usage.queued_entries + self.queue.len() >= factor * context.config.max_queued_entries
             || context.usage.queued_bytes + self.queue.byte_count() >= factor * context.config.max_queued_bytes
             || !has_space
+            || self.exceeds_stalled_share(context)
         {
             return Err(Refusal::Overloaded);
         }
         self.verify_entry(context, entry, check).map_err(to_refusal)
+    }
+
+    /// Returns true if the bucket can save nothing now, and so must leave the second half of the shard's queue to others.
+    fn exceeds_stalled_share(&self, context: &Context<impl Storage>) -> bool {
+        let is_half_full = 2 * context.usage.queued_entries >= context.config.max_queued_entries
+            || 2 * context.usage.queued_bytes >= context.config.max_queued_bytes;
+        let is_round_stalled = self.phase.round().is_some_and(|round| round.retry_count >= STALLED_RETRY_COUNT);
+        is_half_full && (is_round_stalled || self.is_lagging(context) || self.is_sealed())
     }
 
     fn add_waiter(&mut self, context: &mut Context<impl Storage>, id: &Digest, token: RequestToken) {

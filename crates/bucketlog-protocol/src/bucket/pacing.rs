@@ -8,6 +8,7 @@ use crate::Storage;
 use crate::context::Context;
 use crate::message::count_entry_bytes;
 use crate::send_window::{LinkCapacity, SendWindow};
+use crate::timing::WINDOW_TIMEOUT_US;
 
 /// An entry with a longer blob is bulk.
 const MAX_SMALL_BLOB_BYTES: usize = 16 << 10;
@@ -30,7 +31,13 @@ impl LinkCapacity {
 impl Bucket {
     /// Returns the capacity of the links to the peers that the next round waits for. A slow peer does not limit it.
     pub(super) fn get_round_capacity(&self, context: &Context<impl Storage>) -> LinkCapacity {
-        let is_awaited = |index: &usize| !context.is_ledger_live() || self.get_peer(context, *index).is_responsive();
+        // A peer counts as slow only after a proposal, which its full window would otherwise prevent.
+        let timeout_us = self.get_takeover_timeout_us(context).max(WINDOW_TIMEOUT_US);
+        let has_timed_out =
+            self.get_waiting_start_us().is_some_and(|start_us| context.now_us() >= start_us + timeout_us);
+        let is_awaited = |index: &usize| {
+            !context.is_ledger_live() || (!has_timed_out && self.get_peer(context, *index).is_responsive())
+        };
         let awaited = self.list_peer_indexes().into_iter().filter(is_awaited);
         let capacities = awaited.map(|index| self.get_link_capacity(context, index));
         let common = capacities.reduce(|first, second| LinkCapacity {

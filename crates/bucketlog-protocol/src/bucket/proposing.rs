@@ -241,7 +241,7 @@ impl Bucket {
     }
 
     /// Returns the time since which an entry has been queued and no round has finished.
-    fn get_waiting_start_us(&self) -> Option<u64> {
+    pub(super) fn get_waiting_start_us(&self) -> Option<u64> {
         let last_round_us = self.leadership.last_round.map_or(0, |(_, time_us)| time_us);
         let arrival_us = self.queue.get_oldest().map(|oldest| oldest.arrival_us);
         let seal_us = self.get_seal_request().map(|(time_us, _)| time_us);

@@ -68,8 +68,8 @@ impl Bucket {
 
     /// Returns the latest round that this primary knows to be decided or may have helped to decide.
     pub(super) fn get_fresh_round(&self) -> u64 {
-        let is_joined = self.phase.round().is_some_and(|round| round.is_joined());
-        (self.checkpoint.round + u64::from(is_joined))
+        let may_be_saved = self.phase.round().is_some_and(|round| round.may_be_saved());
+        (self.checkpoint.round + u64::from(may_be_saved))
             .max(self.decision.map_or(0, |value| value.round))
             .max(self.phase.target().map_or(0, |target| target.checkpoint.round))
     }

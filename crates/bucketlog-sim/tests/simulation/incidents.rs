@@ -156,3 +156,19 @@ fn clocks_that_are_an_hour_off_do_not_change_the_order() {
         script.run_for(20 * SECOND_US);
     }
 }
+
+#[test]
+fn proposal_without_a_vote_does_not_block_fresh_reads() {
+    let mut script = Script::start_honest();
+    script.save_entry_at(A);
+    script.providers[B].disk.0.borrow_mut().is_full = true;
+    script.cut_power(X);
+    script.run_for(SECOND_US);
+    script.propose_at(A);
+    for _ in 0..2 {
+        let bucket = script.bucket;
+        let request_index = script.start_read(1, bucket, true);
+        assert_eq!(script.wait_for_outcome(request_index), Outcome::Read { size: 1 });
+        script.restart_provider(A);
+    }
+}

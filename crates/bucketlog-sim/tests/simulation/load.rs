@@ -1,7 +1,7 @@
 //! Many devices and buckets on providers with limited CPU, or in distant sites. All times are simulated.
 
-use bucketlog_proof::WindowConfig;
-use bucketlog_protocol::ShardConfig;
+use bucketlog_proof::{Digest, RoundValue, WindowConfig};
+use bucketlog_protocol::{Input, ShardConfig};
 use bucketlog_sim::Cluster;
 use bucketlog_sim::client::WriteOptions;
 use bucketlog_sim::cpu::CpuCosts;
@@ -116,6 +116,31 @@ fn backlog_of_one_client_causes_fewer_retries_than_writes() {
     }
     assert!(finish_requests(&mut cluster, 30 * SECOND_US));
     assert!(cluster.clients.retry_count <= WRITE_COUNT, "{} retries", cluster.clients.retry_count);
+}
+
+#[test]
+fn writes_to_stalled_buckets_leave_queue_space_for_another() {
+    let topology = Topology::new(3, &[[0, 1, 2]; 21], WindowConfig::default());
+    let config = ShardConfig { max_queued_entries: 16, ..ShardConfig::default() };
+    let mut cluster = Cluster::start(topology, config, Random::from_seed(0));
+    let mut stalled_buckets = Vec::from_iter(cluster.env.topology.buckets.iter().map(|layout| layout.id));
+    let bucket = stalled_buckets.pop().unwrap();
+    // No primary holds the decided proposal.
+    for stalled_bucket in &stalled_buckets {
+        let value = RoundValue { bucket: *stalled_bucket, epoch: 0, round: 1, proposal: Digest([1; 32]) };
+        (0..3).for_each(|provider| cluster.send_input(provider, Input::Decision(value)));
+    }
+    for second in 0..20 {
+        for (index, stalled_bucket) in stalled_buckets.iter().enumerate() {
+            let entry = cluster.create_entry(*stalled_bucket);
+            cluster.start_write(entry, WriteOptions { client: 1 + index, ..WriteOptions::default() });
+        }
+        let entry = cluster.create_entry(bucket);
+        let request_index = cluster.start_write(entry, WriteOptions::default());
+        cluster.run_for(SECOND_US);
+        assert!(cluster.get_outcome(request_index).is_some(), "the write of second {second} is not saved");
+    }
+    assert!(stalled_buckets.iter().all(|bucket| cluster.env.checker.get_history(bucket).entries.is_empty()));
 }
 
 #[test]

@@ -323,3 +323,25 @@ fn replayed_answer_does_not_hide_a_round_that_the_ledger_decided() {
 fn replayed_answer_does_not_hide_a_round_that_was_decided_directly() {
     read_with_replayed_answer(true);
 }
+
+#[test]
+fn power_loss_of_a_proposer_does_not_hide_the_round_that_it_cosigned() {
+    let mut script = Script::start_honest();
+    script.adversary = Some(Adversary { index: X, claimed_round: Some(0), ..Adversary::default() });
+    [X, B].into_iter().for_each(|index| script.providers[index].conditions.feed_lag_ms = 600_000);
+    script.drop_packets(is_honest_round_traffic);
+    let candidate = script.propose_at(A);
+    script.get_forger().submit_value(candidate.proposal.to_value());
+    assert!((0..EXCHANGE_US).any(|_| {
+        script.run_for(1);
+        script.find_candidate(&candidate).is_some()
+    }));
+    script.ledger.is_available = false;
+    script.restart_provider(A);
+    let bucket = script.bucket;
+    let request_index = script.start_read(1, bucket, true);
+    script.run_for(5 * SECOND_US);
+    script.ledger.is_available = true;
+    script.heal_network();
+    assert_eq!(script.wait_for_outcome(request_index), Outcome::Read { size: 1 });
+}

@@ -57,10 +57,11 @@ fn first_slow_link_seeds_pass() {
 }
 
 /// Slow links extend the timeouts, which delayed overdue entries, relayed reads and `Ready` for too long.
-/// In seed 2422, an adversary also keeps a refusal from becoming final.
+/// In seed 2422, an adversary also keeps a refusal from becoming final. In seeds 14945 and 18726, the writes to halted
+/// buckets delayed those to another.
 #[test]
 fn slow_link_seeds_that_once_failed_pass() {
-    for seed in [2422, 2863, 4400, 4610, 6335, 7599, 10427, 12013, 12626] {
+    for seed in [2422, 2863, 4400, 4610, 6335, 7599, 10427, 12013, 12626, 14945, 18726] {
         run_slow_link_seed(seed, false, false);
     }
     for seed in [8469, 10815, 10945, 11102] {

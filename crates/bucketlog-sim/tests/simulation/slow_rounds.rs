@@ -147,3 +147,34 @@ fn lost_proposal_is_repeated_whole_after_the_window_has_shrunk() {
     let repeated = get_latest_proposal(&mut script);
     assert_eq!((lost.entry_count, repeated.entry_count, repeated.round), (4, 4, lost.round + 1));
 }
+
+#[test]
+fn leader_with_slow_links_does_not_delay_a_takeover() {
+    for slow in [X, A, B] {
+        let mut cluster = start_cluster(1, 1 << 30);
+        let links = [X, A, B].into_iter().flat_map(|peer| [(slow, peer), (peer, slow)]);
+        cluster.env.network.bytes_per_second.extend(links.map(|link| (link, 25_000)));
+        assert!(run_uploads(&mut cluster, 1) < 5);
+    }
+}
+
+#[test]
+fn proposal_that_loses_before_its_sync_frees_the_send_windows() {
+    let mut cluster = start_cluster(2, 1 << 30);
+    let [first_bucket, second_bucket] = [0, 1].map(|index| cluster.env.topology.buckets[index].id);
+    let start_upload = |cluster: &mut Cluster, bucket, proposers: &[usize]| {
+        let message = Message::Forward { bucket, entries: vec![cluster.create_large_entry(bucket, MIB)] };
+        for &proposer in proposers {
+            let sender = cluster.env.topology.get_provider_id(proposer);
+            cluster.send_input(proposer, Input::Message { sender, message: message.clone() });
+        }
+    };
+    let sync_delay_us = std::mem::replace(&mut cluster.providers[A].conditions.max_sync_delay_us, 20 * SECOND_US);
+    start_upload(&mut cluster, first_bucket, &[A, B]);
+    cluster.run_for(SECOND_US);
+    cluster.providers[A].conditions.max_sync_delay_us = sync_delay_us;
+    cluster.run_for(60 * SECOND_US);
+    start_upload(&mut cluster, second_bucket, &[A]);
+    cluster.run_for(SECOND_US);
+    assert_eq!(cluster.env.checker.get_history(&second_bucket).entries.len(), 1);
+}
