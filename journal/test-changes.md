@@ -266,3 +266,5 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | `successors_that_only_logs_name_*` | Deletes with `delete_unchanged_bucket`, which records no successor, like the release that it imitates. No assertion changed. | Not yet. Changed after a failure. |
 | `import_whose_last_entry_is_displaced_*` | A retry must refuse to leave the displacing write behind, and then runs as a rollback. The other assertions are unchanged. | Not yet. Changed after a failure. |
 | Process tests that run `join` | Pass `--owner`. `grant_and_revoke_control_*` also tries a stranger's invitation. | Not yet |
+| `expired_write_is_searched_across_a_collapsed_run_and_appended_again` | Now `expired_write_that_may_be_collapsed_*`. It requires one [refusal](bugs/retry-restores-deleted-entry.md) before the same append. | Not yet |
+| The mutations `vote_despite_known_decision`, `collapse_removes_too_few_entries` and `fresh_read_ignores_pending_vote` | Their patterns match the source again, and remove the same rules. | Not yet |
