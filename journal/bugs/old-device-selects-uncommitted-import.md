@@ -21,11 +21,9 @@ bucket. The ledger rejects the `SetSuccessor` of `switch --bucket-index`. Primar
 a fence: it kept the inverted keys, and let a paused import commit over later writes. That release's `import` takes a fence for a successor,
 so it resumes no bucket of this release, and the ledger creates none while a commit is pending.
 
-An owner can still name the bucket by its index there: with `init --recover --bucket-index`, which asks no node about imports, or with
-`switch --bucket-index` before the second entry. Such a device's writes are only in that bucket. While that is the owner's last one,
-`import` then needs `--roll-back`, and `delete-bucket` always needs `--current`. Both checks need its primaries.
+That release [can still be given the index](old-device-names-unfinished-import.md) of such a bucket.
 
-**Failed attempts.** The first fix had only those two checks, so the devices still split. Rejected in design: a first entry that d96856e
+**Failed attempts.** The first fix only protected the write, so the devices still split. Rejected in design: a first entry that d96856e
 takes for unfinished, after which it could recover no import; and a successor that does not exist, which it would store in its profile.
 
 **Cost.** One more ledger transaction per import, and two lookups per created bucket other than an owner's first. After a kill behind the
@@ -33,5 +31,5 @@ fence, devices on d96856e exit 1, and the owner gets no further bucket, until an
 
 **Test.** `earlier_release_is_referred_from_an_uncommitted_import_to_its_source`,
 `earlier_release_can_neither_remove_a_fence_nor_import_beside_it` and `incomplete_copy_with_a_write_of_an_earlier_release_is_protected`
-failed without the fix. They send that release's requests. With its real program, an import was killed or paused after each of 6 rounds: no
-`switch` or plain `init --recover` stranded a write. Its `import` beside a fence was not run.
+failed without the fix. They send that release's requests. With its real program, an import was killed or paused after each of 6 rounds: no `import`,
+`switch` or plain `init --recover` stranded a write.
