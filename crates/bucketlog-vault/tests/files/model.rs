@@ -25,7 +25,12 @@ async fn devices_converge_and_lose_no_edit() {
         let new_device = bucket.open_device().await;
         new_device.sync_root().await;
         let files = new_device.read_synced_files();
-        devices.iter().for_each(|device| assert_eq!(device.read_synced_files(), files, "seed {seed}"));
+        for device in &devices {
+            let mut actual = device.read_synced_files();
+            // A collection may have discarded a replaced text before this device removed it.
+            actual.retain(|path, text| !(path.starts_with(".bucketlog-kept/") && replaced.contains(text)));
+            assert_eq!(actual, files, "seed {seed}");
+        }
         for text in written.into_iter().flatten().filter(|text| !replaced.contains(text)) {
             assert!(files.values().any(|contents| *contents == text), "seed {seed}: {text} is not in {files:?}");
         }

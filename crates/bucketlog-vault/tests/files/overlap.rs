@@ -106,3 +106,24 @@ async fn long_put_does_not_restore_a_file_that_was_deleted_on_both_sides() {
         assert_eq!(device.list_remote().await, ["notes", "notes/video"], "is_synchronized {is_synchronized}");
     }
 }
+
+#[tokio::test]
+async fn long_put_does_not_remove_a_tree_that_was_moved_back_and_stored() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    device.write_local("notes/work/plan", "text");
+    device.put_path("notes").await;
+    device.run_script("mv notes/work .");
+    device.write_local("notes/video", generate_bytes(100_000));
+    let (local, remote) = (device.get_path("notes"), parse_path("notes"));
+    let process = open_process(&bucket, &bucket, &device, false).await;
+    process.log.pause_after(0);
+    let put_file = async {
+        process.log.wait_until_paused().await;
+        device.run_script("mv work notes");
+        device.put_path("notes/work/plan").await;
+        process.log.resume();
+    };
+    tokio::join!(process.vault.put_tree(&local, &remote), put_file).0.unwrap();
+    assert_eq!(device.list_remote().await, ["notes", "notes/video", "notes/work", "notes/work/plan"]);
+}

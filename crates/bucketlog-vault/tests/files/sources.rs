@@ -1,5 +1,7 @@
 //! A directory that takes its bases from another state takes only those that describe it.
 
+mod random;
+
 use itertools::iproduct;
 
 use crate::support::{Device, TestBucket, parse_path};
@@ -182,4 +184,11 @@ async fn first_sync_does_not_download_a_deleted_target_of_get() {
     device.run_script("rm copy/secret");
     let report = device.vault.sync_directory(&device.get_path("copy"), &parse_path(NOTES)).await.unwrap();
     assert_eq!((report.downloaded, report.removed_remotely), (vec![], vec![parse_path("home/notes/secret")]));
+}
+
+#[tokio::test]
+async fn first_sync_does_not_download_a_deleted_source_of_put() {
+    let device = create_device((None, "home/notes/secret")).await;
+    device.run_script("rm home/notes/secret");
+    assert_eq!(device.sync_path(NOTES).await.removed_remotely, [parse_path("home/notes/secret")]);
 }

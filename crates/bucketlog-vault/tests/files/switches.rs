@@ -47,3 +47,18 @@ async fn download_from_an_undone_rollback_does_not_undo_rm() {
     assert!(desktop.get_path("notes/tax/secret").exists());
     assert_eq!(sync_with(&bucket, desktop).await.list_remote().await, ["notes", "notes/plan"]);
 }
+
+#[tokio::test]
+async fn idle_device_whose_first_upload_after_a_rollback_fails_displaces_no_edit() {
+    let bucket = TestBucket::new();
+    let (laptop, desktop) = create_devices(&bucket).await;
+    let import = bucket.copy_bucket();
+    laptop.write_at("notes/plan", "second", 2000);
+    let (laptop, desktop) = (sync_with(&bucket, laptop).await, sync_with(&bucket, desktop).await);
+    let desktop = import.reopen_device(desktop).await;
+    desktop.log.control.send_modify(|control| control.quota_bytes = Some(0));
+    desktop.vault.sync_directory(&desktop.get_path("notes"), &parse_path("notes")).await.unwrap_err();
+    laptop.write_at("notes/plan", "third", 3000);
+    sync_with(&import, laptop).await;
+    assert_eq!(sync_with(&import, desktop).await.read_remote("notes/plan").await, b"third");
+}

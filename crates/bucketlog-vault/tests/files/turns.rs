@@ -301,7 +301,7 @@ fn write_rules(device: &Device, rules: &str) {
     device.write_at(&format!("{INNER_ROOT}/.bucketlogignore"), rules, 1000);
 }
 
-fn get_setting(name: &str, default: u64) -> u64 {
+pub fn get_setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }
 

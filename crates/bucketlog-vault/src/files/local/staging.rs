@@ -20,6 +20,7 @@ use super::{LocalItem, OWNER_ACCESS, check_fault, set_mode, set_modified};
 use crate::files::{Content, Node};
 
 const STAGING_PREFIX: &str = ".bucketlog-partial-";
+const MAX_CREATION_ATTEMPTS: usize = 8;
 /// Staged items are spread over subdirectories, because the kernel serializes the creations in one directory.
 const ITEMS_PER_SUBDIRECTORY: usize = 128;
 /// The subdirectories are used in rotation, because removing one may wait for the disk.
@@ -52,10 +53,21 @@ pub(in crate::files) struct StagingDirectory {
 
 impl StagingDirectory {
     pub fn create(parent: &Path) -> io::Result<Self> {
-        let path = parent.join(generate_staging_name());
-        check_fault()?;
-        create_directory(&path, OWNER_ACCESS)?;
-        Self::open(path)
+        Self::create_and_open(parent, Self::open)
+    }
+
+    /// Until `open` has locked a new directory, another process may take it for abandoned and remove it.
+    fn create_and_open(parent: &Path, mut open: impl FnMut(PathBuf) -> io::Result<Self>) -> io::Result<Self> {
+        for _ in 0..MAX_CREATION_ATTEMPTS {
+            let path = parent.join(generate_staging_name());
+            check_fault()?;
+            create_directory(&path, OWNER_ACCESS)?;
+            match open(path).and_then(|directory| directory.path.symlink_metadata().map(|_| directory)) {
+                Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::WouldBlock) => {}
+                result => return result,
+            }
+        }
+        Err(io::Error::other(format!("other processes have removed {MAX_CREATION_ATTEMPTS} new staging directories")))
     }
 
     /// Fails if a running download uses `path`, or if it is a file that is being removed.
@@ -212,4 +224,24 @@ pub(in crate::files) fn create_chunkless_item(path: &Path, node: &Node) -> io::R
         fs::remove_file(path).or_else(|_| fs::remove_dir(path)).ok();
     }
     result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn directory_that_another_process_takes_before_its_lock_is_created_again() {
+        for is_removed in [true, false] {
+            let (parent, mut other_directory) = (tempfile::tempdir().unwrap(), None);
+            let open_second = |path: PathBuf| {
+                other_directory
+                    .get_or_insert_with(|| StagingDirectory::open(path.clone()).ok().filter(|_| !is_removed));
+                StagingDirectory::open(path)
+            };
+            let mut directory = StagingDirectory::create_and_open(parent.path(), open_second).unwrap();
+            drop(other_directory);
+            fs::write(directory.allocate_path().unwrap(), "text").unwrap();
+        }
+    }
 }

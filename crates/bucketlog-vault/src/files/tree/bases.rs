@@ -65,10 +65,6 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
                 );
                 None
             }
-            Intent::DownloadFromOtherLog(base) => item
-                .filter(|item| has_content(item, base) && has_time(item, base.local_modified))
-                .and_then(|item| convert_base(remote, path, item, base, state.base.as_ref()))
-                .or(state.base.clone()),
             Intent::SetLocalMode(base) if item.is_some_and(|item| item.node.mode == base.local_mode) => {
                 Some(base.clone())
             }
@@ -80,25 +76,6 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
     updates.into_iter().for_each(|update| synced.add_update(update));
     modes.into_iter().for_each(|(path, mode)| synced.set_intent(&path, Some(Intent::RestoreRemoteMode(mode))));
     uploads
-}
-
-/// Returns the base in this log of an unchanged `item` that was downloaded from another log, in which it has `base`.
-/// Returns `None` if the item is a change of `own_base` that conflicts with nothing.
-fn convert_base(
-    remote: &Catalog,
-    path: &VaultPath,
-    item: &LocalItem,
-    base: &Base,
-    own_base: Option<&Base>,
-) -> Option<Base> {
-    let is_equal = |summary: &VersionSummary| {
-        summary.number >= base.content_version
-            && summary.node.is_some_and(|node| node.content_id == base.content_id && has_time(item, node.modified))
-    };
-    let version = remote.list_summaries(path).into_iter().rfind(is_equal).map(|summary| summary.number);
-    // `remove_unknown_bases` decides which side gets the name.
-    let unknown_version = own_base.is_none_or(|base| find_remote_edit(remote, path, base).is_some()).then_some(0);
-    Some(Base { version: version.or(unknown_version)?, ..base.clone() })
 }
 
 /// Returns the mode of the version that an edit of `previous` has replaced, if it differs from `uploaded_mode` although
@@ -121,6 +98,34 @@ fn find_overwritten_mode(
 pub(super) fn find_upload(remote: &Catalog, path: &VaultPath, base: &Base, node: NodeSummary) -> Option<u64> {
     let is_upload = |summary: &VersionSummary| summary.number >= base.version && summary.node == Some(node);
     remote.list_summaries(path).into_iter().find(is_upload).map(|summary| summary.number)
+}
+
+/// Gives each item that is unchanged since it had a base in another log that base, for [`remove_unknown_bases`]. An item
+/// that is a change of its base in this log and conflicts with nothing keeps that one.
+pub(super) fn apply_other_log_bases(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree) {
+    for (path, base) in synced.list_other_log_bases(&local.mapping.remote) {
+        let (item, summaries) = (local.items.get(&path), remote.list_summaries(&path));
+        // A file at a path without a history has not been read.
+        if item.map_or_else(|| !local.is_known_absent(&path, false), |_| summaries.is_empty()) {
+            continue;
+        }
+        synced.set_other_log_base(&path, None);
+        let Some(item) = item.filter(|item| has_content(item, &base) && has_time(item, base.local_modified)) else {
+            continue;
+        };
+        if synced.get_intent(&path).is_some() || synced.get_base(&path).is_some_and(|base| has_content(item, base)) {
+            continue;
+        }
+        let is_equal = |summary: &VersionSummary| {
+            summary.number >= base.content_version
+                && summary.node.is_some_and(|node| node.content_id == base.content_id && has_time(item, node.modified))
+        };
+        let has_conflict = synced.get_base(&path).is_none_or(|base| find_remote_edit(remote, &path, base).is_some());
+        let version = summaries.into_iter().rfind(is_equal).map(|summary| summary.number).or(has_conflict.then_some(0));
+        if let Some(version) = version {
+            synced.set_base(&path, Some(Base { version, ..base }));
+        }
+    }
 }
 
 /// Corrects the bases that are not in the log, as after the import of an older archive. Such a base becomes the version
@@ -149,6 +154,10 @@ pub(super) fn remove_unknown_bases(remote: &Catalog, local: &LocalTree, synced: 
         // The contents of an inferred base that the vault cannot restore are kept as a conflict copy.
         let outdated_base = is_outdated.then(|| Base { version: 0, is_inferred: true, ..base.clone() });
         synced.set_base(&path, remote.list_summaries(&path).into_iter().find_map(to_base).or(outdated_base));
+        // The upload may fail, and another device may store the contents or an edit before the next pass.
+        if let Some(item) = local.items.get(&path).filter(|_| synced.get_base(&path).is_none()) {
+            synced.set_other_log_base(&path, Some(&Base { local_modified: item.node.modified, ..base }));
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use itertools::iproduct;
 
 use super::Command;
-use super::bases::{infer_bases, remove_unknown_bases};
+use super::bases::{apply_other_log_bases, infer_bases, remove_unknown_bases};
 use super::copies::{check_mounts, inherit_bases, mark_missing_paths, resolve_missing_paths, update_uncompared_paths};
 use super::disks::{find_older_images, has_files, is_replaced_directory, may_be_other_disk, precedes_base};
 use super::lost::recover_lost_bases;
@@ -29,6 +29,7 @@ impl Trees {
         self.resolve_intents(remote);
         let is_put_state = self.state.is_put_state();
         let (local, synced) = (&self.local, &mut self.state.tree);
+        apply_other_log_bases(remote, local, synced);
         remove_unknown_bases(remote, local, synced);
         let has_remote_tree = root.is_root() || remote.get_current(&root).is_some();
         let is_first_pass = synced.get_first_unsynced_version(&root) == 0;

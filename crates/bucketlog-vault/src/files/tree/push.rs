@@ -1,6 +1,6 @@
 //! Executes the remote part of a plan.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bucketlog_client::{Error, Refusal};
@@ -16,7 +16,7 @@ use crate::files::catalog::Catalog;
 use crate::files::commit::{Change, Commit, CommitOptions, MAX_RECORD_CHANGES, Outcome};
 use crate::files::envelope::PACK_BYTES;
 use crate::files::error::{FileError, MAX_ATTEMPTS, Result};
-use crate::files::local::Fingerprint;
+use crate::files::local::{Fingerprint, is_alias};
 use crate::files::packs::{Upload, add_pack_overhead, fetch_free_bytes};
 use crate::files::record::Operation;
 use crate::files::vault::Shared;
@@ -112,6 +112,7 @@ impl Pass {
             let mode = ReadMode::Upload { allows_inline: item_count <= MAX_INLINE_RECORD_ITEMS };
             let Upload { operations, byte_count, refusal, .. } = self.upload_files(paths, mode, space).await?;
             self.skip_superseded_uploads(&plan).await?;
+            plan = self.run_step(|trees, _| trees.skip_outdated_removals(plan)).await;
             {
                 let (mut trees, catalog) = (self.trees.lock(), &self.vault.0.state.read().catalog);
                 let failed_uploads = trees.select_failed_uploads(catalog, sizes, &operations, refusal.is_some());
@@ -251,6 +252,23 @@ impl Trees {
         let mut files: Vec<_> = paths.into_iter().filter_map(to_file).collect();
         files.sort_by_key(|(_, fingerprint)| fingerprint.size.max(PACK_BYTES as u64));
         files
+    }
+
+    /// Skips each removed tree that exists again. The put state has no lock, so another `put` may have confirmed that
+    /// tree, which takes no new version.
+    fn skip_outdated_removals(&mut self, mut plan: Plan) -> Plan {
+        let has_returned = |path: &&VaultPath| {
+            let (parent, local_path) = (path.parent().unwrap_or_default(), self.local.mapping.to_local(path));
+            self.local.items.get(&parent).is_some_and(|item| item.node.is_directory())
+                && local_path.symlink_metadata().is_ok()
+                && !is_alias(&local_path).unwrap_or(false)
+        };
+        let is_removal = |change: &&Change| self.state.is_put_state() && matches!(change, Change::Remove { .. });
+        let roots: BTreeSet<_> =
+            plan.remote_changes.iter().filter(is_removal).map(Change::path).filter(has_returned).cloned().collect();
+        plan.remote_changes.retain(|change| !change.path().list_ancestors().any(|path| roots.contains(&path)));
+        roots.into_iter().for_each(|root| self.local.skip_path(root, SkipReason::Changing));
+        plan
     }
 
     fn has_changed_since_scan(&self, path: &VaultPath) -> bool {

@@ -188,7 +188,9 @@ impl SyncState {
             return Ok(state);
         }
         for path in if state.is_new { put_tree.list_put_roots(&state.root.mapping.remote) } else { Vec::new() } {
-            if let Some(source) = state.root.read_nested(&path).filter(|source| source.is_put_source(&put_tree)) {
+            let read_deleted_file = || state.root.read_nested_file(&path).filter(|root| root.directory_id.is_unique());
+            let source = state.root.read_nested(&path).or_else(read_deleted_file);
+            if let Some(source) = source.filter(|source| source.is_put_source(&put_tree)) {
                 state.copy_put_bases(&put_tree, &source, &path);
             }
         }

@@ -142,8 +142,6 @@ pub(super) enum Intent {
     ConfirmRemoval,
     /// `get --version` has written these contents, so a later `get` replaces them without a conflict copy.
     RestoredVersion(ContentId),
-    /// A pass with another log has downloaded this version of that log.
-    DownloadFromOtherLog(Base),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -189,6 +187,8 @@ pub(in crate::files) enum Update {
     LostBases(VaultPath, Option<bool>),
     /// A local path, and whether the file exists.
     IgnoreFile(Vec<u8>, bool),
+    #[allow(private_interfaces, reason = "other modules only store and decode updates")]
+    OtherLogBase(VaultPath, Option<Box<Base>>),
 }
 
 #[derive(Default)]
@@ -203,6 +203,8 @@ pub(super) struct SyncedTree {
     unmounted_states: BTreeMap<MountKey, Vec<(VaultPath, PathState)>>,
     /// In a copied directory, what its source had at the paths that differed, while those have no base.
     source_contents: BTreeMap<VaultPath, ContentId>,
+    /// The bases that local items have in another log, until a pass has compared or stored them in this one.
+    other_log_bases: BTreeMap<VaultPath, Base>,
     /// The name of the enclosing directory's state, if that holds this directory's bases.
     enclosing_state: Option<String>,
     /// The commits that may still be saved, each with the root of the paths that it changes.
@@ -402,17 +404,24 @@ impl SyncedTree {
         }
         self.add_update(Update::FirstUnsyncedVersion(root.clone(), other.get_first_unsynced_version(root)));
         self.copy_marks(other, root);
+        other.list_other_log_bases(root).iter().for_each(|(path, base)| self.set_other_log_base(path, Some(base)));
     }
 
     /// Notes what the directory has downloaded while `other`, the tree of another log, was in use.
     pub fn copy_downloads(&mut self, other: &Self) {
         for (path, base) in other.walk_bases(&VaultPath::default()).filter(|(_, base)| base.is_downloaded) {
-            if self.get_base(path).is_none_or(|own| own.content_id != base.content_id)
-                && matches!(self.get_intent(path), None | Some(Intent::DownloadFromOtherLog(_)))
-            {
-                self.set_intent(path, Some(Intent::DownloadFromOtherLog(base.clone())));
+            if self.get_base(path).is_none_or(|own| own.content_id != base.content_id) {
+                self.set_other_log_base(path, Some(base));
             }
         }
+    }
+
+    pub fn list_other_log_bases(&self, root: &VaultPath) -> Vec<(VaultPath, Base)> {
+        walk_subtree(&self.other_log_bases, root).map(|(path, base)| (path.clone(), base.clone())).collect()
+    }
+
+    pub fn set_other_log_base(&mut self, path: &VaultPath, base: Option<&Base>) {
+        self.add_update(Update::OtherLogBase(path.clone(), base.cloned().map(Box::new)));
     }
 
     pub fn add_update(&mut self, update: Update) {
@@ -449,6 +458,8 @@ impl SyncedTree {
             Update::LostBases(root, Some(is_lost)) => drop(self.lost_base_marks.insert(root, is_lost)),
             Update::IgnoreFile(path, false) => drop(self.ignore_files.remove(&path)),
             Update::IgnoreFile(path, true) => drop(self.ignore_files.insert(path)),
+            Update::OtherLogBase(path, None) => drop(self.other_log_bases.remove(&path)),
+            Update::OtherLogBase(path, Some(base)) => drop(self.other_log_bases.insert(path, *base)),
             Update::SourceContent(path, None) => drop(self.source_contents.remove(&path)),
             Update::SourceContent(path, Some(id)) => drop(self.source_contents.insert(path, id)),
         }
@@ -477,7 +488,11 @@ impl SyncedTree {
         let marks = self.lost_base_marks.iter().map(|(root, is_lost)| Update::LostBases(root.clone(), Some(*is_lost)));
         let updates = paths.chain(commits).chain(sources).chain(unmounted).chain(contents);
         let ignore_files = self.ignore_files.iter().map(|path| Update::IgnoreFile(path.clone(), true));
-        updates.chain(versions).chain(marks).chain(ignore_files).chain(fields).collect()
+        let bases = self
+            .other_log_bases
+            .iter()
+            .map(|(path, base)| Update::OtherLogBase(path.clone(), Some(base.clone().into())));
+        updates.chain(versions).chain(bases).chain(marks).chain(ignore_files).chain(fields).collect()
     }
 
     fn change_state(&mut self, path: &VaultPath, change: impl FnOnce(&mut PathState)) {

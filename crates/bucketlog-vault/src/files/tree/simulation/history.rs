@@ -62,6 +62,10 @@ impl History {
         self.actions[id] = Action { device: self.actions[id].device, ..Action::default() };
     }
 
+    pub fn count_actions(&self) -> usize {
+        self.actions.len()
+    }
+
     pub fn start_pass(&self) -> PassStart {
         PassStart { action_count: self.actions.len(), stored_ids: self.known_ids[BUCKET].clone() }
     }
@@ -82,10 +86,14 @@ impl History {
     }
 
     /// After the import of an older archive, it and each directory count as concurrent changes of all their paths.
-    pub fn record_rollback(&mut self, archive: Listing, devices: Vec<Listing>) {
-        // The archive may also have the removal of a path that no directory has now, and of which a device has a base.
-        let earlier_paths =
-            self.actions.iter_mut().flat_map(|action| std::mem::take(&mut action.changes).into_keys()).collect_vec();
+    /// `action_count` actions precede the archive.
+    pub fn record_rollback(&mut self, archive: Listing, action_count: usize, devices: Vec<Listing>) {
+        // A device whose removal of a path is not stored keeps its base. If its user creates the path again, the device
+        // has changed nothing, and a removal in the archive applies.
+        let archived_removals = self.actions[..action_count].iter().flat_map(|action| &action.removed_paths);
+        let has_base = |path: &&String| (0..DEVICE_COUNT).any(|device| self.has_removed(device, path));
+        let earlier_paths = archived_removals.filter(has_base).cloned().collect_vec();
+        self.actions.iter_mut().for_each(|action| action.changes.clear());
         self.known_ids = Default::default();
         let paths: BTreeSet<&String> =
             devices.iter().chain([&archive]).flat_map(Listing::keys).chain(&earlier_paths).collect();

@@ -14,7 +14,7 @@ use super::network::Connection;
 use crate::files::error::Result;
 use crate::files::packs::hash_chunk;
 use crate::files::{
-    FileError, GarbageOptions, SkipReason, SyncReport, SyncSession, Vault, VaultOptions, VaultPath, Version,
+    FileError, GarbageOptions, SkipReason, Skipped, SyncReport, SyncSession, Vault, VaultOptions, VaultPath, Version,
 };
 use crate::{BucketAccess, Keys, RecoveryPhrase};
 
@@ -73,12 +73,7 @@ impl Application {
         match program {
             Program::Sync { is_continuous } => {
                 let mut transfer = SyncSession::new(vault, directory, remote, is_continuous).run_sync().await?;
-                // A file that the user must decide keeps its directory from being replaced. The report lists both.
-                let has_undecided_file = |directory: &Path| {
-                    let mut paths = transfer.report.skipped.iter().filter(|item| item.reason == SkipReason::Deleted);
-                    paths.any(|item| item.path.parent().is_some_and(|parent| parent.starts_with(directory)))
-                };
-                transfer.error.take_if(|error| matches!(error, FileError::Io { path, .. } if has_undecided_file(path)));
+                transfer.error.take_if(|error| is_blocked_by_deleted_files(error, &transfer.report.skipped));
                 return transfer.into_result();
             }
             Program::Put => vault.put_tree(directory, remote).await.map(drop)?,
@@ -174,4 +169,18 @@ impl Drop for Process {
         self.machine.run_process(|| self.task = None);
         self.machine.failing_step_count.set(0);
     }
+}
+
+/// Returns true if `error` and all other failures are downloads whose name a directory with a [`SkipReason::Deleted`]
+/// file has. The user must decide that file first.
+fn is_blocked_by_deleted_files(error: &FileError, skipped: &[Skipped]) -> bool {
+    let is_blocked = |directory: &Path, message: &str| {
+        let mut paths = skipped.iter().filter(|item| item.reason == SkipReason::Deleted).map(|item| &item.path);
+        message.starts_with("a directory has the name of a file to restore")
+            && paths.any(|path| path.starts_with(directory))
+    };
+    matches!(error, FileError::Io { path, source } if is_blocked(path, &source.to_string()))
+        && !skipped
+            .iter()
+            .any(|item| matches!(&item.reason, SkipReason::Failed(message) if !is_blocked(&item.path, message)))
 }

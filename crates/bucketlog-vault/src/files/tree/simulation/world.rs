@@ -43,9 +43,9 @@ pub(super) struct World {
     /// True if a copy may be incomplete, have unstored edits, or lose files before its first pass.
     has_changed_copies: bool,
     bucket: Arc<Mutex<Bucket>>,
-    archive: Option<Bucket>,
+    /// With the number of actions that precede it.
+    archive: Option<(Bucket, usize)>,
     import_count: usize,
-    has_rolled_back: bool,
     remote: VaultPath,
     time: Rc<Cell<Duration>>,
     /// True if only device 0 changes files. Then no conflict may arise, and no pass may change its directory.
@@ -69,7 +69,6 @@ impl World {
             bucket: Arc::default(),
             archive: None,
             import_count: 0,
-            has_rolled_back: false,
             remote: remote.parse().unwrap(),
             time: Rc::new(Cell::new(Duration::from_secs(1_700_000_000))),
             has_single_editor,
@@ -138,7 +137,7 @@ impl World {
                 self.record_event("unmount", index, &self.devices[index].unmounted_path);
             }
             33..36 if !is_running && is_mounted => self.move_home(index),
-            36 => self.archive = Some(self.bucket.lock().clone()),
+            36 => self.archive = Some((self.bucket.lock().clone(), self.users.borrow().history.count_actions())),
             37 => self.import_bucket()?,
             38 if !is_running && !self.has_single_editor => self.remove_remote_tree(index)?,
             39..46 => {
@@ -269,9 +268,7 @@ impl World {
                     renames.push(TextEvent::Rename { destination: source.clone(), source, text });
                     deleted_paths.extend((*reason == SkipReason::Deleted).then(|| path.to_owned()));
                 }
-                // After a rollback, a file has no base until it is stored again.
-                SkipReason::Deleted if !self.has_rolled_back => continue,
-                SkipReason::PossiblyRenamed | SkipReason::Deleted => {
+                SkipReason::PossiblyRenamed => {
                     fs::remove_file(local_path).unwrap();
                     self.devices[index].flush_disks();
                 }
@@ -433,12 +430,12 @@ impl World {
         self.record_event(
             if archive.is_some() { "import an older archive" } else { "import" },
             0,
-            archive.as_ref().map(|archive| archive.entries.len()),
+            archive.as_ref().map(|(archive, _)| archive.entries.len()),
         );
         self.devices.iter_mut().for_each(Device::kill_process);
         self.import_count += 1;
-        if let Some(archive) = archive {
-            (*self.bucket.lock(), self.has_rolled_back) = (archive, true);
+        if let Some((archive, action_count)) = archive {
+            *self.bucket.lock() = archive;
             for device in &mut self.devices {
                 device.mount_disk();
                 device.flush_disks();
@@ -446,7 +443,7 @@ impl World {
             }
             let listings: Vec<Listing> = self.devices.iter().map(Device::list_recovered_directory).collect();
             let remote_listing = self.list_remote_tree()?;
-            self.users.borrow_mut().history.record_rollback(remote_listing, listings);
+            self.users.borrow_mut().history.record_rollback(remote_listing, action_count, listings);
         }
         // They were sent to the replaced bucket.
         self.bucket.lock().late_blobs.clear();
