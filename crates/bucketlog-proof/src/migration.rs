@@ -22,7 +22,8 @@ pub enum MigrationOperation {
     Report(Vec<MigrationStep>),
     /// Like [`Self::Request`], but rejects each target whose offers cost the bucket more than the given credits per month.
     RequestWithLimits(Vec<(MigrationRequest, crate::Credits)>),
-    /// The ledger's proof of a [`MigrationRecord::Activated`] that it has lost. Anyone may submit it.
+    /// The ledger's proof of a [`MigrationRecord::Activated`] that it has lost, which anyone may submit. A primary
+    /// may also submit that of a [`MigrationRecord::Closed`].
     Restore(Box<crate::RecordProof>),
 }
 

@@ -126,6 +126,7 @@ pub(crate) enum TableId {
     LaterPrimaries = 114,
     LongOutages = 115,
     DeletionPostponements = 116,
+    DelayedRepairs = 117,
     ReplacedBuckets = 120,
     Replacements = 121,
     MarketConfig = 200,

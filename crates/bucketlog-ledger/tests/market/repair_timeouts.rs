@@ -73,3 +73,22 @@ fn owners_migration_without_progress_gives_way_to_a_due_repair() {
     harness.run_heartbeats(MIN_REPAIR_TIMEOUT_MS, &[]);
     assert_eq!(harness.get_entry(0).migration.target.unwrap().primaries.0[1..], [1, 2].map(get_provider));
 }
+
+#[test]
+fn only_one_failed_request_takes_precedence_over_a_possible_repair() {
+    for has_replacement in [true, false] {
+        let mut harness = Harness::with_bucket();
+        harness.request_migration(1, Some([3, 1, 2])).unwrap();
+        harness.execute_action(get_operator(0), MarketAction::Exit { provider: get_provider(0) }).unwrap();
+        for index in (3..PROVIDER_COUNT).filter(|_| !has_replacement) {
+            harness.publish_offer(index, create_offer(1, 0)).unwrap();
+        }
+        harness.request_migration(1, None).unwrap();
+        for _ in 0..2 {
+            let epoch = harness.get_entry(0).migration.latest_epoch + 1;
+            let message = harness.request_migration(epoch, Some([3, 1, 2])).unwrap_err();
+            assert_eq!(message.contains("repair"), has_replacement, "{message}");
+            assert_eq!(harness.get_custody(0).repair_count, u64::from(has_replacement));
+        }
+    }
+}

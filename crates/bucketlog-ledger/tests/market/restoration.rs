@@ -62,3 +62,15 @@ fn restoration_applies_only_to_the_epoch_that_it_sealed() {
     });
     assert_eq!(epochs, [0, 1, 1, 2, 2]);
 }
+
+#[test]
+fn closure_is_restored_only_by_a_primary_of_a_bucket_that_preceded_it() {
+    let mut harness = Harness::with_bucket();
+    for (index, delay_ms, is_closed) in [(3, 1, false), (0, 0, false), (0, 1, true), (1, 1, true)] {
+        let (sender, bucket, time_ms) = (get_provider(index), get_bucket_id(0), harness.time_ms + delay_ms);
+        harness
+            .apply_command(&Command::Migration(MigrationCommand::RestoreClosure { sender, bucket, time_ms }))
+            .unwrap();
+        assert_eq!((harness.get_agreement(0).is_closed, harness.get_custody(2).is_empty()), (is_closed, is_closed));
+    }
+}

@@ -100,3 +100,11 @@ fn jump_before_the_creation_of_a_bucket_does_not_postpone_its_deletion() {
     assert_eq!(harness.create_buckets(PAYER, 0..1, [0, 1, 2]), [None]);
     check_retention(&mut harness, 31 + 30);
 }
+
+#[test]
+fn open_migration_does_not_prevent_the_deletion_of_an_expired_bucket() {
+    let mut harness = Harness::with_bucket();
+    harness.request_migration(1, Some([1, 2, 3])).unwrap();
+    check_retention(&mut harness, 31 + 30);
+    assert!((0..PROVIDER_COUNT).all(|index| harness.get_custody(index).is_empty()));
+}

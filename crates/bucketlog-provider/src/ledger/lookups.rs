@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::restoration::{fetch_activations, restore_epochs};
+use super::restoration::{fetch_activations, restore_epochs, store_closure};
 use crate::error::SessionError;
 use crate::node::run_blocking;
 use crate::session::Session;
@@ -31,8 +31,8 @@ const SCAN_PAGE_LENGTH: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct StoredLookups {
-    /// The buckets whose files are outdated, each with true if it is closed.
-    outdated: Mutex<BTreeMap<BucketId, bool>>,
+    /// The buckets whose files are outdated, each with the history index of its closure, if any.
+    outdated: Mutex<BTreeMap<BucketId, Option<u64>>>,
     /// Set if a provider's address has changed since the files were last scanned.
     has_new_address: AtomicBool,
     wakeup: Notify,
@@ -61,16 +61,16 @@ fn get_lookup_path(session: &Session, bucket: &BucketId) -> PathBuf {
 /// Queues the buckets that `records` activate or close. Call it before the feed cursor passes them.
 pub(super) fn track_lookups(session: &Session, records: &[FeedRecord]) {
     for item in records {
-        let (bucket, is_closed) = match &item.record {
-            Record::Migration(MigrationRecord::Activated { target, .. }) => (target.bucket, false),
-            Record::Migration(MigrationRecord::Closed { bucket }) => (*bucket, true),
+        let (bucket, closure_index) = match &item.record {
+            Record::Migration(MigrationRecord::Activated { target, .. }) => (target.bucket, None),
+            Record::Migration(MigrationRecord::Closed { bucket }) => (*bucket, Some(item.index)),
             _ => continue,
         };
         let mut outdated = session.lookups.outdated.lock();
         if outdated.is_empty() {
             std::fs::remove_file(get_marker_path(session)).ok();
         }
-        outdated.insert(bucket, is_closed);
+        outdated.insert(bucket, closure_index);
         session.lookups.wakeup.notify_one();
     }
 }
@@ -116,18 +116,18 @@ pub(crate) async fn store_lookups(session: Arc<Session>) -> Result<(), SessionEr
             scan_addresses(&session).await;
         }
         let next = lookups.outdated.lock().pop_first();
-        let Some((bucket, is_closed)) = next else {
+        let Some((bucket, closure_index)) = next else {
             if is_complete {
                 write_marker(&session).await;
             }
             lookups.wakeup.notified().await;
             continue;
         };
-        if let Err(error) = update_file(&session, bucket, is_closed).await {
+        if let Err(error) = update_file(&session, bucket, closure_index).await {
             tracing::debug!(%bucket, %error, "cannot store a bucket lookup");
-            lookups.outdated.lock().entry(bucket).or_insert(is_closed);
+            lookups.outdated.lock().entry(bucket).or_insert(closure_index);
             sleep(RETRY_INTERVAL).await;
-        } else if !is_closed {
+        } else if closure_index.is_none() {
             sleep(STEP_INTERVAL).await;
         }
     }
@@ -145,20 +145,18 @@ async fn write_marker(session: &Arc<Session>) {
     .await
 }
 
-async fn update_file(session: &Arc<Session>, bucket: BucketId, is_closed: bool) -> io::Result<()> {
-    let lookup =
-        if is_closed { None } else { session.node.ledger.lookup_bucket(bucket).await.map_err(io::Error::other)? };
-    let activations = match &lookup {
-        Some(lookup) => fetch_activations(session, bucket, lookup.bucket.index).await.map_err(io::Error::other)?,
-        None if is_closed => Vec::new(),
-        None => return Ok(()),
+async fn update_file(session: &Arc<Session>, bucket: BucketId, closure_index: Option<u64>) -> io::Result<()> {
+    let path = get_lookup_path(session, &bucket);
+    if let Some(closure_index) = closure_index {
+        run_blocking(move || std::fs::remove_file(path).ok()).await;
+        return store_closure(session, bucket, closure_index).await;
+    }
+    let Some(lookup) = session.node.ledger.lookup_bucket(bucket).await.map_err(io::Error::other)? else {
+        return Ok(());
     };
-    let (path, session) = (get_lookup_path(session, &bucket), session.clone());
+    let activations = fetch_activations(session, bucket, lookup.bucket.index).await.map_err(io::Error::other)?;
+    let session = session.clone();
     run_blocking(move || {
-        let Some(lookup) = lookup else {
-            std::fs::remove_file(path).ok();
-            return Ok(());
-        };
         // The ledger may have lost the stored epoch.
         if let Record::Bucket(record) = &lookup.bucket.record
             && load_file(&session, &bucket).is_some_and(|(epoch, _)| epoch > record.epoch)
@@ -182,7 +180,7 @@ async fn scan_buckets(session: &Arc<Session>) -> bool {
                 let Some(state) = session.store.load_bucket(bucket)? else { continue };
                 let min_epoch = state.info.record.epoch + u32::from(matches!(state.info.role, Role::Retired));
                 if min_epoch > 0 && load_lookup(&session, bucket).is_none_or(|(epoch, _)| epoch < min_epoch) {
-                    session.lookups.outdated.lock().entry(*bucket).or_insert(false);
+                    session.lookups.outdated.lock().entry(*bucket).or_insert(None);
                 }
             }
             Ok::<_, bucketlog_protocol::StorageError>(buckets.last().copied())
@@ -206,7 +204,7 @@ async fn scan_addresses(session: &Arc<Session>) {
             let files = std::fs::read_dir(get_directory(&session).join(format!("{prefix:02x}"))).into_iter().flatten();
             for bucket in files.filter_map(|file| file.ok()?.file_name().to_str()?.parse().ok()) {
                 if load_lookup(&session, &bucket).is_some_and(|(_, lookup)| lookup.providers.iter().any(is_outdated)) {
-                    session.lookups.outdated.lock().entry(bucket).or_insert(false);
+                    session.lookups.outdated.lock().entry(bucket).or_insert(None);
                 }
             }
         })

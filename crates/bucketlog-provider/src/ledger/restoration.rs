@@ -1,13 +1,16 @@
-//! Returns to the ledger the activations that it gave up with `ledger resume --accept-data-loss`.
+//! Returns to the ledger the activations and closures that it gave up with `ledger resume --accept-data-loss`.
 //!
 //! The ledger's own signature is their authority, so each stored lookup has the proofs of the latest ones.
 
-use std::io;
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::{BucketId, MigrationOperation, MigrationRecord, Operation, Record, RecordProof};
+use bucketlog_fs::{create_directory, replace_locked_file};
+use bucketlog_proof::market::{MarketAnswer, MarketQuery};
+use bucketlog_proof::{BucketId, MigrationOperation, MigrationRecord, Operation, Record, RecordProof, decode, encode};
+use bucketlog_protocol::LogReader;
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::LedgerError;
 use tokio::time::{sleep, timeout};
@@ -54,6 +57,51 @@ pub(super) async fn fetch_activations(
     Ok(proofs)
 }
 
+fn get_closure_path(session: &Session, bucket: &BucketId) -> PathBuf {
+    get_directory(session).join(format!("closed/{bucket}"))
+}
+
+/// Stores the proofs of the last activations of `bucket`, followed by that of its closure at `record_index`.
+pub(super) async fn store_closure(session: &Session, bucket: BucketId, record_index: u64) -> io::Result<()> {
+    let ledger = &session.node.ledger;
+    let closure = ledger.prove_record(record_index).await.map_err(io::Error::other)?;
+    let closure = closure.filter(|proof| proof.record == Record::Migration(MigrationRecord::Closed { bucket }));
+    let Some((closure, entry)) = closure.zip(ledger.get_bucket(bucket).await.map_err(io::Error::other)?) else {
+        return Ok(());
+    };
+    let mut proofs = fetch_activations(session, bucket, entry.record_index).await.map_err(io::Error::other)?;
+    proofs.push(closure);
+    let path = get_closure_path(session, &bucket);
+    run_blocking(move || {
+        create_directory(path.parent().expect("the file is in a directory"))?;
+        replace_locked_file(&path, |mut file| file.write_all(&encode(&proofs))).map(drop)
+    })
+    .await
+}
+
+async fn restore_closure(session: &Arc<Session>, bucket: BucketId) -> io::Result<()> {
+    let task_session = session.clone();
+    let load_proofs = move || {
+        let bytes = std::fs::read(get_closure_path(&task_session, &bucket)).ok()?;
+        // A log shows that the owner has used the bucket again after the loss.
+        task_session.store.get_checkpoint(&bucket).ok()?.is_none().then(|| decode::<Vec<RecordProof>>(&bytes).ok())?
+    };
+    let Some(proofs) = run_blocking(load_proofs).await else { return Ok(()) };
+    let answer = session.node.ledger.query_market(&MarketQuery::Agreement(bucket)).await.map_err(io::Error::other)?;
+    if matches!(answer, MarketAnswer::Agreement(Some(agreement)) if !agreement.is_closed) {
+        tracing::warn!(%bucket, "restoring a deletion that the ledger has lost");
+        for proof in proofs {
+            submit_proof(session, proof).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn submit_proof(session: &Session, proof: RecordProof) -> io::Result<()> {
+    let operation = Operation::Migration(MigrationOperation::Restore(Box::new(proof)));
+    submit_operation(&session.node, operation).await.map(drop).map_err(io::Error::other)
+}
+
 pub(super) async fn restore_epochs(session: Arc<Session>) -> Result<(), SessionError> {
     let loss = &session.lookups.ledger_loss;
     if get_marker_path(&session).exists() {
@@ -74,7 +122,7 @@ pub(super) async fn restore_epochs(session: Arc<Session>) -> Result<(), SessionE
 async fn restore_buckets(session: &Arc<Session>) -> io::Result<()> {
     let (task_session, mut result) = (session.clone(), Ok(()));
     for bucket in run_blocking(move || list_stored_buckets(&task_session)).await? {
-        result = result.and(restore_bucket(session, bucket).await);
+        result = result.and(restore_bucket(session, bucket).await).and(restore_closure(session, bucket).await);
         sleep(STEP_INTERVAL).await;
     }
     result
@@ -90,8 +138,7 @@ async fn restore_bucket(session: &Arc<Session>, bucket: BucketId) -> io::Result<
             return Err(io::Error::other(format!("the ledger does not accept epoch {epoch} of bucket {bucket}")));
         };
         tracing::warn!(%bucket, epoch, "restoring a migration that the ledger has lost");
-        let operation = Operation::Migration(MigrationOperation::Restore(Box::new(proof)));
-        submit_operation(&session.node, operation).await.map_err(io::Error::other)?;
+        submit_proof(session, proof).await?;
     }
     Ok(())
 }

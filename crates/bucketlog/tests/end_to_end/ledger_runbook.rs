@@ -188,3 +188,22 @@ fn providers_use_a_peer_if_their_only_ledger_node_cannot_connect_to_the_leader()
     let append = || user.run_command(&["--timeout", "5s", "append", "-"], b"after").status.success().then_some(());
     wait_until("an append is saved", append);
 }
+
+#[test]
+fn providers_restore_a_deletion_that_an_accepted_loss_gave_up() {
+    let cluster = TestCluster::start();
+    let Owner { user, primaries, .. } = cluster.create_owner();
+    user.append_blob(b"before");
+    let (bucket, others) = (user.get_json(&["status"])["bucket"].take(), list_other_providers(&user, &primaries));
+    let bucket = bucket.as_str().unwrap();
+    cluster.kill_node("ledger-3");
+    cluster.kill_node("ledger-4");
+    user.get_json(&["migrate", "--to", &others.join(",")]);
+    user.get_json(&["delete-bucket", bucket]);
+    let path = cluster.cluster.get_node(&others[0]).unwrap().data_directory().join("lookups/closed").join(bucket);
+    wait_until("a provider has stored the proof", || path.exists().then_some(()));
+    restart_nodes(&cluster, &["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"], 3);
+    user.get_stdout(&["ledger", "resume", "--config", &get_config_file(&cluster), "--accept-data-loss"], b"");
+    let get_agreement = async || crate::audits::create_client(&cluster).get_agreement(bucket.parse().unwrap()).await;
+    wait_until("the bucket is closed", || crate::harness::block_on(get_agreement()).ok()?.is_closed.then_some(()));
+}

@@ -79,17 +79,16 @@ impl<S: Store> View<'_, S> {
         Ok(ExpiredBuckets { buckets, next_index: indexes.get(MAX_BUCKETS_PER_TRANSACTION - 1).map(|index| index + 1) })
     }
 
-    /// Returns the active epoch of `bucket` if its grace period has ended, `provider` is its primary, and no migration
-    /// is open. A resumption does not count, because one without a quorum never ends.
+    /// Returns the active epoch of `bucket` if its grace period has ended and `provider` is its primary. An open
+    /// migration does not protect it, because that may never end.
     fn find_closable(&self, provider: &ProviderId, bucket: &BucketId) -> Result<Option<BucketRecord>, StoreError> {
         if !self.is_expired(bucket)? {
             return Ok(None);
         }
-        let is_ignored = |cause| cause == super::Cause::Resumption && self.summary.rules >= RulesVersion::V3;
         let migration = self.load_migration(bucket)?.filter(|migration| {
             migration.active.primaries.0.contains(provider)
-                && migration.row.open.is_none_or(|open| is_ignored(open.cause))
-                && (migration.row.retained.is_empty() || self.summary.rules >= RulesVersion::V3)
+                && (self.summary.rules >= RulesVersion::V3
+                    || (migration.row.open.is_none() && migration.row.retained.is_empty()))
         });
         Ok(migration.map(|migration| migration.active))
     }

@@ -132,6 +132,9 @@ impl<S: Store> Ledger<S> {
             MigrationCommand::Restore { target, seal, first_checkpoint } => {
                 self.restore_epoch(target, seal, first_checkpoint).map(|()| Outcome::Applied)
             }
+            MigrationCommand::RestoreClosure { sender, bucket, time_ms } => {
+                self.restore_closure(sender, bucket, *time_ms).map(|()| Outcome::Applied)
+            }
             MigrationCommand::Report { sender, steps } => {
                 steps.iter().try_for_each(|step| self.handle_migration_step(sender, step))?;
                 Ok(Outcome::Applied)
@@ -181,6 +184,7 @@ impl<S: Store> Ledger<S> {
 
     fn abort_migration(&mut self, migration: &mut Migration, reason: AbortReason) {
         let Some(target) = migration.get_target() else { return };
+        self.record_delayed_repair(migration);
         migration.row.abandoned = migration.list_joining();
         let latest = reason.get_provider().map_or_else(|| migration.list_joining(), |provider| vec![provider]);
         let suspects = &mut migration.row.suspects;

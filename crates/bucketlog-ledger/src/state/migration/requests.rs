@@ -7,9 +7,13 @@ use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, ProviderId, Pr
 use super::{Cause, Migration, MigrationRow, VerifiedMigrationRequest};
 use crate::state::allowances::Allowance;
 use crate::state::market::PriceLimit;
+use crate::state::store::{Table, TableId};
 use crate::state::{
     ApplyError, InvalidOwner, Ledger, Outcome, Rejection, RulesVersion, Store, StoreError, split_error,
 };
+
+/// The latest active epoch in which a requested migration was aborted while a repair was due.
+const DELAYED_REPAIRS: Table<BucketId, u32> = Table::new(TableId::DelayedRepairs);
 
 /// An owner cannot add destinations while this many former primaries await their release.
 const MAX_RETAINED_COUNT: usize = 12;
@@ -24,6 +28,8 @@ pub enum MigrationRejection {
     AlreadyOpen { epoch: u32 },
     #[error("epoch {epoch} is not the target of an open migration that the sender may cancel")]
     NotCancellable { epoch: u32 },
+    #[error("a failed migration has delayed the repair of this bucket; retry after the repair to epoch {epoch}")]
+    RepairDelayed { epoch: u32 },
     #[error("the bucket already has these primaries")]
     SamePrimaries,
     #[error("provider {provider} takes no buckets, because its status is {status:?}; choose another")]
@@ -77,6 +83,7 @@ impl<S: Store> Ledger<S> {
         }
         check_next_epoch(&migration.row, epoch, cause).map_err(Rejection::from)?;
         self.check_target(&migration.active.primaries, &primaries)?;
+        self.enforce_delayed_repair(migration)?;
         for provider in primaries.0.into_iter().filter(|provider| !migration.active.primaries.0.contains(provider)) {
             let operator = self.get_provider_row(&provider)?.record.operator;
             if delegation.as_ref().is_some_and(|delegation| !delegation.allows_operator(&operator)) {
@@ -93,6 +100,35 @@ impl<S: Store> Ledger<S> {
         self.spend_allowance(unit);
         self.abort_migration(migration, AbortReason::Cancelled);
         Ok(self.open_migration(migration, primaries, cause))
+    }
+
+    /// Notes whether the open migration, which the caller is about to abort, was requested and has delayed a repair.
+    pub(super) fn record_delayed_repair(&mut self, migration: &Migration) {
+        let is_requested =
+            migration.row.open.is_some_and(|open| matches!(open.cause, Cause::Owner | Cause::Manager(_)));
+        if is_requested && self.is_repair_due(migration) {
+            DELAYED_REPAIRS.put(&mut self.store, &migration.active.bucket, &migration.active.epoch);
+        }
+    }
+
+    /// Opens the repair that an earlier request has delayed, and rejects a request while it is open.
+    fn enforce_delayed_repair(&mut self, migration: &mut Migration) -> Result<(), ApplyError> {
+        let BucketRecord { bucket, epoch, primaries, .. } = migration.active;
+        if DELAYED_REPAIRS.get(&self.store, &bucket)? != Some(epoch) {
+            return Ok(());
+        }
+        for provider in primaries.0 {
+            if migration.row.open.is_none()
+                && self.needs_repair(self.get_provider_row(&provider)?)
+                && self.can_open_repairs(1)
+            {
+                self.open_repair(migration, provider)?;
+            }
+        }
+        if migration.row.open.is_some_and(|open| matches!(open.cause, Cause::Repair(_))) {
+            return Err(Rejection::from(MigrationRejection::RepairDelayed { epoch: migration.row.latest_epoch }).into());
+        }
+        Ok(())
     }
 
     /// Aborts the open migration of `bucket` if a manager requested it.

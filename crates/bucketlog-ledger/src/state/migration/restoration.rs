@@ -1,13 +1,31 @@
-//! Repeats an activation that the ledger signed, and then gave up with `ledger resume --accept-data-loss`.
+//! Repeats an activation or a closure that the ledger signed, and then gave up with `ledger resume --accept-data-loss`.
 
 use bucketlog_proof::migration::AbortReason;
-use bucketlog_proof::{BucketRecord, SignedCheckpoint};
+use bucketlog_proof::{BucketId, BucketRecord, ProviderId, SignedCheckpoint};
 
 use super::{Cause, OpenMigration};
+use crate::state::history::get_record;
 use crate::state::market::PriceLimit;
 use crate::state::{Ledger, RulesVersion, Store, StoreError, split_error};
 
 impl<S: Store> Ledger<S> {
+    /// Closes `bucket` for its primary `sender`, unless it was created again since its closure at `time_ms`.
+    pub(super) fn restore_closure(
+        &mut self,
+        sender: &ProviderId,
+        bucket: &BucketId,
+        time_ms: u64,
+    ) -> Result<(), StoreError> {
+        if self.summary.rules >= RulesVersion::V3
+            && self.view().find_active_epoch(bucket)?.is_some_and(|(record, _)| record.primaries.0.contains(sender))
+            && let Some((_, creation_index)) = self.view().find_epoch(bucket, 0)?
+            && get_record(&self.store, creation_index)?.time_ms < time_ms
+        {
+            self.delete_bucket(bucket)?;
+        }
+        Ok(())
+    }
+
     /// Has no effect unless `seal` ends the active epoch, which no activation in the current history does.
     pub(super) fn restore_epoch(
         &mut self,

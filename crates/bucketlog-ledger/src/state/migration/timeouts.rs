@@ -110,7 +110,7 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Returns true if a primary must be replaced, and enough are online for that.
-    fn is_repair_due(&self, migration: &Migration) -> bool {
+    pub(super) fn is_repair_due(&self, migration: &Migration) -> bool {
         let mut rows = migration.active.primaries.0.iter().filter_map(|primary| self.providers.get(primary));
         self.summary.rules >= RulesVersion::V3
             && rows.clone().filter(|row| row.is_offline).count() <= 1
