@@ -1,6 +1,6 @@
 # A bind mount hides a missing volume
 
-Status: open. Rank 1. Promises: O8.
+Status: fixed. Rank 1. Promises: O8.
 
 **Found by** an independent model-run test of the fix for [staggered-starts-without-volumes-halt](staggered-starts-without-volumes-halt.md).
 
@@ -8,6 +8,5 @@ Status: open. Rank 1. Promises: O8.
 
 **Cause.** `provider.volume` has only a path. The bind mount of the empty directory is a mount point at the same path.
 
-**Fix.** None has been attempted yet. The mount's root in `/proc/self/mountinfo` differs without the volume, so the provider could record that too.
-
-**Test.** [An expected failure](../../tests/known-bugs/1-store/bind-mount-hides-missing-volume.py).
+**Fix.** That of [unrecorded-volumes-halt](unrecorded-volumes-halt.md), which has the cost and the test. The script passes with the default
+settings: its check of `provider.volume` and the local cluster's `accept_any_disk` were removed for that run.

@@ -9,11 +9,10 @@ writes. The same holds for a bucket that is created there.
 
 **Cause.** The only copies are in the temporary directories, since the ledger has released the old primaries.
 
-**Fix.** That of [staggered-starts-without-volumes-halt](staggered-starts-without-volumes-halt.md): the destinations do not start, so the migration
-waits for their volumes. [unrecorded-volumes-halt](unrecorded-volumes-halt.md) is the part that remains.
+**Fix.** That of [unrecorded-volumes-halt](unrecorded-volumes-halt.md): the destinations do not start without their volumes.
 
 **Failed attempts.** Excluding recovering providers from new buckets was not built. It would not cover one that has finished, or that had nothing
 to recover.
 
-**Test.** `provider_refuses_a_missing_volume_and_accepts_a_replaced_one`. With tmpfs mounts in place of its renamed directories, the script halted
-before the fix and passed after it.
+**Test.** `provider_changes_its_disk_only_with_consent`. The script, with renamed directories, passes once it no longer requires the refused
+destinations to serve.

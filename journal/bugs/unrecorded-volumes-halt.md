@@ -1,6 +1,6 @@
 # A bucket halts if all its primaries ran without volumes that they had not recorded
 
-Status: open. Rank 1. Promises: O8.
+Status: fixed. Rank 1. Promises: O8.
 
 **Found by** a review of the fix for [staggered-starts-without-volumes-halt](staggered-starts-without-volumes-halt.md) and
 [epoch-begun-without-volumes-halts](epoch-begun-without-volumes-halts.md), of which it is the remainder.
@@ -13,8 +13,16 @@ Status: open. Rank 1. Promises: O8.
 
 **Cause.** The provider takes the empty directory for a replaced disk, and votes from it.
 
-**Fix.** None is known. The provider's files are then exactly those of one whose disk was emptied, which must rebuild itself (O2). Once three
-such disks may have saved a write, continuing from the volumes could fork the bucket. The [runbook](../../docs/runbook.md#a-bucket-is-stuck) avoids
-the halt by returning one volume at a time, and ends one from the temporary directories.
+**Fix.** A provider changes disks only with consent. If its disk lacks the ledger's last incarnation or position, it exits before it registers,
+unless the data directory has the file `accept-disk`. That covers an empty mount point, and an old copy below one. An empty directory is
+checked before the store is created, so a volume that is mounted during a ledger outage is found. `provider.volume` is gone.
 
-**Test.** [An expected failure](../../tests/known-bugs/1-store/unrecorded-volumes-halt.py), with renamed directories. Its control follows the runbook.
+**Failed attempts.** Recording the mount point missed these cases and [bind mounts](bind-mount-hides-missing-volume.md). Resuming from the volumes
+could fork the bucket, once three temporary directories may have saved a write.
+
+**Cost.** Replacing a disk or restoring a copy takes one more step, which O2 did not have. So does damage that destroys the record of the
+last incarnation or position. `accept_any_disk` waives the check and brings the halt back; `cluster up` sets it, since its data is beside its keys.
+An old copy that only peers know to be old is still rebuilt without consent.
+
+**Test.** `provider_changes_its_disk_only_with_consent`, which fails without the check. The script passes once it no longer waits for the
+refused providers to serve.

@@ -29,9 +29,9 @@ pub struct ProviderConfig {
     /// Existing directories on further disks, over which the journal is spread.
     #[serde(default)]
     pub extra_data_directories: Vec<PathBuf>,
-    /// A file outside `data_directory` that records the mount point of its volume. The provider does not start without that volume.
-    #[serde(skip)]
-    pub mount_file: Option<PathBuf>,
+    /// Rebuilds an empty or old `data_directory` without the operator's consent, even if its volume is only unmounted.
+    #[serde(default)]
+    pub accept_any_disk: bool,
     /// The gRPC address for clients and peers.
     pub listen_address: SocketAddr,
     /// The `host:port` under which the ledger lists `listen_address`.
@@ -88,7 +88,7 @@ impl ProviderConfig {
         Self {
             data_directory,
             extra_data_directories: Vec::new(),
-            mount_file: None,
+            accept_any_disk: false,
             listen_address,
             advertised_address: listen_address.to_string(),
             http_address,

@@ -14,10 +14,10 @@ pub enum RunError {
     #[error(transparent)]
     Open(#[from] OpenError),
     #[error(
-        "data_directory is no longer on the volume that was mounted at {mount_point:?}; mount that volume or its replacement, \
-         or to run without one for good, delete {mount_file:?}"
+        "data_directory is empty or older than this provider's last run; if its volume is not mounted, mount it; if that \
+         data is lost, create the file {consent_file:?} to rebuild this directory from the other providers"
     )]
-    MissingVolume { mount_point: PathBuf, mount_file: PathBuf },
+    UnacceptedDisk { consent_file: PathBuf },
     /// A write or sync failed, so the state of the disk is unknown.
     #[error(transparent)]
     Storage(StorageError),

@@ -7,6 +7,7 @@ mod audit;
 mod collapser;
 mod config;
 mod disk_confirmation;
+mod disk_consent;
 mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
@@ -22,7 +23,6 @@ mod service;
 mod session;
 mod shard;
 mod stuck;
-mod volume;
 
 #[cfg(feature = "test-hooks")]
 pub use audit::{BlobHook, RepairMode};

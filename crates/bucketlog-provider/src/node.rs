@@ -15,10 +15,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::SessionError;
 use crate::hook::HookFactory;
-use crate::ledger::LedgerRoute;
+use crate::ledger::{LedgerRoute, check_empty_directory};
 use crate::metrics::ProviderMonitor;
 use crate::session::run_session;
-use crate::volume::{NewVolume, check_volume};
 use crate::{ProviderConfig, RunError, metadata};
 
 /// The first restart is immediate. The delay doubles, up to the maximum, while sessions keep ending within it.
@@ -134,20 +133,14 @@ async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Re
 /// Waits for as long as the disk is full.
 async fn open_store(node: &Node) -> Result<Store, RunError> {
     loop {
+        check_empty_directory(node).await?;
         let config = node.config.to_store_config(node.tls.network(), node.key.public_key());
-        let mount_file = node.config.mount_file.clone();
-        let open_on_volume = move || {
-            let new_volume = mount_file.map_or(Ok(None), |path| check_volume(&config.directory, &path))?;
-            let store = Store::open(config)?;
-            new_volume.into_iter().for_each(NewVolume::save_mount_point);
-            Ok(store)
-        };
-        match run_blocking(open_on_volume).await {
-            Err(RunError::Open(OpenError::Storage(StorageError::Io(error)))) if is_disk_full(&error) => {
+        match run_blocking(move || Store::open(config)).await {
+            Err(OpenError::Storage(StorageError::Io(error))) if is_disk_full(&error) => {
                 tracing::warn!(%error, "cannot open the store until the disk has free space");
                 sleep(FULL_DISK_RETRY_DELAY).await;
             }
-            result => return result,
+            result => return Ok(result?),
         }
     }
 }

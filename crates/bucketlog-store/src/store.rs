@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Bound;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
@@ -78,6 +78,11 @@ pub struct StoreStatistics {
 }
 
 impl Store {
+    /// Returns true if no store has been created in `directory`, which need not exist.
+    pub fn is_absent(directory: &Path) -> bool {
+        matches!(directory.join("journal").try_exists(), Ok(false))
+    }
+
     /// Opens or creates the store, recovers it, and durably records a new boot. Blocks.
     pub fn open(config: StoreConfig) -> Result<Self, OpenError> {
         let directory = Directory::lock(&config.directory)?;

@@ -25,7 +25,7 @@ pub(crate) use self::feed::{FeedState, follow_feed};
 pub(crate) use self::lookups::{StoredLookups, load_lookup, store_lookups, track_address_change};
 pub(crate) use self::migrations::{MAX_QUEUED_STEPS, locate_bucket, post_migration_steps};
 pub(crate) use self::position_claim::PositionClaim;
-pub(crate) use self::registration::register_incarnation;
+pub(crate) use self::registration::{check_empty_directory, register_incarnation};
 pub(crate) use self::route::{LedgerRoute, maintain_route};
 pub(crate) use self::submissions::{SubmissionQueue, post_submissions};
 use crate::node::Node;

@@ -12,12 +12,36 @@ use bucketlog_rpc::ledger::ProviderEntry;
 use bucketlog_store::{Loss, Store};
 
 use super::submit_operation;
+use crate::disk_consent::{check_consent, remove_consent, save_consent};
 use crate::error::SessionError;
 use crate::node::{Node, run_blocking};
 use crate::session::Session;
 use crate::{RunError, metadata};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Refuses an unaccepted data directory without a store if the provider has run before. Waits for the ledger in that case only.
+///
+/// It runs before the store is created, since a volume may be mounted over the directory during the wait.
+pub(crate) async fn check_empty_directory(node: &Node) -> Result<(), RunError> {
+    let mut is_registered = false;
+    while Store::is_absent(&node.config.data_directory)
+        && let Err(refusal) = check_consent(&node.config)
+    {
+        if is_registered {
+            return Err(refusal);
+        }
+        match node.ledger.get_provider(node.key.public_key()).await {
+            Ok(None) => break,
+            Ok(Some(_)) => is_registered = true,
+            Err(error) => {
+                tracing::warn!(%error, "data_directory is empty, and the ledger does not say whether the provider is new");
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+    Ok(())
+}
 
 /// Registers the next incarnation for a disk that is new, has lost state or was superseded.
 /// Waits for as long as the ledger is down.
@@ -26,9 +50,18 @@ pub(crate) async fn register_incarnation(node: &Node, store: &Store) -> Result<u
     let incarnation = entry.as_ref().map_or(0, |entry| entry.record.incarnation).saturating_add(1);
     // The new incarnation's anchors replace this position, so it is checked first.
     let position = entry.as_ref().and_then(|entry| entry.position);
+    let (losses, last_incarnation) = (metadata::load_losses(store)?, metadata::load_last_incarnation(store)?);
+    let is_superseded = last_incarnation < entry.as_ref().map(|entry| entry.record.incarnation);
+    if is_superseded
+        || position.is_some_and(|position| losses.must_cover(&position) && !store.covers_position(&position))
+    {
+        check_consent(&node.config)?;
+    }
+    // After a crash before the disk has stored the registration, the disk looks superseded.
+    save_consent(&node.config).await?;
     register_provider(node, incarnation, entry).await?;
-    let (losses, mut later) = (metadata::load_losses(store)?, Vec::new());
-    for last_incarnation in losses.list_last_incarnations(metadata::load_last_incarnation(store)?) {
+    let mut later = Vec::new();
+    for last_incarnation in losses.list_last_incarnations(last_incarnation) {
         later.push((last_incarnation, fetch_later_incarnations(node, last_incarnation).await));
     }
     let covers_position = |position: &_| store.covers_position(position);
@@ -69,6 +102,7 @@ pub(super) async fn check_registration(session: &Session) -> Result<(), SessionE
     if let Some(position) = &entry.position {
         session.check_position(position, "the ledger")?;
     }
+    remove_consent(&node.config).await?;
     if entry.record.address != node.config.advertised_address {
         register_provider(node, incarnation, Some(entry)).await?;
     }

@@ -79,7 +79,7 @@ impl Cluster {
             let data_directory = directory.path().join(format!("provider-{index}"));
             let config =
                 ProviderConfig::new(data_directory, get_address(10 + index), get_address(20 + index), operator);
-            ProviderConfig { threads: index + 1, min_free_bytes: Some(0), ..config }
+            ProviderConfig { threads: index + 1, min_free_bytes: Some(0), accept_any_disk: true, ..config }
         });
         Self {
             ledger: LedgerClient::new(&identity, &genesis).with_timeout(TIMEOUT),

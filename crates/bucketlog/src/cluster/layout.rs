@@ -147,6 +147,8 @@ fn configure_node(node: &Node, genesis: &Genesis, options: &ClusterOptions) -> R
     let (listen_address, http_address) = (node.address.to_string(), node.http_address.to_string());
     let threads = i64::try_from(thread_count)?;
     let mut settings = toml::toml! { listen_address = listen_address http_address = http_address threads = threads };
+    // The data is beside the keys, so an empty directory is never an unmounted volume.
+    settings.extend(provider.is_some().then(|| ("accept_any_disk".to_owned(), true.into())));
     settings.extend(overrides.clone());
     write_node_config(&node.config_file(), &Path::new("../..").join(NETWORK_FILE_NAME), provider, settings)
 }

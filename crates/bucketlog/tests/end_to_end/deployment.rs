@@ -1,14 +1,13 @@
 //! A network built as `docs/operations.md` describes, with one directory standing for each machine.
 
 use std::fs;
-use std::os::unix::fs::{MetadataExt, symlink};
-use std::path::Path;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use bucketlog::cluster::{Cluster, ClusterOptions, Signal};
 use rustix::process::{Pid, kill_process};
 
-use crate::harness::{TestCluster, User, wait_until};
+use crate::audits::create_client;
+use crate::harness::{TestCluster, User, block_on, generate_bytes, wait_until};
 
 /// A foreground node that is killed when the test ends.
 struct NodeProcess(Child);
@@ -98,39 +97,74 @@ fn invalid_configuration_is_rejected_with_its_cause() {
     }
 }
 
-/// Mounting needs root, so a symbolic link to another file system stands for each volume.
+/// Renamed directories stand for volumes. Each disk but the last one used is refused, however it got there.
 #[test]
-fn provider_refuses_a_missing_volume_and_accepts_a_replaced_one() {
-    let cluster = TestCluster::start_minimal();
+fn provider_changes_its_disk_only_with_consent() {
+    let cluster = TestCluster::start_with(ClusterOptions {
+        provider_count: 3,
+        ledger_node_count: 1,
+        provider_settings: toml::toml! { accept_any_disk = false },
+        ..ClusterOptions::default()
+    });
     let user = cluster.create_owner().user;
-    let config_file = cluster.cluster.get_node("provider-0").unwrap().config_file();
-    let data_directory = config_file.with_file_name("data");
-    let get_device = |path: &Path| fs::metadata(path).unwrap().dev();
-    let mut parents = ["/dev/shm", env!("CARGO_TARGET_TMPDIR")].into_iter();
-    let parent = parents.find(|path| get_device(path.as_ref()) != get_device(&data_directory)).unwrap();
-    let volumes = [(); 2].map(|()| tempfile::tempdir_in(parent).unwrap());
-    cluster.kill_node("provider-0");
-    fs::remove_dir_all(&data_directory).unwrap();
-    for volume in &volumes {
-        symlink(volume.path(), &data_directory).unwrap();
-        cluster.start_all();
-        user.append_blob(b"note");
-        cluster.kill_node("provider-0");
-        fs::remove_file(&data_directory).unwrap();
-
-        let mut command = user.build_command(&["provider", "run", "--config", config_file.to_str().unwrap()]);
-        let mut process = NodeProcess(command.spawn().unwrap());
+    let node = cluster.cluster.get_node("provider-0").unwrap();
+    let get_path = |name: &str| node.directory.join(name);
+    let move_disk = |source: &str, target: &str| fs::rename(get_path(source), get_path(target)).unwrap();
+    let spawn_provider = || {
+        let mut command = user.build_command(&["provider", "run", "--config", node.config_file().to_str().unwrap()]);
+        NodeProcess(command.stderr(fs::File::create(get_path("stderr")).unwrap()).spawn().unwrap())
+    };
+    let read_stderr = || fs::read_to_string(get_path("stderr")).unwrap();
+    let assert_refusal = || {
+        let mut process = spawn_provider();
         let status = wait_until("the provider exits", || {
-            assert!(!data_directory.exists(), "the provider started without its volume");
+            assert!(!read_stderr().contains("registered on the ledger"), "the provider accepted the disk");
             process.0.try_wait().unwrap()
         });
-        let stderr = std::io::read_to_string(process.0.stderr.take().unwrap()).unwrap();
-        assert_eq!(status.code(), Some(1));
-        assert!(stderr.contains("mount that volume") && !data_directory.exists(), "{stderr}");
+        assert!(status.code() == Some(1) && read_stderr().contains("data/accept-disk"), "{}", read_stderr());
+    };
+    let get_entry = || block_on(async { create_client(&cluster).ledger().get_provider(node.id).await }).unwrap();
+    let get_boot_id = || get_entry()?.position.map(|position| position.boot_id);
+    let run_until_anchored = || {
+        let previous_boot_id = get_boot_id();
+        cluster.start_all();
+        user.append_blob(&generate_bytes(8));
+        wait_until("the ledger has a position of this start", || (get_boot_id() != previous_boot_id).then_some(()));
+        cluster.kill_node("provider-0");
+    };
+
+    cluster.kill_node("provider-0");
+    assert!(Command::new("cp").arg("-a").args(["data", "old"].map(get_path)).status().unwrap().success());
+    move_disk("data", "volume");
+    assert_refusal();
+    assert!(!get_path("data").exists());
+    move_disk("volume", "data");
+    run_until_anchored();
+
+    move_disk("data", "volume");
+    move_disk("old", "data");
+    assert_refusal();
+    assert_refusal();
+    fs::write(get_path("data/accept-disk"), "").unwrap();
+    run_until_anchored();
+
+    move_disk("data", "old");
+    fs::create_dir(get_path("data")).and_then(|()| fs::write(get_path("data/accept-disk"), "")).unwrap();
+    run_until_anchored();
+    move_disk("data", "replacement");
+    for superseded in ["old", "volume"] {
+        move_disk(superseded, "data");
+        assert_refusal();
+        move_disk("data", superseded);
     }
-    fs::remove_file(config_file.with_extension("volume")).unwrap();
-    cluster.start_all();
-    assert_eq!(user.append_blob(b"note"), 2);
+
+    cluster.kill_node("ledger-0");
+    let _process = spawn_provider();
+    wait_until("the provider waits", || read_stderr().contains("data_directory is empty").then_some(()));
+    move_disk("replacement", "data");
+    wait_until("the provider serves without the ledger", || read_stderr().contains("serving").then_some(()));
+    block_on(cluster.cluster.start_node("ledger-0")).unwrap();
+    assert_eq!(user.append_blob(b"last"), 3);
 }
 
 fn save_as_windows_text(text: &str) -> String {
