@@ -271,3 +271,4 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | File simulation, seed 7817 | The exemption is deleted; [the product](bugs/failed-upload-after-rollback-loses-base.md) is fixed. | Not yet |
 | File simulation, seed 16802 | It accepts only the documented failure of a download whose name a directory with a `Deleted` file has, and only if no other path has failed. | Not yet |
 | File simulation, seed 22136 | It covers only a path that a user removed before the archive, and whose removal some device has not stored, so that it keeps the base. | Not yet |
+| `provider_refuses_a_missing_volume_*` | Replaced by `provider_changes_its_disk_only_with_consent`. Test clusters set `accept_any_disk`, so that their disk faults run as before. | Not yet |
