@@ -1,10 +1,10 @@
 //! One device's state of a vault: the catalog and the keys after a prefix of the log. It performs no I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::deletion::Deletion;
-use bucketlog_proof::{EntryKind, Policy, PublicKey, decode, encode};
+use bucketlog_proof::{Digest, EntryKind, Policy, PublicKey, decode, encode};
 use bytes::Bytes;
 use rangemap::RangeSet;
 
@@ -110,8 +110,8 @@ pub struct Replica {
     pub has_changes: bool,
     /// The latest replayed delete entry.
     pub last_deletion: Option<u64>,
-    /// The metadata entries that were deleted without a compaction.
-    pub lost_entries: Vec<u64>,
+    /// The metadata entries and pages of the compaction that an import has omitted, or an application has deleted.
+    pub lost_entries: BTreeSet<u64>,
     /// The length of each metadata entry that follows `snapshot`, and their sum.
     tail_lengths: BTreeMap<u64, u64>,
     tail_bytes: u64,
@@ -141,7 +141,7 @@ impl Replica {
             page_entries: RangeSet::new(),
             granted_signer: None,
             has_changes: false,
-            lost_entries: Vec::new(),
+            lost_entries: BTreeSet::new(),
             last_deletion: None,
             tail_lengths: BTreeMap::new(),
             tail_bytes: 0,
@@ -184,24 +184,67 @@ impl Replica {
     }
 
     /// Loads the result of [`Self::open_snapshot`] from the `blobs` of [`Snapshot::list_pages`].
+    ///
+    /// No other entry has the rows of a compaction, so that loads without its lost pages.
     pub fn load_snapshot(&mut self, snapshot: &Snapshot, blobs: &[Bytes]) -> Result<()> {
-        let mut bytes = Vec::new();
+        let mut pages = Vec::new();
         for (&PageReference { sequence, hash }, blob) in snapshot.list_pages(self.has_history).zip(blobs) {
-            let page = self
-                .keyring
-                .decrypt_entry(sequence, blob)
-                .and_then(|(_, frame)| decompress_bytes(sequence, &frame, PACK_BYTES));
-            let page = page.ok().filter(|page| hash_chunk(page) == hash);
-            bytes.extend(page.ok_or_else(|| VaultError::Malformed {
-                sequence,
-                reason: format!("it is not the page with hash {hash}"),
-            })?);
+            let page = decode_page(&self.keyring, sequence, blob).filter(|page| hash_chunk(page) == hash);
+            if page.is_none() && snapshot.compaction.is_none() {
+                return Err(VaultError::Malformed { sequence, reason: format!("it is not the page with hash {hash}") });
+            }
+            self.lost_entries.extend(page.is_none().then_some(sequence));
+            pages.push(page.unwrap_or_default());
         }
-        let catalog = Catalog::decode_pages(&bytes);
-        self.catalog = catalog
-            .map_err(|error| VaultError::Malformed { sequence: snapshot.log_size, reason: error.to_string() })?;
+        let (history, current) = pages.split_at(pages.len().saturating_sub(snapshot.pages.len()));
+        let catalog = match self.lost_entries.is_empty() {
+            true => Catalog::decode_pages(&pages.concat()),
+            false if current.iter().any(Vec::is_empty) => Ok(Catalog::recover_pages(current, snapshot.log_size)),
+            false => Catalog::decode_pages(&current.concat()),
+        };
+        self.catalog = match catalog {
+            Ok(catalog) => catalog,
+            Err(_) if snapshot.compaction.is_some() => {
+                self.lost_entries.extend(self.base_record);
+                Catalog::recover_pages(current, snapshot.log_size)
+            }
+            Err(error) => return Err(VaultError::Malformed { sequence: snapshot.log_size, reason: error.to_string() }),
+        };
+        if !self.lost_entries.is_empty() {
+            self.catalog.merge_history(history);
+        }
         (self.log_size, self.metadata_start) = (snapshot.log_size, snapshot.log_size);
         self.compaction = snapshot.previous_compaction.clone();
+        Ok(())
+    }
+
+    /// Replaces [`Self::load_snapshot`] if [`Self::open_snapshot`] fails for the trusted compaction `pointer`. `pages`
+    /// are those that precede its record, in the entries `sequences`.
+    pub fn recover_compaction(&mut self, pointer: SnapshotPointer, sequences: Vec<u64>, pages: &[Vec<u8>]) {
+        self.catalog = Catalog::recover_pages(pages, pointer.log_size);
+        self.lost_entries.insert(pointer.record);
+        self.page_entries.extend(sequences.iter().map(|&page| page..page + 1));
+        (self.log_size, self.metadata_start, self.has_history) = (pointer.log_size, pointer.log_size, true);
+        // The record had the hashes. Without one, the next compaction does not reuse the page.
+        let to_reference = |&sequence| PageReference { sequence, hash: Digest([0; 32]) };
+        self.compaction_pages = sequences.iter().map(to_reference).collect();
+        (self.snapshot_pages, self.snapshot, self.compaction) = (sequences, Some(pointer.clone()), Some(pointer));
+    }
+
+    /// Makes the current files those of `current`, if that has started from a later snapshot, which reflects the entries
+    /// that are lost below it. This replica has applied `tail`, and `current` must not be used afterwards.
+    pub fn adopt_current_files(&mut self, current: &mut Self, tail: &[MetadataEntry]) -> Result<()> {
+        if current.metadata_start <= self.metadata_start || current.log_size > self.log_size {
+            return Ok(());
+        }
+        current.apply_entries(tail, self.log_size, 0)?;
+        if !current.precedes_compaction()
+            && current.lost_entries.is_subset(&self.lost_entries)
+            && !self.catalog.has_same_files(&current.catalog)
+        {
+            let history = std::mem::replace(&mut self.catalog, std::mem::take(&mut current.catalog));
+            self.catalog.merge_history(&[history.encode_history_pages(), history.encode_current_pages()].concat());
+        }
         Ok(())
     }
 
@@ -231,7 +274,7 @@ impl Replica {
                     self.record_entries.insert(entry.sequence..entry.sequence + 1);
                 }
                 EntryKind::Blob if parts.iter().chain([&entry.blob]).any(Bytes::is_empty) => {
-                    self.lost_entries.push(entry.sequence)
+                    self.lost_entries.insert(entry.sequence);
                 }
                 EntryKind::Blob => {
                     outcomes.extend(self.apply_record(item, device).map(|outcome| (entry.sequence, outcome)))
@@ -239,6 +282,9 @@ impl Replica {
                 EntryKind::Delete => {
                     self.last_deletion = Some(entry.sequence);
                     let deletion = Deletion::from_blob(&entry.blob).unwrap_or_default();
+                    // An import replaces a lost entry by a delete entry that covers only itself.
+                    let is_loss_marker = deletion.contains(entry.sequence) && deletion.count_sequences() == 1;
+                    self.lost_entries.extend(is_loss_marker.then_some(entry.sequence));
                     deletion
                         .list_ranges_below(entry.sequence)
                         .for_each(|range| self.catalog.chunks.mark_deleted(range));
@@ -496,10 +542,14 @@ pub fn decode_pack(keyring: &Keyring, entry: &StoredEntry, parts: Vec<Bytes>) ->
     chunk.ok_or_else(|| VaultError::Malformed { sequence, reason: "it has no chunks".to_owned() })
 }
 
+/// Returns the uncompressed body of the entry `sequence`, or `None` if `blob` has none.
+pub fn decode_page(keyring: &Keyring, sequence: u64, blob: &[u8]) -> Option<Vec<u8>> {
+    decompress_bytes(sequence, &keyring.decrypt_entry(sequence, blob).ok()?.1, PACK_BYTES).ok()
+}
+
 /// Returns `None` if `entry` is deleted, or is not an outline page that lists only earlier entries.
 pub fn decode_outline_page(keyring: &Keyring, entry: &StoredEntry) -> Option<OutlinePage> {
-    let (_, frame) = keyring.decrypt_entry(entry.sequence, &entry.blob).ok()?;
-    let page: OutlinePage = decode(&decompress_bytes(entry.sequence, &frame, PACK_BYTES).ok()?).ok()?;
+    let page: OutlinePage = decode(&decode_page(keyring, entry.sequence, &entry.blob)?).ok()?;
     let mut sequences = page.outlines.iter().map(|outline| &outline.sequence).chain(&page.earlier_pages);
     (page.link.range.end <= entry.sequence && sequences.all(|sequence| *sequence < entry.sequence)).then_some(page)
 }

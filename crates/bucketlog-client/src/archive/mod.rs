@@ -19,7 +19,7 @@ pub use self::import::{ImportOptions, ImportPlan, Imported};
 pub use self::import_copy::is_import_of_granted_entry;
 pub(crate) use self::import_copy::{ends_with_device_write, is_unfinished_import, may_start_with_import};
 pub use self::reader::{Archive, DamagedEntry};
-use crate::{Error, Source, VerificationCause};
+use crate::{Bucket, Error, Source, VerificationCause};
 
 /// The buffer of sequential reads and writes. Longer blobs bypass it.
 const BUFFER_BYTES: usize = 128 << 10;
@@ -35,6 +35,13 @@ pub struct CopyProgress {
     pub total_size: u64,
     /// The total length of their blobs.
     pub total_byte_count: u64,
+}
+
+impl Bucket {
+    /// Returns false if the bucket, which is not empty, has no imported entry.
+    pub async fn may_start_with_import(&self) -> Result<bool, Error> {
+        may_start_with_import(self).await
+    }
 }
 
 /// Runs file I/O on a thread that may block.

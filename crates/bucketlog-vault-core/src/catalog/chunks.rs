@@ -78,6 +78,8 @@ pub struct ChunkIndex {
     pub reserves: BTreeSet<u64>,
     /// Packs whose last download failed on this device.
     pub unreadable_packs: BTreeSet<u64>,
+    /// Packs that an import has omitted. No snapshot has them, because an import of a better archive restores them.
+    pub lost_packs: BTreeSet<u64>,
 }
 
 impl ChunkIndex {
@@ -87,12 +89,15 @@ impl ChunkIndex {
 
     /// Returns the location from which to read `chunk`.
     pub fn get_location(&self, chunk: &Digest) -> Option<ChunkLocation> {
-        self.list_locations(chunk).iter().min_by_key(|location| self.unreadable_packs.contains(&location.pack)).copied()
+        let locations = self.list_locations(chunk).iter().filter(|location| !self.lost_packs.contains(&location.pack));
+        locations.min_by_key(|location| self.unreadable_packs.contains(&location.pack)).copied()
     }
 
     /// Returns a location that a write may name.
     pub fn get_reusable_location(&self, chunk: &Digest) -> Option<ChunkLocation> {
-        let is_reusable = |pack| !self.closed.contains(pack) && !self.unreadable_packs.contains(pack);
+        let is_reusable = |pack| {
+            !self.closed.contains(pack) && !self.unreadable_packs.contains(pack) && !self.lost_packs.contains(pack)
+        };
         self.list_locations(chunk).iter().find(|location| is_reusable(&location.pack)).copied()
     }
 
@@ -131,6 +136,10 @@ impl ChunkIndex {
 
     pub fn is_in_use(&self, sequence: u64) -> bool {
         self.packs.get(&sequence).is_some_and(|pack| !self.get_pack_usage(sequence, pack).live_chunks.is_empty())
+    }
+
+    pub fn list_packs(&self, range: &Range<u64>) -> Vec<u64> {
+        self.packs.range(range.clone()).map(|(sequence, _)| *sequence).collect()
     }
 
     pub fn list_pack_usage(&self) -> impl Iterator<Item = PackUsage> {
@@ -195,7 +204,10 @@ impl ChunkIndex {
     }
 
     pub(super) fn restore_pack(&mut self, sequence: u64, info: PackInfo) {
-        self.packs.entry(sequence).or_default().info = info;
+        let stored = &mut self.packs.entry(sequence).or_default().info;
+        if info.byte_count >= stored.byte_count {
+            *stored = PackInfo { has_been_referenced: info.has_been_referenced || stored.has_been_referenced, ..info };
+        }
     }
 
     pub(super) fn add_references(&mut self, node: &Node) {

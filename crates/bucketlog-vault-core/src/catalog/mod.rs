@@ -2,6 +2,7 @@
 
 mod chunks;
 mod edits;
+mod recovery;
 mod replay;
 mod snapshot;
 mod summary;

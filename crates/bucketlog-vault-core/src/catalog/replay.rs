@@ -11,7 +11,7 @@ use super::{AppliedEdit, Catalog, ChunkLocation, Conflict, Version, VersionState
 use crate::VaultPath;
 use crate::record::{Content, Node, OWN_RECORD, Operation, Record, clip_ranges};
 
-const IMPLICIT_DIRECTORY_MODE: u32 = 0o755;
+pub(super) const IMPLICIT_DIRECTORY_MODE: u32 = 0o755;
 
 /// What the log says about a record.
 #[derive(Clone, Copy, Debug)]

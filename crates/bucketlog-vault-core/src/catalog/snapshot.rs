@@ -19,7 +19,7 @@ const MEAN_PAGE_ROWS: u16 = 2048;
 const EDIT_TABLE_TAG: u64 = u64::MAX;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Row {
+pub(super) enum Row {
     /// `locations` has one list per chunk.
     Version {
         path: VaultPath,
@@ -85,31 +85,9 @@ impl Catalog {
         let mut catalog = Self { has_version_2_record: true, ..Self::default() };
         let mut words = Vec::new();
         while !bytes.is_empty() {
-            let chunks = &mut catalog.chunks;
             match Row::deserialize(&mut bytes)? {
-                Row::Version { path, version, locations } => {
-                    for (hash, locations) in version.node().into_iter().flat_map(|node| node.chunks()).zip(locations) {
-                        locations
-                            .into_iter()
-                            .for_each(|location| chunks.add_location(*hash, location, Placement::Last));
-                    }
-                    catalog.add_version(path, version);
-                }
-                Row::Summary(hash, summary) => catalog.summaries.entry(hash).or_default().push(summary),
-                Row::Pack { sequence, info, uncommitted_chunks } => {
-                    chunks.restore_pack(sequence, info);
-                    for (hash, location) in uncommitted_chunks {
-                        chunks.add_location(hash, location, Placement::Last);
-                    }
-                }
-                Row::Closed(range) | Row::Deleted(range) | Row::Authenticated(range) if range.is_empty() => {
-                    return Err(io::Error::other(format!("the range {range:?} is empty")));
-                }
                 Row::CollectedSize(word) => words.push(word),
-                Row::Reserve(sequence) => drop(chunks.reserves.insert(sequence)),
-                Row::Closed(range) => chunks.closed.insert(range),
-                Row::Deleted(range) => chunks.deleted.insert(range),
-                Row::Authenticated(range) => chunks.authenticated.insert(range),
+                row => catalog.apply_row(row)?,
             }
         }
         catalog.collected_size = words.pop().unwrap_or(0);
@@ -128,6 +106,39 @@ impl Catalog {
             )));
         }
         Ok(catalog)
+    }
+
+    /// Ignores a [`Row::CollectedSize`], whose meaning depends on the other rows.
+    pub(super) fn apply_row(&mut self, row: Row) -> io::Result<()> {
+        let chunks = &mut self.chunks;
+        match row {
+            Row::Version { path, version, locations } => {
+                self.restore_locations(&version, locations);
+                self.add_version(path, version);
+            }
+            Row::Summary(hash, summary) => self.summaries.entry(hash).or_default().push(summary),
+            Row::Pack { sequence, info, uncommitted_chunks } => {
+                chunks.restore_pack(sequence, info);
+                for (hash, location) in uncommitted_chunks {
+                    chunks.add_location(hash, location, Placement::Last);
+                }
+            }
+            Row::Closed(range) | Row::Deleted(range) | Row::Authenticated(range) if range.is_empty() => {
+                return Err(io::Error::other(format!("the range {range:?} is empty")));
+            }
+            Row::CollectedSize(_) => {}
+            Row::Reserve(sequence) => drop(chunks.reserves.insert(sequence)),
+            Row::Closed(range) => chunks.closed.insert(range),
+            Row::Deleted(range) => chunks.deleted.insert(range),
+            Row::Authenticated(range) => chunks.authenticated.insert(range),
+        }
+        Ok(())
+    }
+
+    pub(super) fn restore_locations(&mut self, version: &Version, locations: Vec<Vec<ChunkLocation>>) {
+        for (hash, locations) in version.node().into_iter().flat_map(|node| node.chunks()).zip(locations) {
+            locations.into_iter().for_each(|location| self.chunks.add_location(*hash, location, Placement::Last));
+        }
     }
 
     fn to_row(&self, path: &VaultPath, version: &Version) -> Row {

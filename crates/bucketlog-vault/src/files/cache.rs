@@ -17,6 +17,7 @@ use bucketlog_proof::{BucketId, NetworkId, decode, encode};
 use super::StoredEntry;
 use super::envelope::Link;
 use super::error::{IoContext, Result};
+use super::losses::ImportedPacks;
 use super::queue::list_names;
 use crate::BucketAccess;
 use crate::atomic_file::{PRIVATE_MODE, create_private_directory, sync_directory};
@@ -27,6 +28,7 @@ const MAX_CACHE_BYTES: u64 = 256 << 20;
 const MAX_INDEX_DISTANCE: u32 = 256;
 const INDEX_NAME: &str = "index";
 const PENDING_RECORD_PREFIX: &str = "pending-";
+const IMPORTED_PACKS_NAME: &str = "imported-packs";
 const OWNER_KEY_MARKER_NAME: &str = "has-owner-key";
 
 /// Without a directory, it stores nothing.
@@ -113,6 +115,14 @@ impl Cache {
 
     pub fn has_owner_key(&self) -> bool {
         self.load_value(OWNER_KEY_MARKER_NAME) == Some(true)
+    }
+
+    pub fn load_imported_packs(&self) -> Option<ImportedPacks> {
+        self.load_value(IMPORTED_PACKS_NAME)
+    }
+
+    pub fn store_imported_packs(&self, packs: &ImportedPacks) {
+        self.store_value(IMPORTED_PACKS_NAME, packs);
     }
 
     /// Returns the edit index and the last sequence number of the record of `editor` whose outcome is unknown.

@@ -57,6 +57,8 @@ pub(super) struct Links {
     likely_packs: RangeSet<u64>,
     /// The latest snapshot or compaction of a trusted link.
     trusted_pointer: Option<SnapshotPointer>,
+    /// The record of the latest compaction of a trusted link.
+    trusted_compaction_record: Option<u64>,
     /// The latest compaction of another link. It is valid only with the signature of a key that may delete.
     untrusted_pointer: Option<SnapshotPointer>,
 }
@@ -168,6 +170,12 @@ impl Search<'_> {
         untrusted.or(trusted_pointer.as_ref().map(|pointer| (pointer, true)))
     }
 
+    /// Returns true if a trusted link calls the result of [`Self::get_snapshot`] a compaction.
+    pub fn has_trusted_compaction(&self) -> bool {
+        let record = self.links.trusted_compaction_record;
+        self.get_snapshot().is_some_and(|(pointer, is_trusted)| is_trusted && Some(pointer.record) == record)
+    }
+
     pub fn get_start(&self) -> u64 {
         self.get_snapshot().map_or(self.range.start, |(pointer, _)| pointer.log_size)
     }
@@ -187,6 +195,8 @@ impl Search<'_> {
         let snapshot = snapshot.filter(|pointer| self.is_usable(pointer, &link)).filter(is_cheaper);
         let pointers = self.links.trusted_pointer.iter().chain(compaction).chain(snapshot);
         self.links.trusted_pointer = pointers.max_by_key(|pointer| pointer.record).cloned();
+        let record = compaction.map(|pointer| pointer.record);
+        self.links.trusted_compaction_record = self.links.trusted_compaction_record.max(record);
         self.links.trusted_end = self.links.trusted_end.max(link.range.end);
         self.links.trusted.push(link);
     }

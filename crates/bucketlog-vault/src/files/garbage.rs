@@ -95,10 +95,7 @@ impl Vault {
         let _token = self.0.deletion_token.clone();
         self.check_deletion_grant().await?;
         let log_size = self.refresh_history().await?;
-        if let Some(&sequence) = self.list_unreadable_entries().first() {
-            let reason = "it is deleted, so the chunks that it uses are unknown and none is deleted".to_owned();
-            return Err(FileError::Malformed { sequence, reason });
-        }
+        self.check_lost_entries()?;
         if let Some(keep_count) = options.keep_count {
             self.list_history(&options.path).await?;
             let operations = list_discards(&self.0.state.read().catalog, &options.path, log_size, keep_count);
@@ -161,6 +158,7 @@ impl Vault {
         // Deleting also applies to the history of a path that is already removed.
         if discards_versions {
             self.list_history(path).await?;
+            self.check_lost_entries()?;
             operations.extend(list_discards(&self.0.state.read().catalog, path, log_size, 0));
         } else {
             self.0.state.read().catalog.list_tree(path, None)?;
@@ -182,7 +180,7 @@ impl Vault {
 
     async fn compact_records(&self) -> Result<()> {
         self.refresh().await?;
-        if !self.0.state.read().has_changes {
+        if self.list_unreadable_entries().is_empty() && !self.0.state.read().has_changes {
             return Ok(());
         }
         match self.store_compaction().await {

@@ -93,6 +93,11 @@ pub trait EntryLog: Send + Sync + 'static {
         future::ok(None).boxed()
     }
 
+    /// Returns a range with all entries that an import has copied or omitted, or `None` if the log is no import.
+    fn fetch_imported_range(&self) -> BoxFuture<'_, Result<Option<Range<u64>>, Error>> {
+        future::ok(None).boxed()
+    }
+
     /// Returns once the entry `sequence` exists.
     fn wait_for_entry(&self, sequence: u64) -> BoxFuture<'_, Result<(), Error>>;
 
@@ -135,9 +140,19 @@ pub trait EntryLog: Send + Sync + 'static {
 
 impl EntryLog for Bucket {
     fn fetch_blob_length(&self, sequence: u64) -> BoxFuture<'_, Result<Option<usize>, Error>> {
-        self.read_header(sequence)
+        self.read_header_or_zeros(sequence)
             .map_ok(|header| (header.kind == EntryKind::Blob).then_some(header.blob_length as usize))
             .boxed()
+    }
+
+    fn fetch_imported_range(&self) -> BoxFuture<'_, Result<Option<Range<u64>>, Error>> {
+        async {
+            match self.may_start_with_import().await {
+                Ok(false) => Ok(None),
+                Ok(true) | Err(_) => Ok(Some(0..self.fetch_size().await?)),
+            }
+        }
+        .boxed()
     }
 
     fn fetch_head(&self) -> BoxFuture<'_, Result<LogHead, Error>> {

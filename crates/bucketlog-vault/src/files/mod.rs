@@ -17,6 +17,7 @@ mod frames;
 mod garbage;
 mod local;
 mod log;
+mod losses;
 mod packs;
 mod queue;
 mod refresh;

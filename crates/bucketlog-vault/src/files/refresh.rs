@@ -14,6 +14,7 @@ use super::source::{EntrySource, collect_ranges};
 use super::vault::Shared;
 use super::writer::KeyConfirmation;
 use super::{Vault, VaultPath};
+use crate::VaultError;
 
 /// The cache is searched for entries to evict each time that the log has grown by this many.
 const EVICTION_INTERVAL_ENTRIES: u64 = 1024;
@@ -34,9 +35,14 @@ impl Vault {
     /// Like [`Self::refresh`], after which the catalog may lack old versions. From now on, it has those too.
     pub(super) async fn refresh_history(&self) -> Result<u64> {
         // The latest snapshot comes first, because it leads to the outlines.
-        let log_size = self.refresh().await?;
+        self.load_history(self.refresh().await?).await
+    }
+
+    /// Like [`Self::refresh_history`], for a catalog that has reached the fresh `log_size`.
+    pub(super) async fn load_history(&self, log_size: u64) -> Result<u64> {
         self.0.raise_depth(ReplayDepth::History);
-        self.replay_log(log_size).await
+        let log_size = self.replay_log(log_size).await?;
+        self.check_imported_packs().await.map(|()| log_size)
     }
 
     /// Brings the replica up to the last replay of any process. Fails if a part of that is missing from the cache.
@@ -158,10 +164,12 @@ impl Vault {
             cached_link.iter().for_each(|link| search.add_trusted_link(link.clone()));
             let tail = self.find_tail(&mut source, &mut search).await?;
             let snapshot = search.get_snapshot().map(|(pointer, is_trusted)| (pointer.clone(), is_trusted));
+            // A compaction whose record was found deleted just now is more likely replaced than lost.
+            let is_required = search.has_trusted_compaction() && source.deleted == known_deleted;
             let Search { range, depth, .. } = search;
             let base = match &snapshot {
                 Some((pointer, is_trusted)) => {
-                    Some(self.load_snapshot(&mut source, pointer, *is_trusted, &tail, depth).await)
+                    Some(self.load_snapshot(&mut source, pointer, *is_trusted, is_required, &tail, depth).await)
                 }
                 None => (range.start == 0).then(|| Ok(Replica::new(self.0.initial_keyring.clone()))),
             };
@@ -171,11 +179,14 @@ impl Vault {
                 continue;
             }
             match base.transpose() {
-                Err(FileError::Malformed { .. }) => rejected_pointers.extend(snapshot.map(|(pointer, _)| pointer)),
+                Err(FileError::Malformed { .. }) if !is_required => {
+                    rejected_pointers.extend(snapshot.map(|(pointer, _)| pointer))
+                }
                 base => {
-                    let base = base?;
+                    // The first load follows only links, and the only link to a compaction may be lost.
+                    let (base, is_first_load) = (base?, self.0.get_verified_size() == 0);
                     self.run_blocking(move |shared| shared.apply_tail(base, &tail, range.end)).await?;
-                    has_reloaded = range.start == 0;
+                    has_reloaded = range.start == 0 && !is_first_load;
                 }
             }
         }
@@ -198,17 +209,24 @@ impl Vault {
         Ok(tail)
     }
 
+    /// With `is_required`, `pointer` is a trusted compaction, below which replay would find deleted records.
     async fn load_snapshot(
         &self,
         source: &mut EntrySource<'_>,
         pointer: &SnapshotPointer,
         is_trusted: bool,
+        is_required: bool,
         tail: &[MetadataEntry],
         depth: ReplayDepth,
     ) -> Result<Replica> {
         let (mut replica, has_history) = (Replica::new(self.0.initial_keyring.clone()), depth > ReplayDepth::Current);
         let key_entries: Vec<_> = pointer.key_entries.iter().map(|sequence| source.entries[sequence].clone()).collect();
-        let snapshot = replica.open_snapshot(pointer, &key_entries, tail, has_history)?;
+        let snapshot = match replica.open_snapshot(pointer, &key_entries, tail, has_history) {
+            Err(VaultError::Malformed { .. }) if is_required => {
+                return self.recover_compaction(source, replica, pointer).await;
+            }
+            result => result?,
+        };
         let is_authorized = match (&snapshot.compaction, replica.granted_signer) {
             _ if is_trusted => true,
             (Some(_), Some(signer)) => self.verify_deleter(&signer, pointer.record).await?,
@@ -221,6 +239,13 @@ impl Vault {
         source.load_entries(collect_ranges(snapshot.list_pages(has_history).map(|page| page.sequence))).await?;
         let pages: Vec<_> =
             snapshot.list_pages(has_history).map(|page| source.entries[&page.sequence].blob.clone()).collect();
+        // Only the log shows whether a later compaction has replaced the page.
+        if source.is_offline && pages.iter().any(|page| page.is_empty()) {
+            return Err(FileError::Malformed {
+                sequence: pointer.record,
+                reason: "its pages are not cached".to_owned(),
+            });
+        }
         Ok(self.run_blocking(move |_| replica.load_snapshot(&snapshot, &pages).map(|()| replica)).await?)
     }
 }
@@ -320,7 +345,11 @@ impl Shared {
         let new_outcomes = match base {
             Some(mut replica) => {
                 let outcomes = replica.apply_entries(tail, log_size, self.device)?;
-                replica.catalog.chunks.unreadable_packs = std::mem::take(&mut state.catalog.chunks.unreadable_packs);
+                replica.catalog.chunks.unreadable_packs.clone_from(&state.catalog.chunks.unreadable_packs);
+                replica.catalog.chunks.lost_packs.clone_from(&state.catalog.chunks.lost_packs);
+                if !self.is_unverified.load(Ordering::Relaxed) {
+                    replica.adopt_current_files(&mut state, tail)?;
+                }
                 *state = replica;
                 self.is_unverified.store(false, Ordering::Relaxed);
                 outcomes

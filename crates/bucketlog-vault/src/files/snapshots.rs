@@ -52,7 +52,8 @@ impl Vault {
                         .compaction_pages
                         .iter()
                         .copied()
-                        .filter(|page| !state.catalog.chunks.closed.contains(&page.sequence)),
+                        .filter(|page| !state.catalog.chunks.closed.contains(&page.sequence))
+                        .filter(|page| !state.lost_entries.contains(&page.sequence)),
                 ),
                 state.record_entries.clone(),
                 obsolete,

@@ -21,11 +21,11 @@ use super::{Author, StoredEntry, Vault};
 const MIN_SKIPPED_BYTES: usize = 64 << 10;
 /// The scan steps that ask for lengths first, after one has found a pack or another entry of that length.
 const LENGTH_REQUEST_CREDIT: i64 = 4;
-const READ_CONCURRENCY: usize = 64;
+pub(super) const READ_CONCURRENCY: usize = 64;
 
 pub(super) struct EntrySource<'a> {
     vault: &'a Vault,
-    is_offline: bool,
+    pub is_offline: bool,
     /// The cache that entries are loaded from.
     pub cache: Cache,
     /// It has the header key, and with `has_grants` a fresh policy.

@@ -20,6 +20,7 @@ use super::discovery::ReplayDepth;
 use super::error::{FileError, IoContext, Result};
 use super::expiry::MAX_EXPIRING_RECORDS;
 use super::keyring::Keyring;
+use super::losses::ImportedPacks;
 use super::queue::Queue;
 use super::replica::Replica;
 use super::request::SharedRequest;
@@ -93,6 +94,9 @@ pub(super) struct Shared {
     /// The record of the latest snapshot whose entries are known to be cached.
     pub cached_snapshot: Mutex<Option<u64>>,
     pub state: RwLock<Replica>,
+    /// See [`Vault::allow_lost_entries`].
+    pub allows_lost_entries: AtomicBool,
+    pub imported_packs: tokio::sync::Mutex<Option<ImportedPacks>>,
     pub depth: Mutex<ReplayDepth>,
     pub key_confirmation: Mutex<Option<KeyConfirmation>>,
     pub own_entries: Mutex<OwnEntries>,
@@ -154,6 +158,8 @@ impl Vault {
             successor_check_time: Mutex::new(Instant::now() + SUCCESSOR_CHECK_INTERVAL),
             is_unverified: AtomicBool::new(false),
             cached_snapshot: Mutex::default(),
+            allows_lost_entries: AtomicBool::new(false),
+            imported_packs: tokio::sync::Mutex::default(),
             depth: Mutex::new(ReplayDepth::Current),
             key_confirmation: Mutex::default(),
             own_entries: Mutex::default(),
@@ -253,10 +259,13 @@ impl Vault {
         Progress { completed_bytes, total_bytes }
     }
 
-    /// Lists the metadata entries that an application deleted. Their changes are missing.
+    /// Lists the metadata entries that an import omitted or an application deleted. Their changes may be missing.
     pub fn list_unreadable_entries(&self) -> Vec<u64> {
         let state = self.0.state.read();
-        state.lost_entries.iter().copied().filter(|sequence| !state.catalog.chunks.closed.contains(sequence)).collect()
+        let chunks = &state.catalog.chunks;
+        let may_be_metadata =
+            |item: &u64| !chunks.closed.contains(item) && chunks.list_packs(&(*item..item + 1)).is_empty();
+        state.lost_entries.iter().copied().filter(may_be_metadata).collect()
     }
 
     /// Waits until all clones are dropped and the tasks of failed or cancelled operations have removed their

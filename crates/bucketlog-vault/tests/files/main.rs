@@ -9,6 +9,7 @@ mod expiry;
 mod guests;
 mod ignore;
 mod keys;
+mod losses;
 mod model;
 mod overlap;
 mod queue;

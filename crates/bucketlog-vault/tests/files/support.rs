@@ -146,6 +146,10 @@ fn create_outage_error() -> Error {
     UnavailableCause::Application(Source::new("injected failure")).into()
 }
 
+fn is_loss_marker(entry: &StoredEntry) -> bool {
+    entry.kind == EntryKind::Delete && Deletion::from_blob(&entry.blob).is_ok_and(|item| item.contains(entry.sequence))
+}
+
 fn push_entry(entries: &mut Vec<StoredEntry>, kind: EntryKind, blob: Bytes, author: Author) -> u64 {
     let sequence = entries.len() as u64;
     entries.push(StoredEntry { sequence, kind, blob, author });
@@ -271,6 +275,11 @@ impl EntryLog for MemoryLog {
         let entry = self.entries.lock()[sequence as usize].clone();
         future::ready(self.admit_request().map(|()| (entry.kind == EntryKind::Blob).then_some(entry.blob.len())))
             .boxed()
+    }
+
+    fn fetch_imported_range(&self) -> BoxFuture<'_, Result<Option<Range<u64>>, Error>> {
+        let is_import = self.entries.lock().iter().any(is_loss_marker);
+        future::ok(is_import.then(|| 0..self.entries.lock().len() as u64)).boxed()
     }
 
     fn wait_for_entry(&self, sequence: u64) -> BoxFuture<'_, Result<(), Error>> {

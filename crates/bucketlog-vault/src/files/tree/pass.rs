@@ -16,7 +16,6 @@ use super::state::SyncState;
 use super::subtree::Subtrees;
 use super::synced::PathState;
 use super::{Command, SyncReport};
-use crate::files::discovery::ReplayDepth;
 use crate::files::error::{FileError, IoContext, Result};
 use crate::files::local::{Displacer, LocalItem, LocalTree, PathMapping, Selection, StagingDirectory, UnflushedPaths};
 use crate::files::vault::Shared;
@@ -68,6 +67,7 @@ impl Pass {
         state.tree.compared_root = mapping.remote.clone();
         // Another process may have advanced the state while this one waited for its lock.
         vault.update_catalog().await?;
+        vault.check_imported_packs().await?;
         let log_size = vault.0.state.read().log_size;
         if vault.0.find_version_1_file(&state).is_some()
             || !state.tree.list_roots_above(&VaultPath::default(), log_size).is_empty()
@@ -162,8 +162,7 @@ impl Pass {
     /// The catalog is fresh, so this needs no further checkpoint.
     pub async fn load_history(&self) -> Result<()> {
         let log_size = self.vault.0.state.read().log_size;
-        self.vault.0.raise_depth(ReplayDepth::History);
-        self.vault.replay_log(log_size).await.map(drop)
+        self.vault.load_history(log_size).await.map(drop)
     }
 
     /// Plans `sync` or `put`, and records the paths that are equal on both sides.

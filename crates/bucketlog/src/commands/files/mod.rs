@@ -74,6 +74,9 @@ pub enum FileCommand {
         /// Keep the versions restorable with `get --version`; they occupy space until `gc`
         #[arg(long)]
         keep_history: bool,
+        /// Continue although file metadata is lost, and accept that loss permanently
+        #[arg(long, conflicts_with = "keep_history")]
+        allow_missing: bool,
     },
     /// Permanently delete old versions, and free the space
     Gc {
@@ -86,6 +89,9 @@ pub enum FileCommand {
         /// Also delete the data of interrupted uploads; one that is still running then repeats its work
         #[arg(long)]
         unfinished: bool,
+        /// Continue although file metadata is lost, and accept that loss permanently
+        #[arg(long)]
+        allow_missing: bool,
     },
     /// Exchange changes between a directory and the bucket, and keep both versions of a conflict
     Sync {
@@ -140,7 +146,8 @@ async fn run_on_vault(context: &Context, command: FileCommand) -> Result<()> {
     let unreadable = vault.list_unreadable_entries();
     if !unreadable.is_empty() {
         print_diagnostic(&format!(
-            "warning: an application deleted the file metadata in entries {unreadable:?}; store their files again"
+            "warning: an import omitted or an application deleted possible file metadata in entries {unreadable:?}; \
+             store missing or outdated files again, and then run `bucketlog gc --allow-missing`"
         ));
     }
     tokio::time::timeout(CLEANUP_TIMEOUT, vault.close()).await.ok();
@@ -155,6 +162,9 @@ async fn run_on_vault(context: &Context, command: FileCommand) -> Result<()> {
 }
 
 async fn dispatch_command(context: &Context, vault: &Vault, command: FileCommand) -> Result<()> {
+    if let FileCommand::Rm { allow_missing: true, .. } | FileCommand::Gc { allow_missing: true, .. } = command {
+        vault.allow_lost_entries();
+    }
     match command {
         FileCommand::Put { local, remote } => {
             let to_path = |PutTarget { path, is_directory }| match local.file_name() {
@@ -168,8 +178,10 @@ async fn dispatch_command(context: &Context, vault: &Vault, command: FileCommand
         }
         FileCommand::Ls { remote, depth, version } => listing::list_tree(context, vault, &remote, depth, version).await,
         FileCommand::History { remote } => listing::list_history(context, vault, &remote).await,
-        FileCommand::Rm { remote, keep_history } => transfer::remove_tree(context, vault, &remote, keep_history).await,
-        FileCommand::Gc { remote, keep, unfinished } => {
+        FileCommand::Rm { remote, keep_history, .. } => {
+            transfer::remove_tree(context, vault, &remote, keep_history).await
+        }
+        FileCommand::Gc { remote, keep, unfinished, .. } => {
             transfer::collect_garbage(context, vault, remote, keep, unfinished).await
         }
         FileCommand::Sync { directory, remote, watch: false } => {

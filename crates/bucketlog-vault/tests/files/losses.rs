@@ -1,0 +1,139 @@
+//! Imports that have omitted entries.
+
+use bucketlog_proof::{Deletion, EntryKind};
+use bucketlog_vault::Keys;
+use bucketlog_vault::files::{FileError, GarbageOptions};
+use bucketlog_vault_core::envelope::BodyKind;
+use bucketlog_vault_core::keyring::Keyring;
+use bytes::Bytes;
+
+use crate::support::{Device, FIRST_PACK, TestBucket, generate_bytes, parse_path};
+
+/// Returns the result of `import --allow-missing` if the entry `sequence` of `bucket` is lost.
+fn import_without_entry(bucket: &TestBucket, sequence: u64) -> TestBucket {
+    let imported = bucket.copy_bucket();
+    let mut entries = imported.entries.lock();
+    entries[sequence as usize].kind = EntryKind::Delete;
+    entries[sequence as usize].blob = Deletion::split_ranges(Some(sequence..sequence + 1))[0].to_blob();
+    drop(entries);
+    imported
+}
+
+fn count_pages(bucket: &TestBucket) -> usize {
+    let (keyring, entries) = (Keyring::new(&Keys::derive(&bucket.phrase), &bucket.get_access()), bucket.entries.lock());
+    let headers = entries.iter().filter_map(|entry| keyring.open_header(&entry.blob));
+    headers.filter(|header| matches!(header.body_kind, BodyKind::Page)).count()
+}
+
+#[tokio::test]
+async fn lost_entry_of_a_compaction_affects_only_its_own_rows() {
+    let (path, contents) = (parse_path("directory/kept"), [(); 3].map(|()| generate_bytes(100_000)));
+    let (bucket, old) = loop {
+        let bucket = TestBucket::new();
+        let writer = bucket.open_device().await;
+        let old = writer.vault.write_file(&path, contents[0].clone(), None).await.unwrap().version;
+        writer.vault.write_file(&path, contents[1].clone(), Some(old)).await.unwrap();
+        writer.vault.write_file(&parse_path("deleted"), contents[2].clone(), None).await.unwrap();
+        writer.vault.delete_tree(&parse_path("deleted")).await.unwrap();
+        // The hash of a row, which includes its time, can end a page early.
+        if count_pages(&bucket) == 2 {
+            break (bucket, old);
+        }
+    };
+    // The record that links the compaction and the delete entry follow it.
+    let pages_and_record = [5, 4, 3].map(|offset| bucket.entries.lock().len() as u64 - offset);
+    // The two pages are appended concurrently.
+    let mut results = Vec::new();
+    for sequence in pages_and_record {
+        let imported = import_without_entry(&bucket, sequence);
+        let (device, secret) = (imported.open_device().await, parse_path("secret"));
+        device.vault.write_file(&secret, "text", None).await.unwrap();
+        let read_versions = async || {
+            let Device { vault, home: _home, .. } = imported.open_device().await;
+            let has_current = vault.read_file(&path, None).await.is_ok_and(|bytes| bytes == contents[1]);
+            (has_current, vault.read_file(&path, Some(old.number)).await.is_ok_and(|bytes| bytes == contents[0]))
+        };
+        results.push(read_versions().await);
+
+        let log_size = imported.entries.lock().len();
+        let result = device.vault.delete_tree(&secret).await;
+        assert!(matches!(result, Err(FileError::Malformed { sequence: lost, .. }) if lost == sequence), "{result:?}");
+        assert_eq!(imported.entries.lock().len(), log_size);
+
+        device.vault.allow_lost_entries();
+        device.vault.delete_tree(&secret).await.unwrap();
+        let options = GarbageOptions { includes_unfinished: true, ..GarbageOptions::default() };
+        imported.open_device().await.vault.collect_garbage(&options).await.unwrap();
+        assert_eq!(results.last(), Some(&read_versions().await), "entry {sequence}");
+    }
+    results[..2].sort_unstable();
+    assert_eq!(results, [(false, true), (true, false), (true, true)]);
+}
+
+#[tokio::test]
+async fn lost_entry_of_a_large_compaction_leaves_the_files_of_its_other_pages() {
+    const FILE_COUNT: usize = 1000;
+    let bucket = TestBucket::new();
+    let writer = bucket.open_device().await;
+    // The rows fill over two pages, and cross their boundaries.
+    let directory = format!("{:0250}/", 0).repeat(10);
+    (0..FILE_COUNT).for_each(|index| writer.write_local(&format!("tree/{directory}{index}.txt"), "text"));
+    writer.put_path("tree").await;
+    // The second compaction reuses pages of the first.
+    for name in ["x", "y"] {
+        writer.vault.write_file(&parse_path(name), name, None).await.unwrap();
+        writer.vault.delete_tree(&parse_path(name)).await.unwrap();
+    }
+    let (log_size, mut missing_count) = (bucket.entries.lock().len() as u64, 0);
+    for sequence in 0..log_size {
+        let device = import_without_entry(&bucket, sequence).open_device().await;
+        missing_count += FILE_COUNT - device.list_remote().await.iter().filter(|path| path.ends_with(".txt")).count();
+        if sequence == log_size - 3 {
+            assert_eq!(device.vault.list_unreadable_entries(), [sequence]);
+        }
+    }
+    // Each file needs one page. The rows of at most 2 also need the next page, and the record for their order.
+    assert!((FILE_COUNT..=FILE_COUNT + 4).contains(&missing_count), "{missing_count}");
+}
+
+#[tokio::test]
+async fn collection_keeps_a_file_whose_record_is_lost_below_a_snapshot() {
+    let (bucket, contents) = (TestBucket::new(), generate_bytes(100_000));
+    let (writer, mut base) = (bucket.open_device().await, None);
+    let record = writer.vault.write_file(&parse_path("kept"), contents.clone(), None).await.unwrap().version.number;
+    for _ in 0..10 {
+        base = Some(writer.vault.write_file(&parse_path("note"), generate_bytes(60_000), base).await.unwrap().version);
+    }
+    writer.vault.close().await;
+    bucket.open_device().await.vault.write_file(&parse_path("note"), "last", base).await.unwrap();
+    for is_collapsed in [false, true] {
+        let imported = import_without_entry(&bucket, record);
+        let device = imported.open_device().await;
+        match is_collapsed {
+            true => imported.entries.lock()[record as usize].blob = Bytes::new(),
+            false => device.vault.allow_lost_entries(),
+        }
+        let options = GarbageOptions { includes_unfinished: true, ..GarbageOptions::default() };
+        device.vault.collect_garbage(&options).await.unwrap();
+        let reader = imported.open_device().await;
+        assert!(reader.read_remote("kept").await == contents);
+        assert_eq!(reader.vault.list_history(&parse_path("note")).await.unwrap().len(), 11);
+    }
+}
+
+#[tokio::test]
+async fn put_and_sync_store_the_contents_of_an_omitted_pack_again() {
+    for is_put in [false, true] {
+        let (bucket, contents) = (TestBucket::new(), generate_bytes(100_000));
+        let device = bucket.open_device().await;
+        device.write_local("sync/photo", &contents);
+        device.sync_root().await;
+        let imported = import_without_entry(&bucket, FIRST_PACK);
+        let device = imported.reopen_device(device).await;
+        match is_put {
+            true => drop(device.vault.put_tree(&device.get_path("sync/photo"), &parse_path("photo")).await.unwrap()),
+            false => drop(device.sync_root().await),
+        }
+        assert!(imported.open_device().await.read_remote("photo").await == contents);
+    }
+}
