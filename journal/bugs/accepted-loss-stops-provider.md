@@ -15,8 +15,7 @@ rolled back.
 
 **Failed attempts.** None.
 
-**Cost.** A provider whose first registration was lost still exits. The ledger knows none of its buckets, so it can start with an
-empty directory.
+**Cost.** A provider whose first registration was lost still exited, until [a later fix](lost-registration-erases-moved-bucket.md).
 
 **Test.** `a_provider_whose_registration_was_lost_serves_after_the_loss_is_accepted`. Without the fix the provider never registers
 again.

@@ -84,16 +84,15 @@ pub(crate) async fn register_incarnation(node: &Node, store: &Store) -> Result<u
 /// Compares the disk with the ledger's record and last anchor, and updates the record's address.
 pub(super) async fn check_registration(session: &Session) -> Result<(), SessionError> {
     let (node, incarnation) = (&*session.node, session.identity.incarnation);
-    let mut entry = get_own_entry(node).await;
     // Only an accepted loss removes registrations. They stay undeclared, because their claims may be lost too.
-    while let Some(known) = entry.take_if(|entry| entry.record.incarnation < incarnation) {
-        tracing::warn!(incarnation = known.record.incarnation + 1, "repeating a registration that the ledger has lost");
-        register_provider(node, known.record.incarnation + 1, Some(known)).await?;
-        entry = get_own_entry(node).await;
-    }
-    let Some(entry) = entry else {
-        let reason = format!("the ledger does not know incarnation {incarnation}, which this disk registered");
-        return Err(RunError::Registration(reason).into());
+    let entry = loop {
+        let mut known = get_own_entry(node).await;
+        if let Some(entry) = known.take_if(|entry| entry.record.incarnation >= incarnation) {
+            break entry;
+        }
+        let lost_incarnation = known.as_ref().map_or(0, |entry| entry.record.incarnation) + 1;
+        tracing::warn!(incarnation = lost_incarnation, "repeating a registration that the ledger has lost");
+        register_provider(node, lost_incarnation, known).await?;
     };
     if entry.record.incarnation > incarnation {
         let reason = format!("the disk has incarnation {incarnation}, the ledger {}", entry.record.incarnation);

@@ -123,12 +123,16 @@ impl TestCluster {
     }
 
     pub fn start_with(options: ClusterOptions) -> Self {
+        let test_cluster = Self::create_stopped(options);
+        test_cluster.start_all();
+        test_cluster
+    }
+
+    pub fn create_stopped(options: ClusterOptions) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let mut cluster = Cluster::open_or_create(directory.path(), &options).unwrap();
         cluster.set_launcher(Launcher { executable: Some(EXECUTABLE.into()), dies_with_parent: true, customize: None });
-        let test_cluster = Self { cluster, directory };
-        test_cluster.start_all();
-        test_cluster
+        Self { cluster, directory }
     }
 
     pub fn create_user(&self) -> User {

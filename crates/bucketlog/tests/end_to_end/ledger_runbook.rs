@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use bucketlog::cluster::{ClusterOptions, Health};
+use bucketlog::cluster::{ClusterOptions, Health, Node};
 use serde_json::json;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -137,6 +137,38 @@ fn a_provider_whose_registration_was_lost_serves_after_the_loss_is_accepted() {
     wait_until("the provider has recovered", is_recovered);
     cluster.kill_node(stopped);
     owner.user.append_blob(b"two primaries");
+}
+
+#[test]
+fn providers_whose_first_registrations_were_lost_keep_a_bucket_that_moved_to_them() {
+    let cluster = TestCluster::create_stopped(ClusterOptions::default());
+    let (destinations, first_nodes): (Vec<_>, Vec<_>) =
+        cluster.cluster.nodes().iter().partition(|node| node.name.as_str() >= "provider-3");
+    let start_nodes = |nodes: &[&Node]| {
+        nodes.iter().for_each(|node| cluster.cluster.spawn_node(&node.name).unwrap());
+        for node in nodes {
+            wait_until("the node is ready", || (block_on(node.check_health()) == Health::Ready).then_some(()));
+        }
+    };
+    start_nodes(&first_nodes);
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    user.append_blob(b"before");
+    // Each of the two logs that remain is then complete.
+    restart_nodes(&cluster, &["ledger-3", "ledger-4"], 0);
+    start_nodes(&first_nodes);
+    cluster.kill_node("ledger-3");
+    cluster.kill_node("ledger-4");
+    start_nodes(&destinations);
+    let ids: Vec<_> = destinations.iter().map(|node| node.id.to_string()).collect();
+    user.get_json(&["migrate", "--to", &ids.join(",")]);
+    wait_until("a provider has stored the proof", || has_stored_lookup(&cluster, &ids[0]).then_some(()));
+    restart_nodes(&cluster, &["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"], 3);
+    user.get_stdout(&["ledger", "resume", "--config", &get_config_file(&cluster), "--accept-data-loss"], b"");
+    let has_epoch = || user.run_command(&["continuity", "1"], b"").status.success().then_some(());
+    wait_until("the ledger has epoch 1", has_epoch);
+    let device = cluster.recover_user(&phrase);
+    assert_eq!(device.append_blob(b"after"), 1);
+    assert_eq!(device.read_blob(0), b"before");
 }
 
 #[test]
