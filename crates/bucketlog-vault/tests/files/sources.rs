@@ -192,3 +192,52 @@ async fn first_sync_does_not_download_a_deleted_source_of_put() {
     device.run_script("rm home/notes/secret");
     assert_eq!(device.sync_path(NOTES).await.removed_remotely, [parse_path("home/notes/secret")]);
 }
+
+#[tokio::test]
+async fn get_makes_no_conflict_copy_of_a_deleted_file_whose_name_is_reused() {
+    for setup in SETUPS {
+        let (device, path) = (create_device(setup).await, parse_path("home/notes/secret"));
+        device.vault.delete_tree(&path).await.unwrap();
+        device.vault.write_file(&path, "new", None).await.unwrap();
+        device.get_path_as(NOTES, NOTES).await;
+        assert_eq!(device.sync_path(NOTES).await.uploaded, [], "{setup:?}");
+    }
+}
+
+#[tokio::test]
+async fn enclosing_get_and_sync_do_not_upload_a_file_that_rm_has_deleted() {
+    for has_state in [true, false] {
+        let device = TestBucket::new().open_device().await;
+        device.run_script("mkdir -p home/notes/work; echo text | tee home/notes/work/{plan,secret}");
+        device.sync_path("home/notes/work").await;
+        device.vault.delete_tree(&parse_path("home/notes/work/secret")).await.unwrap();
+        device.run_script(if has_state { "touch -d @100 home/notes/work/secret" } else { "rm -r profile/trees" });
+        device.get_path_as(NOTES, NOTES).await;
+        device.sync_path("home").await;
+        assert_eq!(device.read_remote_files().await, ["home/notes/work/plan=text"], "has_state {has_state}");
+    }
+}
+
+#[tokio::test]
+async fn put_takes_the_bases_of_a_nested_target_after_a_put_from_another_source() {
+    let device = create_device(SETUPS[0]).await;
+    device.write_local("home/notes/secret", "synchronized");
+    device.sync_path(NOTES).await;
+    device.put_path_as("plan", NOTES).await;
+    device.run_script("rm home/notes/secret");
+    assert_eq!(device.put_path("home").await.removed_count, 1);
+}
+
+#[tokio::test]
+async fn other_source_keeps_its_bases_until_a_nested_target_has_downloaded_its_file() {
+    let device = create_device(SETUPS[0]).await;
+    device.sync_path(NOTES).await;
+    for text in ["first", "second"] {
+        device.write_local("scan", text);
+        assert_eq!(device.put_path_as("scan", NOTES).await.conflicts, []);
+        assert_eq!(device.put_path("home").await.removed_count, 0);
+    }
+    device.sync_path(NOTES).await;
+    device.run_script("rm home/notes/scan");
+    assert_eq!(device.put_path("home").await.removed_count, 1);
+}

@@ -33,40 +33,56 @@ impl Trees {
         remove_unknown_bases(remote, local, synced);
         let has_remote_tree = root.is_root() || remote.get_current(&root).is_some();
         let is_first_pass = synced.get_first_unsynced_version(&root) == 0;
+        // A subtree that was a target before is no copy.
+        let (mut compared_roots, mut compared_tree) = (Vec::new(), SyncedTree::default());
+        if is_first_pass && matches!(self.command, Command::Sync | Command::Get) && copies.is_empty() {
+            compared_roots = synced.list_roots_above(&root, 0);
+            compared_roots.iter().for_each(|root| compared_tree.copy_tree(synced, root));
+        }
+        let restore_compared_roots =
+            |synced: &mut SyncedTree| compared_roots.iter().for_each(|root| synced.copy_tree(&compared_tree, root));
+        let compare_copies = |synced: &mut SyncedTree, copies: &BTreeSet<VaultPath>| {
+            infer_bases(remote, local, synced, self.command, copies);
+            if !copies.is_empty() && local.items.len() > 1 {
+                let others = shared.tree_states.load_synchronized_trees(&self.state.root.mapping.remote);
+                for ((other, _), copy) in iproduct!(others.iter().filter(|other| other.1), copies) {
+                    inherit_bases(remote, local, synced, other, copy);
+                }
+                for copy in copies {
+                    let others = others.iter().map(|other| &other.0);
+                    mark_missing_paths(remote, local, synced, others, copy, read_clock());
+                }
+            }
+        };
         match self.command {
             Command::Put | Command::Sync if has_remote_tree => {
-                let (mut compared_roots, mut compared_tree) = (Vec::new(), SyncedTree::default());
-                if is_first_pass && self.command == Command::Sync {
-                    // A subtree that was a target before is no copy.
-                    compared_roots.extend(synced.list_roots_above(&root, 0).into_iter().filter(|_| copies.is_empty()));
-                    compared_roots.iter().for_each(|root| compared_tree.copy_tree(synced, root));
-                    copies.insert(root);
-                }
+                copies.extend((is_first_pass && self.command == Command::Sync).then_some(root));
                 copies.append(&mut update_uncompared_paths(local, synced, &copies));
-                infer_bases(remote, local, synced, self.command, &copies);
-                if !copies.is_empty() && local.items.len() > 1 {
-                    let others = shared.tree_states.load_synchronized_trees(&self.state.root.mapping.remote);
-                    for ((other, _), copy) in iproduct!(others.iter().filter(|other| other.1), &copies) {
-                        inherit_bases(remote, local, synced, other, copy);
-                    }
-                    for copy in &copies {
-                        let others = others.iter().map(|other| &other.0);
-                        mark_missing_paths(remote, local, synced, others, copy, read_clock());
-                    }
+                compare_copies(synced, &copies);
+                restore_compared_roots(synced);
+                // A `get` may have left a part of those uncompared.
+                let nested_copies = update_uncompared_paths(local, synced, &BTreeSet::new());
+                if !nested_copies.is_empty() {
+                    compare_copies(synced, &nested_copies);
                 }
-                compared_roots.iter().for_each(|root| synced.copy_tree(&compared_tree, root));
                 resolve_missing_paths(remote, local, synced, self.command);
             }
             Command::Put => synced.clear_tree(&root),
             // The directory may be an outdated copy, whose other paths the next `sync` must not store as new.
-            Command::Get if is_first_pass => drop(update_uncompared_paths(local, synced, &[root].into())),
+            Command::Get if is_first_pass => {
+                update_uncompared_paths(local, synced, &[root].into());
+                restore_compared_roots(synced);
+            }
             _ => {}
         }
+        // A first `sync` to a tree that does not exist stores everything.
+        if !is_put_state
+            && self.command != Command::GetVersion
+            && (has_remote_tree || synced.get_base(&local.mapping.remote).is_some())
+        {
+            recover_lost_bases(remote, local, synced);
+        }
         if matches!(self.command, Command::Put | Command::Sync) {
-            // A first `sync` to a tree that does not exist stores everything.
-            if !is_put_state && (has_remote_tree || synced.get_base(&local.mapping.remote).is_some()) {
-                recover_lost_bases(remote, local, synced);
-            }
             synced.end_marks(local);
         }
         // The vault's root has no versions, and its base only records the change time.

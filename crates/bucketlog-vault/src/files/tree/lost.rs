@@ -58,8 +58,8 @@ impl SyncedTree {
 
 /// Gives each marked item the last version with its contents and time as its base.
 ///
-/// One that has only the contents of a removed version may have been touched or just been added. It is neither uploaded
-/// nor removed, unless the last pass had already seen a later version, which makes it an edit.
+/// Equal contents suffice for the version of the last pass, and for a later one that is removed. Such an item may have
+/// been touched or just been added, so no removal applies to it.
 pub(super) fn recover_lost_bases(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree) {
     for (path, item) in &local.items {
         if !synced.has_lost_base(path) || synced.get_intent(path).is_some() {
@@ -72,9 +72,11 @@ pub(super) fn recover_lost_bases(remote: &Catalog, local: &LocalTree, synced: &m
         let removal_version = summaries.iter().rfind(|summary| summary.node.is_none()).map(|summary| summary.number);
         let mut equal_versions = versions.filter(|(_, node)| node.content_id == item.node.content.compute_id());
         let exact_version = equal_versions.clone().find(|(_, node)| has_time(item, node.modified));
-        if let Some((version, node)) = exact_version
-            .or_else(|| equal_versions.find(|(number, _)| (synced_version..removal_version).contains(&Some(*number))))
-            && synced.get_base(path).is_none_or(|stored| stored.version < version && !has_content(item, stored))
+        if let Some((version, node)) = exact_version.or_else(|| {
+            equal_versions.find(|(number, _)| {
+                Some(*number) == synced_version || (synced_version..removal_version).contains(&Some(*number))
+            })
+        }) && synced.get_base(path).is_none_or(|stored| stored.version < version && !has_content(item, stored))
         {
             let content_version = find_content_version(remote, synced, path, version);
             synced.set_base(path, Some(Base { content_version, ..Base::for_copy(version, node, item) }));

@@ -112,9 +112,10 @@ impl Trees {
                 local.display()
             )));
         }
-        let other_roots = self.state.set_put_source(&self.local)?;
+        let mut other_roots = self.state.set_put_source(&self.local)?;
         if self.state.is_put_state() {
             self.state.merge_nested_states(shared, &self.local)?;
+            other_roots.retain(|root| self.state.tree.get_put_source(root).is_some());
         }
         other_roots.iter().for_each(|root| self.local.ignore_path(root.clone()));
         let catalog = &shared.state.read().catalog;

@@ -251,7 +251,7 @@ impl SyncState {
             let (progress, nested_progress) = (get_progress(&self.tree), get_progress(&nested.tree));
             // Removals and interrupted uploads add no later base.
             if nested_progress > progress || nested_progress.1 >= progress.1 {
-                self.tree.copy_tree(&nested.tree, &path);
+                self.copy_nested_tree(&nested.tree, &path);
             }
             self.tree.copy_pending_commits(&nested.tree, &path);
             self.save()?;
@@ -267,6 +267,17 @@ impl SyncState {
             }
         }
         Ok(())
+    }
+
+    /// Another source at or below `root` keeps its bases, unless `nested` has downloaded its tree.
+    fn copy_nested_tree(&mut self, nested: &SyncedTree, root: &VaultPath) {
+        let (kept_roots, downloaded_roots): (Vec<_>, Vec<_>) =
+            self.tree.list_put_roots(root).into_iter().partition(|root| nested.get_base(root).is_none());
+        let mut kept_tree = SyncedTree::default();
+        kept_roots.iter().for_each(|root| kept_tree.copy_tree(&self.tree, root));
+        self.tree.copy_tree(nested, root);
+        kept_roots.iter().for_each(|root| self.tree.copy_tree(&kept_tree, root));
+        downloaded_roots.into_iter().for_each(|root| self.tree.add_update(Update::PutSource(root, None)));
     }
 
     /// Lets `root`, which has no state, find its bases in this one after a rename.
@@ -346,12 +357,12 @@ impl SyncState {
         let outdated =
             self.tree.walk_bases(remote).filter(|(path, _)| !self.root.is_put_source(&self.tree) && is_included(path));
         for (path, base) in outdated.map(|(path, base)| (path.clone(), base.clone())).collect::<Vec<_>>() {
-            self.tree.set_base(&path, Some(Base { local_identity: None, ..base }));
+            self.tree.adopt_base(&path, Some(base));
         }
         for (path, base) in foreign_bases.into_iter().filter(|(path, _)| is_included(path)) {
             let is_replaced =
                 local.items.contains_key(&path) || Some(find_put_root(&self.tree, &path)) == replaced_root;
-            self.tree.set_base(&path, is_replaced.then_some(Base { local_identity: None, ..base }));
+            self.tree.adopt_base(&path, is_replaced.then_some(base));
         }
         let is_root = self.root.mapping.remote == *remote;
         if is_root && self.tree.get_put_source(remote).is_none() {

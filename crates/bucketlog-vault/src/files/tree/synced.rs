@@ -335,6 +335,12 @@ impl SyncedTree {
         });
     }
 
+    /// Like [`Self::set_base`], for a base that the compared directory takes over from another source.
+    pub fn adopt_base(&mut self, path: &VaultPath, base: Option<Base>) {
+        let base = base.map(|base| Base { local_identity: None, ..base });
+        self.change_state(path, |state| (state.base, state.intent) = (base, None));
+    }
+
     /// [`Self::set_base`] and [`Self::set_cache`] with one lookup.
     pub fn set_base_and_cache(&mut self, path: &VaultPath, base: Base, cache: Option<(Fingerprint, Content)>) {
         self.raise_first_unsynced_version(base.version.saturating_add(1));
