@@ -8,7 +8,7 @@ Status: fixed. Rank 1. Promises: F4, F19.
 
 **Cause.** A lost base was recovered only from a version with the file's modification time.
 
-**Fix.** Equal contents suffice for a removed version, unless the directory had already seen a later one. Since such a file may also be new,
+**Fix.** Equal contents suffice for the version of the last pass, and for a later one that is removed. Since such a file may also be new,
 it stays in place and is listed in `skipped`.
 
 **Failed attempts.** None.

@@ -11,7 +11,7 @@ had only downloaded: an old text takes the name from a later edit, and a file th
 
 **Fix.** A base records that it was downloaded. On a return to a log, each such base of the last used one is noted. If the file is
 unchanged, it gets the equal version of this log as its base. Without one, it is stored as after a rollback, and gives the name to a later
-edit. A removal in the other bucket is still repeated in this one.
+edit.
 
 **Failed attempts.** Rejected by reading: always starting from the last used bases, which is bases-shared-between-buckets; and taking
 uploaded bases too, which reverts a version that the user has restored and first stored in a second bucket.

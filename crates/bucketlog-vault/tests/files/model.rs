@@ -27,8 +27,10 @@ async fn devices_converge_and_lose_no_edit() {
         let files = new_device.read_synced_files();
         for device in &devices {
             let mut actual = device.read_synced_files();
-            // A collection may have discarded a replaced text before this device removed it.
-            actual.retain(|path, text| !(path.starts_with(".bucketlog-kept/") && replaced.contains(text)));
+            // A collection may have discarded a replaced or renamed text before this device removed it.
+            actual.retain(|path, text| {
+                !(path.starts_with(".bucketlog-kept/") && written.iter().any(|texts| texts.contains(text)))
+            });
             assert_eq!(actual, files, "seed {seed}");
         }
         for text in written.into_iter().flatten().filter(|text| !replaced.contains(text)) {

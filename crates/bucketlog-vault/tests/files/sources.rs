@@ -241,3 +241,20 @@ async fn other_source_keeps_its_bases_until_a_nested_target_has_downloaded_its_f
     device.run_script("rm home/notes/scan");
     assert_eq!(device.put_path("home").await.removed_count, 1);
 }
+
+#[tokio::test]
+async fn deleted_target_of_get_causes_no_removal_in_a_put_or_after_an_import() {
+    for has_import in [false, true] {
+        let bucket = TestBucket::new();
+        let mut device = bucket.open_device().await;
+        device.vault.write_file(&parse_path("notes/passport"), "scan", None).await.unwrap();
+        device.get_path_as("notes/passport", "notes/passport").await;
+        device.run_script("rm notes/passport; echo text > notes/letter");
+        if has_import {
+            device = bucket.copy_bucket().reopen_device(device).await;
+            device.sync_path("notes").await;
+        }
+        device.put_path("notes").await;
+        assert_eq!(device.read_remote_files().await, ["notes/letter=text", "notes/passport=scan"], "{has_import}");
+    }
+}

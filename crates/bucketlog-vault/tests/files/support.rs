@@ -363,12 +363,11 @@ impl Device {
         self.vault.sync_directory(&self.get_path("sync"), &VaultPath::default()).await.unwrap()
     }
 
-    /// Returns the text of each regular file in the local directory `sync`, outside `.bucketlog-kept`.
+    /// Returns the text of each regular file in the local directory `sync`.
     pub fn read_synced_files(&self) -> BTreeMap<String, String> {
         let root = self.get_path("sync");
         let files =
             describe_tree(&root).into_keys().filter(|path| root.join(path).symlink_metadata().unwrap().is_file());
-        let files = files.filter(|path| !path.starts_with(".bucketlog-kept"));
         files.map(|path| (path.to_str().unwrap().to_owned(), fs::read_to_string(root.join(path)).unwrap())).collect()
     }
 }

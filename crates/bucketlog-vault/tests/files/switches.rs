@@ -62,3 +62,16 @@ async fn idle_device_whose_first_upload_after_a_rollback_fails_displaces_no_edit
     sync_with(&import, laptop).await;
     assert_eq!(sync_with(&import, desktop).await.read_remote("notes/plan").await, b"third");
 }
+
+#[tokio::test]
+async fn removal_by_a_pass_with_another_bucket_is_no_deletion_by_the_user() {
+    let bucket = TestBucket::new();
+    let (laptop, mut desktop) = create_devices(&bucket).await;
+    let import = bucket.copy_bucket();
+    laptop.vault.delete_tree(&parse_path("notes/plan")).await.unwrap();
+    for bucket in [&bucket, &import, &bucket, &import] {
+        desktop = sync_with(bucket, desktop).await;
+    }
+    assert_eq!(desktop.read_remote_files().await, ["notes/plan=first"]);
+    assert!(desktop.get_path("notes/plan").exists());
+}

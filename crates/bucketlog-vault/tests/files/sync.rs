@@ -22,8 +22,17 @@ async fn converge_devices([first, second]: &[Device; 2]) -> BTreeSet<String> {
         device.sync_root().await;
     }
     assert_eq!([first.sync_root().await, second.sync_root().await], [SyncReport::default(), SyncReport::default()]);
-    assert_eq!(first.read_synced_files(), second.read_synced_files());
+    assert_eq!(list_files(first), list_files(second));
     first.read_synced_files().into_values().collect()
+}
+
+/// Returns `path=text` for each file, without the random name below `.bucketlog-kept`.
+fn list_files(device: &Device) -> Vec<String> {
+    let format_file = |(path, text): (String, String)| match path.strip_prefix(".bucketlog-kept/") {
+        Some(path) => format!(".bucketlog-kept/{}={text}", path.split_once('/').unwrap().1),
+        None => format!("{path}={text}"),
+    };
+    device.read_synced_files().into_iter().map(format_file).collect()
 }
 
 fn to_set(texts: &[&str]) -> BTreeSet<String> {
@@ -47,7 +56,11 @@ async fn edits_removals_and_type_changes_reach_the_other_device() {
 
     first.vault.delete_tree(&parse_path("edited")).await.unwrap();
     let entry_count = bucket.entries.lock().len();
-    assert_eq!(converge_devices(&devices).await, to_set(&["now a file", "now a directory"]));
+    converge_devices(&devices).await;
+    assert_eq!(
+        list_files(first),
+        [".bucketlog-kept/edited=new text", "directory=now a file", "file/child=now a directory"]
+    );
     assert_eq!(bucket.entries.lock().len(), entry_count);
 }
 

@@ -55,6 +55,7 @@ impl Trees {
             self.state.tree.set_intent(path, Some(Intent::RemoveLocal { inode: item.fingerprint.inode }));
         }
         self.state.save()?;
+        self.state.remove_other_log_bases(&paths)?;
         self.check_disks()?;
         for path in paths {
             let local_path = self.local.mapping.to_local(&path);

@@ -225,13 +225,19 @@ impl SyncState {
         }
         let outer_path = self.root.mapping.remote.clone();
         let may_have_state = |path: &VaultPath| *path > outer_path && prefixes.contains(&get_state_name(path, None));
-        let missing_paths = list_missing_paths(&shared.state.read().catalog, local);
+        // The put state removes only what its source has stored.
+        let missing_paths = match self.is_put_state() {
+            true => BTreeSet::new(),
+            false => list_missing_paths(&shared.state.read().catalog, local),
+        };
         let paths = local.mapping.remote.list_ancestors().chain(local.items.keys().chain(&missing_paths).cloned());
         for path in paths.filter(may_have_state).collect::<BTreeSet<_>>() {
             let Some(root) = self.root.read_nested(&path).or_else(|| self.root.read_nested_file(&path)) else {
                 continue;
             };
-            if missing_paths.contains(&path) && !root.is_deleted_file(local) {
+            if missing_paths.contains(&path)
+                && !(store.contains_for_log(&root.get_name()) && root.is_deleted_file(local))
+            {
                 continue;
             }
             if !root.has_state(store)? || self.root.find_changed_mount(&self.tree, &path)?.is_some() {
@@ -312,6 +318,11 @@ impl SyncState {
     /// Makes the next save flush `path`, if it exists, and its parent.
     pub fn flush_before_save(&mut self, path: PathBuf) {
         self.unflushed_paths.add_path(&path);
+    }
+
+    /// Precedes the local removal of `paths`, which must not count as the user's in another log.
+    pub fn remove_other_log_bases(&self, paths: &[VaultPath]) -> Result<()> {
+        self.file.remove_other_log_bases(paths)
     }
 
     /// The stored tree never describes a local change that a power loss could revert.

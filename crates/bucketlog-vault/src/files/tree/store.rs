@@ -203,6 +203,14 @@ impl StateStore {
         }
     }
 
+    /// Like [`Self::contains`], but only for this log.
+    pub(super) fn contains_for_log(&self, name: &str) -> bool {
+        match self {
+            Self::Directory(directory, extension) => directory.join(name).with_extension(extension).is_file(),
+            Self::Memory(trees) => trees.lock().contains_key(name),
+        }
+    }
+
     fn lock(&self, name: &str) -> Result<Option<File>> {
         let Self::Directory(directory, _) = self else { return Ok(None) };
         let path = directory.join(name).with_extension(LOCK_EXTENSION);
@@ -243,6 +251,26 @@ impl StateFile {
 
     fn load_unlocked(store: &StateStore, name: &str) -> Result<(Self, SyncedTree)> {
         Self::load(store, name).map(|(file, tree)| (Self { lock: None, ..file }, tree))
+    }
+
+    /// Removes the bases of `paths` from this state's files for the owner's other logs. It needs the lock.
+    pub fn remove_other_log_bases(&self, paths: &[VaultPath]) -> Result<()> {
+        let (StateStore::Directory(directory, extension), [_, ..]) = (&self.store, paths) else { return Ok(()) };
+        let own_path = directory.join(&self.name).with_extension(extension);
+        let get_owner =
+            |path: &Path| Some(path.extension()?.to_str()?.strip_prefix("v3-")?.rsplit('-').next()?.to_owned());
+        for entry in directory.read_dir().with_path(directory)? {
+            let path = entry.with_path(directory)?.path();
+            if path != own_path && path.file_stem() == own_path.file_stem() && get_owner(&path) == get_owner(&own_path)
+            {
+                let mut tree = load_tree(&path).with_path(&path)?.0;
+                paths.iter().for_each(|path| tree.set_base(path, None));
+                if !tree.take_updates().is_empty() {
+                    replace_tree(&path, &tree).with_path(&path)?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns once the changes of `tree` are durable. After an error, all or none of them are stored.
