@@ -14,7 +14,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{BucketId, Digest, NetworkId, WriteId, decode, encode};
+use bucketlog_proof::{BucketId, Digest, NetworkId, PublicKey, WriteId, decode, encode};
 
 use crate::atomic_file::{
     PRIVATE_MODE, commit_file, create_file, create_private_directory, replace_file, sync_directory,
@@ -34,6 +34,8 @@ pub struct UnconfirmedWrite {
     pub blob: Vec<u8>,
     /// The bucket in which `write_id` identifies it, and a log size that preceded it. Earlier releases stored none.
     pub origin: Option<(BucketId, u64)>,
+    /// The granted keys that can decrypt `blob`, if its first submission was refused, and otherwise none.
+    pub members_at_refusal: Vec<PublicKey>,
 }
 
 /// An [`UnconfirmedWrite`] that is durable in the profile. No other process uses it while this value exists.
@@ -246,7 +248,12 @@ fn decode_write(bytes: &[u8]) -> Option<UnconfirmedWrite> {
     }
     // Versions 1 and 2 have no origin, and hash the blob alone.
     let (write_id, blob): (WriteId, Vec<u8>) = decode(payload).ok()?;
-    (blake3::hash(&blob) == *hash).then_some(UnconfirmedWrite { write_id, blob, origin: None })
+    (blake3::hash(&blob) == *hash).then_some(UnconfirmedWrite {
+        write_id,
+        blob,
+        origin: None,
+        members_at_refusal: Vec::new(),
+    })
 }
 
 type Parser<T> = fn(&str) -> Result<T, String>;
@@ -329,7 +336,12 @@ mod tests {
         let profile = Profile::new(directory.path().into());
         let (fingerprint, write) = (
             Digest([3; 32]),
-            UnconfirmedWrite { write_id: WriteId([4; 16]), blob: vec![5; 9], origin: Some((BucketId([6; 32]), 7)) },
+            UnconfirmedWrite {
+                write_id: WriteId([4; 16]),
+                blob: vec![5; 9],
+                origin: Some((BucketId([6; 32]), 7)),
+                members_at_refusal: vec![PublicKey([8; 32])],
+            },
         );
         let store_write = || profile.store_unconfirmed_write(&NETWORK, &fingerprint, write.clone()).unwrap();
         let lock_write = || profile.lock_unconfirmed_write(&NETWORK, &fingerprint).unwrap();
@@ -353,7 +365,12 @@ mod tests {
     #[test]
     fn unconfirmed_write_of_version_2_has_no_origin() {
         let bytes = [&blake3::hash(b"blob").as_bytes()[..], &[4; 16], &[4, 0, 0, 0], b"blob"].concat();
-        let expected = UnconfirmedWrite { write_id: WriteId([4; 16]), blob: b"blob".into(), origin: None };
+        let expected = UnconfirmedWrite {
+            write_id: WriteId([4; 16]),
+            blob: b"blob".into(),
+            origin: None,
+            members_at_refusal: Vec::new(),
+        };
         assert_eq!(decode_write(&bytes), Some(expected));
     }
 

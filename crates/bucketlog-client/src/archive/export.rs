@@ -63,25 +63,23 @@ impl Bucket {
     ) -> Result<ArchiveSummary, Error> {
         let time_ms = get_unix_ms();
         let mut source = self.select_source(options).await?;
-        let (destination, path, genesis, id) = (path, path.to_owned(), self.client.genesis().clone(), self.id());
-        let open_partial = move || {
+        let (path, genesis, id) = (path.to_owned(), self.client.genesis().clone(), self.id());
+        let check_destination = move || {
             // The archive replaces a symbolic link's target, and not the link.
             let path = if path.is_symlink() {
                 path.canonicalize().map_err(|error| to_file_error(&path, error))?
             } else {
                 path
             };
-            check_replaceable(&path, &genesis, id, None)?;
-            PartialArchive::open(&path, genesis, id)
+            check_replaceable(&path, &genesis, id, None).map(|()| (path, genesis))
         };
+        let (path, genesis) = run_blocking(check_destination).await?;
+        let open_partial = move || PartialArchive::open(&path, genesis, id);
         let mut partial = match run_blocking(open_partial.clone()).await {
             Err(Error::InvalidInput(InputError::Destination {
                 path: other_path,
                 conflict: DestinationConflict::OtherBucket { bucket, network },
-            })) if network == *self.client.network_id()
-                && !same_file::is_same_file(&other_path, destination).unwrap_or(false)
-                && Box::pin(self.has_replaced(bucket)).await == Ok(true) =>
-            {
+            })) if network == *self.client.network_id() && Box::pin(self.has_replaced(bucket)).await == Ok(true) => {
                 std::fs::remove_file(&other_path).map_err(|error| to_file_error(&other_path, error))?;
                 run_blocking(open_partial).await?
             }

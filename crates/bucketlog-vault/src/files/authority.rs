@@ -1,6 +1,6 @@
 //! Checks a granted key's permission to delete without links or snapshots, in which that key could omit its revocation.
 
-use bucketlog_proof::{EntryKind, PublicKey};
+use bucketlog_proof::{EntryKind, Policy, PublicKey};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use super::error::Result;
@@ -10,6 +10,11 @@ use super::{StoredEntry, Vault};
 const READ_CONCURRENCY: usize = 64;
 
 impl Vault {
+    /// Returns the latest policy that this handle has replayed, without a request.
+    pub fn get_known_policy(&self) -> Policy {
+        self.0.state.read().keyring.policy().clone()
+    }
+
     /// Returns a keyring that has a fresh policy, or the initial one if the log states none.
     pub(super) async fn fetch_grants(&self) -> Result<Keyring> {
         Ok(self.0.initial_keyring.with_policy(self.0.log.fetch_policy().await?.unwrap_or_default()))

@@ -54,14 +54,35 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
             None => earlier = Some(locked),
         }
     }
-    let (locked, is_retry, is_private) = match earlier {
+    if let Some(locked) = &earlier
+        && signals
+            .run_until_signal(has_revoked_member(&session, &locked.write))
+            .await
+            .context("the write is not confirmed")?
+    {
+        let found = signals.run_until_signal(find_write(&session, locked)).await;
+        if let Some(position) = found.context("the write is not confirmed")? {
+            return report_append(context, locked, position, Some(known_size), None);
+        }
+        locked.remove_file()?;
+        bail!(
+            "nothing was appended: a refused `append` of the same bytes was encrypted for a key that has been revoked since, \
+             and is not saved so far; to append them as a new entry, run the command again"
+        );
+    }
+    let (mut locked, is_retry, is_private) = match earlier {
         Some(locked) => (locked, true, true),
         None => {
             let encrypt = async { vault.encrypt_blob(plaintext).await.map_err(convert_error) };
             let EncryptedBlob { blob, is_private } =
                 signals.run_until_signal(encrypt).await.context("the write is not confirmed")?;
             let origin = Some((session.bucket.id(), session.bucket.get_known_checkpoint().size));
-            let write = UnconfirmedWrite { write_id: generate_write_id(), blob: blob.into(), origin };
+            let write = UnconfirmedWrite {
+                write_id: generate_write_id(),
+                blob: blob.into(),
+                origin,
+                members_at_refusal: Vec::new(),
+            };
             (session.profile.store_unconfirmed_write(&session.network, &fingerprint, write)?, false, is_private)
         }
     };
@@ -92,6 +113,12 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
     // After any other refusal, a primary may hold the entry, and save it once a purchase or a grant allows that.
     if !is_retry && result.as_ref().is_err_and(is_expired) {
         locked.remove_file()?;
+    } else if !is_retry && !is_private && result.as_ref().is_err_and(is_refused) {
+        let policy = vault.get_known_policy();
+        let mut members_at_refusal = [&policy.writers[..], &policy.readers].concat();
+        members_at_refusal.retain(|key| policy.may_decrypt(&session.access.owner, key));
+        let write = UnconfirmedWrite { members_at_refusal, ..locked.write.clone() };
+        locked = session.profile.store_unconfirmed_write(&session.network, &fingerprint, write)?;
     }
     // No primary saves the write ID any more, so the bytes need a new one unless the log has them.
     if is_retry && result.as_ref().is_err_and(is_expired) {
@@ -123,6 +150,15 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
     }
     let position = (saved.sequence, *saved.checkpoint.checkpoint());
     report_append(context, &locked, position, is_retry.then_some(known_size), receipt_path)
+}
+
+/// Returns true if a key that can decrypt the refused `write` has lost that access.
+async fn has_revoked_member(session: &Session, write: &UnconfirmedWrite) -> Result<bool> {
+    if write.members_at_refusal.is_empty() {
+        return Ok(false);
+    }
+    let grants = session.bucket.get_grants().await?;
+    Ok(write.members_at_refusal.iter().any(|key| !grants.may_decrypt(&session.access.owner, key)))
 }
 
 /// Returns the sequence number of the entry with the blob of `locked`, and a checkpoint that includes it.

@@ -15,7 +15,12 @@ fn store_unconfirmed_write(cluster: &TestCluster, owner: &Owner, plaintext: &[u8
     let (access, network) = (keys.derive_owner_access(), cluster.cluster.genesis().network_id());
     let cipher = BlobCipher::new(&access);
     let blob = cipher.encrypt_blob(plaintext).unwrap();
-    let write = UnconfirmedWrite { write_id, blob: blob.clone(), origin: Some((access.bucket(), 0)) };
+    let write = UnconfirmedWrite {
+        write_id,
+        blob: blob.clone(),
+        origin: Some((access.bucket(), 0)),
+        members_at_refusal: Vec::new(),
+    };
     let profile = Profile::new(owner.user.get_path(".local/share/bucketlog/profile"));
     profile.store_unconfirmed_write(&network, &cipher.compute_fingerprint(plaintext), write).unwrap();
     if is_saved {
@@ -99,4 +104,23 @@ fn append_after_a_refusal_submits_the_same_entry() {
         serde_json::from_slice(&user.get_stdout(&["--json", "append", "-"], &plaintext)).unwrap();
     assert_eq!(result["is_retry"], true);
     assert_eq!(user.read_blob(result["sequence"].as_u64().unwrap()), plaintext);
+}
+
+#[test]
+fn refused_write_is_not_submitted_again_after_a_revocation() {
+    let mut options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ..Default::default() };
+    options.market.initial_plan.quota_bytes = 1 << 20;
+    let cluster = TestCluster::start_with(options);
+    let (user, guest, plaintext) = (cluster.create_owner().user, cluster.create_user(), generate_bytes(700_000));
+    let key = guest.join_bucket(&user, &[]);
+    user.append_blob(&generate_bytes(700_000));
+    (0..2).for_each(|_| user.assert_failure(&["append", "-"], &plaintext, 1, "quota"));
+    user.get_json(&["revoke", &key]);
+    user.get_json(&["fund", "--quota", "10MiB"]);
+    user.assert_failure(&["append", "-"], &plaintext, 1, "revoked since");
+    let sequence = user.append_blob(&plaintext).to_string();
+    let path = guest.get_path("archive");
+    user.get_json(&["export", path.to_str().unwrap()]);
+    let output = guest.run_command(&["read", &sequence, "--archive", "archive"], b"");
+    assert!(output.stdout.is_empty() && String::from_utf8_lossy(&output.stderr).contains("no key for entry"));
 }
