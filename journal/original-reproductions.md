@@ -1,0 +1,31 @@
+# The original reproductions
+
+The bugs that were found at `d96856e` came with 231 scripts. All ran on a debug build of `1985155`, on a machine whose load
+average was about twice its 32 cores. Their controls were not run again.
+
+| Result | Scripts |
+|---|--:|
+| Pass unchanged | 180 |
+| Pass in a second run, with the setups below | 42 |
+| Show a bug that was still open | 6 |
+| Fail for another reason | 3 |
+
+No change below touches a script's fault. A second model has not checked them.
+
+| Scripts | Change |
+|---|---|
+| 35 that delete a new ledger's data to change its genesis | Create `ledger.bootstrap`, as the changelog says. The next four are among them. |
+| `known-verdict-on-honored-receipt` | Reads entry 3 in place of 2, because a grant adds an entry. |
+| `exit-blocked-by-unrelated-recovery` | Ignores the exit code of its preparatory audit, which could not audit one primary. |
+| `import-request-omits-entry-count` | Passes `--term`. |
+| `evicted-provider-equivocates-free` | Shortens the period for late answers, and waits 90 s in place of 30 s for the eviction that precedes its test. |
+| `dispute-after-import`, `import-hides-lapsed-receipts` | Give the consent that is now required: `--roll-back` or `--salvage`. |
+| `known-salvage-drops-last-round` | Adds `unconfirmed_count` to the archive's size. |
+| `revoked-key-keeps-unfinished-import`, `recover-selects-unfinished-import` | None. The first run had inherited an ignored SIGINT. |
+| `state-copy-never-ends-on-slow-link` | None. **It failed in one of three runs**: after 121 s the node had received twice the state's size, and was not ready. The cause is unknown. The script disables the log archive, so a purge during the copy would force a second one, as would a new leader. |
+
+| Other failure | Reason |
+|---|---|
+| `failed-starts-forget-boot` | Its 4,096 starts did not end within 900 s. |
+| `record-parts-leak-quota` | [Its limit is below the reserve](bugs/record-parts-leak-quota.md) and the summaries. |
+| `replacing-two-nodes-stops-ledger` | It follows [a procedure that the runbook no longer has](test-changes.md#after-d96856e). |
