@@ -6,7 +6,7 @@ average was about twice its 32 cores. Their controls were not run again.
 | Result | Scripts |
 |---|--:|
 | Pass unchanged | 180 |
-| Pass in a second run, with the setups below | 42 |
+| Pass in a later run, with the setups below | 42 |
 | Show a bug that was still open | 6 |
 | Fail for another reason | 3 |
 
@@ -14,7 +14,7 @@ No change below touches a script's fault. A second model has not checked them.
 
 | Scripts | Change |
 |---|---|
-| 35 that delete a new ledger's data to change its genesis | Create `ledger.bootstrap`, as the changelog says. The next four are among them. |
+| 35 that delete a new ledger's data to change its genesis | Create `ledger.bootstrap`, as the changelog says. The next three are among them. |
 | `known-verdict-on-honored-receipt` | Reads entry 3 in place of 2, because a grant adds an entry. |
 | `exit-blocked-by-unrelated-recovery` | Ignores the exit code of its preparatory audit, which could not audit one primary. |
 | `import-request-omits-entry-count` | Passes `--term`. |
