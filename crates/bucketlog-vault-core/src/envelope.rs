@@ -26,6 +26,9 @@ pub const MAX_KEY_ENTRIES: usize = 6;
 /// The most bytes in front of the body.
 pub const MAX_HEADER_BYTES: usize = 2048;
 
+/// An entry that only takes a sequence number. Earlier releases would take an empty one for a deleted part.
+pub const PADDING_BLOB: Bytes = Bytes::from_static(&[HEADER_TAG]);
+
 /// Distinguishes these blobs from those of [`BlobCipher::encrypt_blob`].
 const HEADER_TAG: u8 = 2;
 /// The key that a guard names. No device has it, so a program that knows only version 1 stops and overwrites nothing.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bucketlog_client::ErrorKind;
 use bytes::Bytes;
 
-use super::envelope::{BodyKind, is_file_entry};
+use super::envelope::{BodyKind, PADDING_BLOB, is_file_entry};
 use super::error::{FileError, Result};
 use super::log::read_entry;
 use super::writer::KeyConfirmation;
@@ -59,8 +59,8 @@ impl Vault {
         if !is_file_entry(blob) {
             return Ok(self.0.data_cipher.decrypt_blob(blob)?);
         }
-        let header = self.0.initial_keyring.open_header(blob).ok_or(CipherError::Authentication)?;
-        if !matches!(header.body_kind, BodyKind::Blob { .. }) {
+        let header = self.0.initial_keyring.open_header(blob).ok_or(CipherError::Authentication);
+        if blob == PADDING_BLOB || !matches!(header?.body_kind, BodyKind::Blob { .. }) {
             let message = format!("entry {sequence} is part of the stored files; use `bucketlog ls` and `get`");
             return Err(FileError::InvalidInput(message));
         }

@@ -27,7 +27,6 @@ const MAX_CACHE_BYTES: u64 = 256 << 20;
 /// A cache of version 2 is recognized as the same owner's up to this many bucket indexes from the opened one.
 const MAX_INDEX_DISTANCE: u32 = 256;
 const INDEX_NAME: &str = "index";
-const PENDING_RECORD_PREFIX: &str = "pending-";
 const IMPORTED_PACKS_NAME: &str = "imported-packs";
 const OWNER_KEY_MARKER_NAME: &str = "has-owner-key";
 
@@ -123,30 +122,6 @@ impl Cache {
 
     pub fn store_imported_packs(&self, packs: &ImportedPacks) {
         self.store_value(IMPORTED_PACKS_NAME, packs);
-    }
-
-    /// Returns the edit index and the last sequence number of the record of `editor` whose outcome is unknown.
-    pub fn load_pending_record(&self, editor: u64) -> Option<(u64, u64)> {
-        self.load_value(&format!("{PENDING_RECORD_PREFIX}{editor}"))
-    }
-
-    /// Sets the result of [`Self::load_pending_record`].
-    pub fn store_pending_record(&self, editor: u64, pending: Option<(u64, u64)>) {
-        let name = format!("{PENDING_RECORD_PREFIX}{editor}");
-        match pending {
-            Some(pending) => self.store_value(&name, &pending),
-            None => drop(self.get_path(&name).map(fs::remove_file)),
-        }
-    }
-
-    /// Removes the pending records whose last sequence number is below `log_size`.
-    pub fn evict_pending_records(&self, log_size: u64) {
-        let names = self.0.iter().flat_map(|directory| list_names(directory, PENDING_RECORD_PREFIX)).flatten();
-        for editor in names.filter_map(|name| name.strip_prefix(PENDING_RECORD_PREFIX)?.parse().ok()) {
-            if self.load_pending_record(editor).is_some_and(|(_, last_sequence)| last_sequence < log_size) {
-                self.store_pending_record(editor, None);
-            }
-        }
     }
 
     pub fn load_entry(&self, sequence: u64) -> Option<StoredEntry> {

@@ -300,7 +300,6 @@ impl Shared {
             let state = self.state.read();
             let (chunks, required) = (&state.catalog.chunks, list_required_entries(&state));
             let current_packs = state.catalog.list_small_file_packs(&VaultPath::default());
-            self.cache.evict_pending_records(state.log_size);
             self.cache.evict_entries(|sequence| match sequence {
                 _ if required.contains(&sequence) => Retention::Required,
                 _ if chunks.deleted.contains(&sequence) => Retention::Obsolete,

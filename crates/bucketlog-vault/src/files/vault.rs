@@ -18,7 +18,7 @@ use super::cache::Cache;
 use super::catalog::RecordOutcome;
 use super::discovery::ReplayDepth;
 use super::error::{FileError, IoContext, Result};
-use super::expiry::MAX_EXPIRING_RECORDS;
+use super::expiry::PendingRecords;
 use super::keyring::Keyring;
 use super::losses::ImportedPacks;
 use super::queue::Queue;
@@ -79,8 +79,7 @@ pub(super) struct Shared {
     pub queue: Option<Queue>,
     /// The last ID that this handle has used for each path, outside documents.
     pub editors: Mutex<BTreeMap<VaultPath, Arc<tokio::sync::Mutex<EditId>>>>,
-    /// See [`MAX_EXPIRING_RECORDS`].
-    pub expiry_permits: tokio::sync::Semaphore,
+    pub pending_records: PendingRecords,
     /// The keyring of an empty log.
     pub initial_keyring: Keyring,
     /// True if a metadata entry of the log is known to have the owner key.
@@ -132,6 +131,7 @@ impl Vault {
         }
         let state_directory = options.state_directory.as_deref().filter(|_| !log.is_archive());
         let cache = Cache::new(state_directory, log.get_network_id(), &bucket);
+        let pending_records = PendingRecords::new(state_directory, log.get_network_id(), &bucket);
         let version_2_cache = Cache::new_version_2(state_directory, &bucket);
         let queue = Queue::open(&options, keys, access, log.get_network_id()).filter(|_| !log.is_archive());
         let mut device = generate_u64().max(1);
@@ -145,7 +145,7 @@ impl Vault {
             bucket,
             queue,
             editors: Mutex::default(),
-            expiry_permits: tokio::sync::Semaphore::new(MAX_EXPIRING_RECORDS),
+            pending_records,
             options,
             signing_key: keys.signing_key().clone(),
             device,

@@ -56,6 +56,12 @@ impl OwnEntries {
     }
 }
 
+/// The end of a record's frame, and the entries that have the rest.
+pub(super) struct LastPiece {
+    parts: Vec<u64>,
+    bytes: Vec<u8>,
+}
+
 impl Vault {
     /// Confirms the file key in advance, so that a write in the next second takes one round trip.
     ///
@@ -152,15 +158,12 @@ impl Vault {
 
     /// Appends and replays a record, and returns its sequence number and its outcome.
     pub(super) async fn append_record(&self, operations: Vec<Operation>) -> Result<(u64, RecordOutcome)> {
-        self.append_expiring_record(operations, None).await
+        let piece = self.append_parts(operations).await?;
+        self.take_outcome(self.append_last_piece(&piece, None).await?)
     }
 
-    /// Like [`Self::append_record`]. If the record is saved after `last_sequence`, it is repeated without that limit.
-    pub(super) async fn append_expiring_record(
-        &self,
-        operations: Vec<Operation>,
-        last_sequence: Option<u64>,
-    ) -> Result<(u64, RecordOutcome)> {
+    /// Appends all of a record but its last piece.
+    pub(super) async fn append_parts(&self, operations: Vec<Operation>) -> Result<LastPiece> {
         let compress_record = |shared: &Shared| {
             let mut record = Record { device: shared.device, time: Timestamp::now(), operations };
             record.sign_if_privileged(&shared.signing_key);
@@ -180,10 +183,16 @@ impl Vault {
         for piece in pieces {
             parts.push(self.append_entry(BodyKind::Part, piece).await?);
         }
-        let mut sequence = self.append_entry(BodyKind::create_record(parts.clone(), last_sequence), last_piece).await?;
-        if last_sequence.is_some_and(|last_sequence| sequence > last_sequence) {
-            sequence = self.append_entry(BodyKind::Record { parts }, last_piece).await?;
-        }
+        Ok(LastPiece { parts, bytes: last_piece.to_vec() })
+    }
+
+    /// Completes and replays a record, which has no effect if the result exceeds `last_sequence`.
+    pub(super) async fn append_last_piece(&self, piece: &LastPiece, last_sequence: Option<u64>) -> Result<u64> {
+        self.append_entry(BodyKind::create_record(piece.parts.clone(), last_sequence), &piece.bytes).await
+    }
+
+    /// Returns `sequence` and the outcome of this handle's record there.
+    pub(super) fn take_outcome(&self, sequence: u64) -> Result<(u64, RecordOutcome)> {
         // If the outcome is missing, another device has collected the parts, or its snapshot has replaced the record.
         let outcome = self.0.outcomes.lock().remove(&sequence);
         Ok((sequence, outcome.ok_or(FileError::ConcurrentCollection)?))
@@ -239,7 +248,7 @@ impl Vault {
         }
     }
 
-    async fn append_blob(&self, blob: Bytes, is_metadata: bool) -> Result<u64> {
+    pub(super) async fn append_blob(&self, blob: Bytes, is_metadata: bool) -> Result<u64> {
         let confirmation = KeyConfirmation::start();
         let log = &self.0.log;
         let result = match is_metadata {

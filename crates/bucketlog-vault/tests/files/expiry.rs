@@ -1,7 +1,7 @@
 //! Release d96856e ignores commit IDs, so it must be unable to decode a record that is saved after its successor.
 
 use bucketlog_vault::Keys;
-use bucketlog_vault::files::{FileError, GarbageOptions, VaultPath};
+use bucketlog_vault::files::{EntryLog, FileError, GarbageOptions, VaultPath};
 use bucketlog_vault_core::envelope::{BodyKind, MAX_RECORD_BYTES, decompress_bytes};
 use bucketlog_vault_core::keyring::Keyring;
 
@@ -125,9 +125,59 @@ async fn late_record_that_has_not_expired_is_rejected() {
     store_note(&device, "sync", "first").await.unwrap();
     device.log.fail_after(0);
     store_note(&device, "sync", "interrupted").await.unwrap_err();
+    device.run_script("rm -rf profile/pending-*");
+    let (interrupted_log, device) = (device.log.clone(), bucket.reopen_device(device).await);
+    store_note(&device, "sync", "confirmed").await.unwrap();
+    interrupted_log.save_failed_blobs();
+    assert_eq!(count_decoded_records(&bucket, 0, "interrupted"), 1);
+    assert_eq!(read_texts(&bucket).await, ["confirmed"]);
+}
+
+#[tokio::test]
+async fn late_record_has_expired_in_a_nearly_full_bucket() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    store_note(&device, "sync", "first").await.unwrap();
+    device.log.fail_after(0);
+    store_note(&device, "sync", "interrupted").await.unwrap_err();
     let quota_bytes = Some(bucket.count_stored_bytes() + 5000);
     device.log.control.send_replace(Control { quota_bytes, reports_quota: true, ..Control::default() });
     store_note(&device, "sync", "confirmed").await.unwrap();
     device.log.save_failed_blobs();
     assert_eq!(read_texts(&bucket).await, ["confirmed"]);
+    assert_eq!(count_decoded_records(&bucket, 0, "interrupted"), 0);
+}
+
+#[tokio::test]
+async fn late_record_has_expired_after_a_loss_of_the_cache() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    store_note(&device, "sync", "first").await.unwrap();
+    device.log.fail_after(0);
+    store_note(&device, "sync", "interrupted").await.unwrap_err();
+    std::fs::remove_dir_all(bucket.get_cache_directory(&device)).unwrap();
+    let (interrupted_log, device) = (device.log.clone(), bucket.reopen_device(device).await);
+    store_note(&device, "sync", "confirmed").await.unwrap();
+    interrupted_log.save_failed_blobs();
+    assert_eq!(count_decoded_records(&bucket, 0, "interrupted"), 0);
+}
+
+#[tokio::test]
+async fn late_repetition_of_an_expired_record_has_expired() {
+    let bucket = TestBucket::new();
+    let (device, other) = (bucket.open_device().await, bucket.open_device().await);
+    store_note(&device, "sync", "first").await.unwrap();
+    device.log.pause_after(0);
+    let overtake_record = async {
+        device.log.wait_until_paused().await;
+        for _ in 0..40 {
+            other.log.append_blob("event".into()).await.unwrap();
+        }
+        device.log.fail_after(0);
+    };
+    tokio::join!(store_note(&device, "sync", "interrupted"), overtake_record).0.unwrap_err();
+    device.log.resume();
+    store_note(&device, "sync", "confirmed").await.unwrap();
+    device.log.save_failed_blobs();
+    assert_eq!(count_decoded_records(&bucket, 0, "interrupted"), 0);
 }
