@@ -324,16 +324,19 @@ impl Replica {
     /// Returns a link with the last [`MAX_LINK_RUNS`] runs, and with every other one that ends after `min_start`.
     pub fn to_link(&self, min_start: u64) -> Link {
         let (snapshot, compaction) = (self.snapshot.clone(), self.compaction.clone());
-        let mut link = Link { range: self.metadata_start..self.log_size, runs: Vec::new(), snapshot, compaction };
-        for run in self.metadata_entries.iter().rev() {
+        // The range starts above the last blob that the link cannot mark.
+        let unmarked_blob = self.blob_entries.iter().rev().skip(MAX_LINK_BLOBS).find(|blob| **blob < min_start);
+        let start = unmarked_blob.map_or(self.metadata_start, |blob| blob + 1);
+        let mut link = Link { range: start..self.log_size, runs: Vec::new(), snapshot, compaction };
+        for run in self.metadata_entries.iter().rev().take_while(|run| run.end > start) {
             if link.runs.len() >= MAX_LINK_RUNS && run.end <= min_start {
                 link.range.start = run.end;
                 break;
             }
-            link.runs.push(run.clone());
+            link.runs.push(run.start.max(start)..run.end);
         }
         let blobs = &self.blob_entries[self.blob_entries.partition_point(|blob| *blob < link.range.start)..];
-        link.runs.extend(blobs.iter().take(MAX_LINK_BLOBS).map(|blob| *blob..*blob));
+        link.runs.extend(blobs.iter().map(|blob| *blob..*blob));
         link
     }
 

@@ -82,7 +82,7 @@ impl Search<'_> {
                 let runs = clip_ranges(&link.runs, end).map(|run| run.start.max(start)..run.end);
                 let runs: RangeSet<u64> = runs.filter(|run| !run.is_empty()).collect();
                 let listed: RangeSet<u64> = runs.iter().flat_map(|run| self.skipped_entries.gaps(run)).collect();
-                let blobs = Vec::from_iter(link.runs.iter().filter(|run| run.is_empty()).map(|run| run.start));
+                let blobs = BTreeSet::from_iter(link.runs.iter().filter(|run| run.is_empty()).map(|run| run.start));
                 source.load_entries(&listed | &self.list_snapshot_entries()).await?;
                 // A listed entry counts even if it is deleted, so that replay reports the loss.
                 for sequence in listed.into_iter().flatten() {

@@ -224,3 +224,19 @@ async fn deleted_private_blob_is_no_lost_record() {
     device.log.delete_entries(Vec::from_iter(Some(sequence..sequence + 1))).await.unwrap();
     bucket.open_device().await.vault.delete_tree(&parse_path("note")).await.unwrap();
 }
+
+#[tokio::test]
+async fn more_deleted_private_blobs_than_a_link_marks_are_no_lost_records() {
+    const BLOB_COUNT: u64 = 40;
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    for _ in 0..BLOB_COUNT {
+        device.log.set_offline(true);
+        let blob = device.vault.encrypt_blob(b"text").await.unwrap().blob;
+        device.log.set_offline(false);
+        device.log.append_blob(blob).await.unwrap();
+    }
+    device.vault.write_file(&parse_path("note"), "text", None).await.unwrap();
+    device.log.delete_entries(Vec::from_iter(Some(0..BLOB_COUNT))).await.unwrap();
+    assert_eq!(bucket.open_device().await.vault.delete_tree(&parse_path("note")).await.unwrap().0, 1);
+}
