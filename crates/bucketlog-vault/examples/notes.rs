@@ -35,6 +35,43 @@ struct Signals {
     cache_updated: Notify,
 }
 
+struct Account {
+    client: Client,
+    keys: Keys,
+    access: BucketAccess,
+    options: VaultOptions,
+}
+
+impl Account {
+    async fn open_vault(&self, bucket_index: u32) -> Result<Vault, FileError> {
+        let access = BucketAccess { bucket_index, ..self.access.clone() };
+        let bucket = self.client.open_bucket(access.bucket(), self.keys.signing_key()).await?;
+        Vault::open(bucket, &self.keys, &access, self.options.clone()).await
+    }
+
+    /// A new bucket's cache is empty and lists no note, so the app keeps using the replaced one until this returns.
+    async fn open_successor(&self, mut bucket_index: u32) -> (u32, Vault) {
+        println!("An import has replaced the bucket. Continuing in bucket {bucket_index}.");
+        loop {
+            let load_vault = async {
+                let vault = self.open_vault(bucket_index).await?;
+                vault.refresh().await.map(|_| vault)
+            };
+            match load_vault.await {
+                Ok(vault) => {
+                    print_error(vault.cache_documents(&VaultPath::default()).await);
+                    return (bucket_index, vault);
+                }
+                Err(FileError::BucketReplaced { bucket_index: next_index }) => bucket_index = next_index,
+                Err(error) => {
+                    eprintln!("error: {error}");
+                    tokio::time::sleep(RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+}
+
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
@@ -61,19 +98,19 @@ async fn main() -> anyhow::Result<()> {
         }
     };
 
+    let options = VaultOptions { state_directory: Some(state_directory.with_file_name("notes")), ..Default::default() };
+    let account = Arc::new(Account { client, keys, access: access.clone(), options });
+    let (mut vault, mut notes) = (account.open_vault(access.bucket_index).await?, Notes::new());
+    print_error(show_changes(&vault, &mut notes).await);
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     loop {
-        let bucket = client.open_bucket(access.bucket(), keys.signing_key()).await?;
         profile.save_access(&network, &access)?;
-        let options =
-            VaultOptions { state_directory: Some(state_directory.with_file_name("notes")), ..Default::default() };
-        let vault = Vault::open(bucket, &keys, &access, options).await?;
-        let (mut notes, signals) = (Notes::new(), Arc::new(Signals::default()));
-        let mut network_task =
-            pin!(AbortOnDropHandle::new(tokio::spawn(exchange_changes(vault.clone(), signals.clone()))));
+        let signals = Arc::new(Signals::default());
+        let exchange = exchange_changes(account.clone(), vault.clone(), signals.clone());
+        let mut network_task = pin!(AbortOnDropHandle::new(tokio::spawn(exchange)));
         let mut open_title = None;
         signals.cache_updated.notify_one();
-        access.bucket_index = loop {
+        (access.bucket_index, vault) = loop {
             tokio::select! {
                 // An open note keeps its base, so that another device's edit meanwhile becomes a conflict copy.
                 () = signals.cache_updated.notified(), if open_title.is_none() => {
@@ -96,21 +133,20 @@ async fn main() -> anyhow::Result<()> {
                 }
                 _ = keep_write_prepared(&vault), if open_title.is_some() => {}
                 // The edit of an open note is queued first, and the successor takes over the queue.
-                bucket_index = &mut network_task, if open_title.is_none() => break bucket_index?,
+                successor = &mut network_task, if open_title.is_none() => break successor?,
             }
         };
-        println!("An import has replaced the bucket. Continuing in bucket {}.", access.bucket_index);
     }
 }
 
-/// Saves the queued edits and receives those of other devices. Returns the index of the bucket that replaces this one.
-async fn exchange_changes(vault: Vault, signals: Arc<Signals>) -> u32 {
+/// Saves the queued edits and receives those of other devices. Returns the bucket that replaces this one.
+async fn exchange_changes(account: Arc<Account>, vault: Vault, signals: Arc<Signals>) -> (u32, Vault) {
     let mut result = update_cache(&vault).await;
     loop {
         result = result.and(save_edits(&vault).await);
         signals.cache_updated.notify_one();
         match result {
-            Err(FileError::BucketReplaced { bucket_index }) => return bucket_index,
+            Err(FileError::BucketReplaced { bucket_index }) => return account.open_successor(bucket_index).await,
             Err(error) => {
                 eprintln!("error: {error}");
                 tokio::time::sleep(RETRY_INTERVAL).await;
