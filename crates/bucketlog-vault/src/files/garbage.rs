@@ -1,7 +1,7 @@
 //! Removes files and frees the providers' space.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bucketlog_proof::Digest;
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -21,6 +21,8 @@ use super::{StoredEntry, Vault, VaultPath};
 const MAX_CLOSED_RANGES_PER_RECORD: usize = 1024;
 /// The name of a conflict copy is shortened to at least this length, and may then be that of several files.
 const MIN_SHORTENED_NAME_BYTES: usize = 252;
+/// The most packs that a rewrite stores before it deletes the replaced ones. Full disks keep little room for the copies.
+const REWRITE_BATCH_PACKS: usize = 8;
 /// The small entries that one task reads at once.
 const READ_CONCURRENCY: usize = 8;
 
@@ -109,8 +111,10 @@ impl Vault {
         report.deleted_pack_count += self.delete_unused_entries(options, unindexed).await?;
         self.0.state.write().catalog.collected_size = range.end;
         for attempt in 1.. {
-            let rewrite =
-                allow_full_bucket(retry_after_collection(|| self.rewrite_packs(keeps_inline_versions)).await)?;
+            let deleted_pack_count = AtomicUsize::new(0);
+            let rewrite_packs = || self.rewrite_packs(keeps_inline_versions, &deleted_pack_count);
+            let rewrite = allow_full_bucket(retry_after_collection(rewrite_packs).await)?;
+            report.deleted_pack_count += deleted_pack_count.into_inner();
             report.deleted_pack_count += self.delete_unused_entries(options, RangeSet::new()).await?;
             let compaction = allow_full_bucket(retry_after_collection(|| self.compact_records()).await)?;
             report.deleted_pack_count += self.delete_unused_entries(options, RangeSet::new()).await?;
@@ -133,9 +137,7 @@ impl Vault {
                 _ => break,
             }
         }
-        if !report.lacks_quota {
-            self.restore_reserve().await?;
-        }
+        self.restore_reserve().await?;
         report.unfinished_pack_count = self.list_packs(|pack| !pack.uncommitted_chunks.is_empty()).len();
         Ok(report)
     }
@@ -223,17 +225,27 @@ impl Vault {
     }
 
     /// Copies the live chunks out of records, and out of packs that are closed, partly used or duplicated.
-    /// Returns the bytes written.
-    async fn rewrite_packs(&self, keeps_inline_versions: bool) -> Result<u64> {
+    /// Returns the bytes written. It deletes the replaced packs of each batch but the last, and counts them.
+    async fn rewrite_packs(&self, keeps_inline_versions: bool, deleted_pack_count: &AtomicUsize) -> Result<u64> {
         self.refresh().await?;
         let chunks = self.0.state.read().catalog.list_chunks_to_rewrite(keeps_inline_versions);
         self.0.total_bytes.fetch_add(chunks.iter().map(|chunk| u64::from(chunk.1.length)).sum(), Ordering::Relaxed);
         let groups: Vec<_> = group_chunks(chunks.into_iter(), |chunk| chunk.1.length as usize).collect();
-        let upload = self.upload_packs(groups.into_iter().map(|group| self.clone().copy_chunks(group))).await?;
-        for index in upload.operations.chunks(MAX_CLOSED_RANGES_PER_RECORD) {
-            self.append_freeing_record(index.to_vec()).await?;
+        let (mut groups, mut byte_count) = (groups.into_iter(), 0);
+        loop {
+            let batch = Vec::from_iter(groups.by_ref().take(REWRITE_BATCH_PACKS));
+            let upload = self.upload_packs(batch.into_iter().map(|group| self.clone().copy_chunks(group))).await?;
+            if !upload.operations.is_empty() {
+                self.append_freeing_record(upload.operations).await?;
+            }
+            upload.refusal.map_or(Ok(()), |refusal| Err(FileError::clone(&refusal)))?;
+            byte_count += upload.byte_count;
+            if groups.len() == 0 {
+                return Ok(byte_count);
+            }
+            let pack_count = self.delete_unused_entries(&GarbageOptions::default(), RangeSet::new()).await?;
+            deleted_pack_count.fetch_add(pack_count, Ordering::Relaxed);
         }
-        upload.refusal.map_or(Ok(upload.byte_count), |refusal| Err(FileError::clone(&refusal)))
     }
 
     /// A malformed pack stays as it is, and stops nothing else.

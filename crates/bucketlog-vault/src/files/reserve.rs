@@ -12,27 +12,40 @@ use super::packs::fetch_free_bytes;
 use super::record::Operation;
 
 const RESERVE_BYTES: usize = 64 << 10;
+/// The record of a shorter reserve could take more quota than deleting that frees.
+const MIN_RESERVE_BYTES: usize = 2 << 10;
 
 impl Vault {
     /// Stores a reserve if there is none.
     pub(super) async fn store_reserve(&self) -> Result<()> {
-        let request = async {
-            let sequence = self.append_entry(BodyKind::Part, &vec![0; RESERVE_BYTES]).await?;
-            self.append_record(vec![Operation::AddReserve { sequence }]).await.map(drop)
-        };
-        self.0.reserve_lock.run_request(|| self.0.state.read().catalog.chunks.reserves.is_empty(), request).await
+        let is_missing = || self.0.state.read().catalog.chunks.reserves.is_empty();
+        self.0.reserve_lock.run_request(is_missing, self.append_reserve(RESERVE_BYTES)).await
     }
 
-    /// Replaces a reserve that a collection has used up, before other appends take its room.
+    /// Replaces as much of a used reserve as fits, before other appends take its room.
     pub(super) async fn restore_reserve(&self) -> Result<()> {
-        let is_missing = {
-            let chunks = &self.0.state.read().catalog.chunks;
-            chunks.reserves.is_empty() && chunks.list_pack_usage().next().is_some()
-        };
-        if !is_missing || fetch_free_bytes(self.clone()).await < (RESERVE_BYTES + 2 * MAX_HEADER_BYTES) as u64 {
+        if self.0.state.read().catalog.chunks.list_pack_usage().next().is_none() {
             return Ok(());
         }
-        self.store_reserve().await.or_else(|error| if error.is_refusal() { Ok(()) } else { Err(error) })
+        let (reserves, mut missing_bytes) = (self.0.state.read().catalog.chunks.reserves.clone(), RESERVE_BYTES);
+        for sequence in reserves {
+            missing_bytes = missing_bytes.saturating_sub(self.0.log.fetch_blob_length(sequence).await?.unwrap_or(0));
+            if missing_bytes < MIN_RESERVE_BYTES {
+                return Ok(());
+            }
+        }
+        let room_bytes = fetch_free_bytes(self.clone()).await.saturating_sub(2 * MAX_HEADER_BYTES as u64);
+        match room_bytes.min(missing_bytes as u64) as usize {
+            ..MIN_RESERVE_BYTES => Ok(()),
+            length => {
+                self.append_reserve(length).await.or_else(|error| if error.is_refusal() { Ok(()) } else { Err(error) })
+            }
+        }
+    }
+
+    async fn append_reserve(&self, length: usize) -> Result<()> {
+        let sequence = self.append_entry(BodyKind::Part, &vec![0; length]).await?;
+        self.append_record(vec![Operation::AddReserve { sequence }]).await.map(drop)
     }
 
     /// Appends a record, and uses up the reserve if the record needs that and leads to a deletion.

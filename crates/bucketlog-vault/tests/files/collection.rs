@@ -214,3 +214,37 @@ async fn deletion_works_again_after_appends_have_taken_the_freed_room() {
         device.vault.delete_tree(path).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn deletion_works_again_after_one_that_freed_less_than_it_appended() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    let files = [("small", 10), ("medium", 100_000), ("large", 200_000)];
+    for (name, length) in files {
+        device.vault.write_file(&parse_path(name), generate_bytes(length), None).await.unwrap();
+    }
+    for (name, _) in &files[..2] {
+        let quota_bytes = Some(bucket.count_stored_bytes());
+        device.log.control.send_modify(|control| (control.quota_bytes, control.reports_quota) = (quota_bytes, true));
+        device.vault.delete_tree(&parse_path(name)).await.unwrap();
+    }
+    // The second deletion has freed the room for a whole reserve.
+    assert!((RESERVE_BYTES..RESERVE_BYTES + 10_000).contains(&(bucket.count_stored_bytes() - 200_000)));
+}
+
+#[tokio::test]
+async fn interrupted_rewrite_has_deleted_the_packs_that_it_copied() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    for index in 0..20 {
+        device.write_local(&format!("tree/{index:02}/kept"), generate_bytes(900_000));
+        device.write_local(&format!("tree/{index:02}/old"), generate_bytes(100));
+    }
+    device.put_path("tree").await;
+    (0..20).for_each(|index| device.write_local(&format!("tree/{index:02}/old"), "new"));
+    device.put_path("tree").await;
+    let stored_bytes = bucket.count_stored_bytes();
+    device.log.fail_after(15);
+    device.vault.collect_garbage(&GarbageOptions { keep_count: Some(0), ..Default::default() }).await.unwrap_err();
+    assert!(bucket.count_stored_bytes() < stored_bytes + 8 * MIB);
+}
