@@ -16,4 +16,5 @@ disks also appears active.
 **Cost.** None. The ledger knows of a recovery only per provider and until its allowance ends, so the page says that those
 primaries may not hold the bucket.
 
-**Test.** `explorer_names_replaced_and_deleted_buckets`. The notice of a disk loss has no test.
+**Test.** `explorer_names_replaced_and_deleted_buckets`. It was first run without the fix afterwards, and times out waiting for "Replaced".
+The notice of a disk loss has no test.

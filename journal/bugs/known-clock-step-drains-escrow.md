@@ -18,4 +18,5 @@ dated 12 hours back. Ignoring a step for good would do the same after a real cor
 **Cost.** After most nodes' virtual machines were paused for over an hour, ledger time can lag by the pause, for an hour or until they restart. If the
 pause exceeded 12 hours, the SDK ignores the receipts of that hour.
 
-**Test.** `large_forward_step_counts_only_after_it_has_lasted_an_hour`. The bug's script passed after the fix.
+**Test.** `large_forward_step_counts_only_after_it_has_lasted_an_hour`. It was first run without the fix afterwards, and fails if the filter passes the step on.
+The bug's script passed after the fix.

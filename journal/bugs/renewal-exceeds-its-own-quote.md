@@ -16,4 +16,4 @@ longer than requested.
 **Cost.** With `--max-cost` and over 1,024 buckets the earlier condition still applies, because
 [margins would use up the limit](renew-limit-fails-last-buckets.md). Such a bucket can still be rejected, and a repeat renews it.
 
-**Test.** `free_change_of_a_plan_may_cost_the_period_that_begins_after_its_quote`.
+**Test.** `free_change_of_a_plan_may_cost_the_period_that_begins_after_its_quote`. It was first run without the fix afterwards, and fails with a margin of 0.

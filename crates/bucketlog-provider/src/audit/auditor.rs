@@ -34,7 +34,7 @@ const MAX_DRAW_COUNT: usize = 32;
 const MAX_SCANNED_PAGE_COUNT: usize = 256;
 const PAGE_ENTRY_COUNT: u64 = 256;
 /// Allows the peer to catch up, or to declare a loss and repair it.
-const AUDIT_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const AUDIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Further audits are skipped. A silent peer holds a slot for [`AUDIT_TIMEOUT`].
 const MAX_AUDITS_IN_PROGRESS: usize = 256;
 
@@ -113,7 +113,7 @@ async fn audit_bucket(session: &Arc<Session>, bucket: BucketId, sample_count: us
     let Ok(prepared) = session.reader.background_threads.read_with_repair(session, bucket, prepare).await else {
         return Vec::new();
     };
-    let audits = prepared.expected_hashes.keys().map(|peer| prepared.audit_peer(session, *peer));
+    let audits = prepared.expected_hashes.keys().map(|peer| prepared.audit_peer(session, *peer, AUDIT_TIMEOUT));
     futures::future::join_all(audits).await.into_iter().flatten().collect()
 }
 
@@ -174,11 +174,16 @@ impl PreparedAudit {
         Ok(Self { audit, entry_bytes, expected_hashes })
     }
 
-    /// Returns `None` if `peer` passes.
-    pub async fn audit_peer(&self, session: &Session, peer: ProviderId) -> Option<AuditFailure> {
+    /// Returns `None` if `peer` passes within `answer_timeout`.
+    pub async fn audit_peer(
+        &self,
+        session: &Session,
+        peer: ProviderId,
+        answer_timeout: Duration,
+    ) -> Option<AuditFailure> {
         let (expected_hashes, PeerAudit { bucket, sequences, .. }) = (self.expected_hashes.get(&peer)?, &self.audit);
         let counters = &session.audits.counters;
-        let hashes = timeout(AUDIT_TIMEOUT, peer::call_audit(session, &peer, &self.audit)).await.ok().flatten();
+        let hashes = timeout(answer_timeout, peer::call_audit(session, &peer, &self.audit)).await.ok().flatten();
         let hashes = hashes.unwrap_or_default();
         let failed_indexes = (0..sequences.len()).filter(|index| hashes.get(*index) != Some(&expected_hashes[*index]));
         let entries: Vec<_> = failed_indexes.map(|index| (sequences[index], self.entry_bytes[index])).collect();

@@ -13,7 +13,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use super::auditor::{AuditFailure, PreparedAudit};
+use super::auditor::{AUDIT_TIMEOUT, AuditFailure, PreparedAudit};
 use crate::reader::find_round_start;
 use crate::session::Session;
 
@@ -75,5 +75,5 @@ async fn audit_before_round(session: &Arc<Session>, peer: ProviderId, vote: &Sig
         PreparedAudit::new(session, &state, (first_sequence..first_sequence + count).collect())
     };
     let prepared = session.reader.background_threads.read_with_repair(session, bucket, prepare).await.ok()?;
-    prepared.audit_peer(session, peer).await
+    prepared.audit_peer(session, peer, AUDIT_TIMEOUT).await
 }

@@ -14,13 +14,14 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::auditor::{AuditFailure, PreparedAudit};
+use super::auditor::{AUDIT_TIMEOUT, AuditFailure, PreparedAudit};
 use super::commitment::{find_cosigned_checkpoint, find_failure_under_vote};
 use super::gate::{get_entry_age, is_recoverable};
 use super::submit_audit;
 use crate::session::Session;
 
-const RETRY_COUNT: usize = 2;
+/// The last retry allows for a link on which the request and its answer wait behind proposals.
+const RETRY_TIMEOUTS: [Duration; 2] = [AUDIT_TIMEOUT, Duration::from_secs(60)];
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A peer whose last heartbeat is older than this may be down, and is not challenged.
 const MAX_SILENCE_MS: u64 = 2_500;
@@ -62,7 +63,7 @@ pub(super) async fn investigate_failure(session: &Arc<Session>, escalations: &Es
 /// Returns `None` if the peer passes a retry, or the ledger is down or knows a reason for the failure.
 async fn confirm_failure(session: &Arc<Session>, mut failure: AuditFailure) -> Option<AuditFailure> {
     let AuditFailure { peer, bucket, .. } = failure;
-    for _ in 0..RETRY_COUNT {
+    for answer_timeout in RETRY_TIMEOUTS {
         let status = wait_for_heartbeat(session, peer, bucket).await.filter(|status| !status.is_joining)?;
         let peer_checkpoint = crate::peer::fetch_checkpoint(session, &peer, bucket).await;
         let prepare = move |session: &Session, state: BucketState| {
@@ -88,7 +89,7 @@ async fn confirm_failure(session: &Arc<Session>, mut failure: AuditFailure) -> O
             PreparedAudit::new(session, &state, sequences)
         };
         let prepared = session.reader.background_threads.read_with_repair(session, bucket, prepare).await.ok()?;
-        failure = prepared.audit_peer(session, peer).await?;
+        failure = prepared.audit_peer(session, peer, answer_timeout).await?;
     }
     let entry = session.node.ledger.get_provider(peer).await.ok()??;
     (!matches!(entry.record.status, ProviderStatus::Offline | ProviderStatus::Evicted)).then_some(failure)
@@ -131,7 +132,10 @@ async fn open_challenges(
     let (last_sequence, has_vote) = (entries.last()?.0, vote.is_some());
     let read = move |session: &Session, state: BucketState| {
         let cosigned = find_cosigned_checkpoint(&session.store, &state, &peer, last_sequence)?.filter(|_| !has_vote);
-        Ok(cosigned.or(session.store.get_checkpoint(&bucket)?.map(|latest| (latest, has_vote))))
+        // A peer that holds the entries and lags cannot answer for a later checkpoint.
+        let earliest = session.store.find_earliest_checkpoint(&bucket, last_sequence)?.map(|stored| stored.signed);
+        let earliest = earliest.filter(|signed| signed.checkpoint.epoch == state.checkpoint.epoch);
+        Ok(cosigned.or(earliest.or(session.store.get_checkpoint(&bucket)?).map(|signed| (signed, has_vote))))
     };
     let (checkpoint, is_liable) = session.reader.background_threads.read_bucket(session, bucket, read).await.ok()??;
     let all_bytes = ByteRange::from_checkpoint(&checkpoint.checkpoint);

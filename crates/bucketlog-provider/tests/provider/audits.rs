@@ -432,3 +432,60 @@ async fn auditor_that_lacks_a_deletion_challenges_nobody() {
     tokio::time::sleep(Duration::from_secs(8)).await;
     assert_eq!(cluster.get_metric(0, "audit_escalations_total").await, Some(0));
 }
+
+/// Blocks each read of a blob while the lock is held for writing.
+#[derive(Debug, Default)]
+struct BlockedReads(tokio::sync::RwLock<()>);
+
+impl BlobHook for BlockedReads {
+    fn is_blob_available(&self, _: &Checkpoint, _: u64) -> bool {
+        drop(self.0.blocking_read());
+        true
+    }
+
+    fn get_repair_mode(&self) -> RepairMode {
+        RepairMode::None
+    }
+
+    fn handle_repair(&self, _: &BucketId, _: u64) {}
+}
+
+#[tokio::test]
+async fn peer_whose_audit_answers_are_delayed_is_not_challenged() {
+    let hook = Arc::new(BlockedReads::default());
+    let cluster = start_without_audits(|cluster| {
+        cluster.configs[0].blob_hook = Some(hook.clone());
+        cluster.configs[1].audit_samples_per_second = 4;
+    })
+    .await;
+    Bucket::create(&cluster).await.append_blob(&cluster.connect_provider(1), "entry").await;
+    let wait_for_count = async |name, min_count| {
+        wait_until(name, async || cluster.get_metric(1, name).await.filter(|count| *count >= min_count)).await
+    };
+    wait_for_count("audit_passed_samples_total", 1).await;
+    let guard = hook.0.write().await;
+    wait_for_count("audit_failures_total", 1).await;
+    // Longer than two retries with the first audit's timeout, and far below the timeout of the last retry.
+    tokio::time::sleep(Duration::from_secs(22)).await;
+    drop(guard);
+    assert_eq!(cluster.get_metric(1, "audit_escalations_total").await, Some(0));
+}
+
+#[tokio::test]
+async fn peer_is_challenged_on_the_first_checkpoint_with_the_entry_that_it_fails() {
+    let hook = Arc::new(Adversary { repair_mode: RepairMode::None, is_armed: true.into(), repair_count: 0.into() });
+    let mut cluster = start_without_audits(|cluster| {
+        cluster.configs[0].blob_hook = Some(hook);
+        cluster.configs[1].audit_samples_per_second = 4;
+    })
+    .await;
+    let (bucket, provider) = (Bucket::create(&cluster).await, cluster.keys[0].public_key());
+    cluster.stop_provider(0);
+    for byte in 0..2 {
+        bucket.append_blob(&cluster.connect_provider(1), vec![byte; 3000 * usize::from(1 - byte)]).await;
+    }
+    cluster.start_provider(0).await;
+    let get_challenge = async || cluster.ledger.get_audit_status(provider, None).await.ok()?.challenges.pop();
+    let (_, challenge) = wait_until("the peer is challenged", get_challenge).await;
+    assert_eq!(challenge.request.checkpoint.checkpoint.size, 1);
+}
