@@ -9,8 +9,8 @@ again, if over 65,536 entries follow the policy, or if the quota was freed.
 
 **Cause.** New primaries proved only the latest policy. They have none of the checkpoints that show an earlier policy or usage.
 
-**Fix.** The ledger decides without an answer, and that proof is removed. The verdict is `lost_proof` if fewer than two primaries have stayed, or the
-bucket has moved twice, unless nothing can have cancelled the entry. That holds for an owner's blob in a bucket that was never replaced, and whose
+**Fix.** The ledger decides without an answer, and that proof is removed. The verdict is `lost_proof` if the bucket has
+migrated, unless nothing can have cancelled the entry. That holds for an owner's blob in a bucket that was never replaced, and whose
 written bytes and the blob fit the quota.
 
 **Failed attempts.** None.

@@ -66,7 +66,7 @@ fn lapse_counts_against_nobody_if_a_migration_may_have_erased_the_proof_of_a_can
         (OWNER, GIB, &[[3, 4, 5]], Exemption::LostProof),
         (GUEST, 0, &[[3, 4, 5], [0, 1, 2]], Exemption::LostProof),
         (OWNER, GIB - 1, &[[3, 4, 5]], Exemption::Migration),
-        (GUEST, 0, &[[1, 2, 3]], Exemption::Migration),
+        (GUEST, 0, &[[0, 1, 3]], Exemption::LostProof),
     ] {
         let mut harness = Harness::with_bucket();
         harness.run_heartbeats(50_000, &[]);

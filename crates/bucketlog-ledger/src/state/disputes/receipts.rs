@@ -356,18 +356,16 @@ impl<S: Store> Ledger<S> {
         Ok(may_be_saved && (has_lost_disk || is_deleted || self.has_migrated(row)?))
     }
 
-    /// Returns true if a policy or the quota can have cancelled the entry, and one faulty primary may be the only one
-    /// that has the checkpoints of the receipt's epoch. A primary that joins copies none of them.
+    /// Returns true if a policy or the quota can have cancelled the entry, and the bucket has migrated. A primary that
+    /// joins or catches up does not copy the checkpoint that shows the cancellation.
     fn may_migration_hide_cancellation(&self, case: &Digest, row: &DisputeRow) -> Result<bool, StoreError> {
         let (view, RoundValue { bucket, epoch, .. }) = (self.view(), row.value);
         if self.summary.rules >= RulesVersion::V3
             && let Some((active, record_index)) = view.find_active_epoch(&bucket)?.filter(|item| item.0.epoch != epoch)
             && let Record::Migration(MigrationRecord::Activated { seal, .. }) =
                 get_record(&self.store, record_index + 1)?.record
-            && let Some(((former, _), entry)) = view.find_epoch(&bucket, epoch)?.zip(self.find_disputed_entry(case)?)
+            && let Some(entry) = self.find_disputed_entry(case)?
         {
-            let continuing_count =
-                active.primaries.0.iter().filter(|primary| former.primaries.0.contains(primary)).count();
             let max_live_bytes = seal.checkpoint.byte_count.saturating_add(entry.blob_length.into());
             let is_cancellable = entry.writer != active.owner
                 || entry.kind != EntryKind::Blob
@@ -375,7 +373,7 @@ impl<S: Store> Ledger<S> {
                 || view.get_replacement_state(&bucket)?.generation > 0
                 || view.get_agreement(&bucket)?.is_some_and(|agreement| agreement.successor_index.is_some())
                 || self.find_limits(row)?.is_some_and(|limits| max_live_bytes > limits.quota_bytes);
-            return Ok(is_cancellable && (continuing_count < 2 || seal.checkpoint.epoch != epoch));
+            return Ok(is_cancellable);
         }
         Ok(false)
     }
