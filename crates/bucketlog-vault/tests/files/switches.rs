@@ -75,3 +75,31 @@ async fn removal_by_a_pass_with_another_bucket_is_no_deletion_by_the_user() {
     assert_eq!(desktop.read_remote_files().await, ["notes/plan=first"]);
     assert!(desktop.get_path("notes/plan").exists());
 }
+
+#[tokio::test]
+async fn touched_download_from_an_undone_import_displaces_no_edit() {
+    let bucket = TestBucket::new();
+    let (laptop, desktop) = create_devices(&bucket).await;
+    let import = bucket.copy_bucket();
+    laptop.write_at("notes/plan", "second", 2000);
+    let (laptop, desktop) = (sync_with(&import, laptop).await, sync_with(&import, desktop).await);
+    desktop.write_at("notes/plan", "second", 2500);
+    laptop.write_at("notes/plan", "third", 3000);
+    sync_with(&bucket, laptop).await;
+    assert_eq!(sync_with(&bucket, desktop).await.read_remote("notes/plan").await, b"third");
+}
+
+#[tokio::test]
+async fn edit_that_equals_an_outdated_download_of_another_bucket_is_stored() {
+    let bucket = TestBucket::new();
+    let (_laptop, mut desktop) = create_devices(&bucket).await;
+    let backup = bucket.copy_bucket();
+    desktop.write_local("notes/other", "text");
+    for (text, time_s) in [("second", 2000), ("first", 3000)] {
+        desktop.write_at("notes/plan", text, time_s);
+        desktop = backup.reopen_device(desktop).await;
+        desktop.put_path("notes/other").await;
+        desktop = sync_with(&bucket, desktop).await;
+    }
+    assert_eq!(desktop.read_remote_files().await, ["notes/other=text", "notes/plan=first"]);
+}

@@ -110,7 +110,7 @@ pub(super) fn apply_other_log_bases(remote: &Catalog, local: &LocalTree, synced:
             continue;
         }
         synced.set_other_log_base(&path, None);
-        let Some(item) = item.filter(|item| has_content(item, &base) && has_time(item, base.local_modified)) else {
+        let Some(item) = item.filter(|item| has_content(item, &base)) else {
             continue;
         };
         if synced.get_intent(&path).is_some() || synced.get_base(&path).is_some_and(|base| has_content(item, base)) {
@@ -118,7 +118,10 @@ pub(super) fn apply_other_log_bases(remote: &Catalog, local: &LocalTree, synced:
         }
         let is_equal = |summary: &VersionSummary| {
             summary.number >= base.content_version
-                && summary.node.is_some_and(|node| node.content_id == base.content_id && has_time(item, node.modified))
+                && summary.node.is_some_and(|node| {
+                    node.content_id == base.content_id
+                        && (item.node.is_directory() || is_same_time(node.modified, base.local_modified))
+                })
         };
         let has_conflict = synced.get_base(&path).is_none_or(|base| find_remote_edit(remote, &path, base).is_some());
         let version = summaries.into_iter().rfind(is_equal).map(|summary| summary.number).or(has_conflict.then_some(0));
@@ -155,8 +158,8 @@ pub(super) fn remove_unknown_bases(remote: &Catalog, local: &LocalTree, synced: 
         let outdated_base = is_outdated.then(|| Base { version: 0, is_inferred: true, ..base.clone() });
         synced.set_base(&path, remote.list_summaries(&path).into_iter().find_map(to_base).or(outdated_base));
         // The upload may fail, and another device may store the contents or an edit before the next pass.
-        if let Some(item) = local.items.get(&path).filter(|_| synced.get_base(&path).is_none()) {
-            synced.set_other_log_base(&path, Some(&Base { local_modified: item.node.modified, ..base }));
+        if local.items.contains_key(&path) && synced.get_base(&path).is_none() {
+            synced.set_other_log_base(&path, Some(&base));
         }
     }
 }

@@ -325,13 +325,14 @@ fn select_file(path: &Path, extension: &str) -> io::Result<()> {
     }
     let last_used_path = path.with_extension(read_last_used_extension(path, extension)?);
     if last_used_path != path {
-        if is_state_file(&last_used_path)? {
-            let mut tree = load_tree(path)?.0;
-            tree.copy_downloads(&load_tree(&last_used_path)?.0);
+        let old_path = path.with_extension(VERSION_2_EXTENSION);
+        if last_used_path != old_path && is_state_file(&last_used_path)? {
+            let (mut tree, mut last_used_tree) = (load_tree(path)?.0, load_tree(&last_used_path)?.0);
+            tree.take_downloads(&mut last_used_tree);
             replace_tree(path, &tree)?;
+            replace_tree(&last_used_path, &last_used_tree)?;
         }
         replace_file(&get_last_used_path(path, extension), &encode_frame(&extension), PRIVATE_MODE)?;
-        let old_path = path.with_extension(VERSION_2_EXTENSION);
         if old_path.is_file() {
             fs::rename(old_path, path.with_extension(UPGRADED_EXTENSION)).ok();
         }

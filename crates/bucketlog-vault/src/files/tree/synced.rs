@@ -413,12 +413,15 @@ impl SyncedTree {
         other.list_other_log_bases(root).iter().for_each(|(path, base)| self.set_other_log_base(path, Some(base)));
     }
 
-    /// Notes what the directory has downloaded while `other`, the tree of another log, was in use.
-    pub fn copy_downloads(&mut self, other: &Self) {
-        for (path, base) in other.walk_bases(&VaultPath::default()).filter(|(_, base)| base.is_downloaded) {
+    /// Notes what the directory has downloaded while `other`, the tree of another log, was in use. It clears
+    /// [`Base::is_downloaded`] there, because those bases become outdated from now on.
+    pub fn take_downloads(&mut self, other: &mut Self) {
+        for (path, state) in &mut other.paths {
+            let Some(base) = state.base.as_mut().filter(|base| base.is_downloaded) else { continue };
             if self.get_base(path).is_none_or(|own| own.content_id != base.content_id) {
                 self.set_other_log_base(path, Some(base));
             }
+            base.is_downloaded = false;
         }
     }
 
