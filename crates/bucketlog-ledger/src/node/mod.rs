@@ -237,10 +237,7 @@ impl Node {
                 return Err(self.describe_directory(failure));
             }
             let is_corrupt = is_corrupt && (!is_io_failure || recovery::can_replace_files(self).await);
-            if is_corrupt {
-                tracing::error!(error = %failure, "this node sets its files aside, and copies the other nodes' state");
-            }
-            while let Err(error) = self.prepare_restart(is_corrupt).await {
+            while let Err(error) = self.prepare_restart(is_corrupt.then_some(&failure), is_io_failure).await {
                 tracing::error!(%error, "the ledger's disk is not writable");
             }
         }
@@ -293,12 +290,19 @@ impl Node {
         }
     }
 
-    async fn prepare_restart(&self, is_corrupt: bool) -> io::Result<()> {
+    /// Sets the files aside if `corruption` is given, unless it came from a read that succeeds now.
+    async fn prepare_restart(&self, corruption: Option<&StoreError>, is_io_failure: bool) -> io::Result<()> {
         sleep(RESTART_DELAY).await;
-        let directory = self.config.data_directory.clone();
+        let (directory, corruption) = (self.config.data_directory.clone(), corruption.map(ToString::to_string));
+        // After an accepted loss, the files may hold records that the others have given up.
+        let may_be_intact = is_io_failure && !self.has_accepted_loss.load(std::sync::atomic::Ordering::Relaxed);
         let prepare = move || {
             storage::probe_disk(&directory)?;
-            if is_corrupt { storage::quarantine_data(&directory) } else { Ok(()) }
+            let Some(error) = corruption.filter(|_| !(may_be_intact && storage::are_files_readable(&directory))) else {
+                return Ok(());
+            };
+            tracing::error!(%error, "this node sets its files aside, and copies the other nodes' state");
+            storage::quarantine_data(&directory)
         };
         spawn_blocking(prepare).await?
     }

@@ -153,6 +153,10 @@ pub fn diagnose_failure(directory: &Path, failure: StoreError) -> StoreError {
     }
 }
 
+pub fn are_files_readable(directory: &Path) -> bool {
+    read_files(&directory.join(RAFT_NAME)).is_ok()
+}
+
 fn read_files(directory: &Path) -> io::Result<()> {
     fs::read_dir(directory)?.try_for_each(|entry| {
         let entry = entry?;

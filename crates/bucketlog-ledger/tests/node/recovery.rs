@@ -480,6 +480,27 @@ async fn nodes_resume_with_their_logs_after_reads_failed_on_all_of_them() {
 }
 
 #[tokio::test]
+async fn node_keeps_files_that_are_readable_once_its_disk_is_writable() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill_nodes(&[0]);
+    cluster.find_leader().await;
+    let (directory, data) = (cluster.get_node_directory(0), cluster.configs[0].data_directory.clone());
+    File::create(data.join("raft/original")).unwrap();
+    make_unreadable(&directory, &get_segment_path(&data));
+    File::create(directory.join(FULL_DISK)).unwrap();
+    cluster.start_nodes(&[0]);
+    let has_probed = async || cluster.read_output(0).contains("disk is not writable").then_some(());
+    wait_until("the node waits for its disk", has_probed).await;
+    let files = fs::read_dir(&directory).unwrap().flatten();
+    for file in files.filter(|file| file.file_name().to_string_lossy().starts_with("unreadable-")) {
+        fs::remove_file(file.path()).unwrap();
+    }
+    fs::remove_file(directory.join(FULL_DISK)).unwrap();
+    wait_until("the node has caught up", async || cluster.is_ready(0).await.then_some(())).await;
+    assert!(data.join("raft/original").exists());
+}
+
+#[tokio::test]
 async fn accepted_loss_keeps_the_files_that_were_set_aside() {
     let mut cluster = Cluster::start(5).await;
     let get_inode =
