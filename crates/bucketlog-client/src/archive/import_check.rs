@@ -85,6 +85,7 @@ pub(super) async fn check_unavailable_bucket(archive: &Archive, bucket: &Bucket)
     if !is_source(bucket, archive) {
         return Err(refuse_import(bucket, ImportConflict::NoMajority));
     }
+    copies.check_readiness()?;
     if let Some(conflict) = copies.read_open_round(head.checkpoint).await?.find_conflict(archive).await? {
         return Err(refuse_import(bucket, conflict));
     }

@@ -8,11 +8,11 @@ use bucketlog_proof::{
     BucketRecord, Checkpoint, CollapsedRun, DirectVerifier, ProviderId, SignedCheckpoint, VerifiedCheckpoint,
     VerifyError, decode,
 };
-use bucketlog_protocol::api::FetchRequest;
+use bucketlog_protocol::api::{FetchRequest, Refusal};
 use bucketlog_rpc::ledger::BucketEntry;
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::salvage_client::SalvageClient;
-use bucketlog_rpc::{Channel, MAX_MESSAGE_BYTES, TlsIdentity, connect_through, describe_status};
+use bucketlog_rpc::{Channel, MAX_MESSAGE_BYTES, ProviderError, TlsIdentity, connect_through, describe_status};
 use foldhash::HashMap;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
@@ -31,6 +31,8 @@ pub(super) struct Copies {
     bucket: Bucket,
     /// The copy with the highest checkpoint is first.
     connections: Vec<(ProviderId, SalvageClient<Channel>)>,
+    /// The providers that still index their copies, which may be the longest.
+    unready: ProviderFailures,
     /// `None` while the ledger is unreachable.
     ledger_entry: Option<BucketEntry>,
     /// By epoch. A failure is kept too, because it takes a timeout while the ledger is down.
@@ -48,7 +50,13 @@ impl Copies {
     /// Learns the active epoch if the ledger answers, and connects to no copy.
     pub async fn query_ledger(bucket: &Bucket) -> Self {
         let ledger_entry = bucket.shared().fetch_bucket_entry(&bucket.state).await.ok();
-        Self { bucket: bucket.clone(), connections: Vec::new(), ledger_entry, records: Mutex::default() }
+        Self {
+            bucket: bucket.clone(),
+            connections: Vec::new(),
+            unready: ProviderFailures::default(),
+            ledger_entry,
+            records: Mutex::default(),
+        }
     }
 
     /// Asks the current and former primaries for their checkpoints, and returns the highest too.
@@ -78,6 +86,8 @@ impl Copies {
                 Err(failure) => failures.push((provider, failure)),
             }
         }
+        let is_unready = |(_, failure): &&(_, Failure)| *failure == Refusal::CatchingUp.into();
+        copies.unready.0.extend(failures.iter().filter(is_unready).cloned());
         found.sort_by_key(|(verified, _)| std::cmp::Reverse(verified.as_ref().map(|item| item.checkpoint().round)));
         let signed = found.first().and_then(|(verified, _)| verified.clone()).map(VerifiedCheckpoint::into_signed);
         let checkpoint = signed.as_ref().map_or(Checkpoint::initial(record.bucket), |signed| signed.checkpoint);
@@ -90,6 +100,11 @@ impl Copies {
             return Err(UnavailableCause::Provider(ProviderFailures(failures)).into());
         }
         Ok((copies, VerifiedHead { policy_hash: None, checkpoint, signed }))
+    }
+
+    /// Fails if a copy will answer only later.
+    pub fn check_readiness(&self) -> Result<(), Error> {
+        if self.unready.0.is_empty() { Ok(()) } else { Err(UnavailableCause::Provider(self.unready.clone()).into()) }
     }
 
     /// Returns entries of `checkpoint` from `first_sequence` on, from the first copy that has them.
@@ -154,7 +169,7 @@ impl Copies {
         let data = bucketlog_rpc::encode_bytes(&FetchRequest { bucket, first_sequence, max_count });
         let duration = client.shared().config.read_timeout * if max_count > 0 { PAGE_TIMEOUT_FACTOR } else { 1 };
         let response = timeout(duration, connection.read(Payload { data })).await.map_err(to_unreachable)?;
-        let payload = response.map_err(|status| Failure::Unreachable(describe_status(&status)))?.into_inner();
+        let payload = response.map_err(to_failure)?.into_inner();
         let SalvageResponse { checkpoint, content } = decode(&payload.data)?;
         let Some(signed) = checkpoint else { return Ok((None, content)) };
         Ok((Some(self.verify_checkpoint(signed).await?), content))
@@ -174,6 +189,14 @@ impl Copies {
             .and_then(|proof| proof.verify_bucket(&bucket, genesis, &DirectVerifier).map_err(Error::from_ledger_proof));
         self.records.lock().insert(epoch, result.clone());
         result
+    }
+}
+
+fn to_failure(status: bucketlog_rpc::Status) -> Failure {
+    let description = describe_status(&status);
+    match status.into() {
+        ProviderError::Refused(refusal @ Refusal::CatchingUp) => refusal.into(),
+        _ => Failure::Unreachable(description),
     }
 }
 

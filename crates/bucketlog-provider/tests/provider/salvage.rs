@@ -1,11 +1,12 @@
-//! A salvage from a provider of the second release.
+//! A salvage from providers that refuse some of its requests.
 
-use bucketlog_client::ExportOptions;
+use bucketlog_client::{Error, ExportOptions};
 use bucketlog_proof::salvage::{SalvageContent, SalvageResponse};
 use bucketlog_proof::{SigningKey, decode};
-use bucketlog_protocol::api::{FetchRequest, FetchResponse, read_range};
+use bucketlog_protocol::api::{FetchRequest, FetchResponse, Refusal, read_range};
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::salvage_server::{Salvage, SalvageServer};
+use bucketlog_rpc::provider::encode_refusal;
 use bucketlog_rpc::{Routes, TlsIdentity, bind_listener, encode_bytes, serve};
 use bucketlog_store::{Store, StoreConfig};
 use tonic::{Request, Response, Status};
@@ -47,4 +48,37 @@ async fn provider_without_read_pending_yields_its_log() {
         never = serve(&listener, &identity, Routes::new(SalvageServer::new(ReleasedService(store)))) => match never {},
         result = bucket.export_archive(&path, options, |_| ()) => assert_eq!(result.unwrap().checkpoint.size, 1),
     }
+}
+
+/// Still indexes a truncated log.
+struct IndexingService;
+
+#[tonic::async_trait]
+impl Salvage for IndexingService {
+    async fn read(&self, _: Request<Payload>) -> Result<Response<Payload>, Status> {
+        Err(encode_refusal(Refusal::CatchingUp))
+    }
+
+    async fn read_pending(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
+        self.read(request).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_that_is_being_indexed_is_skipped_only_if_entries_may_be_lost() {
+    let mut cluster = Cluster::start().await;
+    let (client, primaries) = (create_client(&cluster), cluster.get_primaries());
+    let bucket = client.create_bucket(&SigningKey::generate(), 0, Some(primaries)).await.unwrap();
+    bucket.append("saved").await.unwrap();
+    cluster.wait_for_metric(1, "entries", 1).await;
+    cluster.stop_provider(0);
+    let (config, identity) = (&cluster.configs[0], TlsIdentity::new(&cluster.keys[0], cluster.genesis.network_id()));
+    let (listener, path) =
+        (bind_listener(config.listen_address).unwrap(), config.data_directory.with_file_name("archive"));
+    tokio::spawn(async move { serve(&listener, &identity, Routes::new(SalvageServer::new(IndexingService))).await });
+    let options = ExportOptions { is_salvage: true, ..Default::default() };
+    let result = bucket.export_archive(&path, options, |_| ()).await;
+    assert!(matches!(result, Err(Error::Unavailable(_))) && !path.exists(), "{result:?}");
+    let options = ExportOptions { allows_lost_entries: true, ..options };
+    assert_eq!(bucket.export_archive(&path, options, |_| ()).await.unwrap().checkpoint.size, 1);
 }
