@@ -51,12 +51,7 @@ pub async fn run_provider_until(
 ) -> Result<(), RunError> {
     config.check_limits()?;
     let http_listener = bind_listener(config.http_address)?;
-    let tls = TlsIdentity::new(&key, genesis.network_id());
-    let ledger_route = Arc::new(LedgerRoute::new(&tls, &genesis));
-    let ledger = LedgerClient::with_connector(ledger_route.clone(), &tls, &genesis);
-    let admission = Admission::new(&config.admission, config.threads);
-    let monitor = Arc::new(ProviderMonitor::new(admission.clone()));
-    let node = Arc::new(Node { config, key, genesis, tls, ledger, ledger_route, create_hook, admission, monitor });
+    let node = Arc::new(Node::new(config, key, genesis, create_hook));
     let _handshakes = AbortOnDropHandle::new(tokio::spawn(connect_ledger_nodes(node.clone())));
     let mut store = None;
     let result = tokio::select! {
@@ -80,6 +75,17 @@ pub(crate) struct Node {
     pub create_hook: Option<HookFactory>,
     pub admission: Arc<Admission>,
     pub monitor: Arc<ProviderMonitor>,
+}
+
+impl Node {
+    pub fn new(config: ProviderConfig, key: SigningKey, genesis: Genesis, create_hook: Option<HookFactory>) -> Self {
+        let tls = TlsIdentity::new(&key, genesis.network_id());
+        let ledger_route = Arc::new(LedgerRoute::new(&tls, &genesis));
+        let ledger = LedgerClient::with_connector(ledger_route.clone(), &tls, &genesis);
+        let admission = Admission::new(&config.admission, config.threads);
+        let monitor = Arc::new(ProviderMonitor::new(admission.clone()));
+        Self { config, key, genesis, tls, ledger, ledger_route, create_hook, admission, monitor }
+    }
 }
 
 /// Runs `work` on the blocking thread pool, and passes its panic on.

@@ -116,11 +116,13 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
         session.shards.broadcast_input(Input::Provider(record));
     }
     session.spawn_task("anchors", ledger::post_anchors(session.clone(), startup_check));
-    session.spawn_task("server", serve_port(session.clone(), listener));
+    // Not a task, which could still hold the port when the next session binds it.
+    let mut server = Box::pin(serve_port(session.clone(), listener));
     tokio::select! {
         biased;
         Some(error) = error_receiver.recv() => return Err(error),
         _ = timeout(STARTUP_CHECK_TIMEOUT, startup_checks.recv()) => {}
+        never = &mut server => match never {},
     }
     // A check that failed has reported its error before it dropped its `StartupCheck`.
     if let Ok(error) = error_receiver.try_recv() {
@@ -152,6 +154,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
     tokio::select! {
         Some(error) = error_receiver.recv() => Err(error),
         error = store.wait_for_failure() => Err(error.into()),
+        never = server => match never {},
     }
 }
 
@@ -238,11 +241,11 @@ impl Drop for StopGuard {
     }
 }
 
-async fn serve_port(session: Arc<Session>, listener: TcpListener) -> Result<(), SessionError> {
+async fn serve_port(session: Arc<Session>, listener: TcpListener) -> Infallible {
     let routes = Routes::new(service::create_server(&session))
         .add_service(peer::create_server(&session))
         .add_service(salvage::create_server(&session.store));
-    match serve_callers(&listener, &session.node.tls, routes, session.node.admission.clone(), session.clone()).await {}
+    serve_callers(&listener, &session.node.tls, routes, session.node.admission.clone(), session.clone()).await
 }
 
 /// Names every bucket with an unfinished round, catch-up or recovery to its shard.
@@ -253,4 +256,39 @@ async fn resume_buckets(session: Arc<Session>) -> Result<(), SessionError> {
         session.shards.send_inputs(batch.iter().copied().map(Input::Resume).collect(), 0).await;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+
+    use bucketlog_proof::market::MarketConfig;
+    use bucketlog_proof::transaction::OperatorCertificate;
+    use bucketlog_proof::{Genesis, LedgerNode, SigningKey};
+    use bucketlog_protocol::Losses;
+
+    use super::*;
+    use crate::ProviderConfig;
+
+    #[tokio::test]
+    async fn port_is_free_as_soon_as_the_session_has_ended() {
+        let (directory, key) = (tempfile::tempdir().unwrap(), SigningKey::generate());
+        let silent_ledger = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let ledger_address = silent_ledger.local_addr().unwrap();
+        let ledger_nodes = vec![LedgerNode { key: key.public_key(), address: ledger_address.to_string() }];
+        let genesis = Genesis { ledger_nodes, window: Default::default(), market: MarketConfig::for_test_network() };
+        let (network, address) = (genesis.network_id(), SocketAddr::from(([127, 0, 0, 2], ledger_address.port())));
+        let operator = OperatorCertificate::sign(&key, &network, &key.public_key());
+        let config = ProviderConfig::new(directory.path().into(), address, address, operator);
+        let store = Store::open(config.to_store_config(network, key.public_key())).unwrap();
+        metadata::save_total_loss(&store, 1, &Losses::from_total_loss(1)).unwrap();
+        let node = Arc::new(Node::new(config, key, genesis, None));
+
+        let mut session = Box::pin(run_session(&node, &store));
+        assert!(session.as_mut().now_or_never().is_none());
+        assert!(bind_listener(address).is_err());
+        drop(session);
+        bind_listener(address).unwrap();
+        store.close();
+    }
 }

@@ -63,7 +63,7 @@ impl Cluster {
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
         let create_config = |index: u16| {
             let data_directory = directory.path().join(index.to_string()).join("data");
-            let [listen_address, http_address] = [17_100, 17_200].map(|port| SocketAddr::from((host, port + index)));
+            let [listen_address, http_address] = [11_300, 11_400].map(|port| SocketAddr::from((host, port + index)));
             let config = LedgerConfig::new(data_directory, listen_address, http_address);
             LedgerConfig { threads: 2, snapshot_interval_bytes: 64 << 10, archive_bytes: 256 << 10, ..config }
         };

@@ -65,7 +65,8 @@ impl Cluster {
         tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init().ok();
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
-        let get_address = |port: usize| SocketAddr::from((host, 18_000 + port as u16));
+        // Below the ports of local clusters, which some tests bind on all interfaces.
+        let get_address = |port: usize| SocketAddr::from((host, 11_000 + port as u16));
         let ledger_config = LedgerConfig::new(directory.path().join("ledger"), get_address(0), get_address(1));
         let ledger_key = SigningKey::generate();
         let node = LedgerNode { key: ledger_key.public_key(), address: ledger_config.listen_address.to_string() };
@@ -149,7 +150,7 @@ impl Cluster {
     pub async fn register_idle_provider(&self) -> TlsIdentity {
         let (key, network) = (SigningKey::generate(), self.identity.network());
         let operator = OperatorCertificate::sign(&key, &network, &key.public_key());
-        let address = SocketAddr::new(self.ledger_config.listen_address.ip(), 18_099).to_string();
+        let address = SocketAddr::new(self.ledger_config.listen_address.ip(), 11_099).to_string();
         let registration = Registration { operator, address, incarnation: 1, previous_record_index: None };
         self.ledger
             .submit(&Transaction::sign(Operation::RegisterProvider(registration), &key, &network))

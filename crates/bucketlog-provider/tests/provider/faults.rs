@@ -258,7 +258,7 @@ async fn provider_moves_to_a_new_address() {
     let bucket = Bucket::create(&cluster).await;
     cluster.stop_provider(0);
     let config = &mut cluster.configs[0];
-    config.listen_address.set_port(18_100);
+    config.listen_address.set_port(11_100);
     config.advertised_address = config.listen_address.to_string();
     cluster.start_provider(0).await;
     let get_record = async || Some(cluster.ledger.get_provider(cluster.keys[0].public_key()).await.ok()??.record);
