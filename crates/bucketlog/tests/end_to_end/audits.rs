@@ -12,13 +12,19 @@ use bucketlog_proof::market::Cause;
 use bucketlog_proof::{Credits, Deletion, EntryKind, Operation, Record, SigningKey, Transaction};
 use serde_json::{Value, json};
 
-use crate::harness::{LONG_TIMEOUT, Owner, TestCluster, generate_bytes, list_files, wait_until};
+use crate::harness::{LONG_TIMEOUT, Owner, TestCluster, block_on, generate_bytes, list_files, wait_until};
 
 fn list_results(summary: &Value, key: &str) -> Vec<Value> {
     summary["providers"].as_array().unwrap().iter().map(|provider| provider[key].clone()).collect()
 }
 
-/// Overwrites a part of the only blob of provider `name`, which has 1 MiB.
+/// Empties the provider's cache of recent writes, which would hide damage to its disk.
+fn restart_provider(cluster: &TestCluster, name: &str) {
+    block_on(cluster.cluster.stop_node(name)).unwrap();
+    block_on(cluster.cluster.start_node(name)).unwrap();
+}
+
+/// Overwrites a part of the only blob of provider `name`, which has 1 MiB. Call [`restart_provider`] first.
 fn damage_large_blob(cluster: &TestCluster, name: &str) {
     let node = cluster.cluster.get_node(name).unwrap();
     // The blob is most of the journal, so it contains this offset.
@@ -78,6 +84,8 @@ fn full_audit_makes_a_primary_repair_a_damaged_blob() {
     let plaintext = generate_bytes(1 << 20);
     user.append_blob(&plaintext);
     user.get_json(&["audit"]);
+    restart_provider(&cluster, &primaries[0]);
+    wait_until("the restarted primary passes", || user.run_command(&["audit"], b"").status.success().then_some(()));
     damage_large_blob(&cluster, &primaries[0]);
 
     assert_eq!(list_results(&user.get_json(&["audit", "--full"]), "passed"), [true; 3]);
@@ -171,6 +179,7 @@ fn primary_that_declares_a_challenged_loss_without_liability_is_not_slashed() {
         let signers = checkpoint.signatures.each_ref().map(|signature| signature.signer);
         let provider = bucket.record().primaries.0.into_iter().find(|primary| !signers.contains(primary)).unwrap();
         bucket.pin_provider(provider).unwrap().read(0).await.unwrap();
+        tokio::task::block_in_place(|| restart_provider(&cluster, &provider.to_string()));
         // Peers supply an entry of the last 10 s without a declaration.
         tokio::time::sleep(Duration::from_secs(16)).await;
         cluster.pause_node(&provider.to_string());
@@ -217,6 +226,7 @@ fn check_overdue_challenge_after_migration(is_replaced: bool, damaged_kind: Entr
         damage_blob(&cluster, &provider.to_string(), &Deletion::split_ranges(deleted_ranges)[0].to_blob());
         runtime.block_on(cluster.cluster.start_node(&provider.to_string())).unwrap();
     } else {
+        restart_provider(&cluster, &provider.to_string());
         damage_large_blob(&cluster, &provider.to_string());
     }
     let bytes = ByteRange::from_checkpoint(&checkpoint.checkpoint);
