@@ -16,4 +16,8 @@ still got 48 `uncommitted` verdicts, and had lost one of its three buckets when 
 **Failed attempts.** Cancelling those verdicts was rejected without being built. The provider really lacks the challenged entries, and B7 promises evidence
 for a failed challenge. The ledger would also have to trust each provider's claim of its release.
 
+The provider's log shows that the releases share neither the link's frames nor the fetch call, so it cannot catch up. While its two peers save
+writes, it therefore fails challenges. Stopping those writes would break W5 and lapse the peers' receipts instead. That leaves a second,
+first-release peer protocol in the provider, which was not built.
+
 **Test.** [An expected failure](../../tests/known-bugs/3-ledger/first-upgraded-provider-avoided.py).

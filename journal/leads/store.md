@@ -19,3 +19,7 @@
 | A damaged update cuts later entries from a salvage | [Reproduced, and fixed](../bugs/damaged-update-truncates-salvage.md). |
 | A salvage calls an entry lost after `EIO` | Not tested. By reading it does, if the checkpoint stays readable. The export then names the entry and needs `--allow-missing`; the provider discards nothing. |
 | Merges of the later tiers, tables over 64 MB, restarts with very many buckets | Not tested. |
+| A salvage skips a copy that answers `CatchingUp` | [Fixed](../bugs/salvage-skips-copy-being-indexed.md). |
+| Retirement drops the target of a partial catch-up | Not run. By reading, `enter_epoch` does, so a salvage no longer learns the size from that provider. With the ledger it gets the size from the activation. Without it, it says only that later entries may be missing. |
+| A volume is mounted over the directory of a running provider | Not run. By reading, the store then creates files on that volume. An empty directory that has no [consent](../bugs/unrecorded-volumes-halt.md) is never opened. |
+| SIGTERM waits for an index rebuild | Not run. By reading it still does. |

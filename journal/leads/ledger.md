@@ -1,0 +1,10 @@
+# Suspected faults of the ledger's nodes
+
+| Lead | Result |
+|---|---|
+| A node sets intact files aside after a transient `EIO` | [Reproduced and fixed](../bugs/recovered-disk-loses-ledger-files.md). |
+| `init` of `678d78e` fails against this ledger | No regression. It exits 4 against `d96856e` too, whose upgrade steps include every device. |
+| With only syncs hung, the leader takes no snapshot and refuses transactions once its log is full | Not tested. |
+| An index rebuild that exceeds `repair_delay_ms` starts repairs | Not tested. Only an upgrade from `678d78e` rebuilds the index. |
+| Delayed messages make a stale follower current for 1.5 s | Not tested. |
+| Two failed syncs in lsm-tree's `persist_version` corrupt the tree | Not tested. |
