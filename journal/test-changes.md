@@ -273,3 +273,5 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | File simulation, seed 22136 | It covers only a path that a user removed before the archive, and whose removal some device has not stored, so that it keeps the base. | Not yet |
 | `provider_refuses_a_missing_volume_*` | Replaced by `provider_changes_its_disk_only_with_consent`. Test clusters set `accept_any_disk`, so that their disk faults run as before. | Not yet |
 | `read_synced_files` | Lists `.bucketlog-kept` again. The tests of `sync` assert its exact files. `devices_converge_and_lose_no_edit`, which runs `gc --keep 0` at random, accepts there only whole texts that a device wrote. A first version accepted only replaced texts, and failed on a text that was discarded while a conflict renamed it. | Not yet |
+| The three users of `damage_large_blob` | Restart the provider first, because its cache of recent writes could hide the damage. No assertion changed. | Not yet |
+| The provider's and the ledger's test clusters | Use ports below 12,000, outside the range of local clusters. | Not yet |
