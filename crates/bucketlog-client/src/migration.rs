@@ -147,7 +147,12 @@ impl Bucket {
 
     /// Returns the epoch in which the bucket has `primaries`, and the request that opens it unless it exists.
     async fn plan_migration(&self, primaries: Primaries) -> Result<(u32, Option<MigrationRequest>), Error> {
-        let BucketEntry { record, migration, .. } = self.fetch_owned_entry().await?;
+        let mut entry = self.fetch_owned_entry().await?;
+        // After a failed cutover, the ledger rejects requests until it has activated another epoch on the old primaries.
+        if let Some(target) = entry.migration.target.filter(|target| target.primaries == entry.record.primaries) {
+            entry = self.wait_for_epoch(target.epoch, &mut |_| ()).await?;
+        }
+        let BucketEntry { record, migration, .. } = entry;
         let latest = migration.target.unwrap_or(record);
         if latest.primaries.0.iter().all(|provider| primaries.0.contains(provider)) {
             return Ok((latest.epoch, None));
@@ -174,8 +179,6 @@ impl Bucket {
             if reason != Some(AbortReason::SealTimeout) || retry_count == MAX_RETRY_COUNT {
                 return Err(Error::MigrationAborted { epoch, reason });
             }
-            // The ledger has opened another epoch on the old primaries.
-            self.wait_for_epoch(entry.migration.latest_epoch, &mut |_| ()).await?;
             epoch = self.request_migration(primaries).await?;
         }
         if epoch == 0 {

@@ -5,6 +5,7 @@ mod collapse;
 mod devices;
 mod equivocation;
 mod linking;
+mod migration;
 mod mock;
 mod reads;
 mod receipts;

@@ -68,7 +68,7 @@ impl LedgerService for World {
             record,
             record_index: 0,
             decision,
-            migration: Default::default(),
+            migration: self.migration.lock().clone(),
         }))
         .await
     }

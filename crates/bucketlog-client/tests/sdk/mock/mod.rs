@@ -40,6 +40,7 @@ pub struct World {
     pub ignored_read_sizes: Mutex<Option<BTreeSet<u64>>>,
     /// The latest round that the ledger decided, or 0.
     pub decided_round: AtomicU64,
+    pub migration: Mutex<bucketlog_rpc::ledger::MigrationStatus>,
     /// The provider index of each append request.
     pub append_indexes: Mutex<Vec<usize>>,
     /// The provider index of each connection.
@@ -89,6 +90,7 @@ impl World {
             is_growing_on_read: AtomicBool::default(),
             ignored_read_sizes: Mutex::default(),
             decided_round: AtomicU64::default(),
+            migration: Mutex::default(),
             append_indexes: Mutex::default(),
             connection_indexes: Mutex::default(),
             ledger_call_count: AtomicU64::default(),
