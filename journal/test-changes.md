@@ -267,7 +267,7 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | `import_whose_last_entry_is_displaced_*` | A retry must refuse to leave the displacing write behind, and then runs as a rollback. The other assertions are unchanged. | Not yet. Changed after a failure. |
 | Process tests that run `join` | Pass `--owner`. `grant_and_revoke_control_*` also tries a stranger's invitation. | Not yet |
 | `expired_write_is_searched_across_a_collapsed_run_and_appended_again` | Now `expired_write_that_may_be_collapsed_*`. It requires one [refusal](bugs/retry-restores-deleted-entry.md) before the same append. | Not yet |
-| The mutations `vote_despite_known_decision`, `collapse_removes_too_few_entries` and `fresh_read_ignores_pending_vote` | Their patterns match the source again, and remove the same rules. | Not yet |
+| The mutations `vote_despite_known_decision`, `collapse_removes_too_few_entries`, `fresh_read_ignores_pending_vote` and `timeouts_ignore_the_load` | They apply and compile again, and remove the same rules. | Not yet |
 | File simulation, seed 7817 | The exemption is deleted; [the product](bugs/failed-upload-after-rollback-loses-base.md) is fixed. | Not yet |
 | File simulation, seed 16802 | It accepts only the documented failure of a download whose name a directory with a `Deleted` file has, and only if no other path has failed. | Not yet |
 | File simulation, seed 22136 | It covers only a path that a user removed before the archive, and whose removal some device has not stored, so that it keeps the base. | Not yet |

@@ -11,7 +11,7 @@ Status: fixed. Rank 3. Promises: W5, B18.
 **Fix.** After 2 s without a round, or the takeover timeout if that is longer, the window with the most space limits a proposal, if the ledger is up. The same
 `append` then took 3.1 s.
 
-**Failed attempts.** None.
+**Failed attempts.** At first that could be the window of a peer that [does not vote](window-timeout-lapses-receipts.md).
 
 **Cost.** When all links are slow, the ledger may decide more rounds.
 

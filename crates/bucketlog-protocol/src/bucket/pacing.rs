@@ -35,14 +35,15 @@ impl Bucket {
         let timeout_us = self.get_takeover_timeout_us(context).max(WINDOW_TIMEOUT_US);
         let has_timed_out =
             self.get_waiting_start_us().is_some_and(|start_us| context.now_us() >= start_us + timeout_us);
-        let is_awaited = |index: &usize| {
-            !context.is_ledger_live() || (!has_timed_out && self.get_peer(context, *index).is_responsive())
-        };
+        let is_awaited = |index: &usize| !context.is_ledger_live() || self.get_peer(context, *index).is_responsive();
         let awaited = self.list_peer_indexes().into_iter().filter(is_awaited);
         let capacities = awaited.map(|index| self.get_link_capacity(context, index));
-        let common = capacities.reduce(|first, second| LinkCapacity {
-            bulk_bytes: first.bulk_bytes.min(second.bulk_bytes),
-            total_bytes: first.total_bytes.min(second.total_bytes),
+        let common = capacities.reduce(|first, second| match has_timed_out && context.is_ledger_live() {
+            true => first.max(second),
+            false => LinkCapacity {
+                bulk_bytes: first.bulk_bytes.min(second.bulk_bytes),
+                total_bytes: first.total_bytes.min(second.total_bytes),
+            },
         });
         let find_highest = || self.list_windows(context).map(|window| window.get_capacity(context.now_us())).max();
         common.or_else(find_highest).unwrap_or_default()

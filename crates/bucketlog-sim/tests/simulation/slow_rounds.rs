@@ -9,7 +9,7 @@ use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_protocol::api::{AppendReply, Refusal};
 use bucketlog_protocol::{Input, Message, ShardConfig};
 use bucketlog_sim::Cluster;
-use bucketlog_sim::client::{Outcome, WriteOptions};
+use bucketlog_sim::client::{Operation, Outcome, WriteOptions};
 use bucketlog_sim::packet::{Node, Packet};
 use bucketlog_sim::random::Random;
 use bucketlog_sim::topology::Topology;
@@ -177,4 +177,29 @@ fn proposal_that_loses_before_its_sync_frees_the_send_windows() {
     start_upload(&mut cluster, second_bucket, &[A]);
     cluster.run_for(SECOND_US);
     assert_eq!(cluster.env.checker.get_history(&second_bucket).entries.len(), 1);
+}
+
+#[test]
+fn idle_link_to_a_full_disk_lapses_no_receipt_on_the_slow_link() {
+    let mut cluster = start_cluster(60, 1 << 30);
+    cluster.env.network.bytes_per_second.extend([((A, B), 500_000), ((B, A), 500_000)]);
+    cluster.providers[X].disk.0.borrow_mut().is_full = true;
+    for byte_count in [100, MIB] {
+        cluster.run_for(5 * SECOND_US);
+        for (client, layout) in cluster.env.topology.clone().buckets.iter().enumerate() {
+            let entry = cluster.create_large_entry(layout.id, byte_count);
+            cluster.start_write(entry, WriteOptions { client, ..WriteOptions::default() });
+        }
+    }
+    let mut receipt_seconds = BTreeMap::new();
+    for second in 0..300 {
+        cluster.run_for(SECOND_US);
+        for (index, request) in cluster.clients.requests.iter().enumerate().filter(|(_, item)| item.outcome.is_none()) {
+            if matches!(&request.operation, Operation::Write(write) if !write.receipts.is_empty()) {
+                let age_ms = 1000 * (second - *receipt_seconds.entry(index).or_insert(second));
+                assert!(age_ms < RECEIPT_DEADLINE_MS, "the receipt of write {index} has lapsed");
+            }
+        }
+    }
+    assert!(cluster.clients.requests.iter().all(|request| request.outcome.is_some()));
 }

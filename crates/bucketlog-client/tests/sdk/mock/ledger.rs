@@ -68,7 +68,7 @@ impl LedgerService for World {
             record,
             record_index: 0,
             decision,
-            migration: self.migration.lock().clone(),
+            migration: *self.migration.lock(),
         }))
         .await
     }
