@@ -10,7 +10,13 @@ average was about twice its 32 cores. Their controls were not run again.
 | Show a bug that was still open | 6 |
 | Fail for another reason | 3 |
 
-No change below touches a script's fault. A second model has not checked them.
+A second model compared the changed scripts with the originals, and ran none. The table has every change: seven edited scripts, and a hook
+that creates `ledger.bootstrap` only once all ledger nodes are empty. No injected fault changed. They are as strict, with three exceptions:
+
+- `import-request-omits-entry-count` is **narrower**. `--term 1d` changes the command under test, so it does not show that a paid request
+  suffices for a plain `import` of a prepaid bucket.
+- `evicted-provider-equivocates-free` is **narrower**. The provider equivocates after its eviction but before the slash, which now comes later.
+- `known-salvage-drops-last-round` is **weaker**, as the new archive format requires. The saved entry may be present without a checkpoint.
 
 | Scripts | Change |
 |---|---|
@@ -18,8 +24,8 @@ No change below touches a script's fault. A second model has not checked them.
 | `known-verdict-on-honored-receipt` | Reads entry 3 in place of 2, because a grant adds an entry. |
 | `exit-blocked-by-unrelated-recovery` | Ignores the exit code of its preparatory audit, which could not audit one primary. |
 | `import-request-omits-entry-count` | Passes `--term`. |
-| `evicted-provider-equivocates-free` | Shortens the period for late answers, and waits 90 s in place of 30 s for the eviction that precedes its test. |
-| `dispute-after-import`, `import-hides-lapsed-receipts` | Give the consent that is now required: `--roll-back` or `--salvage`. |
+| `evicted-provider-equivocates-free` | Shortens the delay of the eviction to 40 s and the period for late answers to 60 s, and waits 90 s in place of 30 s for the eviction that precedes its test. |
+| `dispute-after-import`, `import-hides-lapsed-receipts` | Give the consent that is now required: `--roll-back`, and in the second also `--salvage`. |
 | `known-salvage-drops-last-round` | Adds `unconfirmed_count` to the archive's size. |
 | `revoked-key-keeps-unfinished-import`, `recover-selects-unfinished-import` | None. The first run had inherited an ignored SIGINT. |
 | `state-copy-never-ends-on-slow-link` | None. **It failed in one of three runs**: after 121 s the node had received twice the state's size, and was not ready. The cause is unknown. The script disables the log archive, so a purge during the copy would force a second one, as would a new leader. |

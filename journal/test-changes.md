@@ -255,23 +255,33 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | The two scripts of missing volumes | One is renamed to `unrecorded-volumes-halt.py`, and the other deleted. | The first is unchanged. **Narrower**: an epoch that begins on unrecorded volumes still halts, and has no expected failure any more. |
 | Store `verify_ranges` | Split off `verify_entries`. | As strict. Every assertion remains. |
 | `a_provider_whose_registration_was_lost_*` | Waits until no bucket lags before it kills a peer. | Changed after a failure. As strict within the fault model, since a recovery needs both peers. The last append still needs this provider's vote. |
-| Reservations in `conservation.rs` | An open migration reserves nothing. Two checks replace `check_joining_reservations`: only primaries reserve, and no activation oversells. | Not yet |
-| The simulator's `--slow-links` | Starts its progress checks once the queued messages have left. | Not yet |
+| Reservations in `conservation.rs` | An open migration reserves nothing. Two checks replace `check_joining_reservations`: only primaries reserve, and no activation oversells. | As strict for the new rule: a joining provider must reserve exactly nothing. `ReservationModel` closes the gap for unpaid buckets. |
+| The simulator's `--slow-links` | Starts its progress checks once the queued messages have left. | **Weaker**: the wait has no bound, so a provider that floods a link extends its own deadline. Other scenarios queue nothing, and are unchanged. |
 | File simulation, seeds 37700 and 69109 | At a rollback, the oracle also lists files that a killed pass has displaced. | Changed after a failure, and correct: the file is on the disk, the next pass returns it, and F10 then requires its upload. Its text also stays required. Both seeds fail without it. |
-| Market `check_totals`, with `ReservationModel` | Exact for every bucket. The test derives each reservation from the documented rule, and `list_reserving_providers` is removed. | Not yet |
-| `interrupted_audit_resumes_*`, again | Checks `passed` and the exit code, and accepts an inconclusive result only if the ledger lists a recovery period. | Not yet |
-| `audit_of_a_killed_primary_*`, again | Checks the running primaries' sample counts and exact reason. | Not yet |
-| Market harness `advance_days`, again | Also removes its jump from the new table of long outages. | Not yet |
-| `archive_and_phrase_restore_*` | Also requires different key IDs before and after the import, which restores what it had lost. It failed with a key share that reuses the key. | Not yet |
-| `successors_that_only_logs_name_*` | Deletes with `delete_unchanged_bucket`, which records no successor, like the release that it imitates. No assertion changed. | Not yet. Changed after a failure. |
-| `import_whose_last_entry_is_displaced_*` | A retry must refuse to leave the displacing write behind, and then runs as a rollback. The other assertions are unchanged. | Not yet. Changed after a failure. |
-| Process tests that run `join` | Pass `--owner`. `grant_and_revoke_control_*` also tries a stranger's invitation. | Not yet |
-| `expired_write_is_searched_across_a_collapsed_run_and_appended_again` | Now `expired_write_that_may_be_collapsed_*`. It requires one [refusal](bugs/retry-restores-deleted-entry.md) before the same append. | Not yet |
-| The mutations `vote_despite_known_decision`, `collapse_removes_too_few_entries`, `fresh_read_ignores_pending_vote` and `timeouts_ignore_the_load` | They apply and compile again, and remove the same rules. | Not yet |
-| File simulation, seed 7817 | The exemption is deleted; [the product](bugs/failed-upload-after-rollback-loses-base.md) is fixed. | Not yet |
-| File simulation, seed 16802 | It accepts only the documented failure of a download whose name a directory with a `Deleted` file has, and only if no other path has failed. | Not yet |
-| File simulation, seed 22136 | It covers only a path that a user removed before the archive, and whose removal some device has not stored, so that it keeps the base. | Not yet |
-| `provider_refuses_a_missing_volume_*` | Replaced by `provider_changes_its_disk_only_with_consent`. Test clusters set `accept_any_disk`, so that their disk faults run as before. | Not yet |
-| `read_synced_files` | Lists `.bucketlog-kept` again. The tests of `sync` assert its exact files. `devices_converge_and_lose_no_edit`, which runs `gc --keep 0` at random, accepts there only whole texts that a device wrote. A first version accepted only replaced texts, and failed on a text that was discarded while a conflict renamed it. | Not yet |
-| The three users of `damage_large_blob` | Restart the provider first, because its cache of recent writes could hide the damage. No assertion changed. | Not yet |
-| The provider's and the ledger's test clusters | Use ports below 12,000, outside the range of local clusters. | Not yet |
+| Market `check_totals`, with `ReservationModel` | Exact for every bucket. The test derives each reservation from the documented rule, and `list_reserving_providers` is removed. | Stricter. It implies both removed assertions, and no longer asks the ledger who reserves. It still reads the term from the agreement. |
+| `interrupted_audit_resumes_*`, again | Checks `passed` and the exit code, and accepts an inconclusive result only if the ledger lists a recovery period. | Stricter, which repairs the weakening above. It does not check that the recovery period overlaps the audit. |
+| `audit_of_a_killed_primary_*`, again | Checks the running primaries' sample counts and exact reason. | Stricter, which repairs the weakening above. |
+| Market harness `advance_days`, again | Also removes its jump from the new table of long outages. | As strict. The skipped days still count as uptime, and `add_outage` keeps both rows. |
+| `archive_and_phrase_restore_*` | Also requires different key IDs before and after the import, which restores what it had lost. It failed with a key share that reuses the key. | Stricter, which repairs the weakening above. Both decryptions must still fail. |
+| `successors_that_only_logs_name_*` | Deletes with `delete_unchanged_bucket`, which records no successor, like the release that it imitates. No assertion changed. | Changed after a failure. As strict: `delete_bucket` now records the successor, which would bypass the search under test. |
+| `import_whose_last_entry_is_displaced_*` | A retry must refuse to leave the displacing write behind, and then runs as a rollback. The other assertions are unchanged. | Changed after a failure. Stricter for the displacing write. **Narrower**: it checks no smaller groups for a retry with the default options. |
+| Process tests that run `join` | Pass `--owner`. `grant_and_revoke_control_*` also tries a stranger's invitation. | Stricter. The grants' options are the same, and two refusals are new. |
+| `expired_write_is_searched_across_a_collapsed_run_and_appended_again` | Now `expired_write_that_may_be_collapsed_*`. It requires one [refusal](bugs/retry-restores-deleted-entry.md) before the same append. | As strict, for the new rule. The append and its read remain. |
+| The mutations `vote_despite_known_decision`, `collapse_removes_too_few_entries`, `fresh_read_ignores_pending_vote` and `timeouts_ignore_the_load` | They apply and compile again, and remove the same rules. | As strict. Each disables the same condition. CI checks that they apply, but not that they compile or are detected. |
+| File simulation, seed 7817 | The exemption is deleted; [the product](bugs/failed-upload-after-rollback-loses-base.md) is fixed. | Stricter, which repairs the weakening above. |
+| File simulation, seed 16802 | It accepts only the documented failure of a download whose name a directory with a `Deleted` file has, and only if no other path has failed. | Stricter. The remaining exemption is one error message for a directory that has such a file. |
+| File simulation, seed 22136 | It covers only a path that a user removed before the archive, and whose removal some device has not stored, so that it keeps the base. | Stricter: a subset of the paths that it exempted. It still accepts more than before that seed failed. |
+| `provider_refuses_a_missing_volume_*` | Replaced by `provider_changes_its_disk_only_with_consent`. Test clusters set `accept_any_disk`, so that their disk faults run as before. | Stricter for old and superseded disks. **Weaker**: it sets `accept_any_disk` itself, so it no longer checks the default. **Narrower**: the test clusters waive the check, so their crash tests cannot see a refusal of an intact disk. |
+| `read_synced_files` | Lists `.bucketlog-kept` again. The tests of `sync` assert its exact files. `devices_converge_and_lose_no_edit`, which runs `gc --keep 0` at random, accepts there only whole texts that a device wrote. A first version accepted only replaced texts, and failed on a text that was discarded while a conflict renamed it. | Stricter than omitting the directory, and exact for `sync`. The random test, changed after a failure, is still **weaker** than at `d96856e`: it accepts a kept text that no collection has discarded. Its check for lost edits is unchanged. |
+| The three users of `damage_large_blob` | Restart the provider first, because its cache of recent writes could hide the damage. No assertion changed. | Stricter: the provider must read the damaged bytes. No timeout changed. |
+| The provider's and the ledger's test clusters | Use ports below 12,000, outside the range of local clusters. | As strict. Only addresses changed. |
+| `check_overdue_challenge_after_migration` | Can collapse the deleted entries. | Stricter. The three earlier cases remain, and three are new. |
+| `slow_link_seeds_that_once_failed_pass` | Adds two seeds. | Stricter |
+| The simulator's `LocateReply`, the SDK's mock ledger, `MemoryLog`, `unreadable_archive.rs` | Also model a migration's target, an imported range and a failed `open`. | As strict. No assertion changed. `MemoryLog` counts a whole log with a loss marker as imported, also its later entries. |
+| Tests and the fuzz target of `UnconfirmedWrite` | Set `members_at_refusal`. | As strict. The round trip covers the new field. |
+| The scripts of `put-below-removed-directory-undoes-rm`, `deleted-single-file-target-returns` and `known-stranger-invitation` | Fixed. Their entries in `bugs/` name the tests that replace them, as for the next rows. | Stricter: the same triggers, with exact results. The first two use the library in place of the CLI. |
+| The script of `renamed-ignore-file-uploads-ignored-files` | `ignore_file_without_a_base_*` | As strict. It has both kinds of ignore file, and no race. |
+| The script of `long-put-restores-deleted-file` | `long_put_does_not_restore_*` | **Narrower**: only `rm` stores the deletion, not a second `put` of a subdirectory. |
+| The scripts of `unrecorded-volumes-halt` and `bind-mount-hides-missing-volume` | `provider_changes_its_disk_only_with_consent` | As strict for the first, whose first step is now refused. **Weaker** for the second: it requires no refusal of a data directory that exists and is empty. |
+| The scripts of `old-device-selects-uncommitted-import`, `device-stranded-by-earlier-import` and `sdk-import-is-forgotten` | Tests in `replacement/` | More cases, and no race. **Narrower**: they imitate the earlier releases, whose programs the scripts ran. |
+| The script of `late-save-in-new-epoch-is-unmarked` | `primaries_that_join_during_a_dispute_*` | **Narrower**: it injects the answer into the ledger, so it does not show that a joining provider sends one. |
