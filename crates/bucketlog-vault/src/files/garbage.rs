@@ -110,12 +110,17 @@ impl Vault {
         // the room to rewrite packs.
         report.deleted_pack_count += self.delete_unused_entries(options, unindexed).await?;
         self.0.state.write().catalog.collected_size = range.end;
-        for attempt in 1.. {
-            let deleted_pack_count = AtomicUsize::new(0);
+        let mut attempt = 1;
+        loop {
+            let (deleted_pack_count, earlier_count) = (AtomicUsize::new(0), report.deleted_pack_count);
             let rewrite_packs = || self.rewrite_packs(keeps_inline_versions, &deleted_pack_count);
             let rewrite = allow_full_bucket(retry_after_collection(rewrite_packs).await)?;
             report.deleted_pack_count += deleted_pack_count.into_inner();
             report.deleted_pack_count += self.delete_unused_entries(options, RangeSet::new()).await?;
+            // The replaced packs have freed the room for further ones.
+            if rewrite.is_none() && report.deleted_pack_count > earlier_count {
+                continue;
+            }
             let compaction = allow_full_bucket(retry_after_collection(|| self.compact_records()).await)?;
             report.deleted_pack_count += self.delete_unused_entries(options, RangeSet::new()).await?;
             report.rewritten_bytes += rewrite.unwrap_or(0);
@@ -136,6 +141,7 @@ impl Vault {
                 }
                 _ => break,
             }
+            attempt += 1;
         }
         self.restore_reserve().await?;
         report.unfinished_pack_count = self.list_packs(|pack| !pack.uncommitted_chunks.is_empty()).len();

@@ -2,7 +2,7 @@
 
 use bucketlog_vault::files::{EntryLog, FileError, GarbageOptions};
 
-use crate::support::{FIRST_PACK, MIB, RESERVE_BYTES, TestBucket, describe_tree, generate_bytes, parse_path};
+use crate::support::{Device, FIRST_PACK, MIB, RESERVE_BYTES, TestBucket, describe_tree, generate_bytes, parse_path};
 
 /// A file of this length is not stored inline.
 const PACKED_FILE_BYTES: usize = 100_000;
@@ -232,19 +232,34 @@ async fn deletion_works_again_after_one_that_freed_less_than_it_appended() {
     assert!((RESERVE_BYTES..RESERVE_BYTES + 10_000).contains(&(bucket.count_stored_bytes() - 200_000)));
 }
 
-#[tokio::test]
-async fn interrupted_rewrite_has_deleted_the_packs_that_it_copied() {
-    let bucket = TestBucket::new();
-    let device = bucket.open_device().await;
-    for index in 0..20 {
+async fn store_partly_replaced_packs(device: &Device, pack_count: usize) {
+    for index in 0..pack_count {
         device.write_local(&format!("tree/{index:02}/kept"), generate_bytes(900_000));
         device.write_local(&format!("tree/{index:02}/old"), generate_bytes(100));
     }
     device.put_path("tree").await;
-    (0..20).for_each(|index| device.write_local(&format!("tree/{index:02}/old"), "new"));
+    (0..pack_count).for_each(|index| device.write_local(&format!("tree/{index:02}/old"), "new"));
     device.put_path("tree").await;
+}
+
+#[tokio::test]
+async fn interrupted_rewrite_has_deleted_the_packs_that_it_copied() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    store_partly_replaced_packs(&device, 20).await;
     let stored_bytes = bucket.count_stored_bytes();
     device.log.fail_after(15);
     device.vault.collect_garbage(&GarbageOptions { keep_count: Some(0), ..Default::default() }).await.unwrap_err();
     assert!(bucket.count_stored_bytes() < stored_bytes + 8 * MIB);
+}
+
+#[tokio::test]
+async fn collection_rewrites_all_packs_with_room_for_one() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    store_partly_replaced_packs(&device, 5).await;
+    let quota_bytes = Some(bucket.count_stored_bytes() + MIB);
+    device.log.control.send_modify(|control| control.quota_bytes = quota_bytes);
+    let options = GarbageOptions { keep_count: Some(0), ..Default::default() };
+    assert!(!device.vault.collect_garbage(&options).await.unwrap().lacks_quota);
 }
