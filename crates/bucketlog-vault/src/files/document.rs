@@ -14,7 +14,10 @@ use super::error::{FileError, Result, retry_after_collection};
 use super::queue::{Queue, QueuedEdit};
 use super::vault::Shared;
 use super::window::run_transfers;
-use super::{Conflict, Content, ContentId, EditId, Item, Node, Timestamp, Vault, VaultPath, Version, VersionState};
+use super::{
+    Conflict, Content, ContentId, EditId, Item, Node, Timestamp, Vault, VaultPath, Version, VersionState,
+    VersionSummary,
+};
 
 /// The most files whose edits are saved at once.
 const FLUSH_CONCURRENCY: usize = 8;
@@ -96,6 +99,10 @@ impl Vault {
         if self.0.is_unverified.load(std::sync::atomic::Ordering::Relaxed) {
             self.refresh().await?;
         }
+        retry_after_collection(|| self.cache_small_files(root)).await
+    }
+
+    async fn cache_small_files(&self, root: &VaultPath) -> Result<()> {
         self.update_catalog().await?;
         self.cache_metadata().await?;
         let packs = self.0.state.read().catalog.list_small_file_packs(root);
@@ -189,8 +196,12 @@ impl Vault {
             return if path.is_root() { Err(super::contents::reject_type(path)) } else { Ok(None) };
         };
         let mut contents = Vec::new();
-        self.copy_contents(&item, &mut contents).await?;
-        Ok(Some(contents.into()))
+        let result = self.copy_contents(&item, &mut contents).await;
+        let is_replaced = self.0.state.read().catalog.get_current(path).map(to_item) != Some(item);
+        match result {
+            Err(FileError::ContentDeleted { .. }) if is_replaced => Err(FileError::ConcurrentCollection),
+            result => result.map(|()| Some(contents.into())),
+        }
     }
 
     async fn flush_edit(&self, edit: QueuedEdit) -> Result<Vec<Conflict>> {
@@ -334,9 +345,13 @@ impl Shared {
             Some(id) => id.editor == edit.id.editor,
             None => version.state == VersionState::Removed && version.device == self.device,
         };
+        // An edit follows its base, and one that equals its base has replaced nothing.
+        let differs_from_base = |summary: &VersionSummary| summary.node.map(|node| node.content_id) != edit.base;
+        let later_summaries = catalog.list_summaries(&edit.path).into_iter().skip_while(differs_from_base);
         // A compaction drops the writers of discarded versions.
-        let numbers = catalog.list_summaries(&edit.path).into_iter().map(|summary| summary.number);
-        numbers
+        later_summaries
+            .filter(differs_from_base)
+            .map(|summary| summary.number)
             .filter(|number| (log_size..catalog.edits.start()).contains(number))
             .any(|number| versions.iter().find(|version| version.number == number).is_none_or(is_own_version))
     }

@@ -3,9 +3,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use bucketlog_proof::{NetworkId, Policy};
+use bucketlog_proof::{NetworkId, Policy, encode};
 use bucketlog_vault::Keys;
-use bucketlog_vault::files::{Vault, VaultOptions, VaultPath};
+use bucketlog_vault::files::{EntryLog, GarbageOptions, Timestamp, Vault, VaultOptions, VaultPath};
+use bucketlog_vault_core::envelope::{BodyKind, Link, compress_bytes};
+use bucketlog_vault_core::keyring::Keyring;
+use bucketlog_vault_core::record::{Operation, Record};
+use bucketlog_vault_core::replica::Replica;
 
 use crate::documents::{flush_queue, open_note, read_texts};
 use crate::support::{Device, MIB, TestBucket, describe_tree, generate_bytes, parse_path};
@@ -398,4 +402,54 @@ async fn read_of_a_path_with_a_damaged_edit_fails_until_that_is_discarded() {
     device.vault.open_document(&parse_path("other")).await.unwrap();
     device.vault.discard_queued_edits(&path).await.unwrap();
     assert_eq!(device.vault.open_document(&path).await.unwrap().contents().unwrap(), "old");
+}
+
+/// Appends the record of a snapshot without the edit table, as release d96856e does.
+async fn drop_edit_table(bucket: &TestBucket, device: &Device) {
+    let keyring = Keyring::new(&Keys::derive(&bucket.phrase), &bucket.get_access());
+    let mut snapshot = Replica::new(keyring.clone()).start_snapshot().0;
+    snapshot.log_size = bucket.entries.lock().len() as u64;
+    let record = Record { device: 1, time: Timestamp::default(), operations: vec![Operation::Snapshot(snapshot)] };
+    let (body_kind, body) = (BodyKind::Record { parts: Vec::new() }, compress_bytes(&encode(&record)));
+    device.log.append_blob(keyring.encrypt_with_first_key(Link::default(), body_kind, &body)).await.unwrap();
+}
+
+#[tokio::test]
+async fn collection_without_the_edit_table_keeps_the_base_of_unchanged_contents() {
+    for expected in [Some("last"), None] {
+        let bucket = TestBucket::new();
+        let (device, other) = (bucket.open_device().await, bucket.open_device().await);
+        save_note(&device, "first").await;
+        let mut note = open_note(&device).await;
+        note.queue_contents("draft").await.unwrap();
+        match expected {
+            Some(text) => note.queue_contents(text).await.unwrap(),
+            None => note.queue_removal().await.unwrap(),
+        }
+        save_note(&other, "first").await;
+        save_note(&other, "first").await;
+        other.vault.collect_garbage(&GarbageOptions { keep_count: Some(0), ..Default::default() }).await.unwrap();
+        drop_edit_table(&bucket, &other).await;
+        device.vault.refresh().await.unwrap();
+        flush_queue(&device).await;
+        assert_eq!(read_texts(&bucket).await, expected.as_slice());
+    }
+}
+
+#[tokio::test]
+async fn document_reads_follow_a_version_that_is_replaced_and_collected() {
+    for caches_documents in [false, true] {
+        let bucket = TestBucket::new();
+        let (device, other) = (bucket.open_device().await, bucket.open_device().await);
+        // It is too long for a record, so replay does not cache it.
+        save_note(&other, &"first".repeat(20_000)).await;
+        device.vault.refresh().await.unwrap();
+        save_note(&other, "second").await;
+        other.vault.collect_garbage(&GarbageOptions { keep_count: Some(0), ..Default::default() }).await.unwrap();
+        if caches_documents {
+            device.vault.cache_documents(&VaultPath::default()).await.unwrap();
+            device.log.set_offline(true);
+        }
+        assert_eq!(open_note(&device).await.contents().unwrap(), "second");
+    }
 }
