@@ -18,7 +18,7 @@ use bucketlog_client::{Client, ClientConfig, DiskStore};
 use bucketlog_proof::Genesis;
 use bucketlog_vault::files::{Document, FileError, FlushedEdit, Vault, VaultOptions, VaultPath};
 use bucketlog_vault::{BucketAccess, Keys, Profile};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -74,8 +74,11 @@ impl Account {
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
-    let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [network_file, profile_directory, phrase @ ..] = &arguments[..] else {
+    run_app(&Vec::from_iter(std::env::args().skip(1)), tokio::io::stdin()).await
+}
+
+pub async fn run_app(arguments: &[String], input: impl AsyncRead + Unpin) -> anyhow::Result<()> {
+    let [network_file, profile_directory, phrase @ ..] = arguments else {
         bail!("usage: notes NETWORK_FILE PROFILE_DIRECTORY [PHRASE]");
     };
     let genesis = std::fs::read(network_file).context("cannot read NETWORK_FILE; `bucketlog cluster up` writes one")?;
@@ -102,7 +105,7 @@ async fn main() -> anyhow::Result<()> {
     let account = Arc::new(Account { client, keys, access: access.clone(), options });
     let (mut vault, mut notes) = (account.open_vault(access.bucket_index).await?, Notes::new());
     print_error(show_changes(&vault, &mut notes).await);
-    let mut lines = BufReader::new(tokio::io::stdin()).lines();
+    let mut lines = BufReader::new(input).lines();
     loop {
         profile.save_access(&network, &access)?;
         let signals = Arc::new(Signals::default());

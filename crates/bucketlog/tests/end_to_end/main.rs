@@ -22,6 +22,7 @@ mod malformed;
 mod market;
 mod migration;
 mod migration_sdk;
+mod notes;
 mod repair;
 mod replacement;
 mod salvage;
