@@ -13,8 +13,10 @@ never become equal.
 **Fix.** The state keeps such a base apart until the file is stored, and each pass decides again. The downloads of
 undone-import-uses-stale-bases use the same map.
 
-**Failed attempts.** The simulated user used to delete such a file.
+**Failed attempts.** The simulated user used to delete such a file. The first fix kept only the bases of scanned files; seed 25771
+then failed with an unmounted disk.
 
 **Cost.** One more kind of update in version 3 of the sync state.
 
-**Test.** `switches::idle_device_whose_first_upload_after_a_rollback_fails_displaces_no_edit`, and seed 7817 without its exemption.
+**Test.** `switches::file_that_the_first_pass_after_a_rollback_skips_displaces_no_edit`,
+`idle_device_whose_first_upload_after_a_rollback_fails_displaces_no_edit`, and seed 7817 without its exemption.

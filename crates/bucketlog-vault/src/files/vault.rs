@@ -139,8 +139,10 @@ impl Vault {
             let prepare = move || prepare_directory(&directory, &cache_directory, device).with_path(&directory);
             device = run_blocking(prepare).await?;
         }
+        let may_have_version_2_state = access.owner == keys.signing_key().public_key()
+            || version_2_cache.0.as_ref().is_some_and(|directory| directory.exists());
         let vault = Self(Arc::new(Shared {
-            tree_states: StateStore::new(&options, &log, &access.owner),
+            tree_states: StateStore::new(&options, &log, &access.owner, may_have_version_2_state),
             log: Box::new(log),
             bucket,
             queue,

@@ -2,6 +2,8 @@
 
 mod random;
 
+use bucketlog_proof::Policy;
+use bucketlog_vault::Keys;
 use itertools::iproduct;
 
 use crate::support::{Device, TestBucket, parse_path};
@@ -256,5 +258,29 @@ async fn deleted_target_of_get_causes_no_removal_in_a_put_or_after_an_import() {
         }
         device.put_path("notes").await;
         assert_eq!(device.read_remote_files().await, ["notes/letter=text", "notes/passport=scan"], "{has_import}");
+    }
+}
+
+#[tokio::test]
+async fn put_state_of_version_2_serves_a_guest_only_in_a_bucket_that_version_2_has_used() {
+    for (is_upgraded, has_cache) in iproduct!([true, false], [false, true]) {
+        let (bucket, other_bucket) = (TestBucket::new(), TestBucket::new());
+        let writers = [Keys::derive(&bucket.phrase).signing_key().public_key()].into();
+        other_bucket.set_policy(&Policy { writers, ..Policy::default() });
+        let device = bucket.open_device().await;
+        for device in [&device, &other_bucket.open_device().await] {
+            device.run_script("mkdir photos camera; echo wedding > photos/wedding; echo new > camera/new");
+            device.put_path("photos").await;
+        }
+        device.run_script("cd profile/trees; rm put.last*; mv put.v3* put.v2");
+        if is_upgraded {
+            device.put_path("photos").await;
+        }
+        if has_cache {
+            device.run_script(&format!("mkdir profile/cache-{:.16}", other_bucket.get_access().bucket()));
+        }
+        let guest = other_bucket.open_device_with(&bucket.phrase, device.home).await;
+        let removed_count = guest.put_path_as("camera", "photos").await.removed_count;
+        assert_eq!(removed_count, usize::from(has_cache), "is_upgraded {is_upgraded}");
     }
 }

@@ -103,3 +103,18 @@ async fn edit_that_equals_an_outdated_download_of_another_bucket_is_stored() {
     }
     assert_eq!(desktop.read_remote_files().await, ["notes/other=text", "notes/plan=first"]);
 }
+
+#[tokio::test]
+async fn file_that_the_first_pass_after_a_rollback_skips_displaces_no_edit() {
+    let bucket = TestBucket::new();
+    let (laptop, desktop) = create_devices(&bucket).await;
+    let import = bucket.copy_bucket();
+    laptop.write_at("notes/plan", "second", 2000);
+    let (laptop, desktop) = (sync_with(&bucket, laptop).await, sync_with(&bucket, desktop).await);
+    desktop.write_at(".bucketlogignore", "plan", 1000);
+    let desktop = sync_with(&import, desktop).await;
+    desktop.write_at(".bucketlogignore", "", 2000);
+    laptop.write_at("notes/plan", "third", 3000);
+    sync_with(&import, laptop).await;
+    assert_eq!(sync_with(&import, desktop).await.read_remote("notes/plan").await, b"third");
+}

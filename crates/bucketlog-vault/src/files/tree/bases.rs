@@ -158,7 +158,8 @@ pub(super) fn remove_unknown_bases(remote: &Catalog, local: &LocalTree, synced: 
         let outdated_base = is_outdated.then(|| Base { version: 0, is_inferred: true, ..base.clone() });
         synced.set_base(&path, remote.list_summaries(&path).into_iter().find_map(to_base).or(outdated_base));
         // The upload may fail, and another device may store the contents or an edit before the next pass.
-        if local.items.contains_key(&path) && synced.get_base(&path).is_none() {
+        let may_exist = local.items.contains_key(&path) || !local.is_known_absent(&path, false);
+        if may_exist && synced.get_base(&path).is_none() {
             synced.set_other_log_base(&path, Some(&base));
         }
     }

@@ -45,18 +45,26 @@ const COMPACTION_SLACK: usize = 256;
 /// Where a vault keeps its synced trees, by name.
 #[derive(Clone)]
 pub(in crate::files) enum StateStore {
-    /// With the extension of this log's files.
-    Directory(PathBuf, String),
+    Directory(PathBuf, LogIdentity),
     Memory(Arc<Mutex<HashMap<String, Vec<Update>>>>),
 }
 
+#[derive(Clone)]
+pub(in crate::files) struct LogIdentity {
+    /// The extension of the log's files.
+    extension: String,
+    /// False for a guest whose profile shows no use of the bucket with version 2.
+    may_have_version_2_state: bool,
+}
+
 impl StateStore {
-    pub fn new(options: &VaultOptions, log: &impl EntryLog, owner: &PublicKey) -> Self {
+    pub fn new(options: &VaultOptions, log: &impl EntryLog, owner: &PublicKey, may_have_version_2_state: bool) -> Self {
         let log_hash = hash_chunk(&encode(&(log.get_network_id(), log.get_bucket_id())));
         let extension = format!("v3-{log_hash:.16}-{:.16}", hash_chunk(&encode(owner)));
+        let log = LogIdentity { extension, may_have_version_2_state };
         let default_directory = options.state_directory.as_ref().map(|directory| directory.join("trees"));
         let directory = options.tree_state_directory.clone().or(default_directory);
-        directory.map_or_else(|| Self::Memory(Arc::default()), |directory| Self::Directory(directory, extension))
+        directory.map_or_else(|| Self::Memory(Arc::default()), |directory| Self::Directory(directory, log))
     }
 
     pub fn clear_put_state(&self, root: &VaultPath) -> Result<()> {
@@ -109,10 +117,10 @@ impl StateStore {
     /// Loads the states of the directories that synchronize `remote`, of which a new one may be a copy. The flag is true
     /// for one that was moved to another file system, or copied together with the profile.
     pub(super) fn load_synchronized_trees(&self, remote: &VaultPath) -> Vec<(SyncedTree, bool)> {
-        let Self::Directory(directory, extension) = self else { return Vec::new() };
+        let Self::Directory(directory, log) = self else { return Vec::new() };
         let load_state = |path: PathBuf| {
             let origin = Origin::load(&path).filter(|origin| origin.is_synchronized)?;
-            Some((load_tree(&find_file(&path, extension).ok()??).ok()?.0, origin.is_outdated(directory)))
+            Some((load_tree(&find_file(&path, log).ok()??).ok()?.0, origin.is_outdated(directory)))
         };
         let mut trees: Vec<_> = list_states(directory, &get_state_name(remote, None)).filter_map(load_state).collect();
         trees.sort_by_key(|(tree, _)| tree.get_first_unsynced_version(remote));
@@ -121,9 +129,9 @@ impl StateStore {
 
     /// Removes the old states of restores into temporary directories.
     pub(super) fn remove_unused_states(&self) -> io::Result<()> {
-        let Self::Directory(directory, extension) = self else { return Ok(()) };
+        let Self::Directory(directory, log) = self else { return Ok(()) };
         for path in list_states(directory, "") {
-            let Some(path) = find_file(&path, extension)? else { continue };
+            let Some(path) = find_file(&path, log)? else { continue };
             if path.metadata()?.modified()?.elapsed().is_ok_and(|age| age > UNUSED_STATE_LIFETIME)
                 && Origin::load(&path).is_some_and(|origin| !origin.is_synchronized && origin.is_outdated(directory))
             {
@@ -135,8 +143,8 @@ impl StateStore {
 
     /// Reads the state `name` without waiting for a pass that uses it.
     pub(super) fn read_tree(&self, name: &str) -> Result<SyncedTree> {
-        let Self::Directory(directory, extension) = self else { return Ok(StateFile::load(self, name)?.1) };
-        let Some(path) = find_file(&directory.join(name), extension).with_path(directory)? else {
+        let Self::Directory(directory, log) = self else { return Ok(StateFile::load(self, name)?.1) };
+        let Some(path) = find_file(&directory.join(name), log).with_path(directory)? else {
             return Ok(SyncedTree::default());
         };
         Ok(load_tree(&path).with_path(&path)?.0)
@@ -196,8 +204,8 @@ impl StateStore {
     /// Returns true if the state `name` exists for any log of the owner.
     pub(super) fn contains(&self, name: &str) -> Result<bool> {
         match self {
-            Self::Directory(directory, extension) => {
-                Ok(find_file(&directory.join(name), extension).with_path(directory)?.is_some())
+            Self::Directory(directory, log) => {
+                Ok(find_file(&directory.join(name), log).with_path(directory)?.is_some())
             }
             Self::Memory(trees) => Ok(trees.lock().contains_key(name)),
         }
@@ -206,7 +214,7 @@ impl StateStore {
     /// Like [`Self::contains`], but only for this log.
     pub(super) fn contains_for_log(&self, name: &str) -> bool {
         match self {
-            Self::Directory(directory, extension) => directory.join(name).with_extension(extension).is_file(),
+            Self::Directory(directory, log) => directory.join(name).with_extension(&log.extension).is_file(),
             Self::Memory(trees) => trees.lock().contains_key(name),
         }
     }
@@ -233,9 +241,9 @@ impl StateFile {
         match store {
             _ if !store.contains(name)? => {}
             StateStore::Memory(trees) => trees.lock()[name].iter().for_each(|update| tree.apply_update(update.clone())),
-            StateStore::Directory(directory, extension) => {
-                let path = directory.join(name).with_extension(extension);
-                tree = select_file(&path, extension).and_then(|()| load_and_compact(&path)).with_path(&path)?;
+            StateStore::Directory(directory, log) => {
+                let path = directory.join(name).with_extension(&log.extension);
+                tree = select_file(&path, log).and_then(|()| load_and_compact(&path)).with_path(&path)?;
             }
         }
         Ok((file, tree))
@@ -255,8 +263,8 @@ impl StateFile {
 
     /// Removes the bases of `paths` from this state's files for the owner's other logs. It needs the lock.
     pub fn remove_other_log_bases(&self, paths: &[VaultPath]) -> Result<()> {
-        let (StateStore::Directory(directory, extension), [_, ..]) = (&self.store, paths) else { return Ok(()) };
-        let own_path = directory.join(&self.name).with_extension(extension);
+        let (StateStore::Directory(directory, log), [_, ..]) = (&self.store, paths) else { return Ok(()) };
+        let own_path = directory.join(&self.name).with_extension(&log.extension);
         let get_owner =
             |path: &Path| Some(path.extension()?.to_str()?.strip_prefix("v3-")?.rsplit('-').next()?.to_owned());
         for entry in directory.read_dir().with_path(directory)? {
@@ -279,19 +287,26 @@ impl StateFile {
         match &self.store {
             _ if updates.is_empty() => {}
             StateStore::Memory(trees) => trees.lock().entry(self.name.clone()).or_default().extend(updates),
-            StateStore::Directory(directory, extension) => {
+            StateStore::Directory(directory, log) => {
                 let _lock = if self.lock.is_none() { self.store.lock(&self.name)? } else { None };
-                let path = directory.join(&self.name).with_extension(extension);
-                append_updates(&path, extension, &updates).with_path(&path)?;
+                let path = directory.join(&self.name).with_extension(&log.extension);
+                append_updates(&path, log, &updates).with_path(&path)?;
             }
         }
         Ok(())
     }
 }
 
-/// Returns the existing file of the state at `path`: the one with `extension`, or else the one that was used last.
-fn find_file(path: &Path, extension: &str) -> io::Result<Option<PathBuf>> {
-    for extension in [extension, &read_last_used_extension(path, extension)?, UPGRADED_EXTENSION] {
+/// Returns the existing file of the state at `path`: the one of `log`, or else the one that was used last.
+fn find_file(path: &Path, log: &LogIdentity) -> io::Result<Option<PathBuf>> {
+    // A directory's first use after the upgrade shows which bucket its state describes.
+    let is_usable = |extension: &&str| {
+        let is_shared = *extension == UPGRADED_EXTENSION
+            || *extension == VERSION_2_EXTENSION && path.file_stem() == Some(PUT_STATE_NAME.as_ref());
+        log.may_have_version_2_state || !is_shared
+    };
+    let last_used_extension = read_last_used_extension(path, &log.extension)?;
+    for extension in [&log.extension, &last_used_extension, UPGRADED_EXTENSION].into_iter().filter(is_usable) {
         let path = path.with_extension(extension);
         if is_state_file(&path)? {
             return Ok(Some(path));
@@ -318,9 +333,10 @@ fn read_last_used_extension(path: &Path, extension: &str) -> io::Result<String> 
     Ok(parse_frame(&bytes).map_or_else(|| VERSION_2_EXTENSION.to_owned(), |(extension, _)| extension))
 }
 
-/// Makes `path`, which has `extension`, the last used file. If it is missing, it becomes a copy of the previous one.
-fn select_file(path: &Path, extension: &str) -> io::Result<()> {
-    if let Some(previous_path) = find_file(path, extension)?.filter(|found| found != path) {
+/// Makes `path`, which is of `log`, the last used file. If it is missing, it becomes a copy of the previous one.
+fn select_file(path: &Path, log: &LogIdentity) -> io::Result<()> {
+    let extension = &log.extension;
+    if let Some(previous_path) = find_file(path, log)?.filter(|found| found != path) {
         replace_tree(path, &load_tree(&previous_path)?.0)?;
     }
     let last_used_path = path.with_extension(read_last_used_extension(path, extension)?);
@@ -366,10 +382,10 @@ fn load_and_compact(path: &Path) -> io::Result<SyncedTree> {
     Ok(tree)
 }
 
-fn append_updates(path: &Path, extension: &str, updates: &[Update]) -> io::Result<()> {
+fn append_updates(path: &Path, log: &LogIdentity, updates: &[Update]) -> io::Result<()> {
     check_fault()?;
     if !path.try_exists()? {
-        return replace_file(path, &encode_frame(&updates), PRIVATE_MODE).and_then(|()| select_file(path, extension));
+        return replace_file(path, &encode_frame(&updates), PRIVATE_MODE).and_then(|()| select_file(path, log));
     }
     let mut file = open_locked(path)?;
     let length = file.metadata()?.len();
