@@ -13,6 +13,6 @@ that bucket's grants and manager.
 
 **Failed attempts.** None.
 
-**Cost.** The owner grants again. A `switch` that is killed after it has recorded the candidates, and is then repeated, still keeps them.
+**Cost.** The owner grants again.
 
 **Test.** `choice_of_a_bucket_that_may_be_replaced_removes_its_grants_and_manager` failed without the fix.

@@ -16,5 +16,5 @@ invalidates it, and the command exits 4.
 
 **Cost.** A new ledger step.
 
-**Test.** `deletion_that_was_decided_before_a_commit_to_the_bucket_is_rejected` failed with the step ahead of the generation's check. It
-covers only the ledger; the finder's script, which covers the command, passes.
+**Test.** `deletion_that_was_decided_before_a_commit_to_the_bucket_is_rejected` failed with the step ahead of the generation's check.
+`delete_bucket_fails_if_an_import_or_a_switch_commits_the_bucket_after_its_check` failed with a plain deletion in the command. The finder's script passes.

@@ -69,7 +69,10 @@ impl Bucket {
                 continue;
             }
             let (owner, mut members) = (self.record().owner, [&policy.writers[..], &policy.readers].concat());
+            let is_inverted = policy.has_inverted_keys(&owner);
             members.retain(|key| policy.may_decrypt(&owner, key));
+            // An interrupted import of format version 2 leaves its marker, under which vaults would invert the keys.
+            policy.successor.take_if(|_| !is_inverted);
             update(&mut policy);
             let Some(saved) = self.append_policy(&policy, version).await? else { continue };
             if members.iter().any(|key| !policy.may_decrypt(&owner, key)) {

@@ -8,11 +8,13 @@
 //! A fence is a policy that names its own bucket as the successor, and holds the grants with inverted keys. Any device of
 //! the owner removes one that has expired. It increments the generation first, so a paused replacement cannot commit.
 
+use std::collections::BTreeSet;
+
 use bucketlog_proof::market::{Agreement, Delegation, MarketAction, Replacement, ReplacementState, ReplacementStep};
 use bucketlog_proof::policy::Successor;
 use bucketlog_proof::{BucketId, Policy, PublicKey, SigningKey};
 
-use crate::archive::is_unfinished_import;
+use crate::archive::{is_unfinished_import, may_be_reused_target};
 use crate::policy::MAX_CHANGE_ATTEMPTS;
 use crate::successor::{Lineage, REPLACEMENT_TIMEOUT, try_within};
 use crate::{Bucket, Client, Error, InputError, POLICY_LEASE, UnavailableCause};
@@ -33,6 +35,8 @@ pub(crate) struct Replacer {
     pub agreement: Agreement,
     /// Whether the source may start with an import, if that is known without its primaries.
     pub may_be_import: Option<bool>,
+    /// True if an earlier release has made the source current, while the ledger still marks it as an unfinished import.
+    pub is_reused_target: bool,
     lineage: Lineage,
     /// The policy version of this attempt's fence in the source's log.
     fence_version: Option<u64>,
@@ -85,7 +89,7 @@ impl Client {
         let lineage = self.resolve_owner_lineage(owner).await?;
         lineage.get_unambiguous_index()?;
         let mut replacer = Replacer::open(self, owner, lineage).await?;
-        if replacer.is_in_cycle() { Ok(()) } else { replacer.record_lineage().await }
+        if replacer.has_certain_source() { replacer.record_lineage().await } else { Ok(()) }
     }
 
     /// Records on the ledger a successor that only the log of `owner`'s `bucket` names, unless that log cannot be read.
@@ -118,6 +122,28 @@ impl Client {
         }
     }
 
+    /// Finishes a replacement that was interrupted after its commit or abort, and so keeps the ledger from creating
+    /// `owner`'s bucket `new_index`.
+    pub async fn finish_replacement(&self, owner: &SigningKey, new_index: u32) -> Result<(), Error> {
+        let (mut next_index, mut visited_indexes) = (new_index.checked_sub(1), BTreeSet::new());
+        while let Some(index) = next_index.filter(|index| visited_indexes.insert(*index)) {
+            let id = BucketId::derive(&owner.public_key(), index);
+            let (state, agreement) = match self.get_replacement_state(id).await {
+                Err(Error::BucketNotFound { .. }) => break,
+                result => result?,
+            };
+            next_index = agreement.successor_index.or(state.source_index).filter(|next_index| *next_index != index);
+            if next_index.is_none() && state.fence_expiry_ms == Some(0) && !agreement.is_closed {
+                let bucket = self.open_bucket(id, owner).await?;
+                if try_within(REPLACEMENT_TIMEOUT, bucket.remove_expired_fence()).await.is_none() {
+                    // The loss of the bucket must not prevent its restore.
+                    self.execute_step(owner, index, state.generation, ReplacementStep::Finish).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Executes `step` for `owner`'s bucket `bucket_index`, if that still has `generation`.
     async fn execute_step(
         &self,
@@ -145,7 +171,10 @@ impl Replacer {
     /// Changes nothing.
     pub async fn open(client: &Client, owner: &SigningKey, lineage: Lineage) -> Result<Self, Error> {
         let source = client.open_owned_bucket(owner, lineage.current_index).await?;
-        let (state, agreement) = client.get_replacement_state(source.id()).await?;
+        let (mut state, agreement) = client.get_replacement_state(source.id()).await?;
+        let is_reused_target = may_be_reused_target(&source, &state)
+            || state.source_index.is_some_and(|index| lineage.unrecorded_indexes.contains(&index));
+        state.is_unfinished_import &= !is_reused_target;
         if agreement.successor_index.is_some_and(|index| index != lineage.current_index) {
             return Err(UnavailableCause::ReplacementConflict { bucket: source.id() }.into());
         }
@@ -155,6 +184,7 @@ impl Replacer {
             state,
             agreement,
             may_be_import: None,
+            is_reused_target,
             lineage,
             fence_version: None,
         })
@@ -227,14 +257,13 @@ impl Replacer {
             Some(current) => requested.manager == current.manager && allows_no_more_operators(requested, current),
             None => source_status.summary.delegation_version == 0,
         };
-        let is_outdated = target.id() == self.source.id() && !self.lineage.candidate_indexes.is_empty();
-        if status.delegation == source_status.delegation && !(is_outdated && status.delegation.is_some())
+        if status.delegation == source_status.delegation
             || is_new && status.delegation.as_deref().is_some_and(is_chosen)
         {
             return Ok(());
         }
         // The owner may have revoked that manager in a candidate that has replaced the source.
-        let delegation = source_status.delegation.as_deref().filter(|_| self.lineage.candidate_indexes.is_empty());
+        let delegation = source_status.delegation.as_deref().filter(|_| !self.may_have_outdated_grants());
         // In this order, the change cannot follow a revocation in a target that another device has committed.
         self.check_generation().await?;
         client
@@ -269,7 +298,7 @@ impl Replacer {
     }
 
     fn build_fenced_source(&self, size: u64, grants: Policy) -> FencedSource {
-        FencedSource { size, grants: self.lineage.candidate_indexes.is_empty().then_some(grants) }
+        FencedSource { size, grants: (!self.may_have_outdated_grants()).then_some(grants) }
     }
 
     fn is_in_cycle(&self) -> bool {
@@ -277,11 +306,40 @@ impl Replacer {
     }
 
     fn has_certain_source(&self) -> bool {
-        self.lineage.candidate_indexes.is_empty() && !self.is_in_cycle()
+        !self.may_have_outdated_grants() && !self.is_in_cycle()
+    }
+
+    fn may_have_outdated_grants(&self) -> bool {
+        !self.lineage.candidate_indexes.is_empty() || self.state.has_outdated_grants
+    }
+
+    /// Removes the source's manager and grants. Returns false if its primaries do not save the policy.
+    async fn remove_access(&self) -> Result<bool, Error> {
+        let source @ Bucket { client, key, .. } = &self.source;
+        if self.agreement.is_closed {
+            return Ok(false);
+        }
+        let status = client.get_bucket_status(source.id()).await?;
+        if status.delegation.is_some() {
+            self.check_generation().await?;
+            client.replace_delegation(key, source.id(), status.summary.delegation_version, None).await?;
+        }
+        let remove_grants = async {
+            let (policy, version) = source.fetch_policy().await?;
+            self.check_generation().await?;
+            let empty = Policy { successor: policy.successor.clone(), ..Policy::default() };
+            Ok(policy == empty || source.append_policy(&empty, version).await?.is_some())
+        };
+        Ok(try_within(REPLACEMENT_TIMEOUT, remove_grants).await == Some(true))
     }
 
     /// Makes the source the successor, on the ledger, of the buckets that earlier releases have left.
     async fn record_lineage(&mut self) -> Result<(), Error> {
+        // A candidate may have revoked the source's keys, which nothing shows once it is recorded.
+        let has_outdated_grants = self.may_have_outdated_grants() && !self.remove_access().await?;
+        if std::mem::take(&mut self.is_reused_target) {
+            self.execute_step(ReplacementStep::MarkUnrecordedImport).await?;
+        }
         // Buckets that the lineage lacks may lead to the source only because it counts as an unrecorded import.
         if self.state.generation == 0 && self.source_index > 0 {
             let Bucket { client, key, .. } = &self.source;
@@ -292,6 +350,9 @@ impl Replacer {
             if may_be_import {
                 self.execute_step(ReplacementStep::MarkUnrecordedImport).await?;
             }
+        }
+        if has_outdated_grants != self.state.has_outdated_grants {
+            self.execute_step(ReplacementStep::MarkGrants { is_outdated: has_outdated_grants }).await?;
         }
         let indexes = self.lineage.unrecorded_indexes.iter().chain(&self.lineage.candidate_indexes);
         for target_index in Vec::from_iter(indexes.copied().filter(|index| *index != self.source_index)) {
@@ -375,7 +436,7 @@ pub(crate) fn extract_grants(policy: &Policy, owner: &PublicKey) -> Policy {
         Some(successor) if BucketId::derive(owner, successor.bucket_index) == successor.replaced_bucket => {
             Policy { successor: None, ..policy.to_inactive() }
         }
-        _ if policy.to_original() != *policy => Policy::default(),
+        _ if policy.has_inverted_keys(owner) => Policy::default(),
         _ => Policy { successor: None, ..policy.clone() },
     }
 }

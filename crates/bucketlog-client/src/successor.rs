@@ -11,7 +11,7 @@ use bucketlog_proof::market::{Agreement, MarketAnswer, MarketQuery, ReplacementS
 use bucketlog_proof::{BucketId, PublicKey, SigningKey};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::archive::{ends_with_device_write, is_unfinished_import, may_start_with_import};
+use crate::archive::{ends_with_device_write, is_unfinished_import, may_be_reused_target, may_start_with_import};
 use crate::transaction::report_mismatch;
 use crate::{Bucket, Client, Error, ErrorKind, InputError, Refusal, UnavailableCause, VerifiedHead};
 
@@ -278,10 +278,13 @@ impl Client {
         let (state, agreement) = self.get_replacement_state(BucketId::derive(owner, index)).await?;
         let is_marked = state.continues_unrecorded_import;
         let is_last = |successor_index: Option<u32>| successor_index.is_none_or(|successor| successor == index);
-        if state.generation > 0 && !is_marked || agreement.is_closed || !is_last(agreement.successor_index) {
+        if agreement.is_closed || !is_last(agreement.successor_index) {
             return Ok(false);
         }
         let bucket = self.open_bucket(BucketId::derive(owner, index), reader).await?;
+        if state.generation > 0 && !is_marked && !may_be_reused_target(&bucket, &state) {
+            return Ok(false);
+        }
         let inspect_bucket = async {
             let (head, successor_index) = bucket.fetch_logged_successor().await?;
             Ok(head.checkpoint.size > 0

@@ -13,6 +13,9 @@ const VERSION_2_PREFIX: [u8; 4] = [2, 0xff, 0xff, 0xff];
 
 /// Marks the result of [`Policy::to_inactive`]. No bucket has this ID.
 const INACTIVE_MARKER: Successor = Successor { replaced_bucket: BucketId([0; 32]), bucket_index: 0 };
+/// The last deleter in the result of [`Policy::to_imported`]. A program of format version 2 can leave [`INACTIVE_MARKER`] in
+/// a live bucket's policy and grant keys there, so that alone must not refuse them.
+const IMPORT_MARKER: PublicKey = PublicKey(*b"bucketlog/imported-policy-key/3\0");
 
 /// The keys that have access in addition to the owner's. A new bucket has the default, empty policy.
 ///
@@ -84,16 +87,24 @@ impl Policy {
         Self { successor: Some(INACTIVE_MARKER.into()), ..self.to_original().invert_keys() }
     }
 
-    /// Reverses [`Self::to_inactive`], and returns any other policy unchanged.
+    /// Like [`Self::to_inactive`], but primaries refuse the inverted keys too, unless the limit of deleters is reached.
+    pub fn to_imported(&self) -> Self {
+        let mut policy = self.to_inactive();
+        let is_marked = !self.has_same_grants(&Self::default()) && policy.deleters.len() < MAX_POLICY_KEYS;
+        policy.deleters.extend(is_marked.then_some(IMPORT_MARKER));
+        policy
+    }
+
+    /// Reverses [`Self::to_inactive`] and [`Self::to_imported`], and returns any other policy unchanged.
     pub fn to_original(&self) -> Self {
         if self.successor.as_deref() == Some(&INACTIVE_MARKER) { self.invert_keys() } else { self.clone() }
     }
 
-    /// Returns true for an inactive policy and for a fence, in a bucket of `owner`. Primaries then admit only the owner,
+    /// Returns true for an imported policy and for a fence, in a bucket of `owner`. Primaries then admit only the owner,
     /// because the inverse of a granted key can be a key that somebody holds.
     pub fn has_inverted_keys(&self, owner: &PublicKey) -> bool {
         self.successor.as_deref().is_some_and(|successor| {
-            *successor == INACTIVE_MARKER
+            *successor == INACTIVE_MARKER && self.deleters.contains(&IMPORT_MARKER)
                 || BucketId::derive(owner, successor.bucket_index) == successor.replaced_bucket
         })
     }
@@ -104,7 +115,9 @@ impl Policy {
     }
 
     fn invert_keys(&self) -> Self {
-        let invert = |keys: &Vec<PublicKey>| keys.iter().map(|key| PublicKey(key.0.map(|byte| !byte))).collect();
+        let invert = |keys: &Vec<PublicKey>| {
+            keys.iter().filter(|key| **key != IMPORT_MARKER).map(|key| PublicKey(key.0.map(|byte| !byte))).collect()
+        };
         let [writers, readers, deleters] = [&self.writers, &self.readers, &self.deleters].map(invert);
         Self { writers, readers, deleters, successor: None }
     }

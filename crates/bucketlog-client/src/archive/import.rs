@@ -141,7 +141,7 @@ impl Imported {
 impl Client {
     /// Copies every entry of `archive` to the same sequence number of a new bucket of `owner`.
     ///
-    /// Kinds and blobs are unchanged, each policy becomes [inactive](Policy::to_inactive), `owner` becomes the writer, and
+    /// Kinds and blobs are unchanged, each policy becomes [inactive](Policy::to_imported), `owner` becomes the writer, and
     /// a deleted entry gets an empty blob. A collapse entry, a collapsed entry or a lost one becomes a delete entry that
     /// covers nothing. It continues in `owner`'s last bucket if that is empty or holds the start of this import, and
     /// otherwise creates the next one as [`Self::create_bucket`] does.
@@ -379,8 +379,6 @@ impl Client {
                     return Err(refuse_import(source, ImportConflict::OtherEntry { sequence }));
                 }
             }
-            // Devices can have selected only a bucket that existed before its import.
-            None if replacer.state.is_unfinished_import && replacer.agreement.payer == owner.public_key() => {}
             Some(head) => relation = Some(compare_bucket(archive, source, &head).await?),
             None => check_unavailable_bucket(archive, source).await?,
         }
@@ -473,6 +471,9 @@ impl Predecessor {
         let Bucket { client, key, .. } = &self.replacer.source;
         let (owner, bucket) = (key.public_key(), client.open_owned_bucket(key, bucket_index).await?);
         let (state, agreement) = client.get_replacement_state(bucket.id()).await?;
+        if bucket_index == self.replacer.source_index && self.replacer.is_reused_target {
+            return Ok(None);
+        }
         // A program of format version 2 can select the bucket by its index before the commit.
         if state.is_unfinished_import
             && !agreement.is_closed
@@ -518,8 +519,8 @@ impl Predecessor {
         fenced: Option<&FencedSource>,
         options: &ImportOptions,
     ) -> Result<(), Error> {
-        let Replacer { source, state, agreement, .. } = &self.replacer;
-        if options.is_rollback || agreement.is_closed || state.is_unfinished_import && self.size.is_none() {
+        let Replacer { source, agreement, .. } = &self.replacer;
+        if options.is_rollback || agreement.is_closed {
             return Ok(());
         }
         let Some((fenced, compared_size)) = fenced.zip(self.size) else {

@@ -8,8 +8,8 @@ use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::limits::{MAX_BLOB_BYTES, MAX_ENTRIES_PER_SIGNATURE, MAX_ROUND_BYTES};
 use bucketlog_proof::market::ReplacementState;
 use bucketlog_proof::{
-    Checkpoint, Collapse, Deletion, Digest, Entry, EntryHeader, EntryKind, Policy, PublicKey, RangeEntry, SignedEntry,
-    WriteId, encode,
+    BucketId, Checkpoint, Collapse, Deletion, Digest, Entry, EntryHeader, EntryKind, Policy, PublicKey, RangeEntry,
+    SignedEntry, WriteId, encode,
 };
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future};
@@ -230,11 +230,21 @@ impl Copier {
     }
 }
 
+/// Returns true if an import has stopped before its second entry in `bucket`, which has `state` on the ledger. If it was
+/// empty, a program of format version 2 may have imported into it since, without telling the ledger.
+pub(crate) fn may_be_reused_target(bucket: &Bucket, state: &ReplacementState) -> bool {
+    // An import into bucket 0 has no source.
+    state.is_unfinished_import
+        && state.source_index.is_none()
+        && bucket.id() != BucketId::derive(&bucket.record().owner, 0)
+}
+
 /// Returns true if `bucket`, which has `state` on the ledger, holds an import that no device may select.
 pub(crate) async fn is_unfinished_import(bucket: &Bucket, state: &ReplacementState) -> Result<bool, Error> {
     let size = bucket.head().await?.checkpoint.size;
     // A program of format version 2 can finish an import without the ledger.
-    if size == 0 || state.is_unfinished_import && !ends_with_device_write(bucket, size).await? {
+    let is_uncommitted = state.is_unfinished_import && !may_be_reused_target(bucket, state);
+    if size == 0 || is_uncommitted && !ends_with_device_write(bucket, size).await? {
         return Ok(state.is_unfinished_import);
     }
     match get_remaining_count(bucket.read_header_or_zeros(0).await?.write_id) {
@@ -257,7 +267,10 @@ impl Bucket {
                 let sequences = futures::stream::iter((0..size).rev().take(MAX_ENTRIES_PER_SIGNATURE + 1));
                 let headers = sequences.map(|sequence| self.read_header_or_zeros(sequence));
                 let headers = headers.buffered(HEADER_READ_CONCURRENCY).boxed();
-                return headers.try_any(|header| future::ready(is_device_write(&header))).await;
+                let has_device_write = headers.try_any(|header| future::ready(is_device_write(&header))).await?;
+                if has_device_write || !may_be_reused_target(self, state) {
+                    return Ok(has_device_write);
+                }
             }
             Ok(!is_unfinished_import(self, state).await?
                 && self.get_known_checkpoint().size > 0
@@ -339,7 +352,7 @@ fn convert_entry(mut entry: LogEntry, owner: &PublicKey) -> LogEntry {
     if entry.header.kind == EntryKind::Policy
         && let Ok(policy) = Policy::from_blob(&entry.blob)
     {
-        entry.blob = encode(&extract_grants(&policy.to_original(), owner).to_inactive()).into();
+        entry.blob = encode(&extract_grants(&policy.to_original(), owner).to_imported()).into();
     }
     entry
 }

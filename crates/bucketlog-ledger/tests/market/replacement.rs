@@ -100,3 +100,11 @@ fn replaced_bucket_is_renewed_in_bulk_only_if_the_current_one_is_deleted() {
     harness.delete_bucket(OWNER, 2).unwrap();
     assert_eq!(is_renewed(&harness), [true, false, false]);
 }
+
+#[test]
+fn first_import_does_not_commit_its_deleted_bucket() {
+    let mut harness = Harness::with_three_buckets();
+    assert!(harness.try_step(OWNER, 0, 0, BeginImport { target_index: 0 }));
+    assert!(harness.try_step(OWNER, 0, 1, Delete));
+    assert!(!harness.try_step(OWNER, 0, 1, Commit { target_index: 0 }));
+}

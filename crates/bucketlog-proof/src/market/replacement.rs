@@ -29,10 +29,12 @@ pub enum ReplacementStep {
     Finish,
     /// Sets [`ReplacementState::source_index`] of the unfinished import `target_index` to the bucket's index.
     ReferToSource { target_index: u32 },
-    /// Sets [`ReplacementState::continues_unrecorded_import`].
+    /// Sets [`ReplacementState::continues_unrecorded_import`], after which the bucket is no unfinished import.
     MarkUnrecordedImport,
     /// Deletes the bucket, which may have a successor. Unlike a plain deletion, it cannot follow a commit to that bucket.
     Delete,
+    /// Sets [`ReplacementState::has_outdated_grants`].
+    MarkGrants { is_outdated: bool },
 }
 
 /// What the ledger stores about the replacement of one bucket. A bucket that never took part in one has the default.
@@ -49,6 +51,8 @@ pub struct ReplacementState {
     pub source_index: Option<u32>,
     /// True if the bucket, or one that it has replaced, counted as an earlier release's import before its first step.
     pub continues_unrecorded_import: bool,
+    /// True if an earlier release's import may have revoked the bucket's keys, and its primaries could not remove them.
+    pub has_outdated_grants: bool,
 }
 
 impl ReplacementState {

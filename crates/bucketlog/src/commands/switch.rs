@@ -119,6 +119,14 @@ pub async fn check_not_replaced(session: &Session) -> Result<()> {
     report_successor(session, find_successor_index(&session.bucket).await?)
 }
 
+/// Like [`check_not_replaced`], after a change on the ledger. An import or a switch copies the manager and the term between
+/// its fence and its commit, and so may have missed the change.
+pub async fn check_no_concurrent_commit(session: &Session) -> Result<()> {
+    let (state, agreement) = session.bucket.client().get_replacement_state(session.bucket.id()).await?;
+    let may_be_replaced = state.fence_expiry_ms > Some(0) || agreement.successor_index.is_some();
+    if may_be_replaced { check_not_replaced(session).await } else { Ok(()) }
+}
+
 /// With `bucket_index`, the owner selects the bucket for all devices, and any other key for this profile.
 pub async fn switch_bucket(context: &Context, bucket_index: Option<u32>) -> Result<()> {
     let (Session { network, profile, keys, access, .. }, client) =

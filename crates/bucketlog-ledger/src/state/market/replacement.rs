@@ -58,11 +58,15 @@ impl<S: Store> Ledger<S> {
                 }
             }
             ReplacementStep::Commit { .. } => {
+                if target == bucket && agreement.is_closed && state.is_unfinished_import {
+                    return Err(MarketRejection::Closed { bucket }.into());
+                }
                 // Any device of the owner may now remove the fence from the target's log.
                 (target_state.is_unfinished_import, target_state.fence_expiry_ms) = (false, Some(0));
                 target_state.source_index = None;
                 target_state.continues_unrecorded_import = state.continues_unrecorded_import;
                 if target != bucket {
+                    target_state.has_outdated_grants = false;
                     self.store_successor(bucket, Some(target_index))?;
                 }
                 self.store_successor(target, None)?;
@@ -72,14 +76,18 @@ impl<S: Store> Ledger<S> {
                 check_field("is_unfinished_import", true, target_state.is_unfinished_import)?;
                 target_state.source_index = (target != bucket).then_some(bucket_index);
             }
-            ReplacementStep::MarkUnrecordedImport => target_state.continues_unrecorded_import = true,
+            ReplacementStep::MarkUnrecordedImport => {
+                target_state.continues_unrecorded_import = true;
+                (target_state.is_unfinished_import, target_state.source_index) = (false, None);
+            }
+            ReplacementStep::MarkGrants { is_outdated } => target_state.has_outdated_grants = is_outdated,
             ReplacementStep::Delete => {}
         }
         REPLACEMENTS.put(&mut self.store, &target, &target_state);
         Ok(())
     }
 
-    /// Rejects `owner`'s new bucket `bucket_index` while the previous one leads to a bucket that is fenced for a commit. An
+    /// Rejects `owner`'s new bucket `bucket_index` while the previous one leads to a bucket that may be fenced. An
     /// import of format version 2 takes the fence for a successor, and would succeed without replacing that bucket.
     pub(in crate::state) fn check_no_pending_commit(
         &self,
@@ -91,7 +99,7 @@ impl<S: Store> Ledger<S> {
             let bucket = BucketId::derive(owner, index);
             let state = self.view().get_replacement_state(&bucket)?;
             // No step removes the fence of a deleted bucket or of an unfinished import.
-            let is_pending = state.fence_expiry_ms > Some(0) && !state.is_unfinished_import;
+            let is_pending = state.fence_expiry_ms.is_some() && !state.is_unfinished_import;
             match REPLACED_BUCKETS.get(&self.store, &bucket)?.or(state.source_index) {
                 Some(next_index) if next_index != index => index = next_index,
                 _ if is_pending && !self.view().is_closed(&bucket)? => {

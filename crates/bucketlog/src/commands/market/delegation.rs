@@ -8,7 +8,7 @@ use bucketlog_vault::Keys;
 use serde_json::json;
 
 use super::arguments::{ManagerCommand, OperatorOptions, RequestOptions};
-use crate::commands::switch::{check_not_replaced, open_ledger_session, run_on_current_bucket};
+use crate::commands::switch::{check_no_concurrent_commit, open_ledger_session, run_on_current_bucket};
 use crate::context::Context;
 use crate::output::{format_count, print_diagnostic};
 
@@ -25,12 +25,7 @@ pub async fn run_manager_command(context: &Context, command: Option<ManagerComma
             None => return Ok(bucket),
         };
         client.set_delegation(session.keys.signing_key(), bucket, delegation).await?;
-        // An import or a switch copies the delegation between its fence and its commit.
-        let (state, agreement) = client.get_replacement_state(bucket).await?;
-        if state.fence_expiry_ms > Some(0) || agreement.successor_index.is_some() {
-            check_not_replaced(&session).await?;
-        }
-        Ok(bucket)
+        check_no_concurrent_commit(&session).await.map(|()| bucket)
     };
     let bucket = run_on_current_bucket(context, update_delegation).await?;
     let delegation = client.get_bucket_status(bucket).await?.delegation;
@@ -105,6 +100,7 @@ pub async fn print_import_request(
     let quota_bytes = plan.get_request_quota_bytes();
     let (primaries, delegation) = resolve_options(&client, import_options.primaries, quota_bytes, options).await?;
     let bucket_index = client.find_unused_bucket_index(&owner.public_key()).await?;
+    client.finish_replacement(owner, bucket_index).await?;
     let request =
         SignUpRequest::sign(owner, client.network_id(), bucket_index, primaries, delegation.or(plan.delegation));
     print_request(context, &SignUpRequest { quota_bytes, ..request }, "import")

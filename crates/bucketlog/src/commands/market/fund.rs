@@ -1,5 +1,7 @@
 //! `fund` and `account fund`.
 
+use std::cell::Cell;
+
 use anyhow::{Context as _, Result, ensure};
 use bucketlog_client::{Client, Error};
 use bucketlog_proof::file::format_time;
@@ -10,7 +12,7 @@ use serde_json::json;
 
 use super::arguments::FundOptions;
 use super::failures::Failures;
-use crate::commands::switch::open_ledger_session;
+use crate::commands::switch::{check_no_concurrent_commit, open_ledger_session, run_on_current_bucket};
 use crate::context::Context;
 use crate::output::{format_count, print_diagnostic};
 use crate::progress::create_count_bar;
@@ -59,18 +61,46 @@ impl FundOptions {
 }
 
 pub async fn fund_own_bucket(context: &Context, options: &FundOptions) -> Result<()> {
-    let session = open_ledger_session(context).await?;
-    fund_buckets(context, session.keys.signing_key(), vec![session.bucket.id()], &[], options).await
+    let total_cost = Cell::new(Credits::ZERO);
+    let fund_bucket = async || {
+        let session = open_ledger_session(context).await?;
+        let earlier_cost = total_cost.get();
+        if earlier_cost > Credits::ZERO {
+            print_diagnostic(&format!(
+                "warning: {earlier_cost} credits were paid for the replaced bucket; `bucketlog delete-bucket` refunds it"
+            ));
+        }
+        let options =
+            FundOptions { max_cost: options.max_cost.map(|limit| limit.saturating_sub(earlier_cost)), ..*options };
+        let (renewal, totals) =
+            pay_buckets(context, session.keys.signing_key(), vec![session.bucket.id()], &options).await?;
+        if options.dry_run {
+            return Ok((renewal, totals));
+        }
+        total_cost.set(earlier_cost + totals.cost);
+        check_no_concurrent_commit(&session).await?;
+        Ok((renewal, Totals { cost: total_cost.get(), ..totals }))
+    };
+    print_payment(context, run_on_current_bucket(context, fund_bucket).await?, &[], options).await
 }
 
 /// Pays for `buckets`, and reports `unaccepted_buckets` as skipped.
 pub async fn fund_buckets(
     context: &Context,
     key: &SigningKey,
-    mut buckets: Vec<BucketId>,
+    buckets: Vec<BucketId>,
     unaccepted_buckets: &[BucketId],
     options: &FundOptions,
 ) -> Result<()> {
+    print_payment(context, pay_buckets(context, key, buckets, options).await?, unaccepted_buckets, options).await
+}
+
+async fn pay_buckets(
+    context: &Context,
+    key: &SigningKey,
+    mut buckets: Vec<BucketId>,
+    options: &FundOptions,
+) -> Result<(Renewal, Totals)> {
     buckets.sort_unstable();
     buckets.dedup();
     let client = context.create_transient_client()?;
@@ -87,6 +117,15 @@ pub async fn fund_buckets(
         ensure!(cost <= max_cost, "the cost of {cost} credits exceeds --max-cost; nothing was paid");
     }
     let totals = run_renewal(&client, key, &renewal, options.dry_run).await?;
+    Ok((renewal, totals))
+}
+
+async fn print_payment(
+    context: &Context,
+    (renewal, totals): (Renewal, Totals),
+    unaccepted_buckets: &[BucketId],
+    options: &FundOptions,
+) -> Result<()> {
     if totals.bucket_count == 0 && renewal.purchase.buckets.len() == 1 {
         return totals.rejected.check_empty("pay for");
     }
@@ -98,7 +137,7 @@ pub async fn fund_buckets(
         cost => format!("Paid {cost} credits for {count}."),
     };
     if let ([bucket], false) = (&renewal.purchase.buckets[..], options.dry_run) {
-        let limits = client.get_agreement(*bucket).await?.limits;
+        let limits = context.create_transient_client()?.get_agreement(*bucket).await?.limits;
         text += &format!(" The bucket is paid until {}.", format_time(limits.paid_until_ms));
         json["limits"] = json!(limits);
     }

@@ -14,18 +14,18 @@ use crate::harness::{Owner, TestCluster, User, block_on, generate_bytes, wait_un
 use crate::migration_sdk::create_client;
 
 /// Polls `operation`, which advances by at most one request each time, until `is_reached`.
-async fn poll_until(mut operation: Pin<&mut impl Future>, is_reached: impl AsyncFn() -> bool) {
+pub async fn poll_until(mut operation: Pin<&mut impl Future>, is_reached: impl AsyncFn() -> bool) {
     while !is_reached().await {
         assert!(futures::poll!(operation.as_mut()).is_pending(), "the operation ended early");
     }
 }
 
-async fn is_fenced(bucket: &Bucket) -> bool {
+pub async fn is_fenced(bucket: &Bucket) -> bool {
     bucket.get_policy().await.unwrap().get_successor_index(&bucket.id()).is_some()
 }
 
 /// Returns the successor that a program of format version 2 follows from `owner`'s bucket `index`.
-async fn get_stated_successor(client: &Client, owner: &SigningKey, index: u32) -> Option<u32> {
+pub async fn get_stated_successor(client: &Client, owner: &SigningKey, index: u32) -> Option<u32> {
     client.get_agreement(BucketId::derive(&owner.public_key(), index)).await.unwrap().successor_index
 }
 

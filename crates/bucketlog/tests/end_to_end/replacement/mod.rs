@@ -3,8 +3,11 @@
 mod contents;
 mod devices;
 mod interruptions;
+mod ledger_proxy;
+mod mixed_releases;
 mod model;
 mod outages;
+mod races;
 mod released_ledger;
 mod saved_writes;
 mod version_2;

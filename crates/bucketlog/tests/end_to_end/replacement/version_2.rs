@@ -9,7 +9,7 @@ use crate::migration::list_other_providers;
 use crate::migration_sdk::create_client;
 
 /// Appends the first and last entry of an import by an earlier release, which left no trace on the ledger.
-async fn append_imported_entry(bucket: &Bucket, owner: &SigningKey) {
+pub async fn append_imported_entry(bucket: &Bucket, owner: &SigningKey) {
     let write_id = WriteId(*b"impt\x01\x01\x01\x01\x01\x01\0\0\0\0\0\0");
     let entry = Entry::new(bucket.id(), EntryKind::Blob, write_id, owner.public_key(), "blob".into()).unwrap();
     bucket.submit_batch(SignedEntry::sign_entries(vec![entry], owner, bucket.client().network_id())).await.unwrap();

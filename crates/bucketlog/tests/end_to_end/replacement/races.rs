@@ -1,0 +1,145 @@
+//! Commands that are paused while another device imports or switches.
+
+use std::process::Output;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bucketlog_client::{Archive, ImportOptions};
+use bucketlog_proof::market::{MarketAction, Replacement, ReplacementStep};
+use bucketlog_proof::{BucketId, SigningKey};
+use futures::FutureExt;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::sync::watch;
+
+use super::devices::interrupt_import;
+use super::interruptions::{is_fenced, poll_until};
+use super::ledger_proxy::spawn_ledger_proxy;
+use super::{derive_key, invite_guest};
+use crate::harness::{Owner, TestCluster, User, assert_failure, block_on, list_files, wait_until};
+use crate::migration_sdk::create_client;
+
+/// Runs a command, and delays its calls of the ledger's `method` after the first `skipped_count` until `action` returns.
+fn run_with_pause(
+    cluster: &TestCluster,
+    user: &User,
+    arguments: &[&str],
+    (method, skipped_count): (&'static str, usize),
+    action: impl FnOnce(),
+) -> Output {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (call_count, (resumption, is_resumed)) = (Arc::new(AtomicUsize::new(0)), watch::channel(false));
+    let counter = call_count.clone();
+    let delay_call = move |path: &str| {
+        let is_delayed = path.ends_with(method) && counter.fetch_add(1, Ordering::SeqCst) >= skipped_count;
+        let mut is_resumed = is_resumed.clone();
+        async move {
+            is_resumed.wait_for(|is_resumed| *is_resumed || !is_delayed).await.ok();
+            Ok(())
+        }
+        .boxed()
+    };
+    let genesis = runtime.block_on(async { spawn_ledger_proxy(cluster, Arc::new(delay_call)) });
+    std::fs::write(user.get_path("proxy.json"), serde_json::to_vec(&genesis).unwrap()).unwrap();
+    let mut child = user.build_command(arguments).env("BUCKETLOG_NETWORK", "proxy.json").spawn().unwrap();
+    wait_until("the command is paused", || {
+        assert_eq!(child.try_wait().unwrap(), None);
+        (call_count.load(Ordering::SeqCst) > skipped_count).then_some(())
+    });
+    action();
+    resumption.send_replace(true);
+    child.wait_with_output().unwrap()
+}
+
+fn create_owner_with_archive(cluster: &TestCluster) -> Owner {
+    let owner = cluster.create_owner();
+    (0..3).for_each(|_| _ = owner.user.append_blob(b"archived"));
+    owner.user.get_json(&["export", "archive"]);
+    owner
+}
+
+#[test]
+fn delete_bucket_fails_if_an_import_or_a_switch_commits_the_bucket_after_its_check() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = create_owner_with_archive(&cluster);
+    let device = cluster.recover_user(&phrase);
+    interrupt_import(&cluster, &user, &phrase);
+    for (index, arguments) in [(1, &["import", "archive"][..]), (0, &["switch", "--bucket-index", "0"])] {
+        let bucket = BucketId::derive(&derive_key(&phrase).public_key(), index).to_string();
+        let commit_bucket = || assert_eq!(user.get_json(arguments)["bucket"], bucket);
+        let output = run_with_pause(&cluster, &device, &["delete-bucket", &bucket], ("/Submit", 0), commit_bucket);
+        assert_failure(&output, 4, &bucket[..12]);
+        assert_eq!(user.get_json(&["status"])["bucket"], bucket);
+    }
+}
+
+#[test]
+fn fund_pays_for_a_successor_that_is_committed_while_it_runs() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = create_owner_with_archive(&cluster);
+    let (device, mut previous_end_ms) = (cluster.recover_user(&phrase), 0);
+    let import = || previous_end_ms = user.get_json(&["import", "archive"])["paid_until_ms"].as_u64().unwrap();
+    let output = run_with_pause(&cluster, &device, &["fund", "--term", "300d"], ("/Submit", 0), import);
+    assert!(output.status.success(), "{output:?}");
+    let end_ms = user.get_json(&["switch"])["paid_until_ms"].as_u64().unwrap();
+    assert!(end_ms > previous_end_ms + 200 * 86_400_000, "the term has grown by {} ms", end_ms - previous_end_ms);
+}
+
+#[test]
+fn revoke_continues_in_a_successor_that_is_committed_while_it_runs() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = create_owner_with_archive(&cluster);
+    let (device, key) = (cluster.recover_user(&phrase), SigningKey::generate().public_key().to_string());
+    device.get_json(&["head"]);
+    user.append_blob(b"later");
+    // Shared locks block the command when it stores its first head. With no policy, that ends its check for a successor.
+    let mut paths = list_files(&device.get_path("").canonicalize().unwrap());
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "lock"));
+    let locks = Vec::from_iter(paths.iter().map(|path| std::fs::File::open(path).unwrap()));
+    locks.iter().for_each(|lock| lock.lock_shared().unwrap());
+    let child = device.build_command(&["revoke", &key]).spawn().unwrap();
+    wait_until("the command waits for an exclusive lock", || {
+        std::fs::read_dir(format!("/proc/{}/fd", child.id())).unwrap().flatten().find(|descriptor| {
+            std::fs::read_link(descriptor.path()).is_ok_and(|path| paths.contains(&path))
+                && descriptor.metadata().is_ok_and(|metadata| !metadata.permissions().readonly())
+        })
+    });
+    kill_process(Pid::from_child(&child), Signal::STOP).unwrap();
+    drop(locks);
+    let outputs = [["grant", &key], ["import", "archive"]].map(|arguments| user.run_command(&arguments, b""));
+    kill_process(Pid::from_child(&child), Signal::CONT).unwrap();
+    let output = child.wait_with_output().unwrap();
+    assert!(outputs.iter().all(|output| output.status.success()), "{outputs:?}");
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(user.get_json(&["grants"])["writers"], serde_json::json!([]));
+}
+
+#[test]
+fn append_of_a_guest_is_repeated_if_the_fence_that_refused_it_is_removed() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, primaries } = create_owner_with_archive(&cluster);
+    let ((guest, _), owner) = (invite_guest(&cluster, &user), derive_key(&phrase));
+    // The retry of an unconfirmed write is submitted without a check for a fence, like a write that is in flight.
+    std::fs::write(guest.get_path("blob"), "later").unwrap();
+    primaries.iter().for_each(|primary| block_on(cluster.cluster.stop_node(primary)).unwrap());
+    guest.assert_failure(&["append", "blob", "--timeout", "1s"], b"", 4, "not confirmed");
+    cluster.start_all();
+    block_on(async {
+        let (client, archive) = (create_client(&cluster), Archive::open(&user.get_path("archive")).unwrap());
+        let source = create_client(&cluster).open_owned_bucket(&owner, 0).await.unwrap();
+        let mut import = Box::pin(client.import_archive(&archive, &owner, ImportOptions::default(), |_| ()));
+        poll_until(import.as_mut(), async || is_fenced(&source).await).await;
+    });
+    let abort_import = async {
+        let (client, bucket) = (create_client(&cluster), BucketId::derive(&owner.public_key(), 0));
+        let generation = client.get_replacement_state(bucket).await.unwrap().0.generation;
+        let step = ReplacementStep::Commit { target_index: 0 };
+        let action = MarketAction::Replace(Replacement { bucket, bucket_index: 0, generation, step });
+        client.execute_action(&owner, action).await.unwrap();
+        client.open_owned_bucket(&owner, 0).await.unwrap().get_successor_index().await.unwrap();
+    };
+    let output =
+        run_with_pause(&cluster, &guest, &["append", "blob", "--json"], ("/QueryMarket", 0), || block_on(abort_import));
+    assert!(output.status.success(), "{output:?}");
+    let result: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(user.read_blob(result["sequence"].as_u64().unwrap()), b"later");
+}
