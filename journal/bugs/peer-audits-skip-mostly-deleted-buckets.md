@@ -13,6 +13,6 @@ samples.
 
 **Failed attempts.** None.
 
-**Cost.** Up to 256 pages of the index per sample. Such samples are uniform only within a page.
+**Cost.** Up to 256 pages of the index per sample. Those samples were not uniform, which needed [a second fix](peer-audits-skip-blobs-before-deletions.md).
 
 **Test.** `peer_audit_finds_a_loss_in_a_bucket_whose_bytes_are_nearly_all_deleted`.

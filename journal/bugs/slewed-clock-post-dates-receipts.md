@@ -15,7 +15,7 @@ an overloaded ledger does not backdate receipts.
 
 **Failed attempts.** None.
 
-**Cost.** Five times as many reads of the ledger's time. Receipts can still be post-dated during such an outage, and for about 6 s
+**Cost.** Five times as many reads of the ledger's time. Receipts [can still be post-dated](outage-post-dates-receipts.md) during such an outage, and for about 6 s
 after it.
 
 **Test.** `receipts_are_not_post_dated_after_ledger_time_has_stood_still`.

@@ -30,7 +30,7 @@ use crate::session::Session;
 const PAGE_BUCKET_COUNT: usize = 512;
 /// The most positions that are drawn to find one in a live blob.
 const MAX_DRAW_COUNT: usize = 32;
-/// If those are all deleted, up to this many pages of entries are scanned for a live one.
+/// If those are all deleted, up to this many pages of entries are scanned for live ones.
 const MAX_SCANNED_PAGE_COUNT: usize = 256;
 const PAGE_ENTRY_COUNT: u64 = 256;
 /// Allows the peer to catch up, or to declare a loss and repair it.
@@ -106,6 +106,11 @@ async fn audit_bucket(session: &Arc<Session>, bucket: BucketId, sample_count: us
         for _ in 0..sample_count {
             sequences.extend(draw_live_entry(session, &state)?);
         }
+        if sequences.len() < sample_count {
+            let blobs = list_live_entries(session, &state.checkpoint)?;
+            let draw_blob = |_| blobs.choose_weighted(&mut create_generator(), |(_, length)| *length).ok();
+            sequences.extend((sequences.len()..sample_count).filter_map(draw_blob).map(|(sequence, _)| *sequence));
+        }
         sequences.sort_unstable();
         sequences.dedup();
         PreparedAudit::new(session, &state, sequences)
@@ -126,27 +131,25 @@ fn draw_live_entry(session: &Session, BucketState { checkpoint, .. }: &BucketSta
             return Ok(Some(sequence));
         }
     }
-    scan_for_live_entry(session, checkpoint)
+    Ok(None)
 }
 
-/// Draws a live byte from the first page that has one, starting at a random entry. Returns that byte's entry.
-fn scan_for_live_entry(session: &Session, checkpoint: &Checkpoint) -> Result<Option<u64>, ReadError> {
+/// Lists the sequence numbers and lengths of the live blobs. In a long log, it lists those that follow a random entry.
+fn list_live_entries(session: &Session, checkpoint: &Checkpoint) -> Result<Vec<(u64, u64)>, ReadError> {
     let (store, Checkpoint { bucket, size, .. }) = (&session.store, *checkpoint);
-    if size == 0 {
-        return Ok(None);
-    }
-    let mut start = create_generator().random_range(0..size);
-    for _ in 0..MAX_SCANNED_PAGE_COUNT {
-        let (end, mut blobs) = (size.min(start + PAGE_ENTRY_COUNT), Vec::new());
-        for (sequence, _) in (start..).zip(store.list_live_blobs(&bucket, start..end)?).filter(|item| item.1) {
-            blobs.push((sequence, store.get_entry_bytes(&bucket, sequence)?.get_length()));
+    let first_sequence = create_generator().random_range(0..=size);
+    let (mut blobs, mut page_count) = (Vec::new(), 0);
+    for mut range in [first_sequence..size, 0..first_sequence] {
+        while !range.is_empty() && page_count < MAX_SCANNED_PAGE_COUNT {
+            let (start, end) = (range.start, range.end.min(range.start + PAGE_ENTRY_COUNT));
+            for (sequence, _) in (start..).zip(store.list_live_blobs(&bucket, start..end)?).filter(|item| item.1) {
+                blobs.push((sequence, store.get_entry_bytes(&bucket, sequence)?.get_length()));
+            }
+            range.start = store.list_runs(&bucket, end - 1..end)?.first().map_or(end, |run| run.bounds.sequences.end);
+            page_count += 1;
         }
-        if let Ok((sequence, _)) = blobs.choose_weighted(&mut create_generator(), |(_, length)| *length) {
-            return Ok(Some(*sequence));
-        }
-        start = store.list_runs(&bucket, end - 1..end)?.first().map_or(end, |run| run.bounds.sequences.end) % size;
     }
-    Ok(None)
+    Ok(blobs)
 }
 
 impl PreparedAudit {

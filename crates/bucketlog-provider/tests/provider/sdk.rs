@@ -208,7 +208,9 @@ async fn peer_audit_finds_a_loss_in_a_bucket_whose_bytes_are_nearly_all_deleted(
     for length in [1, 1 << 20, 1 << 20] {
         bucket.append(vec![1; length]).await.unwrap();
     }
-    bucket.delete(Some(1..3)).await.unwrap();
+    // The last of these stays live.
+    bucket.append_batch(vec![vec![1].into(); 4000]).await.unwrap();
+    bucket.delete(Some(1..4002)).await.unwrap();
     hook.is_armed.store(true, Ordering::Relaxed);
     let count_failures = async || cluster.get_metric(1, "audit_failures_total").await.filter(|count| *count > 0);
     wait_until("a peer audit has failed", count_failures).await;

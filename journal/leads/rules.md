@@ -1,0 +1,26 @@
+# Leads in the ledger's rules, audits and disputes
+
+A model-run developer examined these. "By reading" means that nothing was run.
+
+| Lead | Result |
+|---|---|
+| Audit retries lower the detection rate | [Fixed](../bugs/audit-retries-lower-detection.md). |
+| Audits miss fetches of blobs stored within 10 s | True, by reading. Not filed: the provider has those bytes during the audit, like one that catches up. It would pass any stricter audit by keeping each blob for 10 s. |
+| Large market operations enter the Raft log | [Fixed](../bugs/oversized-offer-enters-ledger-log.md). |
+| Anyone can set `is_saved_late`, which ends the postponement of a verdict | Present, by reading. It needs the proof of the save, and all three feeds must lag by 10 s. The verdict then has an exemption, and does not count toward avoidance. |
+| Peer audits skip mostly deleted buckets | [Reproduced and fixed](../bugs/peer-audits-skip-mostly-deleted-buckets.md). |
+| A release challenge can miss every live byte if under about 1% are live | Present, by reading. Not filed: M5 promises a passed challenge, which is always a sample. Two honest primaries hold the log, and their audits now sample such buckets. |
+| A move to cheaper providers refunds the owner | Fixed with [shares of the escrow](../bugs/manager-payment-refunded-to-owner.md), by reading. |
+| The new primaries earn the whole period of a move, and a move avoids the day's notice of a deletion | Present, by reading. C7 promises that the escrow follows the bucket. |
+| A retired key's migrations continue | [Reproduced and fixed](../bugs/retired-key-finishes-migrations.md). |
+| `account audit` pays again after exit 4 | Present, by reading. That audit has ended, and the plan of an inconclusive one would stay inconclusive. An interrupted one resumes. |
+| `rebalance --by latency` ignores prices | By reading, each move is [limited to its planned cost](../bugs/rebalance-accepts-price-rise.md). The planner was not examined. |
+| An owner's `migrate` takes the offers of that moment | Present, by reading, and documented. With `--cheapest`, an offer must rise between the plan and the request. |
+| An operator without credits or allowance cannot `withdraw` | Present, by reading. The fee is documented, and the allowance refills. |
+| Unbonding does not restart at a release or closure | Present, by reading. The stake stays locked while the provider holds a copy, which it does while a challenge is overdue. |
+| Ledger time freezes after the clocks step back | Fixed with [corrected-clock-freezes-ledger-time](../bugs/corrected-clock-freezes-ledger-time.md). |
+| An index rebuild that exceeds `repair_delay_ms` starts repairs | Not run. The upgrade from `d96856e` rebuilds no index. |
+| A proposal that a full outbox dropped counts as withheld | Not run. By reading, `build_testimony` still cannot tell the two apart. |
+| Without direct I/O, the page cache hides a disk outage from `is_disk_readable` | Not run, for lack of such a file system on a device that fails. |
+| A refusal by the ledger's fence alone releases a stored receipt | Not run. By reading it does, and the ledger accepts only the log's fence as a defense. |
+| Ledger time and one primary's clock are both over 7 days ahead | Not run. By reading, that primary can set a collapse horizon in the future, and writes are then refused as `Expired`. |
