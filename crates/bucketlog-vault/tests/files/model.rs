@@ -13,10 +13,11 @@ use crate::support::{Device, TestBucket, describe_tree};
 /// Every text that some device wrote and that no device then saw and replaced must be in all directories at the end.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn devices_converge_and_lose_no_edit() {
-    for seed in 0..12 {
+    for seed in 0..16 {
+        let has_collections = seed < 12;
         let bucket = TestBucket::new();
         let devices = [bucket.open_device().await, bucket.open_device().await, bucket.open_device().await];
-        let runs = devices.iter().zip(0..).map(|(device, index)| run_device(device, seed * 3 + index));
+        let runs = devices.iter().zip(0..).map(|(device, index)| run_device(device, seed * 3 + index, has_collections));
         let (written, replaced): (Vec<_>, Vec<_>) = futures::future::join_all(runs).await.into_iter().unzip();
         let replaced: BTreeSet<String> = replaced.into_iter().flatten().collect();
         for device in devices.iter().cycle().take(6) {
@@ -29,7 +30,9 @@ async fn devices_converge_and_lose_no_edit() {
             let mut actual = device.read_synced_files();
             // A collection may have discarded a replaced or renamed text before this device removed it.
             actual.retain(|path, text| {
-                !(path.starts_with(".bucketlog-kept/") && written.iter().any(|texts| texts.contains(text)))
+                !(has_collections
+                    && path.starts_with(".bucketlog-kept/")
+                    && written.iter().any(|texts| texts.contains(text)))
             });
             assert_eq!(actual, files, "seed {seed}");
         }
@@ -40,7 +43,7 @@ async fn devices_converge_and_lose_no_edit() {
 }
 
 /// Returns the texts that the device wrote, and those that it replaced or removed.
-async fn run_device(device: &Device, seed: u64) -> (Vec<String>, Vec<String>) {
+async fn run_device(device: &Device, seed: u64, has_collections: bool) -> (Vec<String>, Vec<String>) {
     let mut random = StdRng::seed_from_u64(seed);
     let (mut written, mut replaced) = (Vec::new(), Vec::new());
     let root = device.get_path("sync");
@@ -59,7 +62,7 @@ async fn run_device(device: &Device, seed: u64) -> (Vec<String>, Vec<String>) {
                 }
                 Ok(())
             }
-            5 => {
+            5 if has_collections => {
                 let options = GarbageOptions { keep_count: Some(0), includes_unfinished: true, ..Default::default() };
                 device.vault.collect_garbage(&options).await.map(drop)
             }

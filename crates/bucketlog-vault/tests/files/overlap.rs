@@ -82,28 +82,32 @@ async fn read_of_the_current_version_follows_a_replacement_and_a_collection() {
 
 #[tokio::test]
 async fn long_put_does_not_restore_a_file_that_was_deleted_on_both_sides() {
-    for is_synchronized in [false, true] {
+    for (is_synchronized, has_second_put) in [(false, true), (false, false), (true, false)] {
         let bucket = TestBucket::new();
         let device = bucket.open_device().await;
-        device.write_local("notes/secret", "old");
+        device.run_script("mkdir -p notes/work; echo old | tee notes/work/{plan,secret}");
         if is_synchronized {
             drop(device.sync_path("notes").await)
         } else {
             drop(device.put_path("notes").await)
         }
-        device.write_local("notes/secret", "edit");
+        device.write_local("notes/work/secret", "edit");
         device.write_local("notes/video", generate_bytes(100_000));
         let (local, remote) = (device.get_path("notes"), parse_path("notes"));
         let process = open_process(&bucket, &bucket, &device, false).await;
         process.log.pause_after(0);
         let delete_file = async {
             process.log.wait_until_paused().await;
-            device.run_script("rm notes/secret");
-            device.vault.delete_tree(&parse_path("notes/secret")).await.unwrap();
+            device.run_script("rm notes/work/secret");
+            if has_second_put {
+                assert_eq!(device.put_path("notes/work").await.removed_count, 1);
+            }
+            device.vault.delete_tree(&parse_path("notes/work/secret")).await.unwrap();
             process.log.resume();
         };
         tokio::join!(process.vault.put_tree(&local, &remote), delete_file).0.unwrap();
-        assert_eq!(device.list_remote().await, ["notes", "notes/video"], "is_synchronized {is_synchronized}");
+        let expected = ["notes", "notes/video", "notes/work", "notes/work/plan"];
+        assert_eq!(device.list_remote().await, expected, "{is_synchronized}, {has_second_put}");
     }
 }
 

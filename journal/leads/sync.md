@@ -1,0 +1,14 @@
+# Suspected faults of `put`, `get` and `sync`
+
+| Lead | Result |
+|---|---|
+| `sync`, `put` of the parent, `touch`, `rm`, `sync` uploads the deleted file | [Reproduced and fixed](../bugs/touched-file-undoes-rm.md). |
+| d96856e and this release alternate `put` with one profile | Reproduced. After the upgrade each has its own put state, so they act as two devices: each edit makes a conflict copy, and a file that is changed back to this release's last text is skipped with a warning. Nothing is lost, and a downgrade is not supported. Blocking the old put state would also stop that release's `get` into any new directory. |
+| `get --version` into a new directory, and `put` of it, reverts the bucket | Reproduced, and intended: that is how an old version is stored again. The later one stays as a conflict copy. |
+| A long `put` applies an outdated removal | [Reproduced and fixed](../bugs/long-put-removes-restored-file.md). |
+| A second `put` runs entirely between the last check of a long one and the save of its pending commit | Not tested. By reading, its edit becomes a conflict copy. The window has no request, so the first process must be paused in it. |
+| `put D`; `put` of a copy of `D`; `rm` of a file whose name another device reuses; `sync D` | Seen once: the deleted contents are uploaded as a conflict copy. `D` has no bases then, so it counts as a backup with a [last copy](../../docs/files.md#which-bases-a-directory-has). |
+| A nested `put` whose ancestor has replaced a stored file | Not tested. By reading, that file becomes a conflict copy. |
+| Two unrelated buckets of one owner | Not tested. By reading, the second starts from the first one's bases, so a local deletion also removes an equal file there. It stays in the history. |
+| Two disks without IDs that share most files | No fix is known: nothing on them tells them from one disk with deletions. |
+| A write through an open descriptor after a replaced file's second hash | Not tested. By reading it is lost, as after any replacement by a rename. |
