@@ -14,8 +14,8 @@ pub enum RunError {
     #[error(transparent)]
     Open(#[from] OpenError),
     #[error(
-        "data_directory is empty or older than this provider's last run; if its volume is not mounted, mount it; if that \
-         data is lost, create the file {consent_file:?} to rebuild this directory from the other providers"
+        "data_directory lacks this provider's latest data; if its volume is not mounted, mount it; if that data is lost or \
+         damaged, create the file {consent_file:?} to recover it from the other providers"
     )]
     UnacceptedDisk { consent_file: PathBuf },
     /// A write or sync failed, so the state of the disk is unknown.

@@ -13,6 +13,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::disk_consent::{check_start_count, save_start_count};
 use crate::error::SessionError;
 use crate::hook::HookFactory;
 use crate::ledger::{LedgerRoute, check_empty_directory};
@@ -141,12 +142,19 @@ async fn open_store(node: &Node) -> Result<Store, RunError> {
     loop {
         check_empty_directory(node).await?;
         let config = node.config.to_store_config(node.tls.network(), node.key.public_key());
-        match run_blocking(move || Store::open(config)).await {
-            Err(OpenError::Storage(StorageError::Io(error))) if is_disk_full(&error) => {
+        let provider_config = node.config.clone();
+        let open_last_disk = move || {
+            let start_count = check_start_count(&provider_config)?;
+            let store = Store::open(config)?;
+            save_start_count(&provider_config, start_count);
+            Ok(store)
+        };
+        match run_blocking(open_last_disk).await {
+            Err(RunError::Open(OpenError::Storage(StorageError::Io(error)))) if is_disk_full(&error) => {
                 tracing::warn!(%error, "cannot open the store until the disk has free space");
                 sleep(FULL_DISK_RETRY_DELAY).await;
             }
-            result => return Ok(result?),
+            result => return result,
         }
     }
 }

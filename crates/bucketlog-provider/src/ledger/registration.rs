@@ -52,9 +52,10 @@ pub(crate) async fn register_incarnation(node: &Node, store: &Store) -> Result<u
     let position = entry.as_ref().and_then(|entry| entry.position);
     let (losses, last_incarnation) = (metadata::load_losses(store)?, metadata::load_last_incarnation(store)?);
     let is_superseded = last_incarnation < entry.as_ref().map(|entry| entry.record.incarnation);
-    if is_superseded
-        || position.is_some_and(|position| losses.must_cover(&position) && !store.covers_position(&position))
-    {
+    let is_old = position.is_some_and(|position| losses.must_cover(&position) && !store.covers_position(&position));
+    // Only damage leaves a store that has lost state without an incarnation.
+    let is_damaged = last_incarnation.is_none() && store.has_lost_state();
+    if (is_superseded || is_old) && !is_damaged {
         check_consent(&node.config)?;
     }
     // After a crash before the disk has stored the registration, the disk looks superseded.

@@ -1,13 +1,15 @@
 //! A network built as `docs/operations.md` describes, with one directory standing for each machine.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
-use bucketlog::cluster::{Cluster, ClusterOptions, Signal};
+use bucketlog::cluster::{Cluster, ClusterOptions, Node, Signal};
 use rustix::process::{Pid, kill_process};
 
 use crate::audits::create_client;
-use crate::harness::{TestCluster, User, block_on, generate_bytes, wait_until};
+use crate::harness::{TestCluster, User, block_on, generate_bytes, list_files, wait_until};
 
 /// A foreground node that is killed when the test ends.
 struct NodeProcess(Child);
@@ -97,33 +99,106 @@ fn invalid_configuration_is_rejected_with_its_cause() {
     }
 }
 
-/// Renamed directories stand for volumes. Each disk but the last one used is refused, however it got there.
+/// A cluster whose `provider-0` has the default settings for its disk. Renamed directories stand for volumes.
+struct DiskFixture {
+    cluster: TestCluster,
+    user: User,
+    node: Node,
+}
+
+impl DiskFixture {
+    fn start(settings: &str) -> Self {
+        let options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ..ClusterOptions::default() };
+        let cluster = TestCluster::create_stopped(options);
+        let node = cluster.cluster.get_node("provider-0").unwrap().clone();
+        let config = fs::read_to_string(node.config_file()).unwrap().replace("accept_any_disk = true", settings);
+        fs::write(node.config_file(), config).and_then(|()| fs::create_dir(node.directory.join("extra"))).unwrap();
+        cluster.start_all();
+        let user = cluster.create_owner().user;
+        cluster.kill_node("provider-0");
+        let mut copy = Command::new("cp");
+        assert!(copy.args(["-a", "data", "old"]).current_dir(&node.directory).status().unwrap().success());
+        Self { cluster, user, node }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.node.directory.join(name)
+    }
+
+    fn move_disk(&self, source: &str, target: &str) {
+        fs::rename(self.get_path(source), self.get_path(target)).unwrap();
+    }
+
+    fn spawn_provider(&self) -> NodeProcess {
+        let mut command = self.user.build_command(&["provider", "run", "--config"]);
+        command.arg(self.node.config_file()).stderr(fs::File::create(self.get_path("stderr")).unwrap());
+        NodeProcess(command.spawn().unwrap())
+    }
+
+    fn read_stderr(&self) -> String {
+        fs::read_to_string(self.get_path("stderr")).unwrap()
+    }
+
+    /// Asserts that the provider asks for consent before it logs `forbidden_message`.
+    fn assert_refusal(&self, forbidden_message: &str) {
+        let mut process = self.spawn_provider();
+        let status = wait_until("the provider exits", || {
+            let status = process.0.try_wait().unwrap();
+            assert!(!self.read_stderr().contains(forbidden_message), "the provider accepted the disk");
+            status
+        });
+        assert!(status.code() == Some(1) && self.read_stderr().contains("data/accept-disk"), "{}", self.read_stderr());
+    }
+}
+
+#[test]
+fn old_directory_is_refused_without_the_ledger_before_it_is_opened() {
+    for settings in ["", "extra_data_directories = ['extra']"] {
+        let fixture = DiskFixture::start(settings);
+        fixture.cluster.start_all();
+        fixture.cluster.kill_all();
+        if !settings.is_empty() {
+            fs::remove_file(fixture.get_path("provider.start-count")).unwrap();
+        }
+        fixture.move_disk("data", "volume");
+        fixture.move_disk("old", "data");
+        let read_files = || {
+            let paths = ["data", "extra"].into_iter().flat_map(|name| list_files(&fixture.get_path(name)));
+            BTreeSet::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)))
+        };
+        let expected = read_files();
+        fixture.assert_refusal("serving");
+        assert!(read_files() == expected, "the refused start changed a file");
+        fixture.move_disk("data", "old");
+        fixture.move_disk("volume", "data");
+        fixture.cluster.start_all();
+    }
+}
+
+#[test]
+fn provider_repairs_a_damaged_registration_without_consent() {
+    let fixture = DiskFixture::start("");
+    fixture.cluster.start_all();
+    fixture.cluster.kill_node("provider-0");
+    let segment = list_files(&fixture.get_path("data/journal")).into_iter().min().unwrap();
+    let mut bytes = fs::read(&segment).unwrap();
+    let offset = memchr::memmem::find(&bytes, b"1/incarnation").unwrap();
+    bytes[offset..offset + 8].fill(0);
+    fs::write(segment, bytes).and_then(|()| fs::remove_dir_all(fixture.get_path("data/index"))).unwrap();
+    fixture.cluster.start_all();
+    assert!(fixture.cluster.fetch_page("provider-0", "/metrics").contains("bucketlog_incarnation 2"));
+}
+
+/// The ledger's record alone refuses each disk but the last one used.
 #[test]
 fn provider_changes_its_disk_only_with_consent() {
-    let cluster = TestCluster::start_with(ClusterOptions {
-        provider_count: 3,
-        ledger_node_count: 1,
-        provider_settings: toml::toml! { accept_any_disk = false },
-        ..ClusterOptions::default()
-    });
-    let user = cluster.create_owner().user;
-    let node = cluster.cluster.get_node("provider-0").unwrap();
-    let get_path = |name: &str| node.directory.join(name);
-    let move_disk = |source: &str, target: &str| fs::rename(get_path(source), get_path(target)).unwrap();
-    let spawn_provider = || {
-        let mut command = user.build_command(&["provider", "run", "--config", node.config_file().to_str().unwrap()]);
-        NodeProcess(command.stderr(fs::File::create(get_path("stderr")).unwrap()).spawn().unwrap())
-    };
-    let read_stderr = || fs::read_to_string(get_path("stderr")).unwrap();
+    let fixture = DiskFixture::start("");
+    let DiskFixture { cluster, user, node } = &fixture;
     let assert_refusal = || {
-        let mut process = spawn_provider();
-        let status = wait_until("the provider exits", || {
-            assert!(!read_stderr().contains("registered on the ledger"), "the provider accepted the disk");
-            process.0.try_wait().unwrap()
-        });
-        assert!(status.code() == Some(1) && read_stderr().contains("data/accept-disk"), "{}", read_stderr());
+        fs::write(fixture.get_path("provider.start-count"), "0").unwrap();
+        fixture.assert_refusal("registered on the ledger");
     };
-    let get_entry = || block_on(async { create_client(&cluster).ledger().get_provider(node.id).await }).unwrap();
+    let get_entry = || block_on(async { create_client(cluster).ledger().get_provider(node.id).await }).unwrap();
     let get_boot_id = || get_entry()?.position.map(|position| position.boot_id);
     let run_until_anchored = || {
         let previous_boot_id = get_boot_id();
@@ -133,36 +208,38 @@ fn provider_changes_its_disk_only_with_consent() {
         cluster.kill_node("provider-0");
     };
 
-    cluster.kill_node("provider-0");
-    assert!(Command::new("cp").arg("-a").args(["data", "old"].map(get_path)).status().unwrap().success());
-    move_disk("data", "volume");
+    fixture.move_disk("data", "volume");
     assert_refusal();
-    assert!(!get_path("data").exists());
-    move_disk("volume", "data");
+    fs::create_dir(fixture.get_path("data")).unwrap();
+    assert_refusal();
+    fs::remove_dir(fixture.get_path("data")).unwrap();
+    fixture.move_disk("volume", "data");
     run_until_anchored();
 
-    move_disk("data", "volume");
-    move_disk("old", "data");
+    fixture.move_disk("data", "volume");
+    fixture.move_disk("old", "data");
     assert_refusal();
     assert_refusal();
-    fs::write(get_path("data/accept-disk"), "").unwrap();
+    fs::write(fixture.get_path("data/accept-disk"), "").unwrap();
     run_until_anchored();
 
-    move_disk("data", "old");
-    fs::create_dir(get_path("data")).and_then(|()| fs::write(get_path("data/accept-disk"), "")).unwrap();
+    fixture.move_disk("data", "old");
+    fs::create_dir(fixture.get_path("data"))
+        .and_then(|()| fs::write(fixture.get_path("data/accept-disk"), ""))
+        .unwrap();
     run_until_anchored();
-    move_disk("data", "replacement");
+    fixture.move_disk("data", "replacement");
     for superseded in ["old", "volume"] {
-        move_disk(superseded, "data");
+        fixture.move_disk(superseded, "data");
         assert_refusal();
-        move_disk("data", superseded);
+        fixture.move_disk("data", superseded);
     }
 
     cluster.kill_node("ledger-0");
-    let _process = spawn_provider();
-    wait_until("the provider waits", || read_stderr().contains("data_directory is empty").then_some(()));
-    move_disk("replacement", "data");
-    wait_until("the provider serves without the ledger", || read_stderr().contains("serving").then_some(()));
+    let _process = fixture.spawn_provider();
+    wait_until("the provider waits", || fixture.read_stderr().contains("data_directory is empty").then_some(()));
+    fixture.move_disk("replacement", "data");
+    wait_until("the provider serves without the ledger", || fixture.read_stderr().contains("serving").then_some(()));
     block_on(cluster.cluster.start_node("ledger-0")).unwrap();
     assert_eq!(user.append_blob(b"last"), 3);
 }
