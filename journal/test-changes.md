@@ -290,3 +290,4 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | `devices_converge_and_lose_no_edit` | Adds four seeds without `gc`, which accept no kept file. | Stricter. The first 12 seeds and their exemption are unchanged. |
 | `peer_audit_finds_a_loss_*` | Adds 3,999 deleted entries and a live one. | Stricter: the same loss must be found among more entries, within the same timeout. |
 | `interrupted_rewrite_has_deleted_*` | Shares its setup. | As strict |
+| `provider_changes_its_disk_only_with_consent`, `run_load_with_faults`, `saved_writes_survive_sigkill_*` | After a review found them weaker: the first uses the default setting and an existing empty directory, and the others waive consent only for a lost disk. | Not yet |

@@ -22,7 +22,7 @@ could fork the bucket, once three temporary directories may have saved a write.
 
 **Cost.** Replacing a disk or restoring a copy takes one more step, which O2 did not have. So does damage that destroys the record of the
 last incarnation or position. `accept_any_disk` waives the check and brings the halt back; `cluster up` sets it, since its data is beside its keys.
-An old copy that only peers know to be old is still rebuilt without consent.
+[Start counts](refused-old-directory-erases-extra-disk.md) were added later, for old copies.
 
 **Test.** `provider_changes_its_disk_only_with_consent`, which fails without the check. The script passes once it no longer waits for the
 refused providers to serve.
