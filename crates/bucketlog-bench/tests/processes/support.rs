@@ -87,7 +87,11 @@ pub fn run_load_with_faults(load: &str, schedule: &str) -> Value {
     let rows: Vec<&str> = schedule.split_whitespace().collect();
     fixture.write_file("faults.csv", &format!("time_ms,action,target,argument\n{}", rows.join("\n")));
     let shape = "--providers 3 --ledger-nodes 3 --buckets 40 --window 2s --duration 5s";
-    let report = fixture.run_bench(&format!("run {shape} {load} --faults faults.csv"));
+    // An intact disk must never need the operator's consent.
+    let has_disk_loss =
+        ["wipe_disk", "restore_disk", "flip_bits", "skip_sync"].iter().any(|name| schedule.contains(name));
+    let setting = format!("--provider-setting accept_any_disk={has_disk_loss}");
+    let report = fixture.run_bench(&format!("run {shape} {load} {setting} --faults faults.csv"));
     assert_eq!([&report["unsaved_count"], &report["failed_read_count"]], [0, 0], "{report}");
     assert_eq!(report["read_back_bucket_count"], report["checked_bucket_count"]);
     assert!(get_count(&report, "checked_statement_count") > 0, "{report}");

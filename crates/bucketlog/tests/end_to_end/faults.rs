@@ -111,6 +111,7 @@ fn interrupt_retry(user: &User, signal: Signal) {
 fn saved_writes_survive_sigkill_of_every_process_under_load() {
     let mut options = ClusterOptions::default();
     options.window.length_ms = NonZeroU64::new(200).unwrap();
+    options.provider_settings.insert("accept_any_disk".into(), false.into());
     let cluster = TestCluster::start_with(options);
     let owners = [(); 3].map(|()| cluster.create_owner());
     let saved_writes = Mutex::new(Vec::new());
