@@ -199,20 +199,20 @@ impl Replica {
         let (history, current) = pages.split_at(pages.len().saturating_sub(snapshot.pages.len()));
         let catalog = match self.lost_entries.is_empty() {
             true => Catalog::decode_pages(&pages.concat()),
-            false if current.iter().any(Vec::is_empty) => Ok(Catalog::recover_pages(current, snapshot.log_size)),
-            false => Catalog::decode_pages(&current.concat()),
+            false if current.iter().any(Vec::is_empty) => Ok(Catalog::recover_pages(&pages, snapshot.log_size)),
+            false => Catalog::decode_pages(&current.concat()).map(|mut catalog| {
+                catalog.merge_history(history);
+                catalog
+            }),
         };
         self.catalog = match catalog {
             Ok(catalog) => catalog,
             Err(_) if snapshot.compaction.is_some() => {
                 self.lost_entries.extend(self.base_record);
-                Catalog::recover_pages(current, snapshot.log_size)
+                Catalog::recover_pages(&pages, snapshot.log_size)
             }
             Err(error) => return Err(VaultError::Malformed { sequence: snapshot.log_size, reason: error.to_string() }),
         };
-        if !self.lost_entries.is_empty() {
-            self.catalog.merge_history(history);
-        }
         (self.log_size, self.metadata_start) = (snapshot.log_size, snapshot.log_size);
         self.compaction = snapshot.previous_compaction.clone();
         Ok(())

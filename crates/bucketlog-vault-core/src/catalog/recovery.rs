@@ -13,18 +13,32 @@ use crate::envelope::PACK_BYTES;
 use crate::{Content, Node, VaultPath};
 
 impl Catalog {
-    /// Decodes any subset of the current pages of a snapshot at `log_size`. History pages may be among them.
+    /// Decodes any subset of the pages of a compaction at `log_size`.
+    ///
+    /// A path whose current version is lost returns to its last state that is not discarded, as after a rollback. A
+    /// removal instead would make `sync` delete the path's local copies.
     pub fn recover_pages(pages: &[Vec<u8>], log_size: u64) -> Self {
         let mut catalog = Self { has_version_2_record: true, ..Self::default() };
         catalog.edits.restart_at(log_size);
         let mut latest_versions = BTreeMap::<VaultPath, Version>::new();
-        for row in decode_intact_rows(pages) {
+        let (mut rows, mut last_numbers) = (decode_intact_rows(pages), BTreeMap::new());
+        for row in &rows {
             if let Row::Version { path, version, .. } = row
-                && latest_versions.get(&path).is_none_or(|other| get_sort_key(other) <= get_sort_key(&version))
+                && version.state != VersionState::Discarded
+                && latest_versions.get(path).is_none_or(|other| get_sort_key(other) <= get_sort_key(version))
             {
-                latest_versions.insert(path, version);
+                latest_versions.insert(path.clone(), version.clone());
+            }
+            if let Row::Version { path, .. } = row {
+                last_numbers.insert(hash_path(path), latest_versions.get(path).map(|version| version.number));
             }
         }
+        let is_retained = |hash, number| last_numbers.get(&hash).is_none_or(|last| Some(number) <= *last);
+        rows.retain(|row| match row {
+            Row::Version { path, version, .. } => is_retained(hash_path(path), version.number),
+            Row::Summary(hash, summary) => is_retained(*hash, summary.number),
+            _ => true,
+        });
         for (path, version) in latest_versions.into_iter().filter(|(_, version)| version.node().is_some()) {
             let missing = Vec::from_iter(path.list_ancestors().skip(1).filter(|path| !catalog.is_directory(path)));
             for ancestor in missing {
@@ -34,13 +48,16 @@ impl Catalog {
             }
             catalog.add_version(path, version);
         }
-        catalog.merge_history(pages);
+        catalog.merge_rows(rows);
         catalog
     }
 
     /// Adds the old versions, summaries and packs of `pages` that the catalog lacks. The current files stay as they are.
     pub fn merge_history(&mut self, pages: &[Vec<u8>]) {
-        let mut rows = decode_intact_rows(pages);
+        self.merge_rows(decode_intact_rows(pages));
+    }
+
+    fn merge_rows(&mut self, mut rows: Vec<Row>) {
         // A summary shows that a version is discarded, so the versions come last.
         rows.sort_by_key(|row| matches!(row, Row::Version { .. }));
         let mut old_versions = BTreeMap::<_, Vec<_>>::new();

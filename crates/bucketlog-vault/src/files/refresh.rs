@@ -182,6 +182,10 @@ impl Vault {
                 Err(FileError::Malformed { .. }) if !is_required => {
                     rejected_pointers.extend(snapshot.map(|(pointer, _)| pointer))
                 }
+                // The old versions stand in for lost current ones, and all devices must have the same current files.
+                Ok(Some(replica)) if !replica.has_history && !replica.lost_entries.is_empty() => {
+                    self.0.raise_depth(ReplayDepth::History);
+                }
                 base => {
                     // The first load follows only links, and the only link to a compaction may be lost.
                     let (base, is_first_load) = (base?, self.0.get_verified_size() == 0);

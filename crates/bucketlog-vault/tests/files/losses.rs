@@ -137,3 +137,29 @@ async fn put_and_sync_store_the_contents_of_an_omitted_pack_again() {
         assert!(imported.open_device().await.read_remote("photo").await == contents);
     }
 }
+
+#[tokio::test]
+async fn sync_removes_no_file_whose_current_version_is_lost() {
+    for (is_lagging, keep_count) in [(false, None), (true, None), (false, Some(0)), (true, Some(0))] {
+        let bucket = TestBucket::new();
+        let (mut device, other) = (bucket.open_device().await, bucket.open_device().await);
+        device.write_local("sync/directory/thesis", "text");
+        device.sync_root().await;
+        other.sync_root().await;
+        other.run_script("chmod 700 sync/directory/thesis");
+        other.sync_root().await;
+        if !is_lagging {
+            device.sync_root().await;
+        }
+        let start = bucket.entries.lock().len() as u64;
+        other.vault.collect_garbage(&GarbageOptions { keep_count, ..GarbageOptions::default() }).await.unwrap();
+        let end = bucket.entries.lock().len() as u64;
+        for sequence in start..end {
+            let imported = TestBucket { bucket_index: sequence as u32, ..import_without_entry(&bucket, sequence) };
+            device = imported.reopen_device(device).await;
+            device.sync_root().await;
+            assert!(device.get_path("sync/directory/thesis").exists(), "{is_lagging} {keep_count:?} {sequence}");
+            assert_eq!(imported.open_device().await.read_remote("directory/thesis").await, b"text");
+        }
+    }
+}
