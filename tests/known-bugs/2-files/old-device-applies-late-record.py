@@ -1,6 +1,6 @@
-"""A record that is saved after its successor must have no effect on a device of release d96856e.
+"""A record that is saved after `rm` has closed one of its packs must have no effect on a device of release d96856e.
 
-The bucket's quota leaves no room to pad the log. CONTROL=1 keeps the default quota.
+CONTROL=1 omits the `rm`.
 """
 
 import contextlib
@@ -16,8 +16,7 @@ import time
 
 from harness.files import IS_CONTROL, HarnessError, create_devices, main, write_file
 
-QUOTA_BYTES = 256 << 10
-# Only the record with the interrupted edit is sent in a piece of this length.
+# Only the record of the interrupted `put` is sent in a piece of this length.
 MIN_DELAYED_BYTES = 8000
 TIMEOUT_SECONDS = 60
 is_delaying, has_delayed_request, is_released = (threading.Event() for _ in range(3))
@@ -46,9 +45,6 @@ def forward_connections(listener, port):
 
 def restart_behind_proxies(directory):
     subprocess.run(["bucketlog", "cluster", "down", "--dir", directory], check=True, capture_output=True)
-    genesis = json.loads((directory / "network.json").read_text())
-    genesis["market"]["initial_plan"] |= {} if IS_CONTROL else {"quota_bytes": QUOTA_BYTES}
-    (directory / "network.json").write_text(json.dumps(genesis))
     for node in json.loads((directory / "cluster.json").read_text()):
         shutil.rmtree(directory / "nodes" / node["name"] / "data")
         path = directory / "nodes" / node["name"] / "provider.toml"
@@ -65,28 +61,30 @@ def run_scenario(root):
     restart_behind_proxies(root / "cluster")
     device, old_device = create_devices(root, "upgraded", "old")
     old_device.prefix[0] = "bucketlog-d96856e"
-    directory = root / "notes"
-    write_file(directory / "note", b"first")
-    device.run_json("sync", directory)
+    directory, contents = root / "notes", bytes(100_000)
+    for path in (root / "original", directory / "copy"):
+        write_file(path, contents)
+    device.run_json("put", root / "original")
 
-    write_file(directory / "note", os.urandom(12_000))
+    # The names make the record long.
+    for _ in range(100):
+        write_file(directory / os.urandom(120).hex(), b"")
     is_delaying.set()
-    process = device.start_command("sync", directory)
+    process = device.start_command("put", directory)
     is_delayed = has_delayed_request.wait(TIMEOUT_SECONDS)
     process.kill()
     process.wait()
     is_delaying.clear()
-    write_file(directory / "note", b"confirmed")
-    device.run_json("sync", directory)
+    if not IS_CONTROL:
+        device.run_json("rm", "original")
 
     size, deadline = device.run_json("head")["size"], time.monotonic() + TIMEOUT_SECONDS
     is_released.set()
     while device.run_json("head")["size"] == size:
         if not is_delayed or time.monotonic() > deadline:
             raise HarnessError("the interrupted record was not saved")
-    old_device.run_json("gc")
-    paths = device.list_paths()
-    return [] if paths == ["note"] else [f"after the old device's `gc`, the upgraded one lists {paths}"]
+    actual, expected = len(old_device.list_paths()), len(device.list_paths())
+    return [] if actual == expected else [f"the old device lists {actual} paths, and the upgraded one {expected}"]
 
 
 sys.exit(main(run_scenario))
