@@ -10,8 +10,8 @@ of another file of 600 KB then exits 1 with a quota error, also after `gc --unfi
 **Cause.** `append_freeing_record` (vault `files/reserve.rs`) deletes the reserve, and only the next file upload calls
 `store_reserve`. Neither `run_collection` nor `append` restores it.
 
-**Fix.** A collection that ends with 68 KiB free stores the reserve again. One that frees less still leaves none until
-the next upload.
+**Fix.** A collection that ends with 68 KiB free stores the reserve again. [small-rm-loses-reserve](small-rm-loses-reserve.md)
+covers one that frees less.
 
 **Failed attempts.** None.
 

@@ -12,18 +12,23 @@ as a conflict copy.
 **Cause.** That release ignores commit IDs, and the record is sent before anyone knows that it will be late.
 
 **Fix.** Partial. d96856e ignores the parts that a record lists at or above its own sequence number, and skips a record
-with any other entry as a part. Listing a future entry therefore makes a record expire in both releases. A commit
-expires 32 entries after the last one that its writer has seen. If its outcome stays unknown, the editor's next commit
-first pads the log to there (`files/expiry.rs`). A pass also replays the log after its upload, so it sends no record
-that names a pack which was closed by then. With the default quota, the script showed the bug before this change and
-passes after it.
+with any other entry as a part. Listing a future entry therefore makes a record expire in both releases. Every commit
+expires, at least 32 entries after the last one that its writer has seen. If its outcome stays unknown, the editor's next
+commit first pads the log to there (`files/expiry.rs`). A pass also replays the log after its upload, so it sends no
+record that names a pack which was closed by then.
+
+The first version left three cases, which are now fixed. Padding needed 256 KiB of quota, and now one byte per entry. A
+repeated record, or a ninth one in flight, had no expiry; now the limit grows with the load. The note of a pending record
+was an unsynced file in the cache, and is now synced, outside the cache and also in memory.
 
 It stays open in these cases:
 
-- The bucket has less than 256 KiB free, so the log is not padded.
-- The record has no expiry. It repeats an expired one, or its handle has 8 others in flight or expired.
-- The note of the pending record is lost with the cache or in a power loss, or the vault has no `state_directory`.
-- `gc` closes a pack while the record that names it is in flight. The old device sees the other changes early.
+- `gc` closes a pack while the record that names it is in flight. The old device applies the record's other changes, as
+  it does among devices of its own release. It skips only a record that does not decode, and no entry can be listed as a
+  part so that the record decodes until a closure. The collector could pad the log first, but knows neither the limit nor
+  whether another record was sent meanwhile.
+- The successor's process has no note of the record: the local disk refused it, or another process sends the same
+  queued edit after the successor has looked. Both are by reading.
 
 **Failed attempts.** Rejected by reading:
 
@@ -34,10 +39,10 @@ It stays open in these cases:
   discarded, possibly under a revoked key.
 - A guard that stops that release in every bucket that an upgraded device has written, which ends all mixed use.
 
-**Cost.** 16 bytes and one unsynced file per commit. After an interruption, up to 33 small entries. A record that 32
-unseen entries overtake is sent twice. If the entry at which a record expired is deleted before the record, d96856e
-warns and refuses `gc` until an upgraded device has run it. If another key wrote that entry, its `gc` leaves the expired
-record stored. Both are by reading.
+**Cost.** 16 bytes and one sync of a local directory per commit. After an interruption, 33 or more entries of one byte,
+which are never deleted. A record that is overtaken beyond its limit is sent again. If the entry at which a record expired
+is deleted before the record, d96856e warns and refuses `gc` until an upgraded device has run it. If another key wrote
+that entry, its `gc` leaves the expired record stored. Both are by reading.
 
 **Test.** The tests of `expiry`, and [an expected
-failure](../../tests/known-bugs/2-files/old-device-applies-late-record.py) for the nearly full bucket.
+failure](../../tests/known-bugs/2-files/old-device-applies-late-record.py) for the closed pack.
