@@ -291,3 +291,21 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | `peer_audit_finds_a_loss_*` | Adds 3,999 deleted entries and a live one. | Stricter: the same loss must be found among more entries, within the same timeout. |
 | `interrupted_rewrite_has_deleted_*` | Shares its setup. | As strict |
 | `provider_changes_its_disk_only_with_consent`, `run_load_with_faults`, `saved_writes_survive_sigkill_*` | After a review found them weaker: the first uses the default setting and an existing empty directory, and the others waive consent only for a lost disk. | Not yet |
+| Market `check_totals`, with `ReservationModel` | Exact for every bucket. The test derives each reservation from the documented rule, and `list_reserving_providers` is removed. | Not yet |
+| `interrupted_audit_resumes_*`, again | Checks `passed` and the exit code, and accepts an inconclusive result only if the ledger lists a recovery period. | Not yet |
+| `audit_of_a_killed_primary_*`, again | Checks the running primaries' sample counts and exact reason. | Not yet |
+| Market harness `advance_days`, again | Also removes its jump from the new table of long outages. | Not yet |
+| `archive_and_phrase_restore_*` | Also requires different key IDs before and after the import, which restores what it had lost. It failed with a key share that reuses the key. | Not yet |
+| `successors_that_only_logs_name_*` | Deletes with `delete_unchanged_bucket`, which records no successor, like the release that it imitates. No assertion changed. | Not yet. Changed after a failure. |
+| `import_whose_last_entry_is_displaced_*` | A retry must refuse to leave the displacing write behind, and then runs as a rollback. The other assertions are unchanged. | Not yet. Changed after a failure. |
+| Process tests that run `join` | Pass `--owner`. `grant_and_revoke_control_*` also tries a stranger's invitation. | Not yet |
+| `expired_write_is_searched_across_a_collapsed_run_and_appended_again` | Now `expired_write_that_may_be_collapsed_*`. It requires one [refusal](bugs/retry-restores-deleted-entry.md) before the same append. | Not yet |
+| The mutations `vote_despite_known_decision`, `collapse_removes_too_few_entries` and `fresh_read_ignores_pending_vote` | Their patterns match the source again, and remove the same rules. | Not yet |
+| File simulation, seed 7817 | The exemption is deleted; [the product](bugs/failed-upload-after-rollback-loses-base.md) is fixed. | Not yet |
+| File simulation, seed 16802 | It accepts only the documented failure of a download whose name a directory with a `Deleted` file has, and only if no other path has failed. | Not yet |
+| File simulation, seed 22136 | It covers only a path that a user removed before the archive, and whose removal some device has not stored, so that it keeps the base. | Not yet |
+| `provider_refuses_a_missing_volume_*` | Replaced by `provider_changes_its_disk_only_with_consent`. Test clusters set `accept_any_disk`, so that their disk faults run as before. | Not yet |
+| `read_synced_files` | Lists `.bucketlog-kept` again. The tests of `sync` assert its exact files. `devices_converge_and_lose_no_edit`, which runs `gc --keep 0` at random, accepts there only whole texts that a device wrote. A first version accepted only replaced texts, and failed on a text that was discarded while a conflict renamed it. | Not yet |
+| `ledger_without_the_query_for_posted_checkpoints_permits_a_salvage` | Its proxy is now shared with other tests. The rejected requests and the assertion are the same. | Not yet |
+| `import_whose_last_entry_is_displaced_*` | A policy displaces the entry, and the retries use the default options. The case with a write and rollbacks is a second test. | Not yet |
+| Script `old-device-selects-uncommitted-import` | Restored in `fixed/`. The old device may be refused during the fence; its write must then succeed after the repeated import. | Not yet |

@@ -19,7 +19,7 @@ after its first step, for buckets that d96856e has deleted.
 **Failed attempts.** None.
 
 **Cost.** A deletion reads the bucket's head, and waits up to 10 s for it. If d96856e both undid an import and deleted its bucket, nothing
-links that to bucket 0, and its devices need `switch`.
+links that to bucket 0, and its devices [need `switch`](device-on-undone-import-needs-switch.md).
 
 **Test.** `deleted_bucket_leads_to_the_current_one_after_successors_are_recorded` failed in both cases without the fix. The script that
 showed it passes.

@@ -12,7 +12,9 @@ device's writes, which no other device sees. They stay readable there. If its pr
 cannot start with a fence, because entries keep their sequence numbers.
 
 **Fix.** None. Primaries would need the state from the ledger, in a form that those of d96856e accept, and would then admit only imported
-write IDs. That is not built.
+write IDs. That is not built, because it only narrows the bug. A bucket is writable from its creation, which a payer may perform days before
+the import, and that release must be able to [import into it](reused-empty-target-strands-writes.md) while it is empty. A finished import
+would also take no write until its primaries have heard of the commit.
 
 **Failed attempts.** Naming the source as the successor on the ledger stops only the commands that search for a bucket. Rejected in design:
 refusing a write after an imported entry, which misses an empty bucket, and blocks the finished imports of earlier releases.

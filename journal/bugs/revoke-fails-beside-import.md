@@ -14,5 +14,5 @@ Status: fixed. Rank 4. Promises: X10, P1.
 
 **Cost.** None.
 
-**Test.** `grant_continues_in_a_successor_that_is_committed_while_it_runs` and its counterpart for `revoke` failed without the fix.
-The finder's script passes.
+**Test.** `grant_continues_in_a_successor_that_is_committed_while_it_runs` failed without the fix. CI runs
+[the finder's script](../../tests/known-bugs/fixed/revoke-fails-beside-import.py), which covers `revoke`.

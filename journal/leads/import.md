@@ -9,8 +9,11 @@
 | `manager revoke` races with a commit | [Reproduced and fixed](../bugs/import-loses-manager-revocation.md). |
 | A grant to the inverse of a key | [Reproduced and fixed](../bugs/inverse-key-has-access-during-import.md). |
 | A restore replaces an independent bucket that starts like an import | [Reproduced and fixed](../bugs/restore-replaces-independent-bucket.md). |
-| `fund` races with a commit | Not run. By reading, a payment in the last round trips before the commit stays with the old bucket, whose deletion refunds it. |
-| After an import, a writer's copy of a deleter's record is privileged | Not run; the cause is present in `may_be_author`. The record must be one that a deleter has signed, such as one that a rollback discarded. An imported write ID has no room for the writer, and d96856e takes any other form for the owner's. |
+| `fund` races with a commit | [Reproduced and fixed](../bugs/fund-races-with-commit.md). |
+| A faulty copy or a longer partial file blocks a salvage | [Reproduced and fixed](../bugs/faulty-copy-blocks-salvage.md). |
+| `delete-bucket` of an unfinished import races with its commit | Not reproduced if the commit is first: it exits 4. The other order is [fixed](../bugs/first-import-commits-deleted-bucket.md). |
+| An import by d96856e that began earlier ends during another import's fence | Not run. By reading, it takes the fence for a successor, and its device stays in its own bucket. |
+| After an import, a writer's copy of a deleter's record is privileged | [Reproduced, and open](../bugs/import-authorizes-copied-record.md). |
 | A writer replays ciphertext between an owner's buckets | Not run. An import copies ciphertext unchanged, so a blob cannot be bound to one of them. |
 | Another guest's `gc` precedes the sharing of a private blob's key | Not run. The owner and the writer can always decrypt such a blob. |
 | `import` selects providers that have just died | Not run. By reading, it exits 4 before the fence, and the next attempt takes another bucket. |

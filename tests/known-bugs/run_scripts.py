@@ -1,4 +1,4 @@
-"""Runs the script of each open bug as an expected failure. See README.md."""
+"""Runs the script of each open bug as an expected failure, and those in fixed/ as tests. See README.md."""
 
 import argparse
 import os
@@ -57,7 +57,8 @@ def run_script(script: Path, environment: dict[str, str]) -> tuple[int | None, s
     return exit_code if has_bug or exit_code == CORRECT_EXIT_CODE else None, lines[-1]
 
 
-def check_script(script: Path, environment: dict[str, str], expected_code: int) -> bool:
+def check_script(script: Path, environment: dict[str, str]) -> bool:
+    expected_code = CORRECT_EXIT_CODE if "CONTROL" in environment or script.parent.name == "fixed" else BUG_EXIT_CODE
     start_time = time.monotonic()
     for _ in range(MAX_ATTEMPT_COUNT):
         exit_code, message = run_script(script, environment)
@@ -75,7 +76,7 @@ def main() -> None:
     parser.add_argument("--control", action="store_true", help="leave the triggers out, and expect correct behavior")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) * 3 // 8))
     options = parser.parse_args()
-    paths = sorted(SCRIPT_DIRECTORY.glob("[1-4]-*/*.py"))
+    paths = sorted([*SCRIPT_DIRECTORY.glob("[1-4]-*/*.py"), *SCRIPT_DIRECTORY.glob("fixed/*.py")])
     scripts = [path for path in paths if any(fnmatch(path.stem, pattern) for pattern in options.patterns)]
     if not scripts:
         parser.error(f"no script matches patterns={options.patterns}")
@@ -97,9 +98,8 @@ def main() -> None:
     environment = {name: value for name, value in os.environ.items() if not name.startswith(("BUCKETLOG_", "CONTROL"))}
     environment |= {"PATH": os.pathsep.join(map(str, search_path)), "PYTHONPATH": str(SCRIPT_DIRECTORY)}
     environment |= {"CONTROL": "1"} if options.control else {}
-    expected_code = CORRECT_EXIT_CODE if options.control else BUG_EXIT_CODE
     with ThreadPoolExecutor(options.jobs) as executor:
-        results = list(executor.map(lambda script: check_script(script, environment, expected_code), scripts))
+        results = list(executor.map(lambda script: check_script(script, environment), scripts))
     for script in (script for script, is_expected in zip(scripts, results, strict=True) if not is_expected):
         print(f"FAILED {script.stem}")
     print(f"{sum(results)} of {len(scripts)} scripts ended as expected. Their logs are in {OUTPUT_DIRECTORY}.")

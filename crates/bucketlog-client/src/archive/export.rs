@@ -85,29 +85,50 @@ impl Bucket {
             }
             result => result?,
         };
+        // The size of a partial file that was left in place.
+        let mut archived_size = None;
         loop {
-            partial = source.copy_entries(partial, options, &mut report_progress).await?;
+            let failure;
+            (partial, failure) = source.copy_entries(partial, options, &mut report_progress).await?;
             let (size, uncovered) = (partial.writer.log().size(), partial.writer.log().find_uncovered_entry());
-            if size == source.head.checkpoint.size && uncovered.is_none() {
+            let is_complete = |source: &Source| size == source.head.checkpoint.size && uncovered.is_none();
+            let error = match failure {
+                None if is_complete(&source) => break,
+                // A faulty copy can state a checkpoint and withhold its entries.
+                Some(error) if source.select_shorter_copy(size).await == Ok(true) => error,
+                Some(error) => return Err(error),
+                None => {
+                    // A blob was deleted during the export, so the archive must extend to the entry that deleted it.
+                    let previous_size = source.head.checkpoint.size;
+                    if options.is_salvage {
+                        source = self.select_source(options).await?;
+                    } else {
+                        source.head = source.bucket.read_any_head().await?;
+                    }
+                    if source.head.checkpoint.size > previous_size {
+                        continue;
+                    }
+                    Error::Unavailable(match uncovered {
+                        Some(sequence) => UnavailableCause::DeleteEntryMissing { sequence },
+                        None => UnavailableCause::PartialArchiveAhead { size },
+                    })
+                }
+            };
+            if is_complete(&source) {
                 break;
             }
-            // A blob was deleted during the export, so the archive must extend to the entry that deleted it.
-            let previous_size = source.head.checkpoint.size;
-            if options.is_salvage {
-                source = self.select_source(options).await?;
-            } else {
-                source.head = source.bucket.read_any_head().await?;
+            if !(options.is_salvage && options.allows_missing_tail) || archived_size.replace(size).is_some() {
+                return Err(error);
             }
-            if source.head.checkpoint.size <= previous_size {
-                return Err(Error::Unavailable(match uncovered {
-                    Some(sequence) => UnavailableCause::DeleteEntryMissing { sequence },
-                    None => UnavailableCause::PartialArchiveAhead { size },
-                }));
-            }
+            let shorter_size = source.head.checkpoint.size;
+            partial = run_blocking(move || partial.open_shorter(shorter_size)).await?;
         }
         let (head, is_fresh) = (source.head, source.open_round.is_none());
         let (partial, tail) = match source.open_round {
-            Some(round) => round.select_tail(partial).await?,
+            Some(mut round) => {
+                round.set_archived_size(archived_size.unwrap_or(0));
+                round.select_tail(partial).await?
+            }
             None => (partial, Tail::default()),
         };
         if tail.unavailable_size > 0 && !options.allows_missing_tail {
@@ -168,13 +189,21 @@ impl Bucket {
 }
 
 impl Source {
-    /// Appends the entries below the head that `partial` lacks.
+    /// Aims an owner's salvage at the longest copy with at most `max_size` entries. Returns false if there is none.
+    async fn select_shorter_copy(&mut self, max_size: u64) -> Result<bool, Error> {
+        let (Some(copies), Some(round)) = (&mut self.copies, &mut self.open_round) else { return Ok(false) };
+        let Some(head) = copies.select_head(max_size).await? else { return Ok(false) };
+        (*round, self.head) = (copies.read_open_round(head.checkpoint).await?, head);
+        Ok(true)
+    }
+
+    /// Appends the entries below the head that `partial` lacks. If the next one cannot be read, it returns that error too.
     async fn copy_entries(
         &mut self,
         mut partial: PartialArchive,
         options: ExportOptions,
         report_progress: &mut impl FnMut(CopyProgress),
-    ) -> Result<PartialArchive, Error> {
+    ) -> Result<(PartialArchive, Option<Error>), Error> {
         let checkpoint @ Checkpoint { size: total_size, byte_count: total_byte_count, .. } = self.head.checkpoint;
         // The sequence number at which the pages continue.
         let mut next_sequence = partial.writer.log().size();
@@ -183,7 +212,7 @@ impl Source {
             let (size, byte_count) = (partial.writer.log().size(), partial.writer.log().byte_count());
             report_progress(CopyProgress { size, byte_count, total_size, total_byte_count });
             if size >= total_size {
-                return Ok(partial);
+                return Ok((partial, None));
             }
             // A collapsed run has taken the archive past the last page.
             if size != next_sequence {
@@ -204,7 +233,7 @@ impl Source {
                     self.copies = Some(Copies::find(&self.bucket).await.map_err(|error| error.at_entry(size))?.0);
                     continue;
                 }
-                Err(error) => return Err(error.at_entry(size)),
+                Err(error) => return Ok((partial, Some(error.at_entry(size)))),
             };
             if let Page::Entries(entries) = &page {
                 next_sequence = size + entries.len() as u64;

@@ -36,12 +36,25 @@ pub(super) enum WrittenEntry<'a> {
 impl PartialArchive {
     /// Opens and locks `PATH.partial`, and keeps the entries that an earlier export of `bucket` left intact in it.
     pub fn open(path: &Path, genesis: Genesis, bucket: BucketId) -> Result<Self, Error> {
-        Self::open_prefix(path, genesis, bucket, u64::MAX)
+        Self::open_prefix(path, path.with_added_extension("partial"), genesis, bucket, u64::MAX)
+    }
+
+    /// Continues in `PATH.SIZE.partial`, for a log of `size` entries. This file stays, because no copy has its later entries.
+    pub fn open_shorter(self, size: u64) -> Result<Self, Error> {
+        let (bucket, partial_path) =
+            (self.writer.log().bucket(), self.final_path.with_added_extension(format!("{size}.partial")));
+        self.writer.into_output().flush().map_err(|error| to_file_error(&self.partial_path, error))?;
+        Self::open_prefix(&self.final_path, partial_path, self.genesis, bucket, u64::MAX)
     }
 
     /// Keeps at most `max_size` entries.
-    fn open_prefix(path: &Path, genesis: Genesis, bucket: BucketId, max_size: u64) -> Result<Self, Error> {
-        let partial_path = path.with_added_extension("partial");
+    fn open_prefix(
+        path: &Path,
+        partial_path: PathBuf,
+        genesis: Genesis,
+        bucket: BucketId,
+        max_size: u64,
+    ) -> Result<Self, Error> {
         if fs::metadata(&partial_path).is_ok_and(|metadata| !metadata.is_file()) {
             return Err(
                 InputError::Destination { path: partial_path, conflict: DestinationConflict::NotRegularFile }.into()
@@ -83,7 +96,7 @@ impl PartialArchive {
         if let Some(sequence) = prefix.as_ref().and_then(|(log, _)| log.first_lost_sequence().or(log.get_tail_start()))
         {
             drop(file);
-            return Self::open_prefix(path, genesis, bucket, sequence);
+            return Self::open_prefix(path, partial_path, genesis, bucket, sequence);
         }
         let offset = prefix.as_ref().map_or(0, |(_, offset)| *offset);
         file.set_len(offset).and_then(|()| file.seek(SeekFrom::Start(offset))).map_err(convert_error)?;
@@ -113,6 +126,7 @@ impl PartialArchive {
                     self.writer.into_output().flush().map_err(|error| to_file_error(&self.partial_path, error))?;
                     return Self::open_prefix(
                         &self.final_path,
+                        self.partial_path,
                         self.genesis,
                         header.bucket,
                         run.bounds.sequences.start,

@@ -5,7 +5,7 @@ mod tail;
 
 use bucketlog_proof::salvage::{SalvageContent, SalvageResponse};
 use bucketlog_proof::{
-    BucketRecord, Checkpoint, CollapsedRun, DirectVerifier, ProviderId, SignedCheckpoint, VerifiedCheckpoint,
+    BucketRecord, Checkpoint, CollapsedRun, DirectVerifier, Entry, ProviderId, SignedCheckpoint, VerifiedCheckpoint,
     VerifyError, decode,
 };
 use bucketlog_protocol::api::{FetchRequest, Refusal};
@@ -33,6 +33,10 @@ pub(super) struct Copies {
     connections: Vec<(ProviderId, SalvageClient<Channel>)>,
     /// The providers that still index their copies, which may be the longest.
     unready: ProviderFailures,
+    /// The checkpoint of each copy that has answered, from the highest on.
+    heads: Vec<(ProviderId, VerifiedHead)>,
+    /// The proposed entries that follow each of `heads`, once an entry has been reported as lost.
+    proposals: Option<Vec<(Checkpoint, Vec<Entry>)>>,
     /// `None` while the ledger is unreachable.
     ledger_entry: Option<BucketEntry>,
     /// By epoch. A failure is kept too, because it takes a timeout while the ledger is down.
@@ -53,6 +57,8 @@ impl Copies {
         Self {
             bucket: bucket.clone(),
             connections: Vec::new(),
+            heads: Vec::new(),
+            proposals: None,
             unready: ProviderFailures::default(),
             ledger_entry,
             records: Mutex::default(),
@@ -89,17 +95,26 @@ impl Copies {
         let is_unready = |(_, failure): &&(_, Failure)| *failure == Refusal::CatchingUp.into();
         copies.unready.0.extend(failures.iter().filter(is_unready).cloned());
         found.sort_by_key(|(verified, _)| std::cmp::Reverse(verified.as_ref().map(|item| item.checkpoint().round)));
-        let signed = found.first().and_then(|(verified, _)| verified.clone()).map(VerifiedCheckpoint::into_signed);
-        let checkpoint = signed.as_ref().map_or(Checkpoint::initial(record.bucket), |signed| signed.checkpoint);
-        copies.connections.extend(found.into_iter().map(|(_, connection)| connection));
-        // An empty provider is never taken for an empty bucket.
-        if signed.is_none()
-            && (copies.connections.is_empty() || !copies.read_open_round(checkpoint).await?.has_writes())
-        {
+        for (verified, (provider, connection)) in found {
+            let signed = verified.map(VerifiedCheckpoint::into_signed);
+            let checkpoint = signed.as_ref().map_or(Checkpoint::initial(record.bucket), |signed| signed.checkpoint);
+            copies.heads.push((provider, VerifiedHead { policy_hash: None, checkpoint, signed }));
+            copies.connections.push((provider, connection));
+        }
+        let Some(head) = copies.select_head(u64::MAX).await? else {
             failures.extend(copies.connections.iter().map(|(provider, _)| (*provider, describe_empty_copy())));
             return Err(UnavailableCause::Provider(ProviderFailures(failures)).into());
-        }
-        Ok((copies, VerifiedHead { policy_hash: None, checkpoint, signed }))
+        };
+        Ok((copies, head))
+    }
+
+    /// Disconnects the copies with more than `max_size` entries, and returns the highest checkpoint of the others.
+    pub async fn select_head(&mut self, max_size: u64) -> Result<Option<VerifiedHead>, Error> {
+        let heads = Vec::from_iter(self.heads.iter().filter(|(_, head)| head.checkpoint.size <= max_size));
+        self.connections.retain(|(provider, _)| heads.iter().any(|(other, _)| other == provider));
+        let Some((_, head)) = heads.first() else { return Ok(None) };
+        // An empty provider is never taken for an empty bucket.
+        Ok((head.signed.is_some() || self.read_open_round(head.checkpoint).await?.has_writes()).then(|| head.clone()))
     }
 
     /// Fails if a copy will answer only later.
@@ -123,6 +138,11 @@ impl Copies {
             }
         }
         let shortest = lost.into_iter().min_by_key(|run| run.bounds.sequences.end);
+        if let Some(run) = &shortest
+            && let Some(entries) = self.find_proposed_entries(run, checkpoint).await?
+        {
+            return Ok(Page::Entries(entries));
+        }
         Ok(shortest.map(Page::Lost).ok_or(UnavailableCause::Provider(ProviderFailures(failures)))?)
     }
 

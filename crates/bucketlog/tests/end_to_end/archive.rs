@@ -218,6 +218,15 @@ fn export_and_import_continue_through_a_deletion_a_crash_and_a_small_quota() {
 
 #[test]
 fn import_whose_last_entry_is_displaced_is_never_selected_and_retries_send_smaller_groups() {
+    check_displaced_imports(false);
+}
+
+#[test]
+fn import_whose_last_entry_a_write_displaces_is_retried_only_as_a_rollback() {
+    check_displaced_imports(true);
+}
+
+fn check_displaced_imports(is_displaced_by_write: bool) {
     let cluster = TestCluster::start_minimal();
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("archive");
@@ -232,13 +241,18 @@ fn import_whose_last_entry_is_displaced_is_never_selected_and_retries_send_small
             let displace_entry = |progress: CopyProgress| {
                 sizes.push(progress.size);
                 let append = async {
-                    create_client(&cluster).open_owned_bucket(&owner, bucket_index).await?.append("other").await
+                    let target = create_client(&cluster).open_owned_bucket(&owner, bucket_index).await?;
+                    match is_displaced_by_write {
+                        true => target.append("other").await,
+                        false => target.set_policy(&Default::default()).await,
+                    }
                 };
                 if progress.size == 49 && bucket_index < 3 {
                     std::thread::scope(|scope| scope.spawn(|| block_on(append)).join().unwrap().unwrap());
                 }
             };
-            let options = ImportOptions { is_rollback: bucket_index > 1, ..Default::default() };
+            let options =
+                ImportOptions { is_rollback: is_displaced_by_write && bucket_index > 1, ..Default::default() };
             if options.is_rollback {
                 let result = client.import_archive(&archive, &owner, ImportOptions::default(), |_| ()).await;
                 assert!(result.unwrap_err().to_string().contains("has an entry 49 that the archive lacks"));

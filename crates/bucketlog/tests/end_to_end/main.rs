@@ -13,6 +13,7 @@ mod descriptors;
 mod disputes;
 mod evidence;
 mod faults;
+mod faulty_copies;
 mod files;
 mod harness;
 mod ledger_pruning;

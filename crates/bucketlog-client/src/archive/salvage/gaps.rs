@@ -10,6 +10,8 @@ use crate::Error;
 /// The latest evidence of saved rounds.
 pub(super) struct SavedRounds {
     pub checkpoint: Checkpoint,
+    /// The size of a partial archive that is longer than every copy.
+    pub archived_size: u64,
     decision: Option<RoundValue>,
     /// True if `decision` may be that of a seal, which has no entries.
     is_migrating: bool,
@@ -24,7 +26,7 @@ impl SavedRounds {
     pub fn get_min_size(&self) -> u64 {
         // Only an epoch's first and last round can be empty, and `checkpoint` is not before the first.
         let last_round = self.decision.map_or(0, |decision| decision.round.saturating_sub(self.is_migrating.into()));
-        self.checkpoint.size.saturating_add(last_round.saturating_sub(self.checkpoint.round))
+        self.checkpoint.size.saturating_add(last_round.saturating_sub(self.checkpoint.round)).max(self.archived_size)
     }
 
     /// Returns whether `proposal`, which gives the log `root`, has won its round, or `None` if that is unknown.
@@ -44,10 +46,11 @@ impl SavedRounds {
 }
 
 impl Copies {
-    /// Combines `head` with the client's known checkpoint, and the ledger's activation, posted checkpoint and decision.
+    /// Combines `head` with the client's and the copies' checkpoints, and the ledger's activation, posted checkpoint and decision.
     pub(super) async fn find_saved_rounds(&self, head: Checkpoint) -> Result<SavedRounds, Error> {
-        let mut saved = SavedRounds { checkpoint: head, decision: None, is_migrating: false };
+        let mut saved = SavedRounds { checkpoint: head, archived_size: 0, decision: None, is_migrating: false };
         saved.add_checkpoint(self.bucket.get_known_checkpoint());
+        self.heads.iter().for_each(|(_, head)| saved.add_checkpoint(head.checkpoint));
         let (Some(entry), ledger) = (self.ledger_entry, self.bucket.client.ledger()) else { return Ok(saved) };
         (saved.decision, saved.is_migrating) = (entry.decision, entry.migration.target.is_some());
         if entry.record.epoch > saved.checkpoint.epoch

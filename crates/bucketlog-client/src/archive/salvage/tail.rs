@@ -6,12 +6,13 @@
 use bucketlog_proof::entry::build_entry_tree;
 use bucketlog_proof::error::{check_field, check_limit};
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
-use bucketlog_proof::mmr::check_root;
+use bucketlog_proof::mmr::{check_root, list_aligned_subtrees};
 use bucketlog_proof::policy::KeyAccess;
 use bucketlog_proof::salvage::{PendingRequest, PendingResponse};
 use bucketlog_proof::{
-    Canonical, Checkpoint, Deletion, Digest, DirectVerifier, Entry, EntryHeader, EntryKind, Horizon, NetworkId, Policy,
-    Proposal, PublicKey, SignatureVerifier, SignedEntry, VerifyError, decode,
+    Canonical, Checkpoint, CollapsedRun, Deletion, Digest, DirectVerifier, Entry, EntryHeader, EntryKind, Frontier,
+    Horizon, Leaf, NetworkId, Policy, Proposal, PublicKey, RangeEntry, SignatureVerifier, SignedEntry, VerifyError,
+    decode,
 };
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::salvage_client::SalvageClient;
@@ -25,7 +26,7 @@ use super::gaps::SavedRounds;
 use super::{Copies, PAGE_TIMEOUT_FACTOR, to_unreachable};
 use crate::archive::partial::{PartialArchive, WrittenEntry};
 use crate::archive::run_blocking;
-use crate::{Archive, Error, Failure, ImportConflict, ProviderFailures, UnavailableCause};
+use crate::{Archive, Error, Failure, ImportConflict, LogEntry, ProviderFailures, UnavailableCause};
 
 /// An honest primary holds fewer proposals for one round.
 const MAX_CANDIDATE_COUNT: u8 = 16;
@@ -73,6 +74,35 @@ impl Copies {
         Ok(round)
     }
 
+    /// Returns the first entries of `run`, which is lost in `checkpoint`, if a copy that is behind holds them as a proposal.
+    pub(super) async fn find_proposed_entries(
+        &mut self,
+        run: &CollapsedRun,
+        checkpoint: &Checkpoint,
+    ) -> Result<Option<Vec<LogEntry>>, Error> {
+        if self.proposals.is_none() {
+            let mut parents = Vec::from_iter(self.heads.iter().map(|(_, head)| head.checkpoint));
+            parents.retain(|parent| parent.size < checkpoint.size);
+            parents.dedup();
+            let mut proposals = Vec::new();
+            for parent in parents {
+                for (_, entries) in self.read_open_round(parent).await?.candidates {
+                    proposals.push((parent, entries.into_iter().map(|signed| signed.entry).collect()));
+                }
+            }
+            self.proposals = Some(proposals);
+        }
+        let entries =
+            self.proposals.iter().flatten().find_map(|(parent, entries)| match_first_subtree(run, parent, entries));
+        let convert_entry = |(sequence, entry): (u64, &Entry)| {
+            LogEntry::new(
+                RangeEntry { sequence, entry: entry.clone(), deleted_by: None, collapsed_run: None },
+                *checkpoint,
+            )
+        };
+        Ok(entries.map(|entries| run.bounds.sequences.clone().zip(entries).map(convert_entry).collect()))
+    }
+
     async fn read_pending(&self, connection: &SalvageClient<Channel>) -> Result<Vec<PendingResponse>, Failure> {
         let (mut connection, mut responses) = (connection.clone(), Vec::<PendingResponse>::new());
         let duration = self.bucket.client.shared().config.read_timeout * PAGE_TIMEOUT_FACTOR;
@@ -93,7 +123,27 @@ impl Copies {
     }
 }
 
+/// Returns those of `entries`, which would follow `parent`, that have the hash of the first subtree of `run`.
+fn match_first_subtree<'a>(run: &CollapsedRun, parent: &Checkpoint, entries: &'a [Entry]) -> Option<&'a [Entry]> {
+    let (sequences, mut byte_offset) = (run.bounds.sequences.clone(), run.bounds.bytes.start);
+    let leaf_count = 1usize.checked_shl(list_aligned_subtrees(sequences.clone()).next()?.level.into())?;
+    let first_index = usize::try_from(sequences.start.checked_sub(parent.size)?).ok()?;
+    let entries = entries.get(first_index..)?.get(..leaf_count)?;
+    let (mut subtree, mut root) = (Frontier::default(), None);
+    for (sequence, Entry { header, .. }) in sequences.zip(entries) {
+        let leaf = Leaf { bucket: parent.bucket, sequence, byte_offset, entry_id: header.id() };
+        subtree.append_leaf(leaf.hash(), |_, hash| root = Some(hash));
+        byte_offset = byte_offset.checked_add(header.blob_length.into())?;
+    }
+    (root? == *run.subtrees.first()?).then_some(entries)
+}
+
 impl OpenRound {
+    /// Counts the first `size` entries as saved, because a partial archive has them.
+    pub fn set_archived_size(&mut self, size: u64) {
+        self.saved.archived_size = size;
+    }
+
     /// Returns true if a proposal has a blob or a delete entry, which may be saved.
     pub fn has_writes(&self) -> bool {
         let mut entries = self.candidates.iter().flat_map(|(_, entries)| entries);

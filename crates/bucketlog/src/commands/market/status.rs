@@ -95,8 +95,8 @@ pub async fn print_status(context: &Context, is_published: bool) -> Result<()> {
 pub fn check_not_deleted(agreement: &Agreement) -> Result<()> {
     ensure!(
         !agreement.is_closed,
-        "the bucket stayed unpaid or its owner ended it, and its providers have deleted it; restore an archive with \
-         `bucketlog import`, or start again with another --profile"
+        "the bucket stayed unpaid or its owner ended it, and its providers have deleted it; run `bucketlog switch` if \
+         another bucket has replaced it, restore an archive with `bucketlog import`, or start again with another --profile"
     );
     Ok(())
 }
