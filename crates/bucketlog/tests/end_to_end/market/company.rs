@@ -294,3 +294,17 @@ fn explorer_names_replaced_and_deleted_buckets() {
     user.get_json(&["delete-bucket", &bucket]);
     wait_for_state("Deleted");
 }
+
+#[test]
+fn import_that_would_shorten_a_prepaid_term_is_refused_and_names_the_option() {
+    let market = start_market(3);
+    let [user] = sign_up_users(&market);
+    run_as_company(&market, &["renew", "--term", "90d"]);
+    let sequence = user.append_blob(b"archived");
+    user.get_json(&["export", "archive"]);
+    let request = user.get_stdout(&["import", "archive", "--request"], b"");
+    market.treasury.get_stdout(&build_arguments(&["create-buckets", "-", "--max-quota", "1MB"]), &request);
+    user.assert_failure(&["import", "archive"], b"", 1, "see --term");
+    user.get_json(&["import", "archive", "--term", "1d"]);
+    assert_eq!(user.read_blob(sequence), b"archived");
+}
