@@ -8,9 +8,9 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use rangemap::RangeSet;
 
 use super::catalog::{Catalog, ChunkLocation, PackUsage};
-use super::envelope::BodyKind;
+use super::envelope::{BodyKind, PACK_BYTES};
 use super::error::{FileError, MAX_ATTEMPTS, Result, retry_after_collection};
-use super::packs::{Pack, PackBuilder, group_chunks};
+use super::packs::{MAX_PACK_CHUNKS, Pack, PackBuilder, fetch_free_bytes, group_chunks};
 use super::record::Operation;
 use super::source::collect_ranges;
 use super::vault::Shared;
@@ -236,7 +236,12 @@ impl Vault {
         self.refresh().await?;
         let chunks = self.0.state.read().catalog.list_chunks_to_rewrite(keeps_inline_versions);
         self.0.total_bytes.fetch_add(chunks.iter().map(|chunk| u64::from(chunk.1.length)).sum(), Ordering::Relaxed);
-        let groups: Vec<_> = group_chunks(chunks.into_iter(), |chunk| chunk.1.length as usize).collect();
+        if chunks.is_empty() {
+            return Ok(0);
+        }
+        let free_bytes = fetch_free_bytes(self.clone()).await;
+        let records = collect_ranges(self.list_packs(|pack| pack.info.is_inline).iter().map(|pack| pack.sequence));
+        let groups = group_whole_packs(&chunks, &records, free_bytes);
         let (mut groups, mut byte_count) = (groups.into_iter(), 0);
         loop {
             let batch = Vec::from_iter(groups.by_ref().take(REWRITE_BATCH_PACKS));
@@ -319,6 +324,35 @@ impl Vault {
         }
         Ok(selected)
     }
+}
+
+/// Groups `chunks` into new packs, smallest first. No source pack is split, so each saved group makes some deletable.
+///
+/// Packs are merged only up to half of `free_bytes`. `records` always are, because they compress well only together.
+fn group_whole_packs(
+    chunks: &[(Digest, ChunkLocation)],
+    records: &RangeSet<u64>,
+    free_bytes: u64,
+) -> Vec<Vec<(Digest, ChunkLocation)>> {
+    let mut groups = Vec::<(u64, Vec<_>)>::new();
+    let runs = chunks.chunk_by(|left, right| left.1.pack == right.1.pack);
+    // A false index can list more chunks than a pack holds.
+    for run in runs.flat_map(|run| group_chunks(run.iter().copied(), |chunk| chunk.1.length as usize)) {
+        let run_bytes = run.iter().map(|chunk| u64::from(chunk.1.length)).sum();
+        let room_bytes = if records.contains(&run[0].1.pack) { u64::MAX } else { free_bytes / 2 };
+        match groups.last_mut() {
+            Some((byte_count, group))
+                if *byte_count + run_bytes <= room_bytes.min(PACK_BYTES as u64)
+                    && group.len() + run.len() <= MAX_PACK_CHUNKS =>
+            {
+                *byte_count += run_bytes;
+                group.extend(run);
+            }
+            _ => groups.push((run_bytes, run)),
+        }
+    }
+    groups.sort_by_key(|(byte_count, _)| *byte_count);
+    groups.into_iter().map(|(_, group)| group).collect()
 }
 
 /// Returns the operations that discard the old versions of `path`, also those in its removed conflict copies.

@@ -263,3 +263,23 @@ async fn collection_rewrites_all_packs_with_room_for_one() {
     let options = GarbageOptions { keep_count: Some(0), ..Default::default() };
     assert!(!device.vault.collect_garbage(&options).await.unwrap().lacks_quota);
 }
+
+#[tokio::test]
+async fn collection_needs_room_for_the_rest_of_only_one_pack() {
+    // A pack holds 20 of the files.
+    for (removed_count, free_bytes) in [(2, 1_000_000), (14, 400_000)] {
+        let bucket = TestBucket::new();
+        let device = bucket.open_device().await;
+        (0..100).for_each(|index| device.write_local(&format!("tree/{index:02}"), generate_bytes(50_000)));
+        device.put_path("tree").await;
+        for index in (0..100).filter(|index| index % 20 < removed_count) {
+            std::fs::remove_file(device.get_path(&format!("tree/{index:02}"))).unwrap();
+        }
+        device.put_path("tree").await;
+        let quota_bytes = Some(bucket.count_stored_bytes() + free_bytes);
+        device.log.control.send_modify(|control| (control.quota_bytes, control.reports_quota) = (quota_bytes, true));
+        let options = GarbageOptions { keep_count: Some(0), ..Default::default() };
+        assert!(!device.vault.collect_garbage(&options).await.unwrap().lacks_quota, "{removed_count}");
+        assert_eq!(describe_tree(&device.get_path_as("tree", "copy").await), describe_tree(&device.get_path("tree")));
+    }
+}
