@@ -15,4 +15,5 @@ false`.
 
 **Cost.** Such a verdict comes 10 s later, and has up to three more records. It is postponed in this way only once, so migrations cannot prevent it.
 
-**Test.** `primaries_that_join_during_a_dispute_get_it_once_and_can_answer`.
+**Test.** `primaries_that_join_during_a_dispute_get_it_once_and_can_answer`, on the state machine. The bug's script passed on real processes after
+the fix. It is not kept as a test, because its migration and save must fall within the dispute's deadline.

@@ -92,3 +92,25 @@ fn only_one_failed_request_takes_precedence_over_a_possible_repair() {
         }
     }
 }
+
+#[test]
+fn full_replacement_blocks_neither_a_more_expensive_one_nor_the_owner() {
+    for is_requested in [true, false] {
+        let mut harness = Harness::with_bucket();
+        (4..PROVIDER_COUNT).for_each(|index| harness.publish_offer(index, create_offer(5, 10)).unwrap());
+        harness.request_migration(1, Some([4, 1, 2])).unwrap();
+        harness.execute_action(get_operator(0), MarketAction::Exit { provider: get_provider(0) }).unwrap();
+        harness.request_migration(1, None).unwrap();
+        harness.request_migration(2, Some([4, 1, 2])).unwrap_err();
+        let target = harness.get_entry(0).migration.target.unwrap();
+        assert_eq!(target.primaries, get_primaries([3, 1, 2]));
+        let step = bucketlog_proof::MigrationStep::Decline { bucket: target.bucket, epoch: target.epoch };
+        harness.report_step(get_provider(3), step);
+        harness.run_heartbeats(15_000, &[]);
+        if is_requested {
+            harness.request_migration(harness.get_entry(0).migration.latest_epoch + 1, Some([4, 1, 2])).unwrap();
+        }
+        let expected = get_primaries([if is_requested { 4 } else { 5 }, 1, 2]);
+        assert_eq!(harness.get_entry(0).migration.target.unwrap().primaries, expected);
+    }
+}

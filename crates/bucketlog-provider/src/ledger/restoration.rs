@@ -87,14 +87,21 @@ async fn restore_closure(session: &Arc<Session>, bucket: BucketId) -> io::Result
         task_session.store.get_checkpoint(&bucket).ok()?.is_none().then(|| decode::<Vec<RecordProof>>(&bytes).ok())?
     };
     let Some(proofs) = run_blocking(load_proofs).await else { return Ok(()) };
-    let answer = session.node.ledger.query_market(&MarketQuery::Agreement(bucket)).await.map_err(io::Error::other)?;
-    if matches!(answer, MarketAnswer::Agreement(Some(agreement)) if !agreement.is_closed) {
+    if is_bucket_open(session, bucket).await? {
         tracing::warn!(%bucket, "restoring a deletion that the ledger has lost");
         for proof in proofs {
             submit_proof(session, proof).await?;
         }
+        if is_bucket_open(session, bucket).await? {
+            return Err(io::Error::other(format!("the ledger does not accept the closure of bucket {bucket}")));
+        }
     }
     Ok(())
+}
+
+async fn is_bucket_open(session: &Session, bucket: BucketId) -> io::Result<bool> {
+    let answer = session.node.ledger.query_market(&MarketQuery::Agreement(bucket)).await.map_err(io::Error::other)?;
+    Ok(matches!(answer, MarketAnswer::Agreement(Some(agreement)) if !agreement.is_closed))
 }
 
 async fn submit_proof(session: &Session, proof: RecordProof) -> io::Result<()> {

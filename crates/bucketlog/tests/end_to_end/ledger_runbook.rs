@@ -223,6 +223,16 @@ fn providers_use_a_peer_if_their_only_ledger_node_cannot_connect_to_the_leader()
 
 #[test]
 fn providers_restore_a_deletion_that_an_accepted_loss_gave_up() {
+    check_restored_deletion(false);
+}
+
+#[test]
+fn provider_repeats_a_lost_deletion_that_the_ledger_has_ignored() {
+    check_restored_deletion(true);
+}
+
+/// With `is_ignored_at_first`, the first submissions lack the activation that makes their senders primaries.
+fn check_restored_deletion(is_ignored_at_first: bool) {
     let cluster = TestCluster::start();
     let Owner { user, primaries, .. } = cluster.create_owner();
     user.append_blob(b"before");
@@ -232,10 +242,29 @@ fn providers_restore_a_deletion_that_an_accepted_loss_gave_up() {
     cluster.kill_node("ledger-4");
     user.get_json(&["migrate", "--to", &others.join(",")]);
     user.get_json(&["delete-bucket", bucket]);
-    let path = cluster.cluster.get_node(&others[0]).unwrap().data_directory().join("lookups/closed").join(bucket);
-    wait_until("a provider has stored the proof", || path.exists().then_some(()));
+    let get_directory = |name: &String| cluster.cluster.get_node(name).unwrap().data_directory();
+    let mut files = Vec::new();
+    for path in others.iter().map(|name| get_directory(name).join("lookups/closed").join(bucket)) {
+        let bytes = wait_until("the provider has stored the proofs", || std::fs::read(&path).ok());
+        if is_ignored_at_first {
+            let proofs: Vec<bucketlog_proof::RecordProof> = bucketlog_proof::decode(&bytes).unwrap();
+            std::fs::write(&path, bucketlog_proof::encode(&proofs[1..].to_vec())).unwrap();
+            files.push((path, bytes));
+        }
+    }
+    // The former primaries could also restore the activation.
+    for name in primaries.iter().filter(|_| is_ignored_at_first) {
+        cluster.kill_node(name);
+        std::fs::remove_dir_all(get_directory(name)).unwrap();
+    }
     restart_nodes(&cluster, &["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"], 3);
     user.get_stdout(&["ledger", "resume", "--config", &get_config_file(&cluster), "--accept-data-loss"], b"");
+    if let Some((path, bytes)) = files.first() {
+        let read_log = || std::fs::read_to_string(get_directory(&others[0]).with_file_name("node.log")).unwrap();
+        wait_until("the provider has submitted", || read_log().contains("restoring a deletion").then_some(()));
+        std::fs::write(path.with_extension("new"), bytes).unwrap();
+        std::fs::rename(path.with_extension("new"), path).unwrap();
+    }
     let get_agreement = async || crate::audits::create_client(&cluster).get_agreement(bucket.parse().unwrap()).await;
     wait_until("the bucket is closed", || crate::harness::block_on(get_agreement()).ok()?.is_closed.then_some(()));
 }

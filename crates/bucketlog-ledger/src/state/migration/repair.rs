@@ -5,6 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::market::Delegation;
+use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{Primaries, ProviderId, ProviderStatus, PublicKey, Record};
 
 use super::{Cause, Migration};
@@ -96,8 +97,16 @@ impl<S: Store> Ledger<S> {
     pub(super) fn open_repair(&mut self, migration: &mut Migration, provider: ProviderId) -> Result<(), StoreError> {
         let avoided: Vec<ProviderId> = self.view().list_avoided_providers()?.into_keys().collect();
         let attempt_count = if avoided.is_empty() { 2 } else { 3 };
+        let mut first_excluded = avoided.clone();
+        // A cheap provider that cannot copy the bucket would otherwise be chosen in every attempt.
+        if self.summary.rules >= RulesVersion::V3
+            && matches!(migration.row.last_abort, Some((_, AbortReason::DestinationFull(_) | AbortReason::CopyTimeout)))
+        {
+            first_excluded.extend(&migration.row.suspects);
+            first_excluded.sort_unstable();
+        }
         for (excluded, price_limit) in
-            [(&avoided[..], PriceLimit::Repair), (&avoided, PriceLimit::None), (&[], PriceLimit::None)]
+            [(&first_excluded[..], PriceLimit::Repair), (&avoided, PriceLimit::None), (&[], PriceLimit::None)]
                 .into_iter()
                 .take(attempt_count)
         {

@@ -104,10 +104,12 @@ impl<S: Store> Ledger<S> {
 
     /// Notes whether the open migration, which the caller is about to abort, was requested and has delayed a repair.
     pub(super) fn record_delayed_repair(&mut self, migration: &Migration) {
-        let is_requested =
-            migration.row.open.is_some_and(|open| matches!(open.cause, Cause::Owner | Cause::Manager(_)));
-        if is_requested && self.is_repair_due(migration) {
-            DELAYED_REPAIRS.put(&mut self.store, &migration.active.bucket, &migration.active.epoch);
+        let BucketRecord { bucket, epoch, .. } = &migration.active;
+        match migration.row.open.map(|open| open.cause).filter(|_| self.is_repair_due(migration)) {
+            Some(Cause::Owner | Cause::Manager(_)) => _ = DELAYED_REPAIRS.put(&mut self.store, bucket, epoch),
+            // A repair that fails must not block every request.
+            Some(Cause::Repair(_)) => DELAYED_REPAIRS.delete(&mut self.store, bucket),
+            _ => {}
         }
     }
 
