@@ -34,8 +34,8 @@ pub struct UnconfirmedWrite {
     pub blob: Vec<u8>,
     /// The bucket in which `write_id` identifies it, and a log size that preceded it. Earlier releases stored none.
     pub origin: Option<(BucketId, u64)>,
-    /// The granted keys that can decrypt `blob`, if its first submission was refused, and otherwise none.
-    pub members_at_refusal: Vec<PublicKey>,
+    /// The granted keys that can decrypt `blob`, as of the refusal of its first submission, if that was refused.
+    pub members_at_refusal: Option<Vec<PublicKey>>,
 }
 
 /// An [`UnconfirmedWrite`] that is durable in the profile. No other process uses it while this value exists.
@@ -252,7 +252,7 @@ fn decode_write(bytes: &[u8]) -> Option<UnconfirmedWrite> {
         write_id,
         blob,
         origin: None,
-        members_at_refusal: Vec::new(),
+        members_at_refusal: None,
     })
 }
 
@@ -340,7 +340,7 @@ mod tests {
                 write_id: WriteId([4; 16]),
                 blob: vec![5; 9],
                 origin: Some((BucketId([6; 32]), 7)),
-                members_at_refusal: vec![PublicKey([8; 32])],
+                members_at_refusal: Some(vec![PublicKey([8; 32])]),
             },
         );
         let store_write = || profile.store_unconfirmed_write(&NETWORK, &fingerprint, write.clone()).unwrap();
@@ -369,7 +369,7 @@ mod tests {
             write_id: WriteId([4; 16]),
             blob: b"blob".into(),
             origin: None,
-            members_at_refusal: Vec::new(),
+            members_at_refusal: None,
         };
         assert_eq!(decode_write(&bytes), Some(expected));
     }

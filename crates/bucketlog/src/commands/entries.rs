@@ -1,15 +1,16 @@
 //! `append`, `read` and `head`.
 
+use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
-use bucketlog_client::{Error, KeptReceipt, Refusal, generate_write_id};
+use bucketlog_client::{Bucket, Error, KeptReceipt, Refusal, generate_write_id};
 use bucketlog_proof::fresh::hash_policy;
-use bucketlog_proof::{Checkpoint, Deletion, EntryKind, Policy, ProviderId};
+use bucketlog_proof::{Checkpoint, Deletion, EntryHeader, EntryKind, Policy, ProviderId, PublicKey};
 use bucketlog_vault::files::{EncryptedBlob, FileError, is_file_entry};
 use bucketlog_vault::{BlobCipher, CipherError, LockedWrite, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
-use futures::stream::{self, StreamExt};
+use futures::stream::{self, Stream, StreamExt};
 use serde_json::json;
 
 use super::archive::open_archive;
@@ -77,12 +78,8 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
             let EncryptedBlob { blob, is_private } =
                 signals.run_until_signal(encrypt).await.context("the write is not confirmed")?;
             let origin = Some((session.bucket.id(), session.bucket.get_known_checkpoint().size));
-            let write = UnconfirmedWrite {
-                write_id: generate_write_id(),
-                blob: blob.into(),
-                origin,
-                members_at_refusal: Vec::new(),
-            };
+            let write =
+                UnconfirmedWrite { write_id: generate_write_id(), blob: blob.into(), origin, members_at_refusal: None };
             (session.profile.store_unconfirmed_write(&session.network, &fingerprint, write)?, false, is_private)
         }
     };
@@ -114,10 +111,8 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
     if !is_retry && result.as_ref().is_err_and(is_expired) {
         locked.remove_file()?;
     } else if !is_retry && !is_private && result.as_ref().is_err_and(is_refused) {
-        let policy = vault.get_known_policy();
-        let mut members_at_refusal = [&policy.writers[..], &policy.readers].concat();
-        members_at_refusal.retain(|key| policy.may_decrypt(&session.access.owner, key));
-        let write = UnconfirmedWrite { members_at_refusal, ..locked.write.clone() };
+        let members_at_refusal = list_members(&vault.get_known_policy(), &session.access.owner);
+        let write = UnconfirmedWrite { members_at_refusal: Some(members_at_refusal), ..locked.write.clone() };
         locked = session.profile.store_unconfirmed_write(&session.network, &fingerprint, write)?;
     }
     // No primary saves the write ID any more, so the bytes need a new one unless the log has them.
@@ -154,11 +149,31 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
 
 /// Returns true if a key that can decrypt the refused `write` has lost that access.
 async fn has_revoked_member(session: &Session, write: &UnconfirmedWrite) -> Result<bool> {
-    if write.members_at_refusal.is_empty() {
+    let (Some(mut members), Some((_, start))) = (write.members_at_refusal.clone(), write.origin) else {
         return Ok(false);
+    };
+    let bucket = &session.bucket;
+    let grants = bucket.get_grants().await?;
+    // A key that is granted later gets the earlier file keys too.
+    let mut headers = read_headers(bucket, start..bucket.get_known_checkpoint().size);
+    let mut policy_sequences = Vec::new();
+    while let Some((sequence, header)) = headers.next().await.transpose()? {
+        policy_sequences.extend((header.kind == EntryKind::Policy).then_some(sequence));
     }
-    let grants = session.bucket.get_grants().await?;
-    Ok(write.members_at_refusal.iter().any(|key| !grants.may_decrypt(&session.access.owner, key)))
+    for sequence in policy_sequences {
+        members.extend(list_members(&Policy::from_blob(&bucket.read(sequence).await?.blob)?, &session.access.owner));
+    }
+    Ok(members.iter().any(|key| !grants.may_decrypt(&session.access.owner, key)))
+}
+
+/// Lists the granted keys that may decrypt. A fence has none.
+fn list_members(policy: &Policy, owner: &PublicKey) -> Vec<PublicKey> {
+    policy.writers.iter().chain(&policy.readers).copied().filter(|key| policy.may_decrypt(owner, key)).collect()
+}
+
+fn read_headers(bucket: &Bucket, sequences: Range<u64>) -> impl Stream<Item = Result<(u64, EntryHeader), Error>> {
+    let read_header = move |sequence| async move { Ok((sequence, bucket.read_header_or_zeros(sequence).await?)) };
+    stream::iter(sequences).map(read_header).buffered(HEADER_READ_CONCURRENCY)
 }
 
 /// Returns the sequence number of the entry with the blob of `locked`, and a checkpoint that includes it.
@@ -171,9 +186,7 @@ async fn find_write(session: &Session, locked: &LockedWrite) -> Result<Option<(u
     let hash_blob = |blob| bucket.sign_blob(write.write_id, blob).map(|signed| signed.entry.header.blob_hash);
     let (blob_hash, placeholder_hash) =
         (hash_blob(write.blob.clone().into())?, hash_blob(Deletion::default().to_blob())?);
-    let read_header = async |sequence| bucket.read_header_or_zeros(sequence).await.map(|header| (sequence, header));
-    let sequences = write.origin.map_or(0, |(_, size)| size)..checkpoint.size;
-    let mut headers = stream::iter(sequences).map(read_header).buffered(HEADER_READ_CONCURRENCY);
+    let mut headers = read_headers(bucket, write.origin.map_or(0, |(_, size)| size)..checkpoint.size);
     let mut may_be_deleted = false;
     while let Some((sequence, header)) = headers.next().await.transpose()? {
         if header.blob_hash == blob_hash {

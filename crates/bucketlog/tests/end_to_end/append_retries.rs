@@ -15,12 +15,8 @@ fn store_unconfirmed_write(cluster: &TestCluster, owner: &Owner, plaintext: &[u8
     let (access, network) = (keys.derive_owner_access(), cluster.cluster.genesis().network_id());
     let cipher = BlobCipher::new(&access);
     let blob = cipher.encrypt_blob(plaintext).unwrap();
-    let write = UnconfirmedWrite {
-        write_id,
-        blob: blob.clone(),
-        origin: Some((access.bucket(), 0)),
-        members_at_refusal: Vec::new(),
-    };
+    let write =
+        UnconfirmedWrite { write_id, blob: blob.clone(), origin: Some((access.bucket(), 0)), members_at_refusal: None };
     let profile = Profile::new(owner.user.get_path(".local/share/bucketlog/profile"));
     profile.store_unconfirmed_write(&network, &cipher.compute_fingerprint(plaintext), write).unwrap();
     if is_saved {
@@ -108,14 +104,23 @@ fn append_after_a_refusal_submits_the_same_entry() {
 
 #[test]
 fn refused_write_is_not_submitted_again_after_a_revocation() {
+    check_revocation_after_refusal(true);
+}
+
+#[test]
+fn refused_write_is_not_submitted_again_after_a_later_grant_is_revoked() {
+    check_revocation_after_refusal(false);
+}
+
+fn check_revocation_after_refusal(is_granted_first: bool) {
     let mut options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ..Default::default() };
     options.market.initial_plan.quota_bytes = 1 << 20;
     let cluster = TestCluster::start_with(options);
     let (user, guest, plaintext) = (cluster.create_owner().user, cluster.create_user(), generate_bytes(700_000));
-    let key = guest.join_bucket(&user, &[]);
+    let key = is_granted_first.then(|| guest.join_bucket(&user, &[]));
     user.append_blob(&generate_bytes(700_000));
     (0..2).for_each(|_| user.assert_failure(&["append", "-"], &plaintext, 1, "quota"));
-    user.get_json(&["revoke", &key]);
+    user.get_json(&["revoke", &key.unwrap_or_else(|| guest.join_bucket(&user, &[]))]);
     user.get_json(&["fund", "--quota", "10MiB"]);
     user.assert_failure(&["append", "-"], &plaintext, 1, "revoked since");
     let sequence = user.append_blob(&plaintext).to_string();
