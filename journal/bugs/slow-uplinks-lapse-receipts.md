@@ -12,6 +12,7 @@ and some a `withheld_entry` verdict.
 **Fix.** None. A full one needs links on which votes overtake a blob in transit. That is a new framing, which released peers do not read.
 
 **Failed attempts.** Issuing no receipt while a further blob would take over 5 s on each link gave 1 and 0 lapses, against 7 and 5. In 16 simulated runs, only receipts
-of the first 1.5 s still lapsed, before any link was measured. But `sudden_loss_of_bandwidth_lapses_no_receipt` then failed with a repeated proposal.
+of the first 1.5 s still lapsed, before any link was measured. But `sudden_loss_of_bandwidth_lapses_no_receipt` then failed with a repeated proposal,
+also with a threshold of 10 s. Not repeating a decided proposal fixed that, and stalled `follower_that_lost_power_pairs_with_a_lagging_primary_without_a_fork`.
 
 **Test.** [An expected failure](../../tests/known-bugs/3-protocol/slow-uplinks-lapse-receipts.py).

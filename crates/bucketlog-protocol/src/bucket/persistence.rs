@@ -72,7 +72,7 @@ impl Bucket {
 
             ballot_sequence: 0,
             queue: Default::default(),
-            lost_proposal: None,
+            lost_proposals: Vec::new(),
             has_deferred_entries: false,
             leadership: Default::default(),
 
@@ -82,7 +82,7 @@ impl Bucket {
             handover: None,
             transfer: None,
         };
-        if let Some(staged) = pending.staged.get(pending.candidates.len()) {
+        for staged in pending.staged.iter().skip(pending.candidates.len()) {
             bucket.restore_lost_proposal(context, *staged)?;
         }
         if pending.ballot != Ballot::Open || !pending.candidates.is_empty() {
@@ -219,8 +219,8 @@ impl Bucket {
                 });
             }
         }
-        // It follows the candidates' entries, and has no candidate of its own.
-        pending.staged.extend(self.lost_proposal);
+        // They follow the candidates' entries, and have no candidates of their own.
+        pending.staged.extend(&self.lost_proposals);
         (pending != Pending::default()).then_some(pending)
     }
 }

@@ -169,6 +169,38 @@ fn primary_whose_feed_is_behind_keeps_the_entries_of_its_lost_proposal() {
     assert!(script.find_candidate(&candidate).is_some());
 }
 
+#[test]
+fn deferred_entry_outlasts_a_lost_seal() {
+    let mut script = Script::start_for_migration();
+    script.run_for(2 * SECOND_US);
+    script.drop_packets(requests::is_dropped_for_lost_seals);
+    let (bucket, candidate) = (script.bucket, script.propose_at(A));
+    script.set_feed_state(&[A], OUTDATED_LIMITS, true);
+    script.start_migration([A, B, C]);
+    (0..4).for_each(|_| script.save_entry_at(B));
+    assert!(script.env.transcript.get_traffic(&bucket).candidates.iter().any(|other| other.proposal.is_seal()));
+    assert_eq!(script.find_candidate(&candidate), None);
+    script.set_feed_state(&[A], UNLIMITED, false);
+    script.check_final_state();
+}
+
+#[test]
+fn deferred_entry_outlasts_a_second_lost_proposal() {
+    let mut script = Script::start_for_migration();
+    script.run_for(2 * SECOND_US);
+    script.drop_packets(is_peer_packet_of_a);
+    let bucket = script.bucket;
+    script.propose_at(A);
+    script.set_feed_state(&[A], OUTDATED_LIMITS, true);
+    script.save_entry_at(B);
+    let entry = script.create_delete_entry(bucket, 0..1);
+    script.start_write(entry, WriteOptions { first_provider: Some(A), is_receipt_final: true, ..Default::default() });
+    script.run_for(SECOND_US);
+    script.save_entry_at(B);
+    script.set_feed_state(&[A], UNLIMITED, false);
+    script.check_final_state();
+}
+
 impl Script {
     fn set_feed_state(&mut self, providers: &[usize], limits: Limits, is_behind: bool) {
         let bucket = self.bucket;

@@ -181,17 +181,19 @@ fn retired_primary_keeps_no_entry_after_a_restart() {
     }
 }
 
+/// Nobody hears `A`, and only `A` hears that a peer is ready, so it alone proposes seals.
+pub(super) fn is_dropped_for_lost_seals(envelope: &Envelope) -> bool {
+    let is_ready = matches!(envelope.packet, Packet::Peer(Message::Ready { .. }));
+    let is_peer_ready = is_ready && envelope.sender < Node::Provider(C) && envelope.recipient != Node::Provider(A);
+    is_peer_ready
+        || (envelope.sender == Node::Provider(A) && matches!(envelope.packet, Packet::Peer(_) | Packet::Submit(_)))
+}
+
 #[test]
 fn receipt_survives_a_restart_after_its_signer_has_also_lost_a_seal_round() {
     let mut script = Script::start_for_migration();
     script.run_for(2 * SECOND_US);
-    // Nobody hears `A`, and only `A` hears that a peer is ready, so it alone proposes seals.
-    script.drop_packets(|envelope| {
-        let is_ready = matches!(envelope.packet, Packet::Peer(Message::Ready { .. }));
-        let is_peer_ready = is_ready && envelope.sender < Node::Provider(C) && envelope.recipient != Node::Provider(A);
-        is_peer_ready
-            || (envelope.sender == Node::Provider(A) && matches!(envelope.packet, Packet::Peer(_) | Packet::Submit(_)))
-    });
+    script.drop_packets(is_dropped_for_lost_seals);
     let (bucket, candidate) = (script.bucket, script.propose_at(A));
     script.start_migration([A, B, C]);
     (0..4).for_each(|_| script.save_entry_at(B));
