@@ -91,3 +91,9 @@ That abstention cannot be removed. H proposed V and lost its disk; P reports a v
 none. If Q lies, it and H co-signed V, and a client saw it saved. H could trust Q, since H is itself the bucket's one fault, but
 the design also requires safety with a cheat *during* a recovery, and waiting costs only time. Likewise an abstaining primary
 may lack entries that were saved, so three such primaries are three disk losses at once, not one after another.
+
+## All mutations at `ab564df2`
+
+Of 118, 115 were caught. `timeouts_ignore_the_load` did not compile. `read_uses_an_outdated_run` survived, because its seed no longer reached the rule.
+`lost_seal_replaces_lost_proposal` survived behind a later check, and the test for it found [a bug](bugs/deferred-entry-is-dropped.md). Each of the three was
+repaired, applied by hand and caught. The full run was not repeated.

@@ -309,3 +309,6 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | `ledger_without_the_query_for_posted_checkpoints_permits_a_salvage` | Its proxy is now shared with other tests. The rejected requests and the assertion are the same. | Not yet |
 | `import_whose_last_entry_is_displaced_*` | A policy displaces the entry, and the retries use the default options. The case with a write and rollbacks is a second test. | Not yet |
 | Script `old-device-selects-uncommitted-import` | Restored in `fixed/`. The old device may be refused during the fence; its write must then succeed after the repeated import. | Not yet |
+| The simulator's `--slow-links`, again | Fails if the queued messages take longer than 16 MiB at 125,000 B/s. The longest wait in 8,000 seeds was 65 s. | Not yet |
+| The mutations `lost_seal_replaces_lost_proposal`, `lost_proposal_is_not_stored` and `release_discards_receipts` | They follow [the list of lost proposals](bugs/deferred-entry-is-dropped.md). The first had survived, and now makes a lost seal clear that list. | Not yet |
+| `collapse_seeds_that_once_failed_pass`; `receipt_survives_a_restart_after_its_signer_*` | Three more seeds; the same packet filter, as a shared function. | Not yet |

@@ -9,13 +9,14 @@ An independent model-run test examined these suspicions from reviews of `d96856e
 | Rounds and reads 6: a lost proposal is replaced by a shorter one | Fixed with [shortened-proposal-drops-receipts](../bugs/shortened-proposal-drops-receipts.md). |
 | Rounds and reads 7: a known lag does not block a revoked reader | Reproduced and [fixed](../bugs/lagging-primary-serves-revoked-reader.md). |
 | Rounds and reads 8: an audit during a migration | Reproduced in 4 of 4 overlapping audits: each exits 4 with "3 of 3 primaries could not be audited". Not filed, because E17 allows an inconclusive result. |
-| Rounds and reads 9: a timely save marked `is_saved_late` | Not run. It was seen only with a `dispute_retention` of 3 s, which must exceed 24 hours. By reading, a timely anchor dismisses the dispute even after the flag is set, and such a verdict always has an exemption. |
+| Rounds and reads 9: a timely save marked `is_saved_late` | Reproduced for 3 of 3 receipts after a migration, with a `dispute_retention` of 2 s, which must exceed 24 hours. Each verdict had `lost_proof`, and `verify` called the outcome unknown. With the default, the same run left no receipt to dispute. Not filed. |
 | Migration 1: confirmation from an unclaimed empty disk | [Fixed](../bugs/unclaimed-disk-confirms-copy.md) for `Confirm`. |
 | Migration 2: unprunable bucket | Reproduced and fixed: [sealed-bucket-cannot-be-pruned](../bugs/sealed-bucket-cannot-be-pruned.md). |
 | Migration 3: final refusal from outdated limits | The state that it needs is fixed with [rejoin-stale-limits](../bugs/rejoin-stale-limits.md), by reading that report. |
 | Migration 4: receipt at the end of a term | Fixed with [term-end-cancels-transferred-receipt](../bugs/term-end-cancels-transferred-receipt.md). |
-| Migration 5: `migrate` during a resumption | `check_next_epoch` still returns `AlreadyOpen` for a sealed bucket, by reading; the command was not run. |
-| Migration 6: creation retry after a move | Not reproduced: `account create-buckets` with the same request exits 0 after a `migrate`. The ledger's `create_bucket` still compares with the current primaries, and rejects the request without a charge. |
+| Migration 5: `migrate` during a resumption | Reproduced and [fixed](../bugs/migrate-fails-during-resumption.md). |
+| Migration 6: creation retry after a move | Not reproduced: `account create-buckets` with the same request exits 0 after a `migrate`. The ledger's `create_bucket` still compares with the current primaries, and rejects the request without a charge. A repeated `init` after a move stops at the existing profile. |
+| Migration: two destinations are cut off from different sources | Reproduced in `destinations_that_are_cut_off_from_different_sources_delay_no_write`. Only one source hears all destinations, so no seal starts. No write waits, and the bucket moves once either link returns. Not filed, because M8 holds. Trusting that one source would let a Byzantine one seal before a copy is complete. |
 | Export: `switch` undoes the import of an empty archive | Not reproduced: after `export` and `import` of an empty bucket, `switch` selects bucket 1. |
 | Export: one damaged journal record cuts off a salvage | Reproduced with 8 inverted bytes in the journal of a lone primary with 40 entries: in 5 of 48 trials after SIGKILL (up to 23 entries), and 1 of 23 after SIGTERM. Each such salvage counted them as missing. In the trials after SIGKILL, the start left the segment's bytes unchanged. Not filed, because X1 and X4 allow a reported gap. |
 | Export: `export` replaces a symbolic link | Not reproduced: the link stays, and its target has the new entry. |
@@ -46,3 +47,22 @@ An independent model-run test examined these suspicions from reviews of `d96856e
 | Others: a wrongly corrected entry ID | Its cause is [known-miscorrected-record-stops-provider](../bugs/known-miscorrected-record-stops-provider.md), by reading that report; not run. |
 | Others: the offline queue keeps an expired write ID | Not present, by reading: a queued edit stores no write ID, and each append generates one. |
 | Others: an `append` after `revoke` sends older ciphertext | Cause still present by reading; not run. docs/encryption.md states it. |
+| A full disk's queued blob blocks a deletion; many short reads on a slow link; a move just before a ledger outage | Not run. [known-full-disks-refuse-delete](../bugs/known-full-disks-refuse-delete.md), [slow-link-batch-timeout](../bugs/slow-link-batch-timeout.md) and [stale-device-ledger-outage](../bugs/stale-device-ledger-outage.md) list them. |
+
+## Suspected losses, wrong answers and stalls of earlier runs
+
+These attempts used debug builds on one machine of 32 cores, whose load average was 50 to 135. None has the size of the original run.
+
+| Suspicion | Attempt | Result |
+|---|---|---|
+| Two processes of one profile saved 15 queued edits twice | Two such processes and a second device edited three notes, with 476 kills and 30 pauses of providers. Two of four runs had a concurrent `gc`. | No duplicate among 4,668 saved edits, and no loss in the runs without `gc`, the only ones that can show it. The same load gave no duplicate on d96856e either, so **the cause of the 15 is still unknown**. [queue-late-attempt](../bugs/queue-late-attempt.md) and [superseded-edit-rewritten](../bugs/superseded-edit-rewritten.md) are fixed candidates. |
+| `sync` of copied directories loses edits in other seeds | 2,000 seeds of the file simulation, from 300,000 | None failed. |
+| A saved write ends as `Expired` | A retry after a collapse | Reproduced: [collapsed-retry-has-no-position](../bugs/collapsed-retry-has-no-position.md) and [retry-restores-deleted-entry](../bugs/retry-restores-deleted-entry.md). |
+| A paused peer and a silent feed stall a bucket | Ten appends, each with one provider and one of five ledger nodes paused | Each was saved within 1.4 s. In the simulator, the stall lasts while the feed is late and the paused peer's link stays open. |
+| Lapses with a quorum, unfinished migrations and slow writes under faults | `--random-faults` with seeds 303 and 304: 7 providers, 300 migrations and 60 s each | No lapse, violation or unfinished migration. The slowest of 32,303 writes took 3.8 s. |
+| Repair collapses without CPU | `scenario repair --scale 0.05` | It passed. The slowest write took 2.6 s. |
+| A huge client backlog saves nothing | 30,000 writes/s for 20 s, with all nodes on two cores | 180,691 were saved and 419,726 were not. No receipt lapsed. |
+| Overload by devices gives a late save without a verdict | 300 sessions/s for 20 s, with all nodes on two cores | **Reproduced**: 3 of 36,588 writes were seen saved 30 to 31 s after their receipts, which the checker reports as `lapsed_receipt`. It found no `missing_evidence`, so they seem to have been anchored in time. By reading, a client replaces an acknowledged request after 4 s, and an overloaded primary refuses the repetition. That is not confirmed. |
+| Stalls of 1 s under uniform load | 2,000 writes/s for 40 s | The slowest write took 2.1 s. Not traced, since the machine's load can explain it. |
+| A diverged ledger node answers wrongly for 500 ms; two colluders hide a fork from a version 1 checkpoint | Not run | Each needs a modified node. |
+| Ledger overload by reads or by a bulk renewal | Not run | They were seen with 3 million buckets. |

@@ -69,10 +69,11 @@ fn slow_link_seeds_that_once_failed_pass() {
     }
 }
 
-/// Seed 65 has two versions of one run in a read, and the others a wrong clock at a collapse, or a lagging primary.
+/// Seed 65 had two versions of one run in a read, as 2724, 3440 and 4171 now do. The others have a wrong clock at a
+/// collapse, or a lagging primary.
 #[test]
 fn collapse_seeds_that_once_failed_pass() {
-    for seed in [65, 153, 2118, 4540, 6102, 6993] {
+    for seed in [65, 153, 2118, 2724, 3440, 4171, 4540, 6102, 6993] {
         run_collapse_seed(seed, false, false);
     }
 }
