@@ -21,8 +21,11 @@ async fn main() -> Result<()> {
     }
     if arguments[2] == "delete" {
         bucket.delete([0..100]).await?;
-        while bucket.read(0).await?.collapsed_run.is_none() {
-            tokio::time::sleep(Duration::from_millis(100)).await;
+        // A primary that has not applied the collapse yet would still return the position.
+        for primary in bucket.record().primaries.0 {
+            while bucket.pin_provider(primary)?.read(0).await?.collapsed_run.is_none() {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
         }
     }
     println!("{:?}", bucket.submit(sign_blob(0)?).await?.await.map(|saved| saved.sequence));
