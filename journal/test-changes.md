@@ -312,3 +312,5 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | The simulator's `--slow-links`, again | Fails if the queued messages take longer than 16 MiB at 125,000 B/s. The longest wait in 8,000 seeds was 65 s. | Not yet |
 | The mutations `lost_seal_replaces_lost_proposal`, `lost_proposal_is_not_stored` and `release_discards_receipts` | They follow [the list of lost proposals](bugs/deferred-entry-is-dropped.md). The first had survived, and now makes a lost seal clear that list. | Not yet |
 | `collapse_seeds_that_once_failed_pass`; `receipt_survives_a_restart_after_its_signer_*` | Three more seeds; the same packet filter, as a shared function. | Not yet |
+| `lapse_counts_against_nobody_if_a_migration_*` | The case with two continuing primaries asserted a bug, and now expects `lost_proof`. | Not yet |
+| `peer_audit_finds_a_loss_*`, `providers_restore_a_deletion_*` | The first adds a live blob after the deleted ones. The second waits for the proofs of all three primaries. | Not yet |
