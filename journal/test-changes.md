@@ -314,3 +314,5 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | `collapse_seeds_that_once_failed_pass`; `receipt_survives_a_restart_after_its_signer_*` | Three more seeds; the same packet filter, as a shared function. | Not yet |
 | `lapse_counts_against_nobody_if_a_migration_*` | The case with two continuing primaries asserted a bug, and now expects `lost_proof`. | Not yet |
 | `peer_audit_finds_a_loss_*`, `providers_restore_a_deletion_*` | The first adds a live blob after the deleted ones. The second waits for the proofs of all three primaries. | Not yet |
+| `late_record_that_has_not_expired_is_rejected` | A nearly full bucket is now padded, so the test deletes the note of the pending record instead, and asserts that the record has not expired. Its earlier steps are `late_record_has_expired_in_a_nearly_full_bucket`. | Not yet |
+| `old-device-applies-late-record.py` | Its nearly full bucket passes now. It shows the remaining case, a pack that is closed in flight. | Not yet |
