@@ -9,7 +9,7 @@ use futures::future::join_all;
 
 use super::partial::{PartialArchive, check_replaceable};
 use super::salvage::{Copies, OpenRound, Page, Tail};
-use super::{CopyProgress, run_blocking, to_file_error};
+use super::{Archive, CopyProgress, run_blocking, to_file_error};
 use crate::client::get_unix_ms;
 use crate::{Bucket, DestinationConflict, Error, InputError, UnavailableCause, VerifiedHead};
 
@@ -79,7 +79,10 @@ impl Bucket {
             Err(Error::InvalidInput(InputError::Destination {
                 path: other_path,
                 conflict: DestinationConflict::OtherBucket { bucket, network },
-            })) if network == *self.client.network_id() && Box::pin(self.has_replaced(bucket)).await == Ok(true) => {
+            })) if network == *self.client.network_id()
+                && is_incomplete_archive(&other_path).await
+                && Box::pin(self.has_replaced(bucket)).await == Ok(true) =>
+            {
                 std::fs::remove_file(&other_path).map_err(|error| to_file_error(&other_path, error))?;
                 run_blocking(open_partial).await?
             }
@@ -186,6 +189,12 @@ impl Bucket {
         self.record_checkpoint(stateless.get_checkpoint_with_peaks()).await?;
         Ok(Source { bucket: self.clone(), head, open_round, copies: None })
     }
+}
+
+/// Returns false if `path` is a complete archive, or cannot be read.
+async fn is_incomplete_archive(path: &Path) -> bool {
+    let path = path.to_owned();
+    matches!(run_blocking(move || Archive::open(&path)).await, Err(Error::Verification(_)))
 }
 
 impl Source {

@@ -298,3 +298,14 @@ fn archive_of_a_network_with_many_allocations_is_readable() {
     assert_eq!(user.get_json(&["verify", "archive"])["size"], 1);
     assert_eq!(user.get_stdout(&["read", "0", "--archive", "archive"], b""), b"blob");
 }
+
+#[test]
+fn export_keeps_the_complete_archive_of_a_replaced_bucket_that_is_named_like_its_partial_file() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_owner().user;
+    user.append_blob(b"archived");
+    let bucket = user.get_json(&["export", "backup.partial"])["bucket"].take();
+    user.get_json(&["import", "backup.partial"]);
+    user.assert_failure(&["export", "backup"], b"", 1, "backup.partial");
+    assert_eq!(user.get_json(&["verify", "backup.partial"])["bucket"], bucket);
+}
