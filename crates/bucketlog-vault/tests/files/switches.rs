@@ -118,3 +118,36 @@ async fn file_that_the_first_pass_after_a_rollback_skips_displaces_no_edit() {
     sync_with(&import, laptop).await;
     assert_eq!(sync_with(&import, desktop).await.read_remote("notes/plan").await, b"third");
 }
+
+#[tokio::test]
+async fn upload_to_an_undone_import_displaces_no_later_edit() {
+    for (path, is_upload_repeated) in [("notes/plan", true), ("notes/plan", false), ("notes/new", false)] {
+        let bucket = TestBucket::new();
+        let (laptop, desktop) = create_devices(&bucket).await;
+        let import = bucket.copy_bucket();
+        desktop.write_at(path, "second", 2000);
+        let (desktop, mut laptop) = (sync_with(&import, desktop).await, sync_with(&import, laptop).await);
+        let mut expected = vec![format!("{path}=third")];
+        match is_upload_repeated {
+            true => laptop = sync_with(&bucket, laptop).await,
+            false => expected.push(format!("{path} (conflict local)=second")),
+        }
+        laptop.write_at(path, "third", 3000);
+        sync_with(&bucket, laptop).await;
+        let mut files = sync_with(&bucket, desktop).await.read_remote_files().await;
+        files.retain(|file| file.starts_with(path));
+        assert_eq!(files, expected);
+    }
+}
+
+#[tokio::test]
+async fn upload_to_an_undone_import_displaces_an_earlier_edit() {
+    let bucket = TestBucket::new();
+    let (laptop, desktop) = create_devices(&bucket).await;
+    let import = bucket.copy_bucket();
+    laptop.write_at("notes/plan", "second", 2000);
+    sync_with(&bucket, laptop).await;
+    desktop.write_at("notes/plan", "third", 3000);
+    let files = sync_with(&bucket, sync_with(&import, desktop).await).await.read_remote_files().await;
+    assert!(matches!(&files[..], [file, copy] if file == "notes/plan=third" && copy.ends_with("=second")), "{files:?}");
+}

@@ -5,7 +5,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use super::Command;
-use super::synced::{Base, Intent, SyncedTree, Update};
+use super::synced::{Base, Intent, OTHER_LOG_UPLOAD_VERSION, SyncedTree, Update};
 use crate::files::catalog::{Catalog, VersionSummary};
 use crate::files::commit::Change;
 use crate::files::local::{LocalItem, LocalTree, is_same_time};
@@ -114,6 +114,12 @@ pub(super) fn apply_other_log_bases(remote: &Catalog, local: &LocalTree, synced:
             continue;
         };
         if synced.get_intent(&path).is_some() || synced.get_base(&path).is_some_and(|base| has_content(item, base)) {
+            continue;
+        }
+        // An upload only decides a conflict between files. If this log has its contents, the user may have restored them.
+        let is_stored =
+            summaries.iter().filter_map(|summary| summary.node).any(|node| node.content_id == base.content_id);
+        if base.version == OTHER_LOG_UPLOAD_VERSION && (is_stored || item.node.is_directory()) {
             continue;
         }
         let is_equal = |summary: &VersionSummary| {

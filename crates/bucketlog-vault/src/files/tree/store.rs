@@ -2,7 +2,7 @@
 //!
 //! Version numbers have a meaning only in one log, so a state has one file per log. The first use with another log, as
 //! after an import, starts from a copy of the file that was used last with a bucket of the same owner. A later use
-//! takes only the downloads from that file.
+//! only notes the downloads and uploads in that file.
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
@@ -344,7 +344,7 @@ fn select_file(path: &Path, log: &LogIdentity) -> io::Result<()> {
         let old_path = path.with_extension(VERSION_2_EXTENSION);
         if last_used_path != old_path && is_state_file(&last_used_path)? {
             let (mut tree, mut last_used_tree) = (load_tree(path)?.0, load_tree(&last_used_path)?.0);
-            tree.take_downloads(&mut last_used_tree);
+            tree.take_transfers(&mut last_used_tree);
             replace_tree(path, &tree)?;
             replace_tree(&last_used_path, &last_used_tree)?;
         }

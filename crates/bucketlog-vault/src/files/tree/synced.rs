@@ -32,6 +32,9 @@ pub(super) struct Base {
     pub local_identity: Option<(u64, Timestamp)>,
 }
 
+/// The [`Base::version`] in an [`Update::OtherLogBase`] whose contents the user may have written.
+pub(super) const OTHER_LOG_UPLOAD_VERSION: u64 = u64::MAX;
+
 /// The byte of `is_inferred` also has these flags, so that a base of version 2 decodes unchanged.
 const HAS_LOCAL_IDENTITY: u8 = 2;
 const IS_DOWNLOADED: u8 = 4;
@@ -413,13 +416,17 @@ impl SyncedTree {
         other.list_other_log_bases(root).iter().for_each(|(path, base)| self.set_other_log_base(path, Some(base)));
     }
 
-    /// Notes what the directory has downloaded while `other`, the tree of another log, was in use. It clears
+    /// Notes what the directory has transferred while `other`, the tree of another log, was in use. It clears
     /// [`Base::is_downloaded`] there, because those bases become outdated from now on.
-    pub fn take_downloads(&mut self, other: &mut Self) {
+    pub fn take_transfers(&mut self, other: &mut Self) {
         for (path, state) in &mut other.paths {
-            let Some(base) = state.base.as_mut().filter(|base| base.is_downloaded) else { continue };
+            let Some(base) = state.base.as_mut() else { continue };
             if self.get_base(path).is_none_or(|own| own.content_id != base.content_id) {
-                self.set_other_log_base(path, Some(base));
+                if base.is_downloaded {
+                    self.set_other_log_base(path, Some(base));
+                } else if !self.other_log_bases.contains_key(path) {
+                    self.set_other_log_base(path, Some(&Base { version: OTHER_LOG_UPLOAD_VERSION, ..base.clone() }));
+                }
             }
             base.is_downloaded = false;
         }
