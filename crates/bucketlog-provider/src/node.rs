@@ -107,11 +107,19 @@ async fn connect_ledger_nodes(node: Arc<Node>) {
 /// Leaves the current store in `current_store`, so that the caller can close it after dropping this future.
 async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Result<Infallible, RunError> {
     let (mut restart_delay, mut backoff) = (Duration::ZERO, RESTART_BACKOFF);
+    let mut is_first_counted_run = false;
     loop {
-        let store = current_store.insert(open_store(node).await?).clone();
+        let (store, start_count) = open_store(node).await?;
+        *current_store = Some(store.clone());
+        is_first_counted_run |= start_count == 1;
         let start_time = Instant::now();
         let Err(error) = run_session(node, &store).await;
         tracing::error!(%error, "the provider stopped serving");
+        if is_first_counted_run && matches!(error, SessionError::Fatal(RunError::UnacceptedDisk { .. })) {
+            // The provider's last disk has no start count, so the counts of this refused disk would make it look old.
+            let config = node.config.clone();
+            run_blocking(move || save_start_count(&config, 0)).await;
+        }
         // Other errors may be consequences of the store's failure, which is the one that decides.
         let store_failure = store.get_failure().map(SessionError::from);
         let has_failed_store = store_failure.is_some();
@@ -137,8 +145,8 @@ async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Re
     }
 }
 
-/// Waits for as long as the disk is full.
-async fn open_store(node: &Node) -> Result<Store, RunError> {
+/// Returns the store and the start count. Waits for as long as the disk is full.
+async fn open_store(node: &Node) -> Result<(Store, u64), RunError> {
     loop {
         check_empty_directory(node).await?;
         let config = node.config.to_store_config(node.tls.network(), node.key.public_key());
@@ -147,7 +155,7 @@ async fn open_store(node: &Node) -> Result<Store, RunError> {
             let start_count = check_start_count(&provider_config)?;
             let store = Store::open(config)?;
             save_start_count(&provider_config, start_count);
-            Ok(store)
+            Ok((store, start_count))
         };
         match run_blocking(open_last_disk).await {
             Err(RunError::Open(OpenError::Storage(StorageError::Io(error)))) if is_disk_full(&error) => {

@@ -176,6 +176,31 @@ fn old_directory_is_refused_without_the_ledger_before_it_is_opened() {
 }
 
 #[test]
+fn volume_is_accepted_after_the_ledger_refuses_an_uncounted_copy() {
+    let fixture = DiskFixture::start("");
+    // A replacement disk registers the next incarnation, which supersedes the copy.
+    fixture.move_disk("data", "replaced");
+    fs::create_dir(fixture.get_path("data")).unwrap();
+    fs::write(fixture.get_path("data/accept-disk"), "").unwrap();
+    fixture.cluster.start_all();
+    fixture.cluster.kill_node("provider-0");
+    // Earlier releases wrote no start counts.
+    for name in ["data/start-count", "old/start-count", "provider.start-count"] {
+        fs::remove_file(fixture.get_path(name)).unwrap();
+    }
+    // The second refusal comes from the start count of the volume's run.
+    for forbidden_message in ["registered on the ledger", "serving"] {
+        fixture.move_disk("data", "volume");
+        fixture.move_disk("old", "data");
+        fixture.assert_refusal(forbidden_message);
+        fixture.move_disk("data", "old");
+        fixture.move_disk("volume", "data");
+        fixture.cluster.start_all();
+        fixture.cluster.kill_all();
+    }
+}
+
+#[test]
 fn provider_repairs_a_damaged_registration_without_consent() {
     let fixture = DiskFixture::start("");
     fixture.cluster.start_all();
