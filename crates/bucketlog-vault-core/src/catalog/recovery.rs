@@ -18,7 +18,7 @@ impl Catalog {
     /// A path whose current version is lost returns to its last state that is not discarded, as after a rollback. A
     /// removal instead would make `sync` delete the path's local copies.
     pub fn recover_pages(pages: &[Vec<u8>], log_size: u64) -> Self {
-        let mut catalog = Self { has_version_2_record: true, ..Self::default() };
+        let mut catalog = Self { has_version_2_record: true, recovered_size: log_size, ..Self::default() };
         catalog.edits.restart_at(log_size);
         let mut latest_versions = BTreeMap::<VaultPath, Version>::new();
         let (mut rows, mut last_numbers) = (decode_intact_rows(pages), BTreeMap::new());
@@ -81,6 +81,12 @@ impl Catalog {
         self.chunks.deleted.clone().into_iter().for_each(|range| self.chunks.mark_deleted(range));
         // The packs of the lost versions are not indexed any more.
         self.collected_size = 0;
+    }
+
+    /// Returns the current version's number if `base` is a lost version of `path` that it replaces, and otherwise `base`.
+    pub(super) fn resolve_base(&self, path: &VaultPath, base: u64) -> u64 {
+        let current = (base < self.recovered_size).then(|| self.get_current(path)).flatten();
+        current.map_or(base, |(current, _)| current.number.min(base))
     }
 
     /// Returns true if both catalogs have the same current version of every path.

@@ -89,10 +89,12 @@ impl Catalog {
                     outcome.has_superseded_edit |= is_superseded;
                     if is_applied && !is_superseded && !self.has_edit(&path, &template, includes_edit) {
                         self.remove_superseded_copies(&path, base, &template);
+                        let base = base.map(|base| self.resolve_base(&path, base));
                         self.write_path(path, base, node, &template, &mut outcome);
                     }
                 }
                 Operation::SetAttributes { path, base, mode, modified } => {
+                    let base = self.resolve_base(&path, base);
                     match self.get_current(&path).filter(|(current, _)| current.number == base) {
                         Some((current, node)) => {
                             let node = Arc::new(Node { mode, modified, content: node.content.clone() });
@@ -106,6 +108,7 @@ impl Catalog {
                     }
                 }
                 Operation::Remove { path, base } => {
+                    let base = self.resolve_base(&path, base);
                     is_applied = self.remove_path(path, |number| number == base, &template)
                 }
                 Operation::RemoveTree { path, log_size } => {

@@ -163,3 +163,24 @@ async fn sync_removes_no_file_whose_current_version_is_lost() {
         }
     }
 }
+
+#[tokio::test]
+async fn changes_of_a_lost_version_apply_to_the_version_that_replaces_it() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    for text in ["first", "second"] {
+        ["sync/edited", "sync/removed"].into_iter().for_each(|name| device.write_local(name, text));
+        device.sync_root().await;
+    }
+    let start = bucket.entries.lock().len() as u64;
+    device.vault.collect_garbage(&GarbageOptions::default()).await.unwrap();
+    let end = bucket.entries.lock().len() as u64;
+    for script in ["chmod 700 sync/removed; echo last > sync/edited", "rm sync/removed"] {
+        device.run_script(script);
+        device.sync_root().await;
+    }
+    for sequence in start..end {
+        let reader = import_without_entry(&bucket, sequence).open_device().await;
+        assert_eq!(reader.list_remote().await, ["edited"], "entry {sequence}");
+    }
+}
