@@ -221,17 +221,17 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | `last_primary_restores_*` | Exports with `--salvage`, and imports with `--roll-back` after asserting the refusal. | `--salvage`: as strict |
 | Other tests that import an outdated archive | Pass `--roll-back`. | As strict, except the last row's |
 | Exact sequence numbers after a grant, a first file or an import | Shifted by the new key and policy entries. | As strict |
-| `archive_and_phrase_restore_*` | The data key decrypts neither entry, where it decrypted the earlier one. | **Weaker**: it no longer shows that an import replaces the key. `data_key_decrypts_nothing_*` covers the data key. |
+| `archive_and_phrase_restore_*` | The data key decrypts neither entry, where it decrypted the earlier one. | **Weaker**: it no longer shows that an import replaces the key. `data_key_decrypts_nothing_*` covers the data key. Repaired below. |
 | Challenges and collusion | The same verdict at the same deadline. The slash is asserted after the period for late answers, which their genesis shortens. | Follows the new rule |
 | `only_uptime_counts_*`, `successor_takes_over_*`, `clients_of_one_profile_merge_their_checkpoints` | They asserted bugs, and now assert the fixes. | As strict. The last no longer stores a lower checkpoint after a higher one. |
 | `schedule_14_*`, `expired_bucket_releases_*` | The first expects no eviction for a declared loss. `former_primaries_of_an_unpaid_bucket_*` replaces the second. | Follows a more lenient rule |
 | `schedule_11_write_loses_the_last_of_the_quota_*` | Waits until the signer has dropped the entry, which it had assumed. | As strict |
 | Store `runs.rs` | Accepts a proof of a collapsed entry only if a deleted log held its ID. | Stricter than its first change, which also exempted later entries |
-| `read_synced_files` | Omits `.bucketlog-kept`. | **Narrower**: it cannot see stray files there |
+| `read_synced_files` | Omits `.bucketlog-kept`. | **Narrower**: it cannot see stray files there. It lists them again (below). |
 | Setups that empty a new ledger to change its genesis | Create `ledger.bootstrap`. | As strict |
 | `damage_entry` of the archive tests | Damages both copies of a blob. | As strict |
 | `create_buckets` of the tests of earlier imports | Writes an import's write ID. | As strict for real imports; that function has no assertion. Its buckets no longer cover a first entry with an ordinary write ID. |
-| Market `check_totals` | A moved bucket reserves capacity only while its escrow pays for it. | **Weaker** at first: it took the expected reservations from the code that it checks |
+| Market `check_totals` | A moved bucket reserves capacity only while its escrow pays for it. | **Weaker** at first: it took the expected reservations from the code that it checks. Repaired below. |
 | `feed_has_no_gap_or_repeat_across_nodes` | Each stream starts with the last record received. The assertions are the same. | Not found weaker |
 | The script of `replacing-two-nodes-stops-ledger` | It restarted one of three running nodes, which the runbook no longer says. `two_nodes_move_to_new_addresses_*` replaces it. | As strict for the new procedure, and it also requires both moved nodes to catch up. **Narrower** in its faults: it restarts none of the three running nodes, which still stops the ledger. |
 | `overload_lapses_no_receipt` | Passes `--overload`, because a timeout with a quorum is now a violation elsewhere. | As strict. The option disables only the check that the same commit added. |
@@ -239,24 +239,24 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | `add_collapsed_run` | Timed out once. The stored log had one collapse entry, which fits a horizon between the blobs' times that leaves fewer than the 32 entries that a collapse needs. All 100 now have one time. | The same assertions and timeout. **Narrower** workload, changed after a failure: no horizon falls inside the run, which used to happen by chance. |
 | `demo_*` | Failed once on a machine whose process IDs wrap within seconds. A node now counts as running only if its command line names the test's directory. The reuse of an ID is inferred. | As strict. A new assertion shows that the predicate recognizes a running node. |
 | `bucket_that_an_import_replaced_without_a_majority_*` | Failed once under load with a timeout instead of a refusal, which is what a primary gives that admits the append before its feed has the fence. It now waits for the feeds, and passes `--roll-back`. The simulator's `fence` tests cover that window. | **Narrower** |
-| Market `check_totals`, later changes | Open migrations reserve nothing. `check_joining_reservations` is replaced by two checks: only primaries reserve, and no activation oversells. | Exact for paid buckets, first epochs and joining providers. Still **weaker** than at `d96856e` for an unpaid bucket in a later epoch, where it accepts either answer of `list_reserving_providers`. |
+| Market `check_totals`, later changes | Open migrations reserve nothing. `check_joining_reservations` is replaced by two checks: only primaries reserve, and no activation oversells. | Exact for paid buckets, first epochs and joining providers. Still **weaker** than at `d96856e` for an unpaid bucket in a later epoch, where it accepts either answer of `list_reserving_providers`. Repaired below. |
 | `joining_provider_reserves_for_twice_*` | Expects 0 before the activation. | As exact, for the new rule. It pins one case of the gap above. |
-| `interrupted_audit_resumes_*` | Accepts an inconclusive result that names a recovery. | Samples, cost and the absence of evidence are as exact. **Weaker**: it checks no exit code, even if `inconclusive` is empty. |
+| `interrupted_audit_resumes_*` | Accepts an inconclusive result that names a recovery. | Samples, cost and the absence of evidence are as exact. **Weaker**: it checks no exit code, even if `inconclusive` is empty. Repaired below. |
 | `recovery_from_a_disk_loss_ends_*` | Its hook also drops `Forward`, so that the bucket lags even if this provider leads. | As strict. The test's body is unchanged. |
-| `audit_of_a_killed_primary_*` | The two running primaries no longer pass. | Follows the new rule, and still requires exactly one evidence file. **Weaker**: it asserts only that `passed` is false, so it accepts any `reason`, also a failed read. |
+| `audit_of_a_killed_primary_*` | The two running primaries no longer pass. | Follows the new rule, and still requires exactly one evidence file. **Weaker**: it asserts only that `passed` is false, so it accepts any `reason`, also a failed read. Repaired below. |
 | `file_that_is_linked_before_a_kill_*` | No longer an expected failure. It covers replacements and both devices. | Stricter, apart from the next row. |
 | File simulation: `wait_for_clock_tick` | The user waits 20 ms after an interrupted link. | **Narrower**: a deletion within one tick of the kernel's clock, which change times cannot show, is never tried. |
 | File simulation: power loss | Keeps hard links and change times. | As strict. The old model changed both, which a power loss does not. |
-| File simulation: `Deleted` after a rollback (seed 7817) | The user removes the local file. | **Weaker**, changed after a failure. `has_rolled_back` is never reset and covers every path, so it also excuses files that have a base again. The oracle is not told of the removal, so it still detects a lost text. |
-| File simulation: a directory with such a path (seed 16802) | `sync` returns its report in place of the error. | **Weaker**, changed after a failure. It discards any `FileError::Io` on any ancestor of that path, also without a rollback. |
-| File simulation: `record_rollback` (seed 22136) | Also covers paths that no directory has. | **Weaker**, changed after a failure. It adds a concurrent removal for every path ever changed, not only those that the archive removed, so `is_valid_merge` accepts more for a path that is created again. The check of texts is unchanged. |
+| File simulation: `Deleted` after a rollback (seed 7817) | The user removes the local file. | **Weaker**, changed after a failure. `has_rolled_back` is never reset and covers every path, so it also excuses files that have a base again. The oracle is not told of the removal, so it still detects a lost text. Repaired below. |
+| File simulation: a directory with such a path (seed 16802) | `sync` returns its report in place of the error. | **Weaker**, changed after a failure. It discards any `FileError::Io` on any ancestor of that path, also without a rollback. Partly repaired below. |
+| File simulation: `record_rollback` (seed 22136) | Also covers paths that no directory has. | **Weaker**, changed after a failure. It adds a concurrent removal for every path ever changed, not only those that the archive removed, so `is_valid_merge` accepts more for a path that is created again. The check of texts is unchanged. Partly repaired below. |
 | `known-equivocator-and-disk-loss-halt.py` | Loads through the CLI, and salvages each halted bucket. | The same faults, and a new check of saved writes. It is less sensitive (3 to 5 halted buckets in place of 8, by its author's runs), and is now marked as a race. |
 | The proxy of `slow_copies.rs` | Receive buffers of 64 KiB | As strict. No assertion or rate changed. |
 | The two scripts of missing volumes | One is renamed to `unrecorded-volumes-halt.py`, and the other deleted. | The first is unchanged. **Narrower**: an epoch that begins on unrecorded volumes still halts, and has no expected failure any more. |
 | Store `verify_ranges` | Split off `verify_entries`. | As strict. Every assertion remains. |
 | `a_provider_whose_registration_was_lost_*` | Waits until no bucket lags before it kills a peer. | Changed after a failure. As strict within the fault model, since a recovery needs both peers. The last append still needs this provider's vote. |
 | Reservations in `conservation.rs` | An open migration reserves nothing. Two checks replace `check_joining_reservations`: only primaries reserve, and no activation oversells. | As strict for the new rule: a joining provider must reserve exactly nothing. `ReservationModel` closes the gap for unpaid buckets. |
-| The simulator's `--slow-links` | Starts its progress checks once the queued messages have left. | **Weaker**: the wait has no bound, so a provider that floods a link extends its own deadline. Other scenarios queue nothing, and are unchanged. |
+| The simulator's `--slow-links` | Starts its progress checks once the queued messages have left. | **Weaker**: the wait has no bound, so a provider that floods a link extends its own deadline. Other scenarios queue nothing, and are unchanged. The wait now has a bound (below). |
 | File simulation, seeds 37700 and 69109 | At a rollback, the oracle also lists files that a killed pass has displaced. | Changed after a failure, and correct: the file is on the disk, the next pass returns it, and F10 then requires its upload. Its text also stays required. Both seeds fail without it. |
 | Market `check_totals`, with `ReservationModel` | Exact for every bucket. The test derives each reservation from the documented rule, and `list_reserving_providers` is removed. | Stricter. It implies both removed assertions, and no longer asks the ledger who reserves. It still reads the term from the agreement. |
 | `interrupted_audit_resumes_*`, again | Checks `passed` and the exit code, and accepts an inconclusive result only if the ledger lists a recovery period. | Stricter, which repairs the weakening above. It does not check that the recovery period overlaps the audit. |
@@ -264,14 +264,14 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | Market harness `advance_days`, again | Also removes its jump from the new table of long outages. | As strict. The skipped days still count as uptime, and `add_outage` keeps both rows. |
 | `archive_and_phrase_restore_*` | Also requires different key IDs before and after the import, which restores what it had lost. It failed with a key share that reuses the key. | Stricter, which repairs the weakening above. Both decryptions must still fail. |
 | `successors_that_only_logs_name_*` | Deletes with `delete_unchanged_bucket`, which records no successor, like the release that it imitates. No assertion changed. | Changed after a failure. As strict: `delete_bucket` now records the successor, which would bypass the search under test. |
-| `import_whose_last_entry_is_displaced_*` | A retry must refuse to leave the displacing write behind, and then runs as a rollback. The other assertions are unchanged. | Changed after a failure. Stricter for the displacing write. **Narrower**: it checks no smaller groups for a retry with the default options. |
+| `import_whose_last_entry_is_displaced_*` | A retry must refuse to leave the displacing write behind, and then runs as a rollback. The other assertions are unchanged. | Changed after a failure. Stricter for the displacing write. **Narrower**: it checks no smaller groups for a retry with the default options. Repaired below. |
 | Process tests that run `join` | Pass `--owner`. `grant_and_revoke_control_*` also tries a stranger's invitation. | Stricter. The grants' options are the same, and two refusals are new. |
 | `expired_write_is_searched_across_a_collapsed_run_and_appended_again` | Now `expired_write_that_may_be_collapsed_*`. It requires one [refusal](bugs/retry-restores-deleted-entry.md) before the same append. | As strict, for the new rule. The append and its read remain. |
 | The mutations `vote_despite_known_decision`, `collapse_removes_too_few_entries`, `fresh_read_ignores_pending_vote` and `timeouts_ignore_the_load` | They apply and compile again, and remove the same rules. | As strict. Each disables the same condition. CI checks that they apply, but not that they compile or are detected. |
 | File simulation, seed 7817 | The exemption is deleted; [the product](bugs/failed-upload-after-rollback-loses-base.md) is fixed. | Stricter, which repairs the weakening above. |
 | File simulation, seed 16802 | It accepts only the documented failure of a download whose name a directory with a `Deleted` file has, and only if no other path has failed. | Stricter. The remaining exemption is one error message for a directory that has such a file. |
 | File simulation, seed 22136 | It covers only a path that a user removed before the archive, and whose removal some device has not stored, so that it keeps the base. | Stricter: a subset of the paths that it exempted. It still accepts more than before that seed failed. |
-| `provider_refuses_a_missing_volume_*` | Replaced by `provider_changes_its_disk_only_with_consent`. Test clusters set `accept_any_disk`, so that their disk faults run as before. | Stricter for old and superseded disks. **Weaker**: it sets `accept_any_disk` itself, so it no longer checks the default. **Narrower**: the test clusters waive the check, so their crash tests cannot see a refusal of an intact disk. |
+| `provider_refuses_a_missing_volume_*` | Replaced by `provider_changes_its_disk_only_with_consent`. Test clusters set `accept_any_disk`, so that their disk faults run as before. | Stricter for old and superseded disks. **Weaker**: it sets `accept_any_disk` itself, so it no longer checks the default. **Narrower**: the test clusters waive the check, so their crash tests cannot see a refusal of an intact disk. The default is checked again, and some crash tests no longer waive the check (below). |
 | `read_synced_files` | Lists `.bucketlog-kept` again. The tests of `sync` assert its exact files. `devices_converge_and_lose_no_edit`, which runs `gc --keep 0` at random, accepts there only whole texts that a device wrote. A first version accepted only replaced texts, and failed on a text that was discarded while a conflict renamed it. | Stricter than omitting the directory, and exact for `sync`. The random test, changed after a failure, is still **weaker** than at `d96856e`: it accepts a kept text that no collection has discarded. Its check for lost edits is unchanged. |
 | The three users of `damage_large_blob` | Restart the provider first, because its cache of recent writes could hide the damage. No assertion changed. | Stricter: the provider must read the damaged bytes. No timeout changed. |
 | The provider's and the ledger's test clusters | Use ports below 12,000, outside the range of local clusters. | As strict. Only addresses changed. |
@@ -281,38 +281,28 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | Tests and the fuzz target of `UnconfirmedWrite` | Set `members_at_refusal`. | As strict. The round trip covers the new field. |
 | The scripts of `put-below-removed-directory-undoes-rm`, `deleted-single-file-target-returns` and `known-stranger-invitation` | Fixed. Their entries in `bugs/` name the tests that replace them, as for the next rows. | Stricter: the same triggers, with exact results. The first two use the library in place of the CLI. |
 | The script of `renamed-ignore-file-uploads-ignored-files` | `ignore_file_without_a_base_*` | As strict. It has both kinds of ignore file, and no race. |
-| The script of `long-put-restores-deleted-file` | `long_put_does_not_restore_*` | **Narrower**: only `rm` stores the deletion, not a second `put` of a subdirectory. |
-| The scripts of `unrecorded-volumes-halt` and `bind-mount-hides-missing-volume` | `provider_changes_its_disk_only_with_consent` | As strict for the first, whose first step is now refused. **Weaker** for the second: it requires no refusal of a data directory that exists and is empty. |
-| The scripts of `old-device-selects-uncommitted-import`, `device-stranded-by-earlier-import` and `sdk-import-is-forgotten` | Tests in `replacement/` | More cases, and no race. **Narrower**: they imitate the earlier releases, whose programs the scripts ran. |
+| The script of `long-put-restores-deleted-file` | `long_put_does_not_restore_*` | **Narrower**: only `rm` stores the deletion, not a second `put` of a subdirectory. Repaired below. |
+| The scripts of `unrecorded-volumes-halt` and `bind-mount-hides-missing-volume` | `provider_changes_its_disk_only_with_consent` | As strict for the first, whose first step is now refused. **Weaker** for the second: it requires no refusal of a data directory that exists and is empty. Repaired below. |
+| The scripts of `old-device-selects-uncommitted-import`, `device-stranded-by-earlier-import` and `sdk-import-is-forgotten` | Tests in `replacement/` | More cases, and no race. **Narrower**: they imitate the earlier releases, whose programs the scripts ran. Repaired: CI runs all three scripts again, from `fixed/`. |
 | The script of `late-save-in-new-epoch-is-unmarked` | `primaries_that_join_during_a_dispute_*` | **Narrower**: it injects the answer into the ledger, so it does not show that a joining provider sends one. |
 | `ledger_without_the_query_for_posted_checkpoints_permits_a_salvage` | Its proxy is now shared with other tests. The rejected requests and the assertion are the same. | As strict |
 | `long_put_does_not_restore_*` | Adds the second `put`. | Stricter, which repairs the narrowing above. |
 | `devices_converge_and_lose_no_edit` | Adds four seeds without `gc`, which accept no kept file. | Stricter. The first 12 seeds and their exemption are unchanged. |
 | `peer_audit_finds_a_loss_*` | Adds 3,999 deleted entries and a live one. | Stricter: the same loss must be found among more entries, within the same timeout. |
 | `interrupted_rewrite_has_deleted_*` | Shares its setup. | As strict |
-| `provider_changes_its_disk_only_with_consent`, `run_load_with_faults`, `saved_writes_survive_sigkill_*` | After a review found them weaker: the first uses the default setting and an existing empty directory, and the others waive consent only for a lost disk. | Not yet |
-| Market `check_totals`, with `ReservationModel` | Exact for every bucket. The test derives each reservation from the documented rule, and `list_reserving_providers` is removed. | Not yet |
-| `interrupted_audit_resumes_*`, again | Checks `passed` and the exit code, and accepts an inconclusive result only if the ledger lists a recovery period. | Not yet |
-| `audit_of_a_killed_primary_*`, again | Checks the running primaries' sample counts and exact reason. | Not yet |
-| Market harness `advance_days`, again | Also removes its jump from the new table of long outages. | Not yet |
-| `archive_and_phrase_restore_*` | Also requires different key IDs before and after the import, which restores what it had lost. It failed with a key share that reuses the key. | Not yet |
-| `successors_that_only_logs_name_*` | Deletes with `delete_unchanged_bucket`, which records no successor, like the release that it imitates. No assertion changed. | Not yet. Changed after a failure. |
-| `import_whose_last_entry_is_displaced_*` | A retry must refuse to leave the displacing write behind, and then runs as a rollback. The other assertions are unchanged. | Not yet. Changed after a failure. |
-| Process tests that run `join` | Pass `--owner`. `grant_and_revoke_control_*` also tries a stranger's invitation. | Not yet |
-| `expired_write_is_searched_across_a_collapsed_run_and_appended_again` | Now `expired_write_that_may_be_collapsed_*`. It requires one [refusal](bugs/retry-restores-deleted-entry.md) before the same append. | Not yet |
-| The mutations `vote_despite_known_decision`, `collapse_removes_too_few_entries` and `fresh_read_ignores_pending_vote` | Their patterns match the source again, and remove the same rules. | Not yet |
-| File simulation, seed 7817 | The exemption is deleted; [the product](bugs/failed-upload-after-rollback-loses-base.md) is fixed. | Not yet |
-| File simulation, seed 16802 | It accepts only the documented failure of a download whose name a directory with a `Deleted` file has, and only if no other path has failed. | Not yet |
-| File simulation, seed 22136 | It covers only a path that a user removed before the archive, and whose removal some device has not stored, so that it keeps the base. | Not yet |
-| `provider_refuses_a_missing_volume_*` | Replaced by `provider_changes_its_disk_only_with_consent`. Test clusters set `accept_any_disk`, so that their disk faults run as before. | Not yet |
-| `read_synced_files` | Lists `.bucketlog-kept` again. The tests of `sync` assert its exact files. `devices_converge_and_lose_no_edit`, which runs `gc --keep 0` at random, accepts there only whole texts that a device wrote. A first version accepted only replaced texts, and failed on a text that was discarded while a conflict renamed it. | Not yet |
-| `ledger_without_the_query_for_posted_checkpoints_permits_a_salvage` | Its proxy is now shared with other tests. The rejected requests and the assertion are the same. | Not yet |
-| `import_whose_last_entry_is_displaced_*` | A policy displaces the entry, and the retries use the default options. The case with a write and rollbacks is a second test. | Not yet |
-| Script `old-device-selects-uncommitted-import` | Restored in `fixed/`. The old device may be refused during the fence; its write must then succeed after the repeated import. | Not yet |
-| The simulator's `--slow-links`, again | Fails if the queued messages take longer than 16 MiB at 125,000 B/s. The longest wait in 8,000 seeds was 65 s. | Not yet |
-| The mutations `lost_seal_replaces_lost_proposal`, `lost_proposal_is_not_stored` and `release_discards_receipts` | They follow [the list of lost proposals](bugs/deferred-entry-is-dropped.md). The first had survived, and now makes a lost seal clear that list. | Not yet |
-| `collapse_seeds_that_once_failed_pass`; `receipt_survives_a_restart_after_its_signer_*` | Three more seeds; the same packet filter, as a shared function. | Not yet |
-| `lapse_counts_against_nobody_if_a_migration_*` | The case with two continuing primaries asserted a bug, and now expects `lost_proof`. | Not yet |
-| `peer_audit_finds_a_loss_*`, `providers_restore_a_deletion_*` | The first adds a live blob after the deleted ones. The second waits for the proofs of all three primaries. | Not yet |
-| `late_record_that_has_not_expired_is_rejected` | A nearly full bucket is now padded, so the test deletes the note of the pending record instead, and asserts that the record has not expired. Its earlier steps are `late_record_has_expired_in_a_nearly_full_bucket`. | Not yet |
-| `old-device-applies-late-record.py` | Its nearly full bucket passes now. It shows the remaining case, a pack that is closed in flight. | Not yet |
+| `provider_changes_its_disk_only_with_consent`, `run_load_with_faults`, `saved_writes_survive_sigkill_*` | After a review found them weaker: the first uses the default setting and an existing empty directory, and the others waive consent only for a lost disk. | Stricter, which repairs both weakenings of the first. Its `create_dir` fails if the refused start created `data`, like the removed assertion. It resets the start count, so the ledger's record must still cause each refusal. Still **narrower**: the provider crate's clusters and the other end-to-end tests waive consent. A schedule with one disk fault, even on a ledger node, waives it for all providers. |
+| `import_whose_last_entry_is_displaced_*` | A policy displaces the entry, and the retries use the default options. The case with a write and rollbacks is a second test. | Stricter, which repairs the narrowing above. The second test is the predecessor, and both assert the same group sizes. |
+| Script `old-device-selects-uncommitted-import` | Restored in `fixed/`. The old device may be refused during the fence; its write must then succeed after the repeated import. | As strict for a saved write, which must be readable in the current bucket. It accepts a refused `switch` or first `append`, and now requires the repeated import to succeed. Its trigger is still a race. |
+| The simulator's `--slow-links`, again | Fails if the queued messages take longer than 16 MiB at 125,000 B/s. The longest wait in 8,000 seeds was 65 s. | Stricter: a flood can no longer extend its deadline without limit. Still **weaker** than before the wait, because progress may start up to 134 s later. |
+| The mutations `lost_seal_replaces_lost_proposal`, `lost_proposal_is_not_stored` and `release_discards_receipts` | They follow [the list of lost proposals](bugs/deferred-entry-is-dropped.md). The first had survived, and now makes a lost seal clear that list. | As strict. The last two remove the same rules. The first injects its original fault, which removing the condition alone no longer causes. |
+| `collapse_seeds_that_once_failed_pass`; `receipt_survives_a_restart_after_its_signer_*` | Three more seeds; the same packet filter, as a shared function. | Stricter; as strict. The six earlier seeds remain, and the filter is identical. |
+| `lapse_counts_against_nobody_if_a_migration_*` | The case with two continuing primaries asserted a bug, and now expects `lost_proof`. | As exact, for a rule that exempts more. **Narrower**: that case also changed its target from `[1, 2, 3]` to `[0, 1, 3]`, so none replaces only provider 0. Only the owner's write within the quota still expects `migration`. |
+| `peer_audit_finds_a_loss_*`, `providers_restore_a_deletion_*` | The first adds a live blob after the deleted ones. The second waits for the proofs of all three primaries. | The first is stricter, as above. The second has the same faults and assertion. It no longer meets, by chance, a single provider with the proofs, but `provider_repeats_a_lost_deletion_*` forces that case. As strict together. |
+| `late_record_that_has_not_expired_is_rejected` | A nearly full bucket is now padded, so the test deletes the note of the pending record instead, and asserts that the record has not expired. Its earlier steps are `late_record_has_expired_in_a_nearly_full_bucket`. | Stricter. Both tests keep the assertion on the texts, and each also asserts whether the record has expired. |
+| `old-device-applies-late-record.py` | Its nearly full bucket passes now. It shows the remaining case, a pack that is closed in flight. | **Narrower**: the fixed case was not moved to `fixed/`, so only an imitation of d96856e's decoder checks a nearly full bucket. The new case compares only the numbers of paths, and runs no `gc` on the old device. |
+| `revoke_continues_in_a_successor_*` | Deleted in `0e8f122f`. The script `fixed/revoke-fails-beside-import.py` replaces it. | **Weaker**: the test forced the interleaving with locks, and required exit code 0 and no remaining writer. The script depends on timing, and fails only on exit code 1. It accepts a `revoke` that exits 0 and leaves the key its access, or that panics. |
+| `refused_write_is_not_submitted_again_after_a_revocation` | Shares its steps with a new test, which grants after the refusal. | As strict. Its own steps and assertions are unchanged. |
+| Tests and the fuzz target of `UnconfirmedWrite`, again | `members_at_refusal` is an `Option`. | As strict. `None` replaces the empty list, and the round trip keeps its key. |
+| The program of `collapsed-retry-has-no-position` | Waits for the collapse on every primary. | As strict, and more sensitive: no lagging primary can hide the bug. The check is unchanged. |
+| `run_scripts.py` | Also runs `fixed/`, whose scripts must exit 0. | Stricter. The rules for open bugs are unchanged, and `# Race:` excuses no failure in `fixed/`. |
+| The scripts `device-stranded-by-earlier-import` and `sdk-import-is-forgotten` | Restored in `fixed/`. | As strict. Both, and the second's program, are identical to the deleted files. |
