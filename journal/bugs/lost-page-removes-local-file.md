@@ -16,6 +16,6 @@ that finds a lost page loads the history, so that all devices agree on that stat
 **Failed attempts.** The invented removal.
 
 **Cost.** The path is outdated until a device uploads it, as the warning says. If a history page is lost instead, its
-removals are unknown, so an outdated device uploads those files again.
+removals are unknown, so an outdated device [uploads those files again](lost-history-page-undoes-rm.md).
 
 **Test.** `losses::sync_removes_no_file_whose_current_version_is_lost`.
