@@ -61,6 +61,11 @@ pub async fn run_provider_until(
         never = serve_monitoring(http_listener, node.monitor.clone()) => match never {},
         Err(error) = run_sessions(&node, &mut store) => Err(error),
     };
+    if result.is_ok() && store.is_some() {
+        // Counts the shutdown too, so that a snapshot from this run has a lower count. The store still holds its lock.
+        let config = node.config.clone();
+        _ = run_blocking(move || check_start_count(&config).map(|count| save_start_count(&config, count))).await;
+    }
     close_store(&mut store).await;
     result
 }

@@ -201,6 +201,21 @@ fn volume_is_accepted_after_the_ledger_refuses_an_uncounted_copy() {
 }
 
 #[test]
+fn snapshot_of_the_last_run_is_refused_after_a_clean_shutdown() {
+    let fixture = DiskFixture::start("");
+    fixture.cluster.start_all();
+    // A snapshot of a running provider has the count of that start.
+    fs::copy(fixture.get_path("data/start-count"), fixture.get_path("old/start-count")).unwrap();
+    block_on(fixture.cluster.cluster.stop_all()).unwrap();
+    fixture.move_disk("data", "volume");
+    fixture.move_disk("old", "data");
+    fixture.assert_refusal("serving");
+    fixture.move_disk("data", "old");
+    fixture.move_disk("volume", "data");
+    fixture.cluster.start_all();
+}
+
+#[test]
 fn provider_repairs_a_damaged_registration_without_consent() {
     let fixture = DiskFixture::start("");
     fixture.cluster.start_all();
