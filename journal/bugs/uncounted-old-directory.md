@@ -6,7 +6,7 @@ Status: open. Rank 1. Promises: B3, W2, O7, O8.
 [old-directories-fork-without-ledger](old-directories-fork-without-ledger.md), of which it is the remainder.
 
 **Symptom.** Theirs, if the provider has not yet run this release with its volume. The fork is also possible without extra directories, if the
-configuration's directory is read-only or part of the old copy.
+configuration's directory is read-only or part of the old copy. By the code, if the run on the copy ends before the ledger answers, the volume then needs `accept-disk`.
 
 **Cause.** No file that the provider can see records the later start.
 
