@@ -1,0 +1,20 @@
+# A failed `import --roll-back` removes the current bucket's manager, and later its grants
+
+Status: open. Rank 3. Promises: X9. A regression of [reused-empty-target-strands-writes](reused-empty-target-strands-writes.md) and
+[repeated-ambiguous-switch-keeps-grants](repeated-ambiguous-switch-keeps-grants.md).
+
+**Found by** an independent model-run test of the import fixes.
+
+**Symptom.** In the state of [empty-target-blocks-restore](empty-target-blocks-restore.md), `import --roll-back` stops at `--max-cost`, and
+the primaries return. The bucket is still current, but has no manager. The next import exits 0 without its grants.
+
+**Cause.** The unreadable empty bucket counts as a possible successor, in which the owner may have revoked them. So `record_lineage` removes
+the manager and marks the grants as outdated, before the cost is checked.
+
+**Fix.** None.
+
+**Failed attempts.** The attempt for empty-target-blocks-restore made this script pass too, but let `manager revoke` succeed without
+revoking. Rejected in design: removing access after the candidates are recorded, which is repeated-ambiguous-switch-keeps-grants again; and
+checking the cost first, which leaves the bug for every later failure.
+
+**Test.** [An expected failure](../../tests/known-bugs/3-import/failed-rollback-drops-access.py).
