@@ -300,7 +300,7 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | `peer_audit_finds_a_loss_*`, `providers_restore_a_deletion_*` | The first adds a live blob after the deleted ones. The second waits for the proofs of all three primaries. | The first is stricter, as above. The second has the same faults and assertion. It no longer meets, by chance, a single provider with the proofs, but `provider_repeats_a_lost_deletion_*` forces that case. As strict together. |
 | `late_record_that_has_not_expired_is_rejected` | A nearly full bucket is now padded, so the test deletes the note of the pending record instead, and asserts that the record has not expired. Its earlier steps are `late_record_has_expired_in_a_nearly_full_bucket`. | Stricter. Both tests keep the assertion on the texts, and each also asserts whether the record has expired. |
 | `old-device-applies-late-record.py` | Its nearly full bucket passes now. It shows the remaining case, a pack that is closed in flight. | **Narrower**: the fixed case was not moved to `fixed/`, so only an imitation of d96856e's decoder checks a nearly full bucket. The new case compares only the numbers of paths, and runs no `gc` on the old device. |
-| `revoke_continues_in_a_successor_*` | Deleted in `0e8f122f`. The script `fixed/revoke-fails-beside-import.py` replaces it. | **Weaker**: the test forced the interleaving with locks, and required exit code 0 and no remaining writer. The script depends on timing, and fails only on exit code 1. It accepts a `revoke` that exits 0 and leaves the key its access, or that panics. |
+| `revoke_continues_in_a_successor_*` | Deleted in `0e8f122f`. The script `fixed/revoke-fails-beside-import.py` replaces it. | **Weaker**: the test forced the interleaving with locks, and required exit code 0 and no remaining writer. The script depends on timing, and fails only on exit code 1. It accepts a `revoke` that exits 0 and leaves the key its access, or that panics. The test is since restored unchanged, and the script also refuses that remaining access. |
 | `refused_write_is_not_submitted_again_after_a_revocation` | Shares its steps with a new test, which grants after the refusal. | As strict. Its own steps and assertions are unchanged. |
 | Tests and the fuzz target of `UnconfirmedWrite`, again | `members_at_refusal` is an `Option`. | As strict. `None` replaces the empty list, and the round trip keeps its key. |
 | The program of `collapsed-retry-has-no-position` | Waits for the collapse on every primary. | As strict, and more sensitive: no lagging primary can hide the bug. The check is unchanged. |

@@ -26,9 +26,9 @@ def run_scenario():
         time.sleep(0.5)
         desktop.run_json("import", archive)
         error_text = PROCESSES[-1].communicate(timeout=60)[1].decode().strip()
-        if PROCESSES[-1].returncode == 1:
-            has_access = key in desktop.run_json("grants")["writers"]
-            return [f"revoke exited 1 (write {write_index}), has_access={has_access}: {error_text}"]
+        exit_code, has_access = PROCESSES[-1].returncode, key in desktop.run_json("grants")["writers"]
+        if exit_code == 1 or (exit_code == 0 and has_access):
+            return [f"revoke exited {exit_code} (write {write_index}), has_access={has_access}: {error_text}"]
     return []
 
 

@@ -5,16 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bucketlog_client::{Archive, ImportOptions};
-use bucketlog_proof::BucketId;
 use bucketlog_proof::market::{MarketAction, Replacement, ReplacementStep};
+use bucketlog_proof::{BucketId, SigningKey};
 use futures::FutureExt;
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::sync::watch;
 
 use super::devices::interrupt_import;
 use super::interruptions::{is_fenced, poll_until};
 use super::ledger_proxy::spawn_ledger_proxy;
 use super::{derive_key, invite_guest};
-use crate::harness::{Owner, TestCluster, User, assert_failure, block_on, wait_until};
+use crate::harness::{Owner, TestCluster, User, assert_failure, block_on, list_files, wait_until};
 use crate::migration_sdk::create_client;
 
 /// Runs a command, and delays its calls of the ledger's `method` after the first `skipped_count` until `action` returns.
@@ -81,6 +82,35 @@ fn fund_pays_for_a_successor_that_is_committed_while_it_runs() {
     assert!(output.status.success(), "{output:?}");
     let end_ms = user.get_json(&["switch"])["paid_until_ms"].as_u64().unwrap();
     assert!(end_ms > previous_end_ms + 200 * 86_400_000, "the term has grown by {} ms", end_ms - previous_end_ms);
+}
+
+#[test]
+fn revoke_continues_in_a_successor_that_is_committed_while_it_runs() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = create_owner_with_archive(&cluster);
+    let (device, key) = (cluster.recover_user(&phrase), SigningKey::generate().public_key().to_string());
+    device.get_json(&["head"]);
+    user.append_blob(b"later");
+    // Shared locks block the command when it stores its first head. With no policy, that ends its check for a successor.
+    let mut paths = list_files(&device.get_path("").canonicalize().unwrap());
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "lock"));
+    let locks = Vec::from_iter(paths.iter().map(|path| std::fs::File::open(path).unwrap()));
+    locks.iter().for_each(|lock| lock.lock_shared().unwrap());
+    let child = device.build_command(&["revoke", &key]).spawn().unwrap();
+    wait_until("the command waits for an exclusive lock", || {
+        std::fs::read_dir(format!("/proc/{}/fd", child.id())).unwrap().flatten().find(|descriptor| {
+            std::fs::read_link(descriptor.path()).is_ok_and(|path| paths.contains(&path))
+                && descriptor.metadata().is_ok_and(|metadata| !metadata.permissions().readonly())
+        })
+    });
+    kill_process(Pid::from_child(&child), Signal::STOP).unwrap();
+    drop(locks);
+    let outputs = [["grant", &key], ["import", "archive"]].map(|arguments| user.run_command(&arguments, b""));
+    kill_process(Pid::from_child(&child), Signal::CONT).unwrap();
+    let output = child.wait_with_output().unwrap();
+    assert!(outputs.iter().all(|output| output.status.success()), "{outputs:?}");
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(user.get_json(&["grants"])["writers"], serde_json::json!([]));
 }
 
 #[test]
