@@ -63,7 +63,18 @@ impl SalvageService {
             let _permit = thread_permit;
             read(&store, &caller, fetch).map(|response| encode_bytes(&response))
         });
-        Ok(permits.build_response(Payload { data: result.await.map_err(|error| encode_refusal(error.into()))? }))
+        Ok(permits.build_response(Payload { data: result.await.map_err(encode_error)? }))
+    }
+}
+
+/// `CatchingUp` stops the whole salvage, so a storage error gets another status, which skips only this copy.
+fn encode_error(error: ReadError) -> Status {
+    match error {
+        ReadError::Refused(refusal) => encode_refusal(refusal),
+        ReadError::Storage(error) => {
+            tracing::warn!(%error, "a read failed");
+            Status::internal("the provider cannot read its copy")
+        }
     }
 }
 
