@@ -139,6 +139,8 @@ pub async fn run_app(arguments: &[String], input: impl AsyncRead + Unpin) -> any
                 successor = &mut network_task, if open_title.is_none() => break successor?,
             }
         };
+        // Lists all of the successor's notes. `notes` keeps its bases, even if that fails.
+        print_error(show_changes(&vault, &mut Notes::new()).await);
     }
 }
 
