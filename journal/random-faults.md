@@ -81,3 +81,9 @@ Seeds 202, 404, 606, 707 and 808 passed on commits in between. They added collap
 ledger after the eviction. 9feac90 fixed that. At 7eda8e0, all 50,000 buckets kept saving, and the slowest write took 3.5 s.
 `scenario handoff --generator-threads 3 --generator-cpus 0-2 --server-cpus 3-7` passed with at least 6,097 writes in flight at each boundary. Without
 pinned cores, the generator did not reach 5,000.
+
+## A run at `9f4cbda`
+
+`bucketlog-bench run --rate 2000 --read-fraction 0.1 --window 5s --duration 30m --migrations 5000 --random-faults --seed 7` had no violation
+in 1.57 million operations and 625 completed migrations. Another 1,557 migrations were rejected or aborted. The slowest write took 5.9 s.
+The faults ran for 30 minutes, but the load ended after 13, when the cluster reached its `--max-disk` of 16 GB.

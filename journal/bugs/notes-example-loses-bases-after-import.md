@@ -17,3 +17,5 @@ replaced vault, which shares the queue.
 **Cost.** None.
 
 **Test.** `notes::notes_keep_their_bases_when_the_app_selects_the_successor`.
+
+The fix at first stopped the app from listing its notes again after an import, which `test_notes_continue_in_an_imported_bucket` detected.

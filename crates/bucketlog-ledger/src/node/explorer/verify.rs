@@ -64,8 +64,14 @@ pub async fn check_file(
 /// Returns one notice for each field that is not blank, because a browser may send an earlier file beside pasted text.
 fn verify_fields(mut form: Multipart, genesis: &Genesis) -> Result<(StatusCode, Markup), UploadFailure> {
     let (deadline, mut status, mut notices) = (Instant::now() + UPLOAD_TIMEOUT, StatusCode::OK, Vec::new());
-    for _ in 0..2 {
-        let Some(field) = wait_for_upload(deadline, form.next_field())? else { break };
+    for field_index in 0..2 {
+        let mut result = wait_for_upload(deadline, form.next_field());
+        // multer 3.1 reports an incomplete stream if the whole body arrives during its search for the first boundary.
+        if field_index == 0 && matches!(result, Err((StatusCode::BAD_REQUEST, _))) {
+            drop(result);
+            result = wait_for_upload(deadline, form.next_field());
+        }
+        let Some(field) = result? else { break };
         let subject = if field.name() == Some("text") { "The pasted text" } else { "The file" };
         let mut reader = FieldReader { field, chunk: Bytes::new(), deadline, failure: None };
         let result = verify_input(&mut reader, genesis);
@@ -139,5 +145,27 @@ fn render_form(notice: Option<Markup>) -> Markup {
             label { "Or its text" textarea name="text" rows="9" spellcheck="false" {} }
             button { "Verify" }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+    use axum::extract::{FromRequest, Request};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn form_that_arrives_between_two_polls_is_verified() {
+        let genesis =
+            serde_json::from_str(include_str!("../../../../bucketlog-proof/tests/data/network.json")).unwrap();
+        let body = futures::stream::once(async {
+            tokio::task::yield_now().await;
+            io::Result::Ok("--b\r\nContent-Disposition: form-data; name=\"text\"\r\n\r\n{}\r\n--b--\r\n")
+        });
+        let request = Request::builder().header("content-type", "multipart/form-data; boundary=b");
+        let form = Multipart::from_request(request.body(Body::from_stream(body)).unwrap(), &()).await.unwrap();
+        let result = tokio::task::spawn_blocking(move || verify_fields(form, &genesis)).await.unwrap();
+        assert_eq!(result.map(|(status, _)| status), Ok(StatusCode::UNPROCESSABLE_ENTITY));
     }
 }
