@@ -40,6 +40,8 @@ pub(crate) struct Replacer {
     lineage: Lineage,
     /// The policy version of this attempt's fence in the source's log.
     fence_version: Option<u64>,
+    /// True if this attempt has submitted a fence whose outcome is unknown.
+    has_unconfirmed_fence: bool,
 }
 
 /// The final state of a fenced source.
@@ -187,6 +189,7 @@ impl Replacer {
             is_reused_target,
             lineage,
             fence_version: None,
+            has_unconfirmed_fence: false,
         })
     }
 
@@ -219,7 +222,7 @@ impl Replacer {
             match tokio::time::timeout(REPLACEMENT_TIMEOUT, self.append_source_fence()).await {
                 Ok(Ok(fenced)) => return Ok(Some(fenced)),
                 Ok(Err(error)) if error == self.report_conflict() => return Err(error),
-                _ => {}
+                _ => self.has_unconfirmed_fence = true,
             }
         }
         self.execute_step(ReplacementStep::Fence { is_enforced: true }).await?;
@@ -286,11 +289,31 @@ impl Replacer {
 
     /// Removes the source's fence, unless the commit or another replacement has happened. If that fails, it expires.
     pub async fn abort_replacement(&mut self) {
-        if !self.state.is_unfinished_import && !self.agreement.is_closed {
-            self.execute_step(ReplacementStep::Commit { target_index: self.source_index }).await.ok();
-            let removal = self.source.remove_fence(Some(self.state.generation));
-            try_within(REPLACEMENT_TIMEOUT, removal).await;
+        if self.state.is_unfinished_import || self.agreement.is_closed {
+            return;
         }
+        let result = self.execute_step(ReplacementStep::Commit { target_index: self.source_index }).await;
+        let removal = async {
+            match result {
+                Err(error) if error == self.report_conflict() && !self.has_unconfirmed_fence => {
+                    self.remove_own_fence().await
+                }
+                result => self.source.remove_fence(result.is_ok().then_some(self.state.generation)).await,
+            }
+        };
+        try_within(REPLACEMENT_TIMEOUT, removal).await;
+    }
+
+    /// Removes the fence of this attempt, whose generation is outdated. It executes no ledger step, which would
+    /// invalidate the attempt that holds the current generation. That one appends its own fence.
+    async fn remove_own_fence(&self) -> Result<(), Error> {
+        let Some(fence_version) = self.fence_version else { return Ok(()) };
+        let (policy, version) = self.source.fetch_policy().await?;
+        let (state, agreement) = self.source.client.get_replacement_state(self.source.id()).await?;
+        if version == fence_version && agreement.successor_index.is_none() && is_fence_expired(&state, &agreement) {
+            self.source.append_policy(&extract_grants(&policy, &self.source.record().owner), version).await?;
+        }
+        Ok(())
     }
 
     pub fn report_conflict(&self) -> Error {
@@ -404,7 +427,7 @@ impl Bucket {
         let (policy, version) = self.fetch_policy().await?;
         let (state, agreement) = self.client.get_replacement_state(self.id()).await?;
         let (owner, logged_index) = (self.record().owner, policy.get_successor_index(&self.id()));
-        let is_expired = state.fence_expiry_ms.is_none_or(|time_ms| time_ms <= agreement.time_ms);
+        let is_expired = is_fence_expired(&state, &agreement);
         let fence_index = agreement.successor_index.or(logged_index);
         let own_index = match fence_index {
             Some(index) => Some(index).filter(|index| BucketId::derive(&owner, *index) == self.id()),
@@ -413,7 +436,9 @@ impl Bucket {
         let Some(index) = own_index.filter(|_| is_expired && !state.is_unfinished_import) else { return Ok(()) };
         let removal = async {
             let mut generation = state.generation;
-            if fence_index.is_some() && aborted_generation != Some(generation) {
+            // No attempt has announced a fence since the last commit or abort, so none can commit with this one.
+            let is_abandoned = state.fence_expiry_ms == Some(0) && agreement.successor_index.is_none();
+            if fence_index.is_some() && !is_abandoned && aborted_generation != Some(generation) {
                 let abort = ReplacementStep::Commit { target_index: index };
                 self.client.execute_step(&self.key, index, generation, abort).await?;
                 generation += 1;
@@ -439,6 +464,10 @@ pub(crate) fn extract_grants(policy: &Policy, owner: &PublicKey) -> Policy {
         _ if policy.has_inverted_keys(owner) => Policy::default(),
         _ => Policy { successor: None, ..policy.clone() },
     }
+}
+
+fn is_fence_expired(state: &ReplacementState, agreement: &Agreement) -> bool {
+    state.fence_expiry_ms.is_none_or(|time_ms| time_ms <= agreement.time_ms)
 }
 
 fn build_fence(grants: &Policy, replaced_bucket: BucketId, bucket_index: u32) -> Policy {

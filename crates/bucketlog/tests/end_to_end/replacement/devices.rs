@@ -136,8 +136,9 @@ fn concurrent_switches_leave_one_writable_bucket() {
     let devices = ["0", "1"].map(|index| (cluster.recover_user(&phrase), index));
     let children =
         devices.each_ref().map(|(user, index)| user.build_command(&["switch", "--bucket-index", index]).spawn());
-    let codes = children.map(|child| child.unwrap().wait_with_output().unwrap().status.code().unwrap());
-    assert!(matches!(codes, [0, 0 | 4] | [4, 0]), "{codes:?}");
+    let outputs = children.map(|child| child.unwrap().wait_with_output().unwrap());
+    let codes = outputs.each_ref().map(|output| output.status.code().unwrap());
+    assert!(matches!(codes, [0, 0 | 4] | [4, 0]), "{outputs:?}");
     for (device, index) in &devices {
         assert_eq!(user.read_blob(device.append_blob(index.as_bytes())), index.as_bytes());
     }

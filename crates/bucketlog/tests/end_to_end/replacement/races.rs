@@ -2,7 +2,7 @@
 
 use std::process::Output;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use bucketlog_client::{Archive, ImportOptions};
 use bucketlog_proof::market::{MarketAction, Replacement, ReplacementStep};
@@ -26,12 +26,27 @@ fn run_with_pause(
     (method, skipped_count): (&'static str, usize),
     action: impl FnOnce(),
 ) -> Output {
+    let call_count = AtomicUsize::new(0);
+    let is_delayed =
+        move |path: &str| path.ends_with(method) && call_count.fetch_add(1, Ordering::SeqCst) >= skipped_count;
+    let resume_command = pause_command(cluster, user, arguments, is_delayed);
+    action();
+    resume_command()
+}
+
+/// Runs a command up to a ledger call for whose path `is_delayed` is true. Returns a function that runs the rest.
+fn pause_command(
+    cluster: &TestCluster,
+    user: &User,
+    arguments: &[&str],
+    is_delayed: impl Fn(&str) -> bool + Send + Sync + 'static,
+) -> impl FnOnce() -> Output {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    let (call_count, (resumption, is_resumed)) = (Arc::new(AtomicUsize::new(0)), watch::channel(false));
-    let counter = call_count.clone();
+    let (is_paused, (resumption, is_resumed)) = (Arc::new(AtomicBool::new(false)), watch::channel(false));
+    let pause_flag = is_paused.clone();
     let delay_call = move |path: &str| {
-        let is_delayed = path.ends_with(method) && counter.fetch_add(1, Ordering::SeqCst) >= skipped_count;
-        let mut is_resumed = is_resumed.clone();
+        let (is_delayed, mut is_resumed) = (is_delayed(path), is_resumed.clone());
+        pause_flag.fetch_or(is_delayed, Ordering::SeqCst);
         async move {
             is_resumed.wait_for(|is_resumed| *is_resumed || !is_delayed).await.ok();
             Ok(())
@@ -43,11 +58,14 @@ fn run_with_pause(
     let mut child = user.build_command(arguments).env("BUCKETLOG_NETWORK", "proxy.json").spawn().unwrap();
     wait_until("the command is paused", || {
         assert_eq!(child.try_wait().unwrap(), None);
-        (call_count.load(Ordering::SeqCst) > skipped_count).then_some(())
+        is_paused.load(Ordering::SeqCst).then_some(())
     });
-    action();
-    resumption.send_replace(true);
-    child.wait_with_output().unwrap()
+    move || {
+        resumption.send_replace(true);
+        let output = child.wait_with_output().unwrap();
+        drop(runtime);
+        output
+    }
 }
 
 fn create_owner_with_archive(cluster: &TestCluster) -> Owner {
@@ -142,4 +160,33 @@ fn append_of_a_guest_is_repeated_if_the_fence_that_refused_it_is_removed() {
     assert!(output.status.success(), "{output:?}");
     let result: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(user.read_blob(result["sequence"].as_u64().unwrap()), b"later");
+}
+
+#[test]
+fn switch_that_aborts_another_commits_whichever_device_removes_the_aborted_fence() {
+    let cluster = TestCluster::start_minimal();
+    for has_concurrent_writer in [false, true] {
+        let Owner { user, phrase, .. } = create_owner_with_archive(&cluster);
+        let (guest, _) = invite_guest(&cluster, &user);
+        (0..2).for_each(|_| _ = user.get_json(&["import", "archive", "--roll-back"]));
+        let [first, second] = [(); 2].map(|()| cluster.recover_user(&phrase));
+        // The first switch pauses before its commit, and the second one after the step that aborts the first.
+        let (step_count, has_aborted) = (AtomicUsize::new(0), AtomicBool::new(false));
+        let is_commit = move |path: &str| path.ends_with("/Submit") && step_count.fetch_add(1, Ordering::SeqCst) >= 2;
+        let follows_abort = move |path: &str| {
+            has_aborted.fetch_or(path.ends_with("/Submit"), Ordering::SeqCst) && path.ends_with("/QueryMarket")
+        };
+        let resume_first = pause_command(&cluster, &first, &["switch", "--bucket-index", "0"], is_commit);
+        let resume_second = pause_command(&cluster, &second, &["switch", "--bucket-index", "1"], follows_abort);
+        if has_concurrent_writer {
+            user.append_blob(b"concurrent");
+        }
+        assert_failure(&resume_first(), 4, "another device");
+        // A fence would refuse the guest.
+        guest.get_json(&["head"]);
+        let output = resume_second();
+        assert!(output.status.success(), "has_concurrent_writer = {has_concurrent_writer}: {output:?}");
+        assert_eq!(user.get_json(&["switch"])["bucket_index"], 1);
+        assert_eq!(user.read_blob(first.append_blob(b"later")), b"later");
+    }
 }
