@@ -86,6 +86,10 @@ pub struct Replica {
     pub has_history: bool,
     /// The record of the snapshot that the catalog started from.
     base_record: Option<u64>,
+    /// True if that is a snapshot by a program of version 2, and no compaction.
+    pub has_version_2_base: bool,
+    /// The first expired record without operations. It follows an import that has omitted metadata.
+    first_empty_expired_record: Option<u64>,
     /// All metadata entries from `metadata_start` on.
     pub metadata_entries: RangeSet<u64>,
     pub metadata_start: u64,
@@ -112,6 +116,9 @@ pub struct Replica {
     pub last_deletion: Option<u64>,
     /// The metadata entries and pages of the compaction that an import has omitted, or an application has deleted.
     pub lost_entries: BTreeSet<u64>,
+    /// The log size of the compaction if it has lost only history pages, and otherwise 0. A version below it that the
+    /// catalog lacks was replaced or removed.
+    pub lost_history_size: u64,
     /// The length of each metadata entry that follows `snapshot`, and their sum.
     tail_lengths: BTreeMap<u64, u64>,
     tail_bytes: u64,
@@ -129,6 +136,8 @@ impl Replica {
             keyring,
             has_history: true,
             base_record: None,
+            has_version_2_base: false,
+            first_empty_expired_record: None,
             linked_compaction_record: None,
             snapshot_pages: Vec::new(),
             metadata_entries: RangeSet::new(),
@@ -142,6 +151,7 @@ impl Replica {
             granted_signer: None,
             has_changes: false,
             lost_entries: BTreeSet::new(),
+            lost_history_size: 0,
             last_deletion: None,
             tail_lengths: BTreeMap::new(),
             tail_bytes: 0,
@@ -171,12 +181,14 @@ impl Replica {
             None => !has_history,
         };
         (self.has_history, self.base_record) = (has_history, Some(pointer.record));
+        let has_edit_table = record.iter().flat_map(|record| &record.operations).any(Operation::is_edit_table_marker);
         match record.and_then(|record| record.operations.into_iter().next()) {
             Some(Operation::Snapshot(snapshot))
                 if snapshot.to_pointer(pointer.record) == *pointer
                     && snapshot.is_valid_at(pointer.record)
                     && is_acceptable(&snapshot) =>
             {
+                self.has_version_2_base = !has_edit_table && snapshot.compaction.is_none();
                 Ok(*snapshot)
             }
             _ => Err(VaultError::Malformed { sequence: pointer.record, reason: "it has no valid snapshot".to_owned() }),
@@ -202,6 +214,7 @@ impl Replica {
             false if current.iter().any(Vec::is_empty) => Ok(Catalog::recover_pages(&pages, snapshot.log_size)),
             false => Catalog::decode_pages(&current.concat()).map(|mut catalog| {
                 catalog.merge_history(history);
+                self.lost_history_size = snapshot.log_size;
                 catalog
             }),
         };
@@ -235,6 +248,15 @@ impl Replica {
     /// that are lost below it. This replica has applied `tail`, and `current` must not be used afterwards.
     pub fn adopt_current_files(&mut self, current: &mut Self, tail: &[MetadataEntry]) -> Result<()> {
         if current.metadata_start <= self.metadata_start || current.log_size > self.log_size {
+            return Ok(());
+        }
+        // A program of version 2 ignores an incomplete compaction, so its snapshots may lack all of those files. A later
+        // import may have restored the lost entries.
+        let mut entries = self.compaction_pages.iter().map(|page| page.sequence).chain(self.base_record);
+        if current.has_version_2_base
+            && self.first_empty_expired_record.is_some_and(|record| record < current.metadata_start)
+            && entries.any(|sequence| self.lost_entries.is_empty() || self.lost_entries.contains(&sequence))
+        {
             return Ok(());
         }
         current.apply_entries(tail, self.log_size, 0)?;
@@ -453,6 +475,11 @@ impl Replica {
         if header.body_kind.get_last_sequence().is_some_and(|last_sequence| sequence > last_sequence) {
             // Only a compaction deletes its names and inline contents.
             self.has_changes = true;
+            if decode_record(&self.keyring, item).is_ok_and(|record| record.operations.is_empty())
+                && item.entry.author == Author::Owner
+            {
+                self.first_empty_expired_record.get_or_insert(sequence);
+            }
             return None;
         }
         let mut record = decode_record(&self.keyring, item).ok()?;

@@ -5,13 +5,16 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use rangemap::RangeSet;
 
 use super::Vault;
 use super::catalog::Catalog;
+use super::discovery::ReplayDepth;
 use super::envelope::{BodyKind, SnapshotPointer};
 use super::error::{FileError, Result};
+use super::log::read_entry;
 use super::replica::{Replica, decode_page};
 use super::source::{EntrySource, READ_CONCURRENCY, collect_ranges};
 
@@ -36,6 +39,31 @@ impl Vault {
         self.0.allows_lost_entries.store(true, Ordering::Relaxed);
     }
 
+    /// Makes programs of format version 2 refuse to free space until the next compaction, if an import has omitted
+    /// metadata. They would delete the files that only a snapshot or an incomplete compaction describes.
+    ///
+    /// Call it after such an import. It appends nothing to a log without a snapshot.
+    pub async fn block_version_2_collection(&self) -> Result<()> {
+        self.refresh().await?;
+        if self.0.state.read().snapshot.is_none() {
+            return Ok(());
+        }
+        self.0.raise_depth(ReplayDepth::History);
+        let log_size = self.refresh().await?;
+        if self.list_unreadable_entries().is_empty() {
+            return Ok(());
+        }
+        // They take the entry at which a record has expired for its part, and an empty part for a deleted one.
+        let header = self.0.initial_keyring.open_header(&read_entry(&*self.0.log, log_size - 1).await?.blob);
+        if header.and_then(|header| header.body_kind.get_last_sequence()) != log_size.checked_sub(2) {
+            self.confirm_key().await?;
+            let piece = self.append_parts(Vec::new()).await?;
+            let last_sequence = self.append_blob(Bytes::new(), false).await?;
+            self.append_last_piece(&piece, Some(last_sequence)).await?;
+        }
+        Ok(())
+    }
+
     /// Fails if the catalog is incomplete, unless the caller has allowed that. It requires the history.
     pub(super) fn check_lost_entries(&self) -> Result<()> {
         match self.list_unreadable_entries().first() {
@@ -48,25 +76,28 @@ impl Vault {
         }
     }
 
-    /// Finds the packs of the catalog that an import has omitted. A device reads each imported pack's header once.
-    pub(super) async fn check_imported_packs(&self) -> Result<()> {
-        let (log, mut known) = (&self.0.log, self.0.imported_packs.lock().await);
-        let store_result =
-            |result: ImportedPacks| self.run_blocking(move |shared| shared.cache.store_imported_packs(&result));
+    /// Returns false if the log is known to be no import. A device asks the log only once.
+    pub(super) async fn may_be_import(&self) -> Result<bool> {
+        let mut known = self.0.imported_packs.lock().await;
         if known.is_none() {
             *known = self.run_blocking(|shared| shared.cache.load_imported_packs()).await;
         }
-        let known = match &mut *known {
-            Some(known) => known,
-            // An import can still use an empty bucket.
-            None if self.0.get_verified_size() == 0 => return Ok(()),
-            None => {
-                let unchecked_ranges = Vec::from_iter(log.fetch_imported_range().await?);
-                let initial = ImportedPacks { unchecked_ranges, ..ImportedPacks::default() };
-                store_result(initial.clone()).await;
-                known.insert(initial)
-            }
-        };
+        // An import can still use an empty bucket.
+        if known.is_none() && self.0.get_verified_size() > 0 {
+            let unchecked_ranges = Vec::from_iter(self.0.log.fetch_imported_range().await?);
+            let initial = known.insert(ImportedPacks { unchecked_ranges, ..ImportedPacks::default() }).clone();
+            self.run_blocking(move |shared| shared.cache.store_imported_packs(&initial)).await;
+        }
+        Ok(known.as_ref().is_some_and(|known| !known.unchecked_ranges.is_empty()))
+    }
+
+    /// Finds the packs of the catalog that an import has omitted. A device reads each imported pack's header once.
+    pub(super) async fn check_imported_packs(&self) -> Result<()> {
+        self.may_be_import().await?;
+        let (log, mut known) = (&self.0.log, self.0.imported_packs.lock().await);
+        let Some(known) = &mut *known else { return Ok(()) };
+        let store_result =
+            |result: ImportedPacks| self.run_blocking(move |shared| shared.cache.store_imported_packs(&result));
         let mut unchecked = RangeSet::from_iter(known.unchecked_ranges.iter().cloned());
         let packs = {
             let chunks = &self.0.state.read().catalog.chunks;

@@ -27,7 +27,12 @@ impl Vault {
         let mut confirmation = KeyConfirmation::start();
         let head = self.0.log.fetch_head().await?;
         self.check_successor(head.successor_index)?;
-        let log_size = self.replay_log(head.size).await?;
+        let mut log_size = self.replay_log(head.size).await?;
+        // Only the history shows whether that snapshot lacks the files of a compaction that an import has damaged.
+        if self.0.state.read().has_version_2_base && self.may_be_import().await? {
+            self.0.raise_depth(ReplayDepth::History);
+            log_size = self.replay_log(log_size).await?;
+        }
         confirmation.policy_hash = head.policy_hash;
         self.record_confirmation(confirmation).map(|()| log_size)
     }

@@ -184,3 +184,34 @@ async fn changes_of_a_lost_version_apply_to_the_version_that_replaces_it() {
         assert_eq!(reader.list_remote().await, ["edited"], "entry {sequence}");
     }
 }
+
+#[tokio::test]
+async fn outdated_device_does_not_upload_a_deleted_file_whose_history_is_lost() {
+    let (bucket, device) = loop {
+        let bucket = TestBucket::new();
+        let (device, other) = (bucket.open_device().await, bucket.open_device().await);
+        for name in ["kept", "deleted/unchanged", "deleted/edited", "deleted/reused"] {
+            device.write_local(&format!("sync/{name}"), name);
+        }
+        device.sync_root().await;
+        other.vault.delete_tree(&parse_path("deleted")).await.unwrap();
+        // The hash of a row, which includes its time, can end a page early.
+        if count_pages(&bucket) == 2 {
+            break (bucket, device);
+        }
+    };
+    let log_size = bucket.entries.lock().len() as u64;
+    let [first, second] = [5, 4].map(|offset| import_without_entry(&bucket, log_size - offset));
+    let imported = if first.open_device().await.list_remote().await == ["kept"] { first } else { second };
+    let other = imported.open_device().await;
+    other.vault.write_file(&parse_path("deleted/reused"), "new", None).await.unwrap();
+
+    let device = imported.reopen_device(device).await;
+    device.write_local("sync/deleted/edited", "edit");
+    let report = device.sync_root().await;
+    device.sync_root().await;
+    assert_eq!(other.list_remote().await, ["deleted", "deleted/edited", "deleted/reused", "kept"]);
+    assert_eq!(other.read_remote("deleted/edited").await, b"edit");
+    assert_eq!(other.read_remote("deleted/reused").await, b"new");
+    assert_eq!(report.kept.len(), 2);
+}

@@ -151,3 +151,26 @@ async fn upload_to_an_undone_import_displaces_an_earlier_edit() {
     let files = sync_with(&bucket, sync_with(&import, desktop).await).await.read_remote_files().await;
     assert!(matches!(&files[..], [file, copy] if file == "notes/plan=third" && copy.ends_with("=second")), "{files:?}");
 }
+
+#[tokio::test]
+async fn file_that_is_touched_after_a_later_edit_does_not_displace_it() {
+    for (is_upload, is_rollback) in [(false, false), (true, false), (false, true), (true, true)] {
+        let bucket = TestBucket::new();
+        let (laptop, desktop) = create_devices(&bucket).await;
+        let import = bucket.copy_bucket();
+        let (previous, current) = if is_rollback { (&bucket, &import) } else { (&import, &bucket) };
+        laptop.write_at("notes/plan", "second", 2000);
+        let (laptop, desktop) = (sync_with(previous, laptop).await, sync_with(previous, desktop).await);
+        let (idle, editor) = if is_upload { (laptop, desktop) } else { (desktop, laptop) };
+        editor.write_at("notes/plan", "third", 3000);
+        sync_with(current, editor).await;
+        // A change time can lag behind the clock.
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        idle.run_script("touch notes/plan");
+        assert_eq!(
+            sync_with(current, idle).await.read_remote("notes/plan").await,
+            b"third",
+            "{is_upload} {is_rollback}"
+        );
+    }
+}

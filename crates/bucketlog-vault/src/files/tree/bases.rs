@@ -140,7 +140,14 @@ pub(super) fn apply_other_log_bases(remote: &Catalog, local: &LocalTree, synced:
 /// Corrects the bases that are not in the log, as after the import of an older archive. Such a base becomes the version
 /// with its contents that the archive has or another device has stored again. Without one, its contents count as a
 /// local change. If the user has not changed them and the vault has a later edit, they give it the name.
-pub(super) fn remove_unknown_bases(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree) {
+///
+/// An unchanged item keeps a base below `lost_history_size`, because the vault has replaced or removed that version.
+pub(super) fn remove_unknown_bases(
+    remote: &Catalog,
+    local: &LocalTree,
+    synced: &mut SyncedTree,
+    lost_history_size: u64,
+) {
     let root = &local.mapping.remote;
     let is_unknown = |(path, base): &(&VaultPath, &Base)| match remote.get_current(path) {
         Some((current, node)) if current.number == base.version => node.content.compute_id() != base.content_id,
@@ -155,14 +162,29 @@ pub(super) fn remove_unknown_bases(remote: &Catalog, local: &LocalTree, synced: 
             find_summary(remote, &path, &base).filter(|_| base.version >= base.content_version)?;
             Some(if mode == base.remote_mode { base } else { Base { remote_mode: mode, local_mode: mode, ..base } })
         };
+        let stored_base = remote.list_summaries(&path).into_iter().find_map(to_base);
+        // The compaction has closed the records of all its versions.
+        let is_lost_history = (1..lost_history_size).contains(&base.version)
+            && remote.chunks.closed.contains(&base.version)
+            && remote.get_current(&path).is_none_or(|(current, _)| current.number > base.version);
+        let is_changed = local
+            .items
+            .get(&path)
+            .map_or_else(|| local.is_known_absent(&path, false), |item| !has_content(item, &base));
+        if stored_base.is_none() && is_lost_history && !is_changed {
+            continue;
+        }
         let is_outdated =
             remote.get_current(&path).zip(local.items.get(&path)).is_some_and(|((current, node), item)| {
-                let is_later = node.modified > item.node.modified && current.time > item.fingerprint.changed;
+                // The item has the contents of `base`, so its later times are not those of an edit.
+                let changed = base.local_identity.map_or(item.fingerprint.changed, |(_, changed)| changed);
+                let is_later = node.modified > item.node.modified.min(base.local_modified)
+                    && current.time > item.fingerprint.changed.min(changed);
                 is_later && has_content(item, &base) && !item.node.is_directory() && node.content != item.node.content
             });
         // The contents of an inferred base that the vault cannot restore are kept as a conflict copy.
         let outdated_base = is_outdated.then(|| Base { version: 0, is_inferred: true, ..base.clone() });
-        synced.set_base(&path, remote.list_summaries(&path).into_iter().find_map(to_base).or(outdated_base));
+        synced.set_base(&path, stored_base.or(outdated_base));
         // The upload may fail, and another device may store the contents or an edit before the next pass.
         let may_exist = local.items.contains_key(&path) || !local.is_known_absent(&path, false);
         if may_exist && synced.get_base(&path).is_none() {

@@ -245,9 +245,12 @@ impl Trees {
         if self.command == Command::Sync {
             self.apply_cache()?;
         }
-        let catalog = &shared.state.read().catalog;
-        let needs_hash =
-            |(path, item): &(&VaultPath, &LocalItem)| item.is_unread() && !catalog.list_summaries(path).is_empty();
+        let replica = shared.state.read();
+        let has_history = |path: &VaultPath| {
+            !replica.catalog.list_summaries(path).is_empty()
+                || self.state.tree.get_base(path).is_some_and(|base| base.version < replica.lost_history_size)
+        };
+        let needs_hash = |(path, item): &(&VaultPath, &LocalItem)| item.is_unread() && has_history(path);
         Ok(self.local.items.iter().filter(needs_hash).map(|(path, _)| path.clone()).collect())
     }
 
