@@ -177,6 +177,7 @@ impl SyncState {
             _ => roots[0].clone(),
         };
         if command == Command::Put {
+            store.block_version_2_state(PUT_STATE_NAME)?;
             let is_new = !store.contains(PUT_STATE_NAME)?;
             return Ok(Self { tree: put_tree, root, is_new, file, unflushed_paths: UnflushedPaths::default() });
         }

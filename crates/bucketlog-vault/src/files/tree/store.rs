@@ -250,7 +250,12 @@ impl StateFile {
     }
 
     pub fn load_put_state(store: &StateStore) -> Result<(Self, SyncedTree)> {
-        Self::load_unlocked(store, PUT_STATE_NAME)
+        let had_version_2_state = store.has_version_2_state(PUT_STATE_NAME);
+        let state = Self::load_unlocked(store, PUT_STATE_NAME)?;
+        if had_version_2_state {
+            store.block_version_2_state(PUT_STATE_NAME)?;
+        }
+        Ok(state)
     }
 
     pub fn load_ignore_state(store: &StateStore) -> Result<(Self, SyncedTree)> {
