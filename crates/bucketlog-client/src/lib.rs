@@ -53,7 +53,8 @@ mod transaction;
 
 pub use append::{AppendObserver, PendingAppend};
 pub use archive::{
-    Archive, CopyProgress, DamagedEntry, ExportOptions, ImportOptions, ImportPlan, Imported, is_import_of_granted_entry,
+    Archive, CopyProgress, DamagedEntry, ExportOptions, ImportOptions, ImportPlan, ImportSource, Imported,
+    is_import_of_granted_entry,
 };
 pub use audit::{AuditOutcome, AuditReport, AuditScope, ProviderAudit};
 pub use bucket::{Bucket, generate_write_id};

@@ -119,6 +119,10 @@ pub struct Replica {
     /// The log size of the compaction if it has lost only history pages, and otherwise 0. A version below it that the
     /// catalog lacks was replaced or removed.
     pub lost_history_size: u64,
+    /// The granted keys' records that another granted key has signed. An import would make them that signer's.
+    pub copied_records: BTreeSet<u64>,
+    /// The granted keys' records whose file key is unknown. A later key entry may reveal such a signature.
+    pub undecryptable_records: BTreeSet<u64>,
     /// The length of each metadata entry that follows `snapshot`, and their sum.
     tail_lengths: BTreeMap<u64, u64>,
     tail_bytes: u64,
@@ -152,6 +156,8 @@ impl Replica {
             has_changes: false,
             lost_entries: BTreeSet::new(),
             lost_history_size: 0,
+            copied_records: BTreeSet::new(),
+            undecryptable_records: BTreeSet::new(),
             last_deletion: None,
             tail_lengths: BTreeMap::new(),
             tail_bytes: 0,
@@ -482,9 +488,19 @@ impl Replica {
             }
             return None;
         }
-        let mut record = decode_record(&self.keyring, item).ok()?;
+        let is_granted = matches!(item.entry.author, Author::Granted(_));
+        let mut record = match decode_record(&self.keyring, item) {
+            Err(VaultError::MissingKey { .. }) if is_granted => {
+                self.has_changes |= self.undecryptable_records.insert(sequence);
+                return None;
+            }
+            result => result.ok()?,
+        };
         self.record_entries.extend(parts.iter().filter(|part| **part < sequence).map(|&part| part..part + 1));
         let signer = self.verify_signer(&record, &item.entry);
+        if is_granted && signer.is_none() && record.verify_signer().is_some_and(|key| !self.keyring.is_owner(&key)) {
+            self.has_changes |= self.copied_records.insert(sequence);
+        }
         let is_privileged = match header.is_version_1 {
             // The record names no author, and an import makes the owner the writer of every entry.
             true => self.policy().writers.iter().all(|writer| self.keyring.may_delete(writer)),

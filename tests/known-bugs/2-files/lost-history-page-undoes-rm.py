@@ -1,4 +1,4 @@
-"""After an import omits a history page, an outdated device must not upload a file that `rm` deleted.
+"""After `gc` accepts the loss of a history page, an outdated device must not upload a file that `rm` deleted.
 
 CONTROL=1 leaves the archive intact.
 """
@@ -17,6 +17,7 @@ def run_scenario(root):
     write_file(directory / "secret", contents)
     desktop.run_json("sync", directory, "Documents")
     import_without_history_page(root, laptop, kept_path="kept", removed_path="Documents/secret")
+    laptop.run_json("gc", "--allow-missing")
     desktop.run_json("sync", directory, "Documents")
     is_restored = laptop.run_command("get", "Documents/secret", "-").stdout == contents
     return ["sync exited 0 and uploaded Documents/secret, which rm had deleted"] if is_restored else []

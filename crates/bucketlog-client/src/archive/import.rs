@@ -9,7 +9,7 @@ use bucketlog_proof::{BucketId, Credits, EntryKind, Policy, Primaries, PublicKey
 use super::import_check::{
     Relation, check_unavailable_bucket, compare_bucket, compare_origin, find_write, refuse_import,
 };
-use super::import_copy::{Copier, ImportedLog, find_device_write, has_only_policies, may_begin_import};
+use super::import_copy::{Copier, ImportSource, ImportedLog, find_device_write, has_only_policies, may_begin_import};
 use super::{Archive, CopyProgress};
 use crate::replacement::{FencedSource, Replacer};
 use crate::successor::{Lineage, REPLACEMENT_TIMEOUT, try_within};
@@ -153,10 +153,27 @@ impl Client {
         archive: &Archive,
         owner: &SigningKey,
         options: ImportOptions,
+        report_progress: impl FnMut(CopyProgress),
+    ) -> Result<Imported, Error> {
+        self.import_with_check(archive, owner, options, |_| std::future::ready(Ok(Vec::new())), report_progress).await
+    }
+
+    /// Like [`Self::import_archive`], but fails with [`InputError::ForgedEntry`] if `list_forged_entries` returns an entry
+    /// that would pass for another granted key's once its writer is unknown. After [`Archive::allow_damage`], it omits
+    /// those of the archive instead. It checks only logs in which a granted key has been allowed to delete.
+    pub async fn import_with_check<Check: Future<Output = Result<Vec<u64>, Error>>>(
+        &self,
+        archive: &Archive,
+        owner: &SigningKey,
+        options: ImportOptions,
+        list_forged_entries: impl Fn(ImportSource) -> Check,
         mut report_progress: impl FnMut(CopyProgress),
     ) -> Result<Imported, Error> {
         // The checks must see the same losses as the copy, even on a failing disk.
         let mut log = ImportedLog::open(archive).await?;
+        if log.has_deleter {
+            log.omit_forged_entries(archive, list_forged_entries(ImportSource(log.clone())).await?)?;
+        }
         let (archive, archive_size) = (&log.archive.clone(), archive.checkpoint().size);
         for index in self.find_lost_indexes(archive, &owner.public_key()).await? {
             // The archive's primaries may still hold the log, so others would start a second one under its ID.
@@ -242,6 +259,8 @@ impl Client {
             predecessor.replacer.check_generation().await?;
             copy_entries(&mut copier, size).await?;
         }
+        // The fence expires, so most of the check's work precedes it.
+        copier.check_extension(&list_forged_entries).await?;
         let finish_import = async {
             let mut grants = None;
             if predecessor.replacer.source_index != target_index {
@@ -249,6 +268,7 @@ impl Client {
                 let fenced = predecessor.replacer.fence_source(predecessor.size.is_some()).await?;
                 if let Some(fenced) = fenced.as_ref().filter(|_| predecessor.extends_archive()) {
                     copy_entries(&mut copier, fenced.size).await?;
+                    copier.check_extension(&list_forged_entries).await?;
                 }
                 predecessor.check_final_state(archive, fenced.as_ref(), &options).await?;
                 // The keys of an unrelated bucket must not gain access to another network's entries.

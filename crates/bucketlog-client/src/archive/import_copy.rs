@@ -16,10 +16,10 @@ use futures::{StreamExt, TryStreamExt, future};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::reader::contains_sequence;
-use super::{Archive, run_blocking};
+use super::{Archive, DamagedEntry, run_blocking};
 use crate::replacement::extract_grants;
 use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
-use crate::{Bucket, EntryStream, Error, LogEntry, Refusal, UnavailableCause};
+use crate::{Bucket, EntryStream, Error, InputError, LogEntry, Refusal, UnavailableCause};
 
 /// The first imported entry's write ID has [`WriteId::IMPORT_PREFIX`], 3 bytes of the archive's root, 3 bytes of
 /// [`ImportedLog::variant`], and the number of entries that follow in the archive, so an unfinished import is recognizable.
@@ -46,6 +46,28 @@ pub(super) struct ImportedLog {
     collapsed_ranges: Arc<[Range<u64>]>,
     /// The entries that are lost or damaged in the archive, ascending.
     pub omitted_ranges: Arc<[Range<u64>]>,
+    /// True if a policy of the archive, or a copied one of `extension`, lets a granted key delete.
+    pub has_deleter: bool,
+}
+
+/// The entries that an import copies, with their original writers.
+pub struct ImportSource(pub(super) ImportedLog);
+
+impl ImportSource {
+    /// Returns the archive that has the first entries.
+    pub fn get_archive(&self) -> &Archive {
+        &self.0.archive
+    }
+
+    /// Returns the replaced bucket, if its later entries follow those of the archive.
+    pub fn get_extension(&self) -> Option<&Bucket> {
+        self.0.extension.as_ref()
+    }
+
+    /// Returns the entries of `range`, with the kinds and blobs that they get in the new bucket.
+    pub fn read_range(&self, range: Range<u64>) -> EntryStream {
+        self.0.read_range(range)
+    }
 }
 
 /// Copies an [`ImportedLog`] to one bucket.
@@ -65,12 +87,17 @@ impl ImportedLog {
     /// Reads the whole archive, and determines which entries are omitted.
     pub async fn open(archive: &Archive) -> Result<Self, Error> {
         let (mut entries, mut ranges, mut omitted_ranges) = (archive.read_range(..), Vec::new(), Vec::new());
+        let mut has_deleter = false;
         loop {
             match entries.try_next().await {
                 Ok(None) => break,
                 Ok(Some(entry)) if entry.header.kind == EntryKind::Collapse => {
                     let runs = Collapse::from_blob(&entry.blob).into_iter().flat_map(|collapse| collapse.runs);
                     ranges.extend(runs.map(|run| run.sequences));
+                }
+                Ok(Some(entry)) if entry.header.kind == EntryKind::Policy => {
+                    has_deleter |=
+                        Policy::from_blob(&entry.blob).is_ok_and(|policy| allows_deletion(&policy.to_original()));
                 }
                 Ok(Some(_)) => {}
                 Err(Error::EntryLost { sequence }) => {
@@ -82,7 +109,20 @@ impl ImportedLog {
         }
         let [collapsed_ranges, omitted_ranges] = [ranges, omitted_ranges].map(|ranges| merge_ranges(ranges).into());
         let archive = archive.fix_losses(Arc::clone(&omitted_ranges));
-        Ok(Self { archive, extension: None, variant: Digest([0; _]), collapsed_ranges, omitted_ranges })
+        Ok(Self { archive, extension: None, variant: Digest([0; _]), collapsed_ranges, omitted_ranges, has_deleter })
+    }
+
+    /// Fails unless `sequences` is empty, or `archive`, the argument of [`Self::open`], allows damage.
+    pub fn omit_forged_entries(&mut self, archive: &Archive, sequences: Vec<u64>) -> Result<(), Error> {
+        let mut ranges = self.omitted_ranges.to_vec();
+        for sequence in sequences {
+            let error = InputError::ForgedEntry { bucket: archive.id(), sequence }.into();
+            archive.skip_entry(DamagedEntry { sequence, kind: None, unverified_blob: Bytes::new(), error })?;
+            ranges.push(sequence..sequence + 1);
+        }
+        self.omitted_ranges = merge_ranges(ranges).into();
+        self.archive = archive.fix_losses(self.omitted_ranges.clone());
+        Ok(())
     }
 
     /// Makes this the log that replaces the owner's bucket `source_index`. With `is_rollback`, it omits later entries.
@@ -197,6 +237,19 @@ impl Copier {
         Ok(())
     }
 
+    /// Fails if `list_forged_entries` returns an entry of the extension.
+    pub async fn check_extension<Check: Future<Output = Result<Vec<u64>, Error>>>(
+        &self,
+        list_forged_entries: impl Fn(ImportSource) -> Check,
+    ) -> Result<(), Error> {
+        let Some(bucket) = self.log.extension.as_ref().filter(|_| self.log.has_deleter) else { return Ok(()) };
+        let sequences = list_forged_entries(ImportSource(self.log.clone())).await?;
+        match sequences.into_iter().find(|sequence| *sequence >= self.log.archive.checkpoint().size) {
+            Some(sequence) => Err(InputError::ForgedEntry { bucket: bucket.id(), sequence }.into()),
+            None => Ok(()),
+        }
+    }
+
     /// Advances over the entries below `end` that earlier attempts have appended. Returns false if one differs.
     async fn skip_copied_entries(&mut self, end: u64) -> Result<bool, Error> {
         let range = self.size..end.min(self.resumed_size).max(self.size);
@@ -226,8 +279,13 @@ impl Copier {
             && let Ok(policy) = Policy::from_blob(blob)
         {
             self.grants = policy.to_original();
+            self.log.has_deleter |= allows_deletion(&self.grants);
         }
     }
+}
+
+fn allows_deletion(policy: &Policy) -> bool {
+    policy.deleters.iter().any(|key| policy.writers.contains(key))
 }
 
 /// Returns true if an import has stopped before its second entry in `bucket`, which has `state` on the ledger. If it was

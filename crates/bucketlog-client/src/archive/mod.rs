@@ -16,7 +16,7 @@ use bucketlog_proof::file::archive::ArchiveError;
 
 pub use self::export::ExportOptions;
 pub use self::import::{ImportOptions, ImportPlan, Imported};
-pub use self::import_copy::is_import_of_granted_entry;
+pub use self::import_copy::{ImportSource, is_import_of_granted_entry};
 pub(crate) use self::import_copy::{
     ends_with_device_write, is_unfinished_import, may_be_reused_target, may_start_with_import,
 };

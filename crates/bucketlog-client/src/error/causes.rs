@@ -154,6 +154,10 @@ pub enum InputError {
     DeletedTarget { bucket: BucketId },
     #[error("the current bucket {bucket:.12} {conflict}")]
     ImportConflict { bucket: BucketId, conflict: ImportConflict },
+    #[error(
+        "entry {sequence} of bucket {bucket:.12} may have another key's signature than its writer's, which an import would make valid"
+    )]
+    ForgedEntry { bucket: BucketId, sequence: u64 },
     /// A failure of code that is built on the SDK. The SDK itself never returns it.
     #[error(transparent)]
     Application(Source),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bucketlog_client::{
-    Archive, Bucket, DamagedEntry, EntryStream, Error, InputError, LogEntry, generate_write_id,
+    Archive, Bucket, DamagedEntry, EntryStream, Error, ImportSource, InputError, LogEntry, generate_write_id,
     is_import_of_granted_entry,
 };
 use bucketlog_proof::encoding::hash_tagged;
@@ -271,6 +271,36 @@ impl EntryLog for Archive {
 
     fn skip_damaged_metadata(&self, entry: DamagedEntry) -> Result<(), Error> {
         self.skip_entry(entry)
+    }
+
+    fn wait_for_entry(&self, _sequence: u64) -> BoxFuture<'_, Result<(), Error>> {
+        refuse_change()
+    }
+
+    fn append_blob(&self, _blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {
+        refuse_change()
+    }
+
+    fn delete_entries(&self, _ranges: Vec<Range<u64>>) -> BoxFuture<'_, Result<(), Error>> {
+        refuse_change()
+    }
+}
+
+impl EntryLog for ImportSource {
+    fn is_archive(&self) -> bool {
+        true
+    }
+
+    fn get_network_id(&self) -> Option<NetworkId> {
+        self.get_archive().get_network_id()
+    }
+
+    fn fetch_size(&self) -> BoxFuture<'_, Result<u64, Error>> {
+        self.get_extension().map_or_else(|| self.get_archive().fetch_size(), EntryLog::fetch_size)
+    }
+
+    fn read_entries(&self, range: Range<u64>) -> BoxStream<'static, Result<StoredEntry, Error>> {
+        convert_entries(self.read_range(range), self.get_archive().summary().owner)
     }
 
     fn wait_for_entry(&self, _sequence: u64) -> BoxFuture<'_, Result<(), Error>> {

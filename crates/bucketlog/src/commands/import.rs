@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result, ensure};
 use bucketlog::files::load_genesis;
 use bucketlog_client::{DiskStore, Error, ImportConflict, ImportOptions, InputError};
+use bucketlog_vault::files::import_files;
 use bucketlog_vault::{BucketAccess, Keys};
 use serde_json::json;
 
@@ -46,9 +47,7 @@ pub async fn import_archive(
     let store = DiskStore::open(profile.create_state_directory(&genesis.network_id())?)?;
     let client = context.create_client(genesis, Arc::new(store))?;
     let bar = create_byte_bar("importing", None);
-    let result = client
-        .import_archive(&archive, keys.signing_key(), options, |progress| set_copy_progress(&bar, progress))
-        .await;
+    let result = import_files(&client, &archive, &keys, options, |progress| set_copy_progress(&bar, progress)).await;
     drop(bar);
     let imported = result.map_err(|error| add_advice(error.into(), path))?;
     let access = BucketAccess { bucket_index: imported.bucket_index, ..keys.derive_owner_access() };
@@ -122,6 +121,9 @@ fn add_advice(error: anyhow::Error, path: &Path) -> anyhow::Error {
             }
             _ => " (wait for the primaries, or pass --roll-back to keep only this archive)",
         },
+        Some(Error::InvalidInput(InputError::ForgedEntry { .. })) => {
+            " (run `bucketlog gc` and import a new `export`; if that bucket is lost, pass --allow-missing to omit the entry)"
+        }
         _ => "",
     };
     error.context(format!("the import of {} is not complete{advice}", path.display()))

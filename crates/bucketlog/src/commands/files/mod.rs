@@ -147,7 +147,8 @@ async fn run_on_vault(context: &Context, command: FileCommand) -> Result<()> {
     if !unreadable.is_empty() {
         print_diagnostic(&format!(
             "warning: an import omitted or an application deleted possible file metadata in entries {unreadable:?}; \
-             store missing or outdated files again, and then run `bucketlog gc --allow-missing`"
+             store missing or outdated files again, run `sync` on every device that uses it, and then run \
+             `bucketlog gc --allow-missing`"
         ));
     }
     tokio::time::timeout(CLEANUP_TIMEOUT, vault.close()).await.ok();

@@ -1,6 +1,7 @@
 //! How `import` and `switch` replace an owner's current bucket.
 
 mod contents;
+mod copied_records;
 mod devices;
 mod interruptions;
 mod ledger_proxy;
