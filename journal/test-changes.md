@@ -307,3 +307,5 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | `run_scripts.py` | Also runs `fixed/`, whose scripts must exit 0. | Stricter. The rules for open bugs are unchanged, and `# Race:` excuses no failure in `fixed/`. |
 | The scripts `device-stranded-by-earlier-import` and `sdk-import-is-forgotten` | Restored in `fixed/`. | As strict. Both, and the second's program, are identical to the deleted files. |
 | `concurrent_switches_leave_one_writable_bucket`, and `run_with_pause` in `races.rs` | The test prints both outputs if it fails. The helper now calls `pause_command`. | Not yet |
+| The script `lost-history-page-undoes-rm` | Runs `gc --allow-missing` before the `sync`. A test of `losses` has the fixed case without it. | Not yet |
+| The script `import-authorizes-copied-record` | Replaced by `replacement::copied_records`, which expects a refusal and then imports. | Not yet |

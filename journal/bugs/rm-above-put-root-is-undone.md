@@ -15,4 +15,4 @@ Status: fixed. Rank 1. Promises: F4, F19.
 
 **Cost.** None.
 
-**Test.** `sources::first_sync_does_not_upload_a_source_of_put_whose_parent_was_deleted`.
+**Test.** `sources::first_sync_does_not_upload_a_source_of_put_whose_parent_was_deleted`, which fails if only a base of the named path leaves a mark.

@@ -16,8 +16,7 @@ those of an incomplete history.
 search finds if its record is lost (`files/losses.rs`). Loading the history keeps the current files. Lost pages and loss
 markers stop `rm` and `gc` before their first change, until `--allow-missing` accepts the loss with a new compaction.
 
-A device on d96856e [still has the bug](old-gc-after-lost-page-deletes-files.md), so upgrade all devices before they
-collect in such a bucket.
+A device on d96856e needed [another fix](old-gc-after-lost-page-deletes-files.md).
 
 **Failed attempts.** Collecting without consent was rejected by reading: a later import of a better archive can restore
 the entry.

@@ -14,8 +14,8 @@ edit with a later time keeps the name.
 
 **Failed attempts.** None. undone-import-uses-stale-bases rejects treating uploads like downloads.
 
-**Cost.** A reserved version number in version 3 of the sync state. Times decide such a conflict. By reading, a file that is touched after
-the other edit was stored still takes the name, and both contents are kept; no test has reproduced that.
+**Cost.** A reserved version number in version 3 of the sync state. Times decide such a conflict.
+See also [touch-after-later-edit-takes-name](touch-after-later-edit-takes-name.md).
 
 **Test.** `switches::upload_to_an_undone_import_displaces_no_later_edit`. `upload_to_an_undone_import_displaces_an_earlier_edit` covers the
 opposite order, and also passes without the fix.

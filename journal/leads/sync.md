@@ -3,7 +3,7 @@
 | Lead | Result |
 |---|---|
 | `sync`, `put` of the parent, `touch`, `rm`, `sync` uploads the deleted file | [Reproduced and fixed](../bugs/touched-file-undoes-rm.md). |
-| d96856e and this release alternate `put` with one profile | Reproduced. After the upgrade each has its own put state, so they act as two devices: each edit makes a conflict copy, and a file that is changed back to this release's last text is skipped with a warning. Nothing is lost, and a downgrade is not supported. Blocking the old put state would also stop that release's `get` into any new directory. |
+| d96856e and this release alternate `put` with one profile | [Reproduced and fixed](../bugs/alternating-releases-skip-edit.md). |
 | `get --version` into a new directory, and `put` of it, reverts the bucket | Reproduced, and intended: that is how an old version is stored again. The later one stays as a conflict copy. |
 | A long `put` applies an outdated removal | [Reproduced and fixed](../bugs/long-put-removes-restored-file.md). |
 | A second `put` runs entirely between the last check of a long one and the save of its pending commit | Not tested. By reading, its edit becomes a conflict copy. The window has no request, so the first process must be paused in it. |
