@@ -112,7 +112,7 @@ async fn put_state_of_version_2_survives_the_use_of_another_owners_bucket() {
     let device = bucket.open_device().await;
     device.run_script("mkdir notes; echo text | tee notes/{plan,deleted} other");
     device.put_path("notes").await;
-    device.run_script("rm notes/deleted; cd profile/trees; rm put.last*; mv put.v3* put.v2");
+    device.run_script("rm notes/deleted; cd profile/trees; rm -r put.last* put.v2; mv put.v3* put.v2");
     let device = TestBucket::new().reopen_device(device).await;
     device.put_path("other").await;
     assert_eq!(bucket.reopen_device(device).await.put_path("notes").await.removed_count, 1);
@@ -272,7 +272,7 @@ async fn put_state_of_version_2_serves_a_guest_only_in_a_bucket_that_version_2_h
             device.run_script("mkdir photos camera; echo wedding > photos/wedding; echo new > camera/new");
             device.put_path("photos").await;
         }
-        device.run_script("cd profile/trees; rm put.last*; mv put.v3* put.v2");
+        device.run_script("cd profile/trees; rm -r put.last* put.v2; mv put.v3* put.v2");
         if is_upgraded {
             device.put_path("photos").await;
         }
@@ -282,5 +282,29 @@ async fn put_state_of_version_2_serves_a_guest_only_in_a_bucket_that_version_2_h
         let guest = other_bucket.open_device_with(&bucket.phrase, device.home).await;
         let removed_count = guest.put_path_as("camera", "photos").await.removed_count;
         assert_eq!(removed_count, usize::from(has_cache), "is_upgraded {is_upgraded}");
+    }
+}
+
+#[tokio::test]
+async fn nested_target_that_returns_after_its_removal_is_stored_again() {
+    let commands = [(true, "home"), (false, "home"), (false, NOTES)];
+    for (target, removal, last) in itertools::iproduct!([NOTES, "home/notes/plan"], &commands[..2], &commands) {
+        let device = TestBucket::new().open_device().await;
+        let run_command = async |&(is_put, path): &(bool, &str)| match is_put {
+            true => drop(device.put_path(path).await),
+            false => drop(device.sync_path(path).await),
+        };
+        ["home/notes/other", "home/notes/plan", "home/other"]
+            .into_iter()
+            .for_each(|name| device.write_local(name, "text"));
+        device.put_path("home").await;
+        let expected = device.read_remote_files().await;
+        device.get_path_as(target, target).await;
+        device.run_script(&format!("mv {target} trash"));
+        run_command(removal).await;
+        assert_ne!(device.read_remote_files().await, expected, "{target} {removal:?}");
+        device.run_script(&format!("mv trash {target}"));
+        run_command(last).await;
+        assert_eq!(device.read_remote_files().await, expected, "{target} {removal:?} {last:?}");
     }
 }

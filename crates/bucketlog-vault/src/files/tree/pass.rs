@@ -210,6 +210,7 @@ impl Trees {
     /// Saves the state, and returns the results. `skipped` is from the last plan.
     pub fn finish(&mut self, skipped: Vec<(VaultPath, SkipReason)>) -> Result<(SyncReport, Option<FileError>)> {
         self.state.save()?;
+        self.state.remove_nested_bases(&self.report.removed_remotely)?;
         self.needs_next_pass |= self.displacer.has_returned_file && self.command == Command::Sync;
         self.report.kept.append(&mut self.displacer.kept_files);
         self.report.skipped.extend(self.local.list_skipped());

@@ -3,7 +3,7 @@
 //! Each target of `sync` or `get` has its own, which also serves the paths below it. All other sources of `put` share
 //! the *put state*, so that a rebuilt directory or another file replaces what the profile stored before.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use bucketlog_proof::{Digest, encode};
@@ -271,6 +271,34 @@ impl SyncState {
             store.remove_state(&nested.file.name)?;
             if is_directory {
                 self.link_nested_root(store, &nested.root)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the bases of `removed_paths` from the states of the nested targets that had them. No pass merges the
+    /// state of an absent target, which would take the removals for another device's when it returns.
+    pub fn remove_nested_bases(&self, removed_paths: &[VaultPath]) -> Result<()> {
+        if removed_paths.is_empty() {
+            return Ok(());
+        }
+        let (store, mut nested_paths) = (&self.file.store, BTreeMap::<_, Vec<_>>::new());
+        let prefixes = store.list_name_prefixes();
+        for path in removed_paths {
+            let roots = path.list_ancestors().filter(|root| *root > self.root.mapping.remote);
+            for root in roots.filter(|root| prefixes.contains(&get_state_name(root, None))) {
+                nested_paths.entry(root).or_default().push(path);
+            }
+        }
+        for (root, paths) in nested_paths {
+            let local = self.root.mapping.to_local(&root);
+            let file_name = self.root.read_nested_file(&root).map(|file| file.get_name());
+            for name in store.list_names_by_origin(&root, &local).into_iter().chain(file_name) {
+                if local.symlink_metadata().is_err() && store.contains(&name)? {
+                    let (mut file, mut tree) = StateFile::load(store, &name)?;
+                    paths.iter().for_each(|path| tree.set_base(path, None));
+                    file.save(&mut tree)?;
+                }
             }
         }
         Ok(())

@@ -114,6 +114,17 @@ impl StateStore {
         })
     }
 
+    /// Lists the states of `remote` that were last used with the directory at the path `directory`.
+    pub(super) fn list_names_by_origin(&self, remote: &VaultPath, directory: &Path) -> Vec<String> {
+        let Self::Directory(store_directory, _) = self else { return Vec::new() };
+        list_states(store_directory, &get_state_name(remote, None))
+            .filter(|path| {
+                Origin::load(path).is_some_and(|origin| origin.directory == directory.as_os_str().as_bytes())
+            })
+            .filter_map(|path| Some(path.file_stem()?.to_str()?.to_owned()))
+            .collect()
+    }
+
     /// Loads the states of the directories that synchronize `remote`, of which a new one may be a copy. The flag is true
     /// for one that was moved to another file system, or copied together with the profile.
     pub(super) fn load_synchronized_trees(&self, remote: &VaultPath) -> Vec<(SyncedTree, bool)> {
@@ -228,7 +239,7 @@ impl StateStore {
 
 /// A sequence of frames, each with the updates of one save.
 pub(super) struct StateFile {
-    store: StateStore,
+    pub store: StateStore,
     pub name: String,
     /// `None` for the put and ignore states, which are locked only while they are loaded or saved.
     lock: Option<File>,
