@@ -309,3 +309,4 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | `concurrent_switches_leave_one_writable_bucket`, and `run_with_pause` in `races.rs` | The test prints both outputs if it fails. The helper now calls `pause_command`. | Not yet |
 | The script `lost-history-page-undoes-rm` | Runs `gc --allow-missing` before the `sync`. A test of `losses` has the fixed case without it. | Not yet |
 | The script `import-authorizes-copied-record` | Replaced by `replacement::copied_records`, which expects a refusal and then imports. | Not yet |
+| The two `put_state_of_version_2` tests | Their setup removes the directory `put.v2` before it creates that file. | Not yet |
