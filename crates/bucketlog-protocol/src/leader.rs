@@ -7,8 +7,17 @@ use bucketlog_proof::{BucketId, Primaries, ProviderId, WindowConfig};
 
 /// Returns the index of `bucket`'s window at `unix_ms`.
 pub fn get_window(window: &WindowConfig, bucket: &BucketId, unix_ms: u64) -> u64 {
+    add_window_offset(window, bucket, unix_ms) / window.length_ms
+}
+
+/// Returns the time since the start of `bucket`'s window at `unix_ms`.
+pub(crate) fn get_window_age_ms(window: &WindowConfig, bucket: &BucketId, unix_ms: u64) -> u64 {
+    add_window_offset(window, bucket, unix_ms) % window.length_ms
+}
+
+fn add_window_offset(window: &WindowConfig, bucket: &BucketId, unix_ms: u64) -> u64 {
     let offset_ms = if window.is_aligned { 0 } else { read_u64(&bucket.0, 0) % window.length_ms };
-    unix_ms.saturating_add(offset_ms) / window.length_ms
+    unix_ms.saturating_add(offset_ms)
 }
 
 /// Returns `primaries` in leader order at `unix_ms`. The leader is the first one that is available.

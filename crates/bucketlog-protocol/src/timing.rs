@@ -52,6 +52,8 @@ pub const BULK_FETCH_TIMEOUT_US: u64 = 10_000_000;
 pub(crate) const READ_INTERVAL_COUNT: u64 = 5;
 /// How long the winner of a contested round stays leader, and a recent proposer counts as active.
 pub(crate) const LEADER_MEMORY_US: u64 = 1_000_000;
+/// Rounds need a reservation for this long after a window starts, and for at most a quarter of the window.
+pub(crate) const MAX_HANDOFF_MS: u64 = 500;
 /// An entry without a receipt leaves the queue after this time.
 pub(crate) const QUEUE_EXPIRY_US: u64 = RECEIPT_DEADLINE_US / 2;
 /// A round that has been repeated this often counts as stalled.
@@ -148,6 +150,11 @@ impl Timeouts {
     /// Returns the wait for a last vote after the first. It grows with the load, so overload does not flood the ledger.
     pub fn get_vote_us(&self) -> u64 {
         (LOAD_FACTOR * self.first_vote_us).min(MAX_VOTE_TIMEOUT_US).max(self.min_vote_us)
+    }
+
+    /// Returns the time for a peer's answer that the vote timeout assumes.
+    pub fn get_round_trip_us(&self) -> u64 {
+        self.get_vote_us() / LOAD_FACTOR
     }
 
     /// Returns the time after a proposal within which a peer with `delay` is expected to vote.

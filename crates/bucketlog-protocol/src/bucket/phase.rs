@@ -15,7 +15,7 @@ pub(super) enum Phase {
     /// The primary has no part in the round yet.
     #[default]
     Idle,
-    /// It has asked its peers for the right to propose, because the ledger is late.
+    /// It has asked its peers for the right to propose, because the ledger is late or a window has just started.
     Reserving(Reservation),
     /// It has a ballot or a candidate.
     Voting(Box<Round>),

@@ -2,11 +2,15 @@
 //!
 //! A primary that has not heard from the ledger proposes only with a grant from each connected peer. Granting cancels the
 //! primary's own request, so two primaries never hold each other's grants. None of this affects safety.
+//!
+//! The same applies during the hand-off at the start of a window. The previous leader's proposal may still be in transit
+//! then, and the ledger may fail before it decides the round.
 
 use super::Bucket;
 use super::phase::Phase;
 use crate::context::Context;
-use crate::leader::has_precedence;
+use crate::leader::{get_window_age_ms, has_precedence};
+use crate::timing::MAX_HANDOFF_MS;
 use crate::{Message, Storage, StorageError};
 
 /// This primary's request to propose in the next round.
@@ -23,9 +27,28 @@ impl Bucket {
     ///
     /// A disconnected peer cannot grant, and without it the round waits for the ledger in any case.
     pub(super) fn is_round_reserved(&self, context: &Context<impl Storage>) -> bool {
-        let Phase::Reserving(reservation) = &self.phase else { return context.is_ledger_live() };
+        // A censoring leader would withhold its grant from overdue work.
+        if context.is_ledger_live() && (self.get_handoff_end_us(context).is_none() || self.has_overdue_work(context)) {
+            return true;
+        }
+        let Phase::Reserving(reservation) = &self.phase else { return false };
         let is_awaited = |index: usize| !reservation.is_granted[index] && self.get_peer(context, index).is_connected;
-        context.is_ledger_live() || !self.list_peer_indexes().into_iter().any(is_awaited)
+        !self.list_peer_indexes().into_iter().any(is_awaited)
+    }
+
+    /// Returns the end of the current hand-off, which limits the wait for grants while the ledger is live.
+    /// A hand-off that does not outlast a round trip behind the queued entries is skipped.
+    pub(super) fn get_handoff_end_us(&self, context: &Context<impl Storage>) -> Option<u64> {
+        let window = &context.config.window;
+        let handoff_ms = MAX_HANDOFF_MS.min(window.length_ms.get() / 4);
+        let age_ms = get_window_age_ms(window, &self.id(), context.now.unix_ms);
+        if age_ms >= handoff_ms {
+            return None;
+        }
+        let link_delays =
+            self.list_windows(context).map(|link| link.estimate_delay_us(self.queue.byte_count(), context.now_us()));
+        let round_trip_us = context.timeouts.get_round_trip_us() + link_delays.max().unwrap_or(0);
+        (round_trip_us < handoff_ms * 1000).then(|| context.now_us() + (handoff_ms - age_ms) * 1000)
     }
 
     /// Asks the peers that have not granted the next round, at most twice per retry interval.

@@ -1,12 +1,13 @@
 //! Follows the provider's feed of ledger records, with a cursor that never passes a record whose effect can be lost.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bucketlog_proof::{Record, decode, encode};
+use bucketlog_proof::{ProviderId, Record, decode, encode};
 use bucketlog_protocol::Input;
 use bucketlog_protocol::feed::{FeedStep, plan_steps, to_bucket_input};
-use bucketlog_rpc::ledger::{FeedBatch, FeedCursor, FeedRecord};
+use bucketlog_rpc::ledger::{FeedBatch, FeedCursor, FeedEvent, FeedRecord, LedgerClient};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -39,6 +40,8 @@ pub(crate) struct FeedState {
     is_current: watch::Sender<bool>,
     /// The times of the first and the last batch since the latest silence of [`LEDGER_TIMEOUT`].
     batch_times: Mutex<Option<(Instant, Instant)>>,
+    /// True from a failure of the feed's stream until the next batch.
+    has_stream_failed: Arc<AtomicBool>,
 }
 
 impl FeedState {
@@ -51,13 +54,31 @@ impl FeedState {
         self.batch_times.lock().is_some_and(|(_, last)| last.elapsed() < LEDGER_TIMEOUT)
     }
 
+    /// Returns true if the feed's stream has failed, or has been silent for [`LATE_TIMEOUT`] at `now`.
     pub fn is_late(&self, now: Instant) -> bool {
-        self.batch_times.lock().is_none_or(|(_, last)| now >= last + LATE_TIMEOUT)
+        self.has_stream_failed.load(Ordering::Relaxed)
+            || self.batch_times.lock().is_none_or(|(_, last)| now >= last + LATE_TIMEOUT)
     }
 
     /// Returns true if the feed has a backlog, or may still be reading batches that were sent before this process paused.
     pub fn is_behind(&self) -> bool {
         !self.is_current() || self.batch_times.lock().is_none_or(|(first, last)| last < first + LATE_TIMEOUT)
+    }
+
+    /// Returns the batches of `provider`'s feed from `cursor` on. Polling them updates `has_stream_failed`.
+    fn open_stream(
+        &self,
+        ledger: &LedgerClient,
+        provider: ProviderId,
+        cursor: FeedCursor,
+        report_loss: impl Fn() + Send + 'static,
+    ) -> BoxStream<'_, FeedBatch> {
+        let has_stream_failed = self.has_stream_failed.clone();
+        let batches = ledger.resume_feed(provider, cursor, move |event| match event {
+            FeedEvent::RecordsLost => report_loss(),
+            FeedEvent::StreamFailed => has_stream_failed.store(true, Ordering::Relaxed),
+        });
+        batches.inspect(|_| self.has_stream_failed.store(false, Ordering::Relaxed)).boxed()
     }
 
     fn record_batch(&self, now: Instant) {
@@ -74,7 +95,7 @@ pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionErro
     let cursor = load_cursor(&session)?;
     let task_session = session.clone();
     let report_loss = move || report_ledger_loss(&task_session);
-    let mut batches = session.node.ledger.resume_feed(session.id(), cursor, report_loss).peekable();
+    let mut batches = session.feed.open_stream(&session.node.ledger, session.id(), cursor, report_loss).peekable();
     // After an accepted loss, the feed continues before the cursor.
     let first_batch = std::pin::Pin::new(&mut batches).peek().await;
     let first_index = first_batch.map(|batch| batch.records.first().map_or(batch.next_index, |item| item.index));
@@ -192,10 +213,40 @@ async fn apply_records(session: &Arc<Session>, mut records: &[FeedRecord]) -> Re
 
 #[cfg(test)]
 mod tests {
-    use bucketlog_proof::{BucketId, Checkpoint};
+    use std::net::{Ipv4Addr, SocketAddr};
+
+    use bucketlog_ledger::{LedgerConfig, run_ledger};
+    use bucketlog_proof::market::MarketConfig;
+    use bucketlog_proof::{BucketId, Checkpoint, Genesis, LedgerNode, SigningKey};
+    use bucketlog_rpc::TlsIdentity;
     use futures::stream;
 
     use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn ledger_is_late_from_a_stream_failure_until_the_next_batch() {
+        let (directory, key) = (tempfile::tempdir().unwrap(), SigningKey::generate());
+        let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
+        let [address, http_address] = [11_000, 11_001].map(|port| SocketAddr::from((host, port)));
+        let ledger_nodes = vec![LedgerNode { key: key.public_key(), address: address.to_string() }];
+        let genesis = Genesis { ledger_nodes, window: Default::default(), market: MarketConfig::for_test_network() };
+        let ledger = LedgerClient::new(&TlsIdentity::generate(genesis.network_id()), &genesis);
+        // Every check uses the time of the last batch, so `LATE_TIMEOUT` never applies.
+        let (state, batch_time) = (FeedState::default(), Instant::now());
+        state.record_batch(batch_time);
+        let mut batches = state.open_stream(&ledger, key.public_key(), FeedCursor::default(), || ());
+        let start_ledger_once_late = async {
+            while !state.is_late(batch_time) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            run_ledger(LedgerConfig::new(directory.path().join("ledger"), address, http_address), key, genesis).await
+        };
+        tokio::select! {
+            result = start_ledger_once_late => panic!("the ledger stopped with {result:?}"),
+            batch = timeout(Duration::from_secs(120), batches.next()) => assert!(batch.unwrap().is_some()),
+        }
+        assert!(!state.is_late(batch_time));
+    }
 
     #[tokio::test]
     async fn backlog_is_merged_in_order_up_to_the_limit_without_waiting() {

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tonic::transport::Channel;
 use tonic::{Response, Status};
 
-use super::feed::{Feed, FeedCursor};
+use super::feed::{Feed, FeedCursor, FeedEvent};
 use super::{AuditStatus, BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, Outcome, ProviderEntry};
 use crate::wire::{decode_list, decode_optional};
 use crate::{Connector, DirectConnector, MAX_MESSAGE_BYTES, TlsIdentity, Wire, connect_through, encode_bytes, proto};
@@ -226,18 +226,17 @@ impl LedgerClient {
     /// Streams the feed of `provider` from history index `from_index` on, without gaps or repeats across nodes.
     /// The stream never ends. It is silent while no node has a leader.
     pub fn follow(&self, provider: ProviderId, from_index: u64) -> BoxStream<'static, FeedBatch> {
-        self.resume_feed(provider, FeedCursor { next_index: from_index, last_time_ms: None }, || ())
+        self.resume_feed(provider, FeedCursor { next_index: from_index, last_time_ms: None }, drop)
     }
 
-    /// Like [`Self::follow`]. If the ledger has lost records before `cursor`, it calls `report_loss`, and continues
-    /// with those that replace them.
+    /// Like [`Self::follow`], but starts at `cursor`, and calls `report_event` while the stream is polled.
     pub fn resume_feed(
         &self,
         provider: ProviderId,
         cursor: FeedCursor,
-        report_loss: impl Fn() + Send + 'static,
+        report_event: impl Fn(FeedEvent) + Send + 'static,
     ) -> BoxStream<'static, FeedBatch> {
-        let feed = Feed::new(self.nodes.clone(), provider, cursor, Box::new(report_loss));
+        let feed = Feed::new(self.nodes.clone(), provider, cursor, Box::new(report_event));
         stream::unfold(feed, |mut feed| async move { Some((feed.receive_batch().await, feed)) }).boxed()
     }
 

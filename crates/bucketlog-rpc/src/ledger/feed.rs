@@ -41,6 +41,15 @@ impl FeedCursor {
     }
 }
 
+/// A change of a feed that its batches do not show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FeedEvent {
+    /// The ledger has lost records before the cursor. The feed continues with those that replace them.
+    RecordsLost,
+    /// The stream from one node has failed. The feed continues at the next node that answers.
+    StreamFailed,
+}
+
 pub(super) struct Feed {
     nodes: Arc<[NodeClient]>,
     node_index: usize,
@@ -50,7 +59,7 @@ pub(super) struct Feed {
     /// Follows the last record that was returned. It differs from `cursor` while the feed is read again.
     returned_cursor: FeedCursor,
     stream: Option<Stream>,
-    report_loss: Box<dyn Fn() + Send>,
+    report_event: Box<dyn Fn(FeedEvent) + Send>,
 }
 
 struct Stream {
@@ -64,7 +73,7 @@ impl Feed {
         nodes: Arc<[NodeClient]>,
         provider: ProviderId,
         cursor: FeedCursor,
-        report_loss: Box<dyn Fn() + Send>,
+        report_event: Box<dyn Fn(FeedEvent) + Send>,
     ) -> Self {
         // Providers start at different nodes, which spreads their feeds.
         Self {
@@ -74,7 +83,7 @@ impl Feed {
             cursor,
             returned_cursor: cursor,
             stream: None,
-            report_loss,
+            report_event,
         }
     }
 
@@ -87,6 +96,7 @@ impl Feed {
                 Ok(Err(error)) => tracing::debug!(%error, "the ledger feed failed"),
                 Err(_) => tracing::debug!("the ledger feed timed out"),
             }
+            (self.report_event)(FeedEvent::StreamFailed);
             self.stream = None;
             self.node_index += 1;
             failure_count += 1;
@@ -118,7 +128,7 @@ impl Feed {
                 if !is_node_behind || start_time.elapsed() > MAX_NODE_LAG {
                     tracing::warn!(cursor = ?self.cursor, "the ledger lacks the feed's last record; reading the feed again");
                     (self.cursor, self.stream) = (FeedCursor::default(), None);
-                    (self.report_loss)();
+                    (self.report_event)(FeedEvent::RecordsLost);
                 }
                 return Ok(None);
             }

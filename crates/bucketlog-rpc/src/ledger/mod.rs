@@ -13,7 +13,7 @@ use bucketlog_proof::{BatchPosition, BucketRecord, ProviderRecord, Record, Round
 pub use audit::{AuditStatus, Recovery};
 pub use bucketlog_proof::migration::Custody;
 pub use client::LedgerClient;
-pub use feed::FeedCursor;
+pub use feed::{FeedCursor, FeedEvent};
 pub use server::{LedgerService, create_ledger_server};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]

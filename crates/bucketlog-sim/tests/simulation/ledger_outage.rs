@@ -1,7 +1,10 @@
 //! Three honest primaries while the whole ledger is down.
 
+use bucketlog_proof::WindowConfig;
+use bucketlog_protocol::Message;
+use bucketlog_protocol::leader::get_window;
 use bucketlog_sim::client::Outcome;
-use bucketlog_sim::packet::Node;
+use bucketlog_sim::packet::{Node, Packet};
 
 use crate::script::*;
 
@@ -39,6 +42,36 @@ fn paused_primary_and_its_successor_both_save_their_writes() {
         script.providers[paused_index].is_paused = false;
         assert_saved(&mut script, request_indexes);
     }
+}
+
+/// Returns a cluster at the start of its bucket's next window.
+fn start_at_handoff() -> Script {
+    let mut script = Script::start_honest();
+    script.save_entry_at(A);
+    let get_window_after =
+        |delay_ms| get_window(&WindowConfig::default(), &script.bucket, script.env.get_unix_ms(delay_ms));
+    let delay_ms = (0..).find(|delay_ms| get_window_after(*delay_ms) > get_window_after(0)).unwrap();
+    script.run_for(delay_ms as u64 * 1000);
+    script
+}
+
+#[test]
+fn concurrent_writes_at_a_handoff_are_saved_before_the_outage_is_detected() {
+    let mut script = start_at_handoff();
+    script.drop_packets(|envelope| matches!(envelope.packet, Packet::Submit(_)));
+    let request_indexes = [X, A, B].map(|provider| script.start_write_at(provider, false));
+    assert_saved(&mut script, request_indexes);
+}
+
+#[test]
+fn withheld_grant_delays_a_write_only_until_the_handoff_ends() {
+    let mut script = start_at_handoff();
+    script.drop_packets(|envelope| matches!(envelope.packet, Packet::Peer(Message::Grant { .. })));
+    let request_index = script.start_write_at(A, false);
+    script.run_for(SECOND_US / 2 - EXCHANGE_US);
+    assert!(script.get_outcome(request_index).is_none());
+    script.run_for(3 * EXCHANGE_US);
+    assert!(matches!(script.get_outcome(request_index), Some(Outcome::Saved { .. })));
 }
 
 #[test]
