@@ -1,4 +1,6 @@
-"""B16: no bucket with three healthy primaries stalls when the ledger fails just after a primary's pause. CONTROL=1 stops the ledger before the load."""
+"""B16: no bucket with three healthy primaries stalls when the ledger hangs just after a primary's pause. CONTROL=1 stops the ledger before the load."""
+
+# Race: two primaries must propose in one round before the ledger has been silent for 450 ms.
 
 import os
 import signal
@@ -26,8 +28,11 @@ def run_test(cluster):
         send_signal(cluster, "provider-0", signal.SIGSTOP)
         time.sleep(0.6)
         if not IS_CONTROL:
-            send_signal(cluster, "ledger-0", signal.SIGKILL)
+            send_signal(cluster, "ledger-0", signal.SIGSTOP)
         send_signal(cluster, "provider-0", signal.SIGCONT)
+        if not IS_CONTROL:
+            time.sleep(2)
+            send_signal(cluster, "ledger-0", signal.SIGKILL)
         output = load.communicate(timeout=90)[0]
     return load.returncode if load.returncode in (0, 1) else 2, output
 
