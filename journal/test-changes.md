@@ -310,3 +310,4 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | The script `lost-history-page-undoes-rm` | Runs `gc --allow-missing` before the `sync`. A test of `losses` has the fixed case without it. | Not yet |
 | The script `import-authorizes-copied-record` | Replaced by `replacement::copied_records`, which expects a refusal and then imports. | Not yet |
 | The two `put_state_of_version_2` tests | Their setup removes the directory `put.v2` before it creates that file. | Not yet |
+| The script `known-two-proposals-wait-for-ledger` | Pauses the ledger for 2 s before it kills it, and is marked as a race. It showed the bug in 6 of 6 runs. With the kill alone, it now passed 6 of 6. | Not yet |

@@ -20,4 +20,6 @@ Prevention fails too: with a reservation before every round, a paused proposer s
 evidence and recovery. Releases would have to be durable and reported during recovery, and a locked co-signature survives its signer's
 release. The exhaustive model must pass with all of that, an adversary and a disk loss first. The stall loses nothing, and ends with the outage.
 
+Two triggers are [fixed](handoff-contest-waits-for-ledger.md): a change of leader, and a takeover after the ledger has closed its connections.
+
 **Test.** [An expected failure](../../tests/known-bugs/3-protocol/known-two-proposals-wait-for-ledger.py).
