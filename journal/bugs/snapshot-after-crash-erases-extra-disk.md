@@ -1,6 +1,6 @@
 # After a crash, a refused start on a snapshot from that run damages the extra disk
 
-Status: open. Rank 1. Promises: O7, W2.
+Status: fixed. Rank 1. Promises: O7, W2.
 
 **Found by** a test of the fix for [same-run-snapshot-erases-extra-disk](same-run-snapshot-erases-extra-disk.md), of which it is the remainder.
 
@@ -8,6 +8,17 @@ Status: open. Rank 1. Promises: O7, W2.
 
 **Cause.** The snapshot has the latest start count, so its store opens and writes to the extra directory before the ledger's record refuses it.
 
-**Failed attempts.** Counting the shutdown was built, and does not cover a crash. A read-only replay before the ledger's check was not built.
+**Fix.** Until the ledger confirms the data directory, the store creates, replaces and removes no segment in an extra directory. It then moves
+the segments that it wrote meanwhile to the disk with the most free space. If an extra directory continues a segment whose end the data directory
+lacks, or a segment is missing, the start needs consent: the later segments would satisfy the ledger's check. A refusal by the ledger
+restores the start counts, so the volume needs no consent. [snapshot-has-latest-start-count](snapshot-has-latest-start-count.md) is the part that remains.
 
-**Test.** [An expected failure](../../tests/known-bugs/1-store/snapshot-after-crash-erases-extra-disk.py).
+**Failed attempts.** Counting the shutdown does not cover a crash. Not built: a check of the mount point, which a mounted snapshot passes, and a
+read-only replay before the ledger's check, which protects nothing during a ledger outage.
+
+**Cost.** Only with extra directories. After a start during a ledger outage, compaction waits for the ledger, or until `data_directory` is below
+`min_free_bytes` and two peers have confirmed the disk; writes are refused for up to 1.5 s at that point. A start needs space for its first
+batch in `data_directory`, and can compact one more segment. A missing segment file needs `accept-disk`.
+
+**Test.** `refused_snapshot_with_the_latest_start_count_leaves_the_volume_usable`, `old_copy_changes_no_file_of_an_extra_disk` and
+`old_copy_is_refused_if_an_extra_disk_has_later_segments`.

@@ -1,18 +1,20 @@
 # An old data directory is opened if no start count reveals it
 
-Status: open. Rank 1. Promises: B3, W2, O7, O8.
+Status: fixed. Rank 1. Promises: B3, W2, O7, O8.
 
 **Found by** a review of the fix for [refused-old-directory-erases-extra-disk](refused-old-directory-erases-extra-disk.md) and
 [old-directories-fork-without-ledger](old-directories-fork-without-ledger.md), of which it is the remainder.
 
-**Symptom.** Theirs, if the provider has not yet run this release with its volume. The fork is also possible without extra directories, if the
-configuration's directory is read-only or part of the old copy. By the code, if the run on the copy ends before the ledger answers, the volume then needs `accept-disk`.
+**Symptom.** Theirs, if the provider had not yet run this release with its volume.
 
-**Cause.** No file that the provider can see records the later start.
+**Cause.** No file that the provider could see recorded the later start, and equally old peers confirmed each other.
 
-**Fix.** None is known for the fork. The files and the peers' answers are those of an ordinary restart, which must not wait for the ledger (W5).
+**Fix.** A data directory without a valid count serves only salvages until the ledger confirms it, and is counted only then. The fix for
+[snapshot-after-crash-erases-extra-disk](snapshot-after-crash-erases-extra-disk.md) spares the extra disks.
+[snapshot-has-latest-start-count](snapshot-has-latest-start-count.md) is the part that remains.
 
-**Failed attempts.** The mount point and the start counts both need an earlier start of this release. Sparing the extra disks would need a read-only
-replay before the ledger's check, which was not built.
+**Failed attempts.** The mount point and the start counts both need an earlier start of this release.
 
-**Test.** [An expected failure](../../tests/known-bugs/1-store/uncounted-old-directory.py), for the fork.
+**Cost.** The first start after an upgrade needs a direct connection to the ledger, or `accept-disk`.
+
+**Test.** `directory_without_a_valid_start_count_serves_only_after_the_ledger_confirms_it`.

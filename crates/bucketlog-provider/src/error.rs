@@ -18,6 +18,11 @@ pub enum RunError {
          damaged, create the file {consent_file:?} to recover it from the other providers"
     )]
     UnacceptedDisk { consent_file: PathBuf },
+    #[error(
+        "extra data directory {directory:?} is older than data_directory; if its volume is not mounted, mount it; if its \
+         latest data is lost, create the file {consent_file:?} to recover it from the other providers"
+    )]
+    OldExtraDirectory { directory: PathBuf, consent_file: PathBuf },
     /// A write or sync failed, so the state of the disk is unknown.
     #[error(transparent)]
     Storage(StorageError),

@@ -8,12 +8,12 @@ use bucketlog_proof::{Genesis, SigningKey};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::{Admission, LedgerClient, TlsIdentity, bind_listener, serve_monitoring, wait_for_termination};
-use bucketlog_store::{OpenError, Store, is_disk_full};
+use bucketlog_store::{OpenError, Store, StoreConfig, is_disk_full};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::disk_consent::{check_start_count, save_start_count};
+use crate::disk_consent::{check_consent, check_start_count, increment_start_count, save_start_count};
 use crate::error::SessionError;
 use crate::hook::HookFactory;
 use crate::ledger::{LedgerRoute, check_empty_directory};
@@ -64,7 +64,8 @@ pub async fn run_provider_until(
     if result.is_ok() && store.is_some() {
         // Counts the shutdown too, so that a snapshot from this run has a lower count. The store still holds its lock.
         let config = node.config.clone();
-        _ = run_blocking(move || check_start_count(&config).map(|count| save_start_count(&config, count))).await;
+        run_blocking(move || matches!(check_start_count(&config), Ok(true)).then(|| increment_start_count(&config)))
+            .await;
     }
     close_store(&mut store).await;
     result
@@ -112,18 +113,21 @@ async fn connect_ledger_nodes(node: Arc<Node>) {
 /// Leaves the current store in `current_store`, so that the caller can close it after dropping this future.
 async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Result<Infallible, RunError> {
     let (mut restart_delay, mut backoff) = (Duration::ZERO, RESTART_BACKOFF);
-    let mut is_first_counted_run = false;
+    let (mut count_before_run, mut may_be_old_copy) = (None, true);
     loop {
-        let (store, start_count) = open_store(node).await?;
+        let (store, previous_count) = open_store(node, may_be_old_copy).await?;
         *current_store = Some(store.clone());
-        is_first_counted_run |= start_count == 1;
+        count_before_run = count_before_run.or(previous_count);
         let start_time = Instant::now();
-        let Err(error) = run_session(node, &store).await;
+        let Err(error) = run_session(node, &store, previous_count.is_some()).await;
         tracing::error!(%error, "the provider stopped serving");
-        if is_first_counted_run && matches!(error, SessionError::Fatal(RunError::UnacceptedDisk { .. })) {
-            // The provider's last disk has no start count, so the counts of this refused disk would make it look old.
+        may_be_old_copy = store.has_disabled_directories();
+        if let Some(start_count) = count_before_run
+            && matches!(error, SessionError::Fatal(RunError::UnacceptedDisk { .. }))
+        {
+            // The counts of this refused disk would make the provider's last disk look old.
             let config = node.config.clone();
-            run_blocking(move || save_start_count(&config, 0)).await;
+            run_blocking(move || save_start_count(&config, start_count)).await;
         }
         // Other errors may be consequences of the store's failure, which is the one that decides.
         let store_failure = store.get_failure().map(SessionError::from);
@@ -150,17 +154,24 @@ async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Re
     }
 }
 
-/// Returns the store and the start count. Waits for as long as the disk is full.
-async fn open_store(node: &Node) -> Result<(Store, u64), RunError> {
+/// Returns the store and the previous start count, if this start is counted. Waits for as long as the disk is full.
+async fn open_store(node: &Node, may_be_old_copy: bool) -> Result<(Store, Option<u64>), RunError> {
     loop {
         check_empty_directory(node).await?;
         let config = node.config.to_store_config(node.tls.network(), node.key.public_key());
         let provider_config = node.config.clone();
         let open_last_disk = move || {
-            let start_count = check_start_count(&provider_config)?;
-            let store = Store::open(config)?;
-            save_start_count(&provider_config, start_count);
-            Ok((store, start_count))
+            let is_counted = check_start_count(&provider_config)?;
+            let consent = check_consent(&provider_config);
+            let config = StoreConfig { may_be_old_copy: may_be_old_copy && consent.is_err(), ..config };
+            let store = match (Store::open(config), consent) {
+                (Err(error @ OpenError::IncompleteJournal { .. }), Err(refusal)) => {
+                    tracing::error!(%error, "cannot open the store");
+                    return Err(refusal);
+                }
+                (result, _) => result?,
+            };
+            Ok((store, is_counted.then(|| increment_start_count(&provider_config))))
         };
         match run_blocking(open_last_disk).await {
             Err(RunError::Open(OpenError::Storage(StorageError::Io(error)))) if is_disk_full(&error) => {

@@ -20,7 +20,8 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::audit::{self, Audits};
-use crate::disk_confirmation::LedgerConfirmation;
+use crate::disk_confirmation::{LedgerConfirmation, enable_extra_directories};
+use crate::disk_consent::increment_start_count;
 use crate::error::SessionError;
 use crate::ledger::{self, FeedState, OpenDisputes, SubmissionQueue};
 use crate::metrics::Counters;
@@ -63,14 +64,17 @@ pub(crate) struct Session {
 pub(crate) type StartupCheck = mpsc::Sender<Infallible>;
 
 /// Serves until the session fails. Dropping the future cancels all of its tasks and closes its connections.
-pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infallible, SessionError> {
+///
+/// Unless `is_counted`, it waits for the ledger's confirmation of the disk, and then counts the start.
+pub(crate) async fn run_session(node: &Arc<Node>, store: &Store, is_counted: bool) -> Result<Infallible, SessionError> {
     let listener = bind_listener(node.config.listen_address).map_err(RunError::from)?;
+    // Owners can salvage their buckets for as long as the startup waits for the ledger.
+    let serve_salvage = || bucketlog_rpc::serve(&listener, &node.tls, Routes::new(salvage::create_server(store)));
     let incarnation = match metadata::load_incarnation(store)? {
         Some(incarnation) if !store.has_lost_state() => incarnation,
-        // Owners can salvage their buckets for as long as the registration waits for the ledger.
         _ => tokio::select! {
             incarnation = ledger::register_incarnation(node, store) => incarnation?,
-            never = bucketlog_rpc::serve(&listener, &node.tls, Routes::new(salvage::create_server(store))) => match never {},
+            never = serve_salvage() => match never {},
         },
     };
     let (error_sender, mut error_receiver) = mpsc::channel(1);
@@ -111,11 +115,22 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
 
     // Each timely answer can reveal a rollback. A bucket then waits for the answers that it needs.
     let (startup_check, mut startup_checks) = mpsc::channel(1);
+    session.spawn_task("anchors", ledger::post_anchors(session.clone(), startup_check.clone()));
+    if !is_counted {
+        tracing::info!("data_directory has no start count, so the provider waits for the ledger to confirm it");
+        tokio::select! {
+            Some(error) = error_receiver.recv() => return Err(error),
+            () = session.ledger_confirmation.wait_for_confirmation() => {}
+            never = serve_salvage() => match never {},
+        }
+        let config = node.config.clone();
+        run_blocking(move || increment_start_count(&config)).await;
+    }
     for record in metadata::load_providers(store)? {
         peer::register_peer(&session, &record, Some(startup_check.clone()))?;
         session.shards.broadcast_input(Input::Provider(record));
     }
-    session.spawn_task("anchors", ledger::post_anchors(session.clone(), startup_check));
+    drop(startup_check);
     // Not a task, which could still hold the port when the next session binds it.
     let mut server = Box::pin(serve_port(session.clone(), listener));
     tokio::select! {
@@ -137,6 +152,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store) -> Result<Infal
         feed_session.ledger_confirmation.wait_for_confirmation().await;
         ledger::follow_feed(feed_session).await
     });
+    session.spawn_task("extra directories", enable_extra_directories(session.clone()));
     session.spawn_task("ledger route", ledger::maintain_route(session.clone()));
     session.spawn_task("submissions", ledger::post_submissions(session.clone(), submission_receiver));
     session.spawn_task("migration steps", ledger::post_migration_steps(session.clone(), step_receiver));
@@ -284,7 +300,7 @@ mod tests {
         metadata::save_total_loss(&store, 1, &Losses::from_total_loss(1)).unwrap();
         let node = Arc::new(Node::new(config, key, genesis, None));
 
-        let mut session = Box::pin(run_session(&node, &store));
+        let mut session = Box::pin(run_session(&node, &store, true));
         assert!(session.as_mut().now_or_never().is_none());
         assert!(bind_listener(address).is_err());
         drop(session);

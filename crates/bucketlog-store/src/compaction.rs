@@ -38,6 +38,8 @@ pub(crate) struct JournalCompactor {
     pub lock: Mutex<bool>,
     pub written_bytes: AtomicU64,
     pub checks: Mutex<SegmentChecks>,
+    /// The positions that were written while the extra directories were disabled.
+    pub first_disk_positions: Mutex<Range<u64>>,
     /// The time of each recent failure, by the segment's start.
     failure_times: Mutex<BTreeMap<u64, Instant>>,
 }
@@ -83,6 +85,9 @@ impl Shared {
             return if self.is_flush_due() { Ok(false) } else { self.remove_deleted_rows(log_end, log).map(|()| true) };
         }
         self.state.global.write().summary.usage.release_expired_bytes(self.get_expired_unix_seconds());
+        if journal.segments.has_disabled_directories() {
+            return Ok(false);
+        }
         let mut sizes = journal.segments.list_sizes(journal.get_end());
         let mut failure_times = self.journal_compactor.failure_times.lock();
         failure_times.retain(|_, time| time.elapsed() < FAILURE_DELAY);
@@ -91,6 +96,8 @@ impl Shared {
         let spaces = journal.list_available_bytes(&self.config);
         let directory_index = (0..spaces.len()).max_by_key(|&index| spaces[index]).unwrap_or(0);
         let positions = self.select_segment(&sizes, spaces[0], spaces[directory_index], *is_running);
+        let positions =
+            positions.or_else(|| self.select_deferred_segment(&sizes, directory_index, spaces[directory_index]));
         *is_running = positions.is_some();
         let Some(positions) = positions else {
             self.flush_obsolete_rows();
@@ -153,6 +160,25 @@ impl Shared {
                     > config.min_free_bytes.max(first_free_bytes.saturating_add(*file_bytes))
         };
         sizes.iter().find(is_movable).map(|(positions, _)| positions.clone())
+    }
+
+    /// Returns a segment that would be on disk `directory_index`, which has `free_bytes`, had that not been disabled.
+    fn select_deferred_segment(
+        &self,
+        sizes: &[SegmentSize],
+        directory_index: usize,
+        free_bytes: u64,
+    ) -> Option<Range<u64>> {
+        let mut deferred = self.journal_compactor.first_disk_positions.lock();
+        let is_movable = |(positions, file_bytes): &&SegmentSize| {
+            deferred.contains(&positions.start)
+                && directory_index != 0
+                && self.journal.segments.get_directory_index(positions.start) == Some(0)
+                && free_bytes.saturating_sub(*file_bytes) > self.config.min_free_bytes
+        };
+        let positions = sizes.iter().find(is_movable).map(|(positions, _)| positions.clone());
+        deferred.start = positions.as_ref().map_or(deferred.end, |positions| positions.start + 1);
+        positions
     }
 
     /// Replaces the segments at `positions` with a file on disk `directory_index`, and returns its length.

@@ -15,6 +15,9 @@ pub struct StoreConfig {
     pub directory: PathBuf,
     /// Existing directories on other disks. Each new segment goes to the disk with the most free space.
     pub extra_directories: Vec<PathBuf>,
+    /// True if `directory` may be an old copy of the one that last used `extra_directories`. Their records then stay as they
+    /// are until [`crate::Store::enable_extra_directories`].
+    pub may_be_old_copy: bool,
     pub network: NetworkId,
     pub provider: ProviderId,
     /// The memory for cached bucket states and index blocks. The default holds 150,000 small buckets.
@@ -50,6 +53,7 @@ impl StoreConfig {
         Self {
             directory: directory.into(),
             extra_directories: Vec::new(),
+            may_be_old_copy: false,
             network,
             provider,
             cache_bytes: 56 << 20,

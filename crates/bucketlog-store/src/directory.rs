@@ -31,6 +31,10 @@ pub enum OpenError {
     IdentityMismatch { directory: PathBuf, field: &'static str, expected: String, actual: String },
     #[error("extra data directory {directory:?} {reason}")]
     ExtraDirectory { directory: PathBuf, reason: &'static str },
+    #[error(
+        "the journal lacks the end of a segment before position {position}, so the data directory may be an old copy"
+    )]
+    IncompleteJournal { position: u64 },
     #[error(transparent)]
     Storage(#[from] StorageError),
 }

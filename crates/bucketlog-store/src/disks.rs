@@ -86,6 +86,10 @@ impl Disks {
         Ok(Self { journal_paths, ids, missing_id: missing_id.map(str::to_owned), list })
     }
 
+    pub fn has_removed_disk(&self) -> bool {
+        self.missing_id.is_some()
+    }
+
     /// Takes the new directories into use. Reports lost state if a disk in use is no longer configured.
     pub fn save_list(
         self,

@@ -87,13 +87,24 @@ impl Store {
     pub fn open(config: StoreConfig) -> Result<Self, OpenError> {
         let directory = Directory::lock(&config.directory)?;
         let disks = Disks::check_directories(&config, &directory, directory.check_identity(&config)?)?;
-        let mut segments = Segments::open(disks.journal_paths.clone())?;
+        let segments = Segments::open(disks.journal_paths.clone())?;
         // This makes the last check that can refuse the directories, and the first change to them.
         let identity = directory.load_identity(&config, &segments)?;
+        let has_removed_disk = disks.has_removed_disk();
         disks.save_list(&config, &directory, &identity)?;
-        segments.remove_obsolete_files()?;
+        segments.remove_obsolete_files(&segments.directories()[..1])?;
+        if !config.may_be_old_copy {
+            segments.enable_extra_directories()?;
+        }
         let Recovery { mut state, tree, end, truncated_buckets, gaps, .. } =
             recover_state(&config, &directory, &segments, &identity)?;
+        if segments.has_disabled_directories()
+            && !has_removed_disk
+            && let Some(position) = segments.find_missing_end(&state.global.get_mut().summary.unreported_gaps)?
+        {
+            // The later segments make `covers_position` true, so no other check would reveal an old copy.
+            return Err(OpenError::IncompleteJournal { position });
+        }
         let get_alignment = |directory: &PathBuf| config.file_layer.get_write_alignment(directory);
         let alignments = segments.directories().iter().map(get_alignment).collect::<io::Result<Vec<_>>>()?;
         let journal = Journal::new(segments, identity, end, alignments.into_iter().max().unwrap_or(0));
@@ -110,6 +121,7 @@ impl Store {
         drop(appender);
 
         let shared = Arc::new(Shared::new(config, directory, journal, tree, state, boot_id)?);
+        *shared.journal_compactor.first_disk_positions.lock() = end..end;
         shared.add_truncations(&truncated_buckets, end)?;
         shared.add_known_gaps(gaps)?;
         let store = Self { workers: Arc::new(Workers::start(&shared)?), shared };
@@ -121,6 +133,25 @@ impl Store {
         store.shared.compaction_signals.iter().for_each(Signal::request_work);
         store.shared.journal_compactor.signal.request_work();
         Ok(store)
+    }
+
+    /// Ends the effect of [`StoreConfig::may_be_old_copy`]: new segments can go to any disk, and compaction starts. Blocks.
+    pub fn enable_extra_directories(&self) -> Result<(), StorageError> {
+        let Shared { journal, journal_compactor, .. } = &*self.shared;
+        if journal.segments.has_disabled_directories() {
+            // A closed store must not remove a file.
+            let _compaction_lock = journal_compactor.lock.lock();
+            journal.progress.check_failure()?;
+            journal.segments.enable_extra_directories()?;
+            journal_compactor.first_disk_positions.lock().end = journal.get_end();
+            journal_compactor.signal.request_work();
+        }
+        Ok(())
+    }
+
+    /// Returns true while [`StoreConfig::may_be_old_copy`] keeps the store from using an extra directory.
+    pub fn has_disabled_directories(&self) -> bool {
+        self.shared.journal.segments.has_disabled_directories()
     }
 
     /// Returns a store without threads, none of whose writes reaches the disk.

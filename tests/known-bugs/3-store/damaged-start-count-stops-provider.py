@@ -1,4 +1,4 @@
-"""One bit flips in a provider's `data/start-count`. Its journal is intact, so it must start. CONTROL=1 flips no bit."""
+"""A flipped bit lowers `data/start-count`. The journal is intact, so the provider must start. CONTROL=1 flips none."""
 
 from pathlib import Path
 
@@ -15,7 +15,7 @@ def run_test(network):
     provider.stop_process()
     for path in [] if IS_CONTROL else Path(provider.directory).glob("data/start-count"):
         contents = path.read_bytes()
-        path.write_bytes(bytes([contents[0] ^ 0x40]) + contents[1:])
+        path.write_bytes(bytes([contents[0] & (contents[0] - 1)]) + contents[1:])
     provider.start_process()
     wait_until(lambda: provider.is_healthy() or not provider.is_running(), 30)
     last_line = Path(provider.directory, "node.log").read_text().splitlines()[-1]

@@ -172,6 +172,7 @@ async fn empty_disk_recovers_old_entries_without_a_declaration_or_a_verdict() {
     tokio::time::sleep(OLD_ENTRY_AGE).await;
     cluster.stop_provider(0);
     std::fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
+    cluster.waive_disk_consent(0);
     cluster.start_provider(0).await;
     let case = open_challenges(&cluster, vec![build_request(&cluster, &bucket, 0).await]).await[0];
     wait_until_passed(&cluster, case).await;
@@ -354,6 +355,7 @@ async fn recovery_from_a_disk_loss_ends_while_a_later_bucket_lags() {
     bucket.append_blob(&cluster.connect_provider(1), "old").await;
     cluster.stop_provider(0);
     std::fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
+    cluster.waive_disk_consent(0);
     let is_delayed = Arc::new(AtomicBool::new(true));
     let (lagging_id, hook_flag) = (lagging.id, is_delayed.clone());
     cluster.hooks[0] = Some(Arc::new(move |_| Box::new(LaggingBucket(lagging_id, hook_flag.clone()))));

@@ -80,7 +80,7 @@ impl Cluster {
             let data_directory = directory.path().join(format!("provider-{index}"));
             let config =
                 ProviderConfig::new(data_directory, get_address(10 + index), get_address(20 + index), operator);
-            ProviderConfig { threads: index + 1, min_free_bytes: Some(0), accept_any_disk: true, ..config }
+            ProviderConfig { threads: index + 1, min_free_bytes: Some(0), ..config }
         });
         Self {
             ledger: LedgerClient::new(&identity, &genesis).with_timeout(TIMEOUT),
@@ -144,6 +144,11 @@ impl Cluster {
 
     pub fn stop_provider(&mut self, index: usize) {
         self.providers[index] = None;
+    }
+
+    /// Lets provider `index` continue on an empty, old or damaged disk, from its next start on.
+    pub fn waive_disk_consent(&mut self, index: usize) {
+        self.configs[index].accept_any_disk = true;
     }
 
     /// Registers a provider that runs no process and holds no bucket.

@@ -1,19 +1,20 @@
-//! Providers whose disks are full.
+//! Providers with full or several disks.
 
-use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::{fs, io};
 
 use bucketlog_proof::{Deletion, EntryKind};
+use bucketlog_provider::{RunError, run_provider_until};
 use bucketlog_store::{DiskLayer, FileLayer, SegmentFile};
 use bucketlog_vault::files::Vault;
 use bucketlog_vault::{Keys, RecoveryPhrase};
 use tokio::net::TcpStream;
 
 use crate::bucket::Bucket;
-use crate::cluster::{Cluster, wait_until};
+use crate::cluster::{Cluster, TIMEOUT, copy_directory, wait_until};
 use crate::sdk::create_client;
 
 const DISK_BYTES: u64 = 1 << 40;
@@ -71,6 +72,8 @@ async fn provider_waits_for_disk_space_during_its_start_and_its_registration() {
         let (mut cluster, disk) = (Cluster::new(), LimitedDisk::default());
         cluster.configs[0].file_layer = Some(Arc::new(disk.clone()));
         disk.0.is_quota_exceeded.store(!is_store_open, Relaxed);
+        // Without consent, a new store is created only after the ledger has answered.
+        cluster.waive_disk_consent(0);
         cluster.spawn_provider(0);
         if is_store_open {
             wait_until("the store is open", async || TcpStream::connect(cluster.configs[0].listen_address).await.ok())
@@ -148,4 +151,84 @@ async fn disks_that_refuse_blobs_still_delete_a_file() {
     assert!(report.rewritten_bytes >= 300_000);
     assert!(bucket.head().await.unwrap().checkpoint.live_byte_count < 400_000);
     assert_eq!(vault.read_file(&"files/kept".parse().unwrap(), None).await.unwrap(), contents);
+}
+
+/// Reports half as much free space below its path as elsewhere.
+#[derive(Debug)]
+struct SmallerDisk(PathBuf);
+
+impl FileLayer for SmallerDisk {
+    fn create_segment(&self, path: &Path) -> io::Result<Box<dyn SegmentFile>> {
+        DiskLayer.create_segment(path)
+    }
+
+    fn get_available_bytes(&self, directory: &Path) -> io::Result<u64> {
+        Ok(if directory.starts_with(self.0.canonicalize()?) { DISK_BYTES / 2 } else { DISK_BYTES })
+    }
+}
+
+/// Gives provider 0 an extra directory. Returns its data directory and the extra one.
+fn add_extra_directory(cluster: &mut Cluster) -> (PathBuf, PathBuf) {
+    let config = &mut cluster.configs[0];
+    let extra_directory = config.data_directory.with_extension("extra");
+    fs::create_dir(&extra_directory).unwrap();
+    config.extra_data_directories.push(extra_directory.clone());
+    (config.data_directory.clone(), extra_directory)
+}
+
+#[tokio::test]
+async fn refused_snapshot_with_the_latest_start_count_leaves_the_volume_usable() {
+    let mut cluster = Cluster::new();
+    let (directory, extra_directory) = add_extra_directory(&mut cluster);
+    let snapshot = directory.with_extension("snapshot");
+    cluster.configs[0].file_layer = Some(Arc::new(SmallerDisk(extra_directory.clone())));
+    cluster.start_all().await;
+    let bucket = Bucket::create(&cluster).await;
+    cluster.stop_provider(0);
+    copy_directory(&directory, &snapshot);
+    cluster.start_provider(0).await;
+    // The snapshot ends before this position, even with its zero fill.
+    let blob = vec![1; 500_000];
+    bucket.append_blob(&cluster.connect_provider(0), blob.clone()).await;
+    wait_until("the ledger has a position after the blob", async || {
+        let position = cluster.ledger.get_provider(cluster.keys[0].public_key()).await.ok()??.position?;
+        (position.journal_sequence > blob.len() as u64).then_some(())
+    })
+    .await;
+    cluster.stop_provider(0);
+    // After a crash, a snapshot from that run has the latest count.
+    fs::copy(directory.join("start-count"), snapshot.join("start-count")).unwrap();
+
+    let mut config = cluster.configs[0].clone();
+    config.file_layer = Some(Arc::new(SmallerDisk(snapshot.clone())));
+    config.data_directory = snapshot;
+    let run =
+        run_provider_until(config, cluster.keys[0].clone(), cluster.genesis.clone(), None, std::future::pending());
+    let result = tokio::time::timeout(TIMEOUT, run).await.unwrap();
+    assert!(matches!(result, Err(RunError::UnacceptedDisk { .. })), "{result:?}");
+    assert_eq!(fs::read_dir(extra_directory.join("journal")).unwrap().count(), 0);
+    cluster.start_provider(0).await;
+    assert_eq!(cluster.get_metric(0, "incarnation").await, Some(1));
+    cluster.wait_for_metric(0, "disk_available_bytes", DISK_BYTES / 2 * 3).await;
+    assert_eq!(bucket.read_blobs(&cluster.connect_provider(0), 1).await, [blob]);
+}
+
+#[tokio::test]
+async fn provider_with_a_full_first_disk_uses_its_extra_disk_after_a_restart_without_the_ledger() {
+    let mut cluster = Cluster::new();
+    let (directory, _) = add_extra_directory(&mut cluster);
+    cluster.configs[0].file_layer = Some(Arc::new(SmallerDisk(directory)));
+    cluster.configs[0].min_free_bytes = Some(DISK_BYTES / 4 * 3);
+    cluster.start_all().await;
+    cluster.wait_for_metric(0, "disk_available_bytes", DISK_BYTES / 2 * 3).await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket.append_blob(&cluster.connect_provider(0), "before").await;
+    for index in 0..3 {
+        cluster.wait_for_metric(index, "entries", 1).await;
+    }
+    cluster.stop_ledger();
+    cluster.stop_provider(0);
+    cluster.start_provider(0).await;
+    cluster.wait_for_metric(0, "disk_available_bytes", DISK_BYTES / 2 * 3).await;
+    assert_eq!(bucket.append_blob(&cluster.connect_provider(0), "after").await, 1);
 }

@@ -52,6 +52,7 @@ async fn roll_back_disk(cluster: &mut Cluster) -> Bucket {
     cluster.stop_provider(0);
     fs::remove_dir_all(&directory).unwrap();
     fs::rename(directory.with_extension("copy"), directory).unwrap();
+    cluster.waive_disk_consent(0);
     bucket
 }
 
@@ -119,6 +120,7 @@ async fn empty_disk_is_recovered_from_peers() {
     join_all(buckets.iter().map(|bucket| bucket.append_blob(&client, bucket.id.0.to_vec()))).await;
     cluster.stop_provider(1);
     fs::remove_dir_all(&cluster.configs[1].data_directory).unwrap();
+    cluster.waive_disk_consent(1);
     cluster.start_provider(1).await;
 
     assert_eq!(cluster.get_metric(1, "incarnation").await, Some(2));
@@ -296,6 +298,7 @@ async fn saved_writes_survive_restarts_and_disk_loss_under_load() {
         cluster.stop_provider(index);
         if is_disk_lost {
             fs::remove_dir_all(&cluster.configs[index].data_directory).unwrap();
+            cluster.waive_disk_consent(index);
         }
         tokio::time::sleep(Duration::from_millis(500)).await;
         cluster.start_provider(index).await;

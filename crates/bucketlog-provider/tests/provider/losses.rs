@@ -104,6 +104,7 @@ async fn volumes_that_return_to_every_primary_are_served_again() {
     (0..3).for_each(|index| cluster.stop_provider(index));
     for (index, directory) in directories.iter().enumerate() {
         fs::rename(directory, directory.with_extension("unmounted")).unwrap();
+        cluster.waive_disk_consent(index);
         cluster.start_provider(index).await;
     }
     (0..3).for_each(|index| cluster.stop_provider(index));
@@ -125,6 +126,7 @@ async fn volumes_resume_the_buckets_in_which_no_other_disk_has_voted() {
     (0..3).for_each(|index| cluster.stop_provider(index));
     for (index, directory) in directories.iter().enumerate() {
         fs::rename(directory, directory.with_extension("unmounted")).unwrap();
+        cluster.waive_disk_consent(index);
         cluster.spawn_provider(index);
     }
     for index in 0..3 {
@@ -155,6 +157,7 @@ async fn volume_that_returns_after_another_has_voted_is_not_trusted() {
     let directory = cluster.configs[0].data_directory.clone();
     cluster.stop_provider(0);
     fs::rename(&directory, directory.with_extension("unmounted")).unwrap();
+    cluster.waive_disk_consent(0);
     cluster.start_provider(0).await;
     assert_eq!(bucket.append_blob(&cluster.connect_provider(0), "later").await, 1);
     cluster.wait_for_metric(2, "entries", 3).await;
@@ -205,6 +208,7 @@ async fn recovery_ends_only_after_blobs_whose_update_survived_are_copied() {
     let end = start + blob.len();
     fs::write(&path, &bytes[..start]).unwrap();
     fs::write(journal.join(format!("{end:016x}.segment")), &bytes[end..]).unwrap();
+    cluster.waive_disk_consent(0);
     cluster.start_provider(0).await;
     assert_eq!(cluster.get_metric(0, "incarnation").await, Some(2));
     wait_until("the recovery has ended", async || {

@@ -80,6 +80,7 @@ async fn activation_does_not_end_the_recovery_period_before_the_copy() {
     bucket.append_blob(&cluster.connect_provider(0), "entry").await;
     cluster.stop_provider(0);
     std::fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
+    cluster.waive_disk_consent(0);
     let (owner, primaries) = (bucket.owner.public_key(), cluster.get_primaries());
     let target = BucketRecord { bucket: bucket.id, owner, epoch: 1, primaries };
     cluster.hooks[0] = Some(Arc::new(move |_| Box::new(ActivationDuringCopy { target })));
@@ -110,6 +111,7 @@ async fn confirmation_of_a_copy_claims_an_empty_disk() {
     cluster.stop_provider(1);
     cluster.stop_provider(2);
     std::fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
+    cluster.waive_disk_consent(0);
     cluster.hooks[0] = Some(Arc::new(move |_| Box::new(InjectedStep(Some(step.clone())))));
     cluster.spawn_provider(0);
     let get_position = async || cluster.ledger.get_provider(cluster.keys[0].public_key()).await.ok()??.position;

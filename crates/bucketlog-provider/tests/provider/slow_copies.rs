@@ -98,6 +98,7 @@ async fn empty_disk_recovers_over_a_slow_link() {
     let (mut cluster, _, throttle) = start_cluster().await;
     cluster.stop_provider(0);
     std::fs::remove_dir_all(&cluster.configs[0].data_directory).unwrap();
+    cluster.waive_disk_consent(0);
     throttle.should_discard_on_close.store(true, Ordering::Relaxed);
     cluster.spawn_provider(0);
     cluster.wait_for_metric(0, "entries", 1).await;

@@ -144,8 +144,10 @@ impl Journal {
 
     /// Returns the free space of each disk, or 0 where it cannot be read.
     pub fn list_available_bytes(&self, config: &StoreConfig) -> Vec<u64> {
-        let results =
-            self.segments.directories().iter().map(|directory| config.file_layer.get_available_bytes(directory));
+        // Every choice of a disk uses this list, so a disabled directory gets no file.
+        let enabled_count = if self.segments.has_disabled_directories() { 1 } else { usize::MAX };
+        let directories = self.segments.directories().iter().take(enabled_count);
+        let results = directories.map(|directory| config.file_layer.get_available_bytes(directory));
         results
             .map(|result| result.inspect_err(|error| tracing::warn!(%error, "cannot read the free space")).unwrap_or(0))
             .collect()

@@ -10,11 +10,11 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bucketlog_fs::sync_directory;
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 
 use super::compacted::ExtentTable;
@@ -33,7 +33,8 @@ pub(crate) struct Segments {
     /// One for each disk.
     directories: Vec<PathBuf>,
     /// The files that an interrupted compaction left.
-    obsolete_paths: Vec<PathBuf>,
+    obsolete_paths: Mutex<Vec<PathBuf>>,
+    are_extra_directories_enabled: AtomicBool,
     /// By start position.
     segments: RwLock<BTreeMap<u64, Segment>>,
     /// The start of the last segment, or `u64::MAX` if it is not known without `segments`.
@@ -85,17 +86,44 @@ impl Segments {
         }
         Ok(Self {
             directories,
-            obsolete_paths,
+            obsolete_paths: obsolete_paths.into(),
+            are_extra_directories_enabled: AtomicBool::new(false),
             segments: RwLock::new(segments),
             last_start: u64::MAX.into(),
             open_files: Cache::new(MAX_OPEN_FILES),
         })
     }
 
-    pub fn remove_obsolete_files(&mut self) -> io::Result<()> {
+    /// Removes the obsolete files of `directories`.
+    pub fn remove_obsolete_files(&self, directories: &[PathBuf]) -> io::Result<()> {
         // A compacted file's name must be durable before the files that it replaces are removed.
         self.directories.iter().try_for_each(|directory| sync_directory(directory))?;
-        self.obsolete_paths.drain(..).try_for_each(fs::remove_file)
+        let is_selected = |path: &mut PathBuf| directories.iter().any(|directory| path.parent() == Some(directory));
+        self.obsolete_paths.lock().extract_if(.., is_selected).try_for_each(fs::remove_file)
+    }
+
+    pub fn enable_extra_directories(&self) -> io::Result<()> {
+        if self.has_disabled_directories() {
+            self.remove_obsolete_files(&self.directories[1..])?;
+            self.are_extra_directories_enabled.store(true, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    /// Returns true while there are extra directories in which no segment may be created or replaced.
+    pub fn has_disabled_directories(&self) -> bool {
+        self.directories.len() > 1 && !self.are_extra_directories_enabled.load(Ordering::Acquire)
+    }
+
+    /// Returns the end of a segment that one of `gaps` includes, if a later state of the first directory could hold it.
+    pub fn find_missing_end(&self, gaps: &[Range<u64>]) -> io::Result<Option<u64>> {
+        let missing_ends = self.list_missing_ranges()?.into_iter().map(|range| range.end);
+        let segments = self.segments.read();
+        // Zero fill can give an unfinished copy of a segment its full length.
+        let first_directory_ends = (segments.values().zip(segments.iter().skip(1)))
+            .filter(|(segment, (_, next))| segment.directory_index == 0 && next.directory_index != 0)
+            .map(|(_, (&next_start, _))| next_start);
+        Ok(missing_ends.chain(first_directory_ends).find(|end| gaps.iter().any(|gap| gap.contains(&(end - 1)))))
     }
 
     pub fn directories(&self) -> &[PathBuf] {

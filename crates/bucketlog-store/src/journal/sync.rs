@@ -254,7 +254,8 @@ impl<'a> SyncWorker<'a> {
         journal.has_rewrite_space.store(has_space(min_free_bytes / 8 * 3), Ordering::Relaxed);
         journal.has_reserved_space.store(has_space(min_free_bytes / 2), Ordering::Relaxed);
         journal.has_free_space.store(has_free_space, Ordering::Relaxed);
-        if !mem::replace(&mut self.is_space_low, !has_free_space) && !has_free_space {
+        let is_space_low = !has_free_space && spaces.len() == journal.segments.directories().len();
+        if !mem::replace(&mut self.is_space_low, is_space_low) && is_space_low {
             tracing::warn!(
                 available_bytes = ?spaces,
                 min_free_bytes,

@@ -8,7 +8,7 @@ use bucketlog_proof::PublicKey;
 use bucketlog_protocol::Storage;
 use bucketlog_store::{DiskLayer, FileLayer, OpenError, SegmentFile, Store};
 
-use crate::disk::{TestDisk, wait_until};
+use crate::disk::{Backup, TestDisk, wait_until};
 use crate::model::{ModelBucket, fill_buckets, verify_buckets};
 
 /// Returns a closed store with segments on two disks, the second disk's directory, and the buckets.
@@ -186,4 +186,105 @@ fn extra_disk_without_its_journal_directory_is_refused_without_loss() {
     let store = disk.open_store();
     assert!(!store.has_lost_state());
     verify_buckets(&buckets, &store).unwrap();
+}
+
+/// Lists the journal files of `directory` with their contents.
+fn read_segments(disk: &TestDisk, directory: &Path) -> Vec<(Vec<u8>, PathBuf)> {
+    let paths = disk.list_segments().into_iter().filter(|path| path.starts_with(directory));
+    paths.map(|path| (fs::read(&path).unwrap(), path)).collect()
+}
+
+fn open_with_full_disk(disk: &TestDisk, full_disk: &Path) -> Result<Store, OpenError> {
+    disk.lock_faults().full_disk = Some(full_disk.to_owned());
+    Store::open(disk.config.clone())
+}
+
+/// Returns a closed store with one segment and an unused second disk, that disk, a snapshot from the run, and the buckets.
+fn take_snapshot_during_run() -> (TestDisk, PathBuf, Backup, Vec<ModelBucket>) {
+    let mut disk = TestDisk::without_flushes();
+    // Compaction then moves no segment off the fuller disk.
+    disk.config.min_free_bytes = 0;
+    let second = disk.add_disk("second");
+    let mut store = open_with_full_disk(&disk, &second).unwrap();
+    let mut buckets = fill_buckets(&mut store, 1, 1);
+    store.sync_journal().unwrap();
+    let snapshot = disk.back_up("journal");
+    buckets[0].save(&mut store, &[100]);
+    drop(store);
+    (disk, second, snapshot, buckets)
+}
+
+#[test]
+fn old_copy_changes_no_file_of_an_extra_disk() {
+    let (mut disk, second, snapshot, buckets) = take_snapshot_during_run();
+    (disk.config.may_be_old_copy, disk.config.min_garbage_bytes) = (true, 0);
+    let obsolete_path = second.join("journal/0000000000000001.temporary");
+    fs::write(&obsolete_path, b"an interrupted compaction").unwrap();
+    let (volume, expected) = (disk.back_up(""), read_segments(&disk, &second));
+    snapshot.restore();
+    for _ in 0..2 {
+        open_with_full_disk(&disk, &disk.config.directory).unwrap().compact_journal().unwrap();
+    }
+    assert!(read_segments(&disk, &second) == expected, "the old copy changed the extra disk");
+    volume.restore();
+    let store = disk.open_store();
+    store.enable_extra_directories().unwrap();
+    assert!(!store.has_lost_state() && !obsolete_path.exists());
+    verify_buckets(&buckets, &store).unwrap();
+}
+
+#[test]
+fn old_copy_is_refused_if_an_extra_disk_has_later_segments() {
+    let (mut disk, second, snapshot, buckets) = take_snapshot_during_run();
+    drop(open_with_full_disk(&disk, &disk.config.directory).unwrap());
+    assert_eq!(read_segments(&disk, &second).len(), 1);
+    disk.config.may_be_old_copy = true;
+    let volume = disk.back_up("");
+    // The index may be later than the snapshot.
+    fs::remove_dir_all(disk.get_path("index")).unwrap();
+    for has_first_segment in [true, true, false] {
+        snapshot.restore();
+        if !has_first_segment {
+            fs::remove_file(&disk.list_files("journal")[0]).unwrap();
+        }
+        assert!(matches!(Store::open(disk.config.clone()), Err(OpenError::IncompleteJournal { .. })));
+    }
+    disk.config.may_be_old_copy = false;
+    let second_files = read_segments(&disk, &second);
+    assert!(open_with_full_disk(&disk, &second).unwrap().has_lost_state());
+    // A reported gap needs no further consent.
+    disk.config.may_be_old_copy = true;
+    drop(disk.open_store());
+    assert!(read_segments(&disk, &second) == second_files);
+    volume.restore();
+    let store = disk.open_store();
+    assert!(!store.has_lost_state());
+    verify_buckets(&buckets, &store).unwrap();
+}
+
+#[test]
+fn first_segment_moves_to_the_emptiest_disk_once_that_is_enabled() {
+    let (mut disk, second, _, mut buckets) = take_snapshot_during_run();
+    disk.config.may_be_old_copy = true;
+    let volume = disk.back_up("");
+    let mut store = open_with_full_disk(&disk, &disk.config.directory).unwrap();
+    buckets[0].save(&mut store, &[100]);
+    store.sync_journal().unwrap();
+    assert!(read_segments(&disk, &second).is_empty());
+    store.enable_extra_directories().and_then(|()| store.compact_journal()).unwrap();
+    drop(store);
+    volume.restore();
+    let store = disk.open_store();
+    assert!(!store.has_lost_state());
+    verify_buckets(&buckets, &store).unwrap();
+}
+
+#[test]
+fn removal_of_one_of_two_extra_disks_is_not_taken_for_an_old_copy() {
+    let (mut disk, _, _) = fill_two_disks();
+    disk.add_disk("third");
+    drop(disk.open_store());
+    disk.config.extra_directories.remove(0);
+    disk.config.may_be_old_copy = true;
+    (0..2).for_each(|_| assert!(disk.open_store().has_lost_state()));
 }

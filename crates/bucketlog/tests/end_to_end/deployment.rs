@@ -216,6 +216,58 @@ fn snapshot_of_the_last_run_is_refused_after_a_clean_shutdown() {
 }
 
 #[test]
+fn directory_without_a_valid_start_count_serves_only_after_the_ledger_confirms_it() {
+    let fixture = DiskFixture::start("");
+    let count_files = ["data/start-count", "provider.start-count"].map(|name| fixture.get_path(name));
+    let wait_for_message = |message: &str| {
+        wait_until(message, || {
+            let stderr = fixture.read_stderr();
+            assert!(!stderr.contains("accept-disk"), "{stderr}");
+            (stderr.contains(message) || stderr.contains("serving")).then_some(stderr)
+        })
+    };
+    for is_damaged in [false, true] {
+        fixture.cluster.kill_all();
+        match is_damaged {
+            true => fs::write(&count_files[0], "q").unwrap(),
+            false => count_files.iter().for_each(|path| fs::remove_file(path).unwrap()),
+        }
+        // An unconfirmed start is not counted.
+        let process = fixture.spawn_provider();
+        assert!(!wait_for_message("has no start count").contains("serving"));
+        drop(process);
+        let process = fixture.spawn_provider();
+        assert!(!wait_for_message("cannot read the provider's record").contains("serving"));
+        block_on(fixture.cluster.cluster.start_node("ledger-0")).unwrap();
+        wait_for_message("serving");
+        drop(process);
+        fixture.cluster.kill_all();
+        let _process = fixture.spawn_provider();
+        wait_for_message("serving");
+    }
+}
+
+#[test]
+fn old_extra_directory_is_refused_but_an_interrupted_count_is_not() {
+    let fixture = DiskFixture::start("extra_data_directories = ['extra']");
+    let count_file = fixture.get_path("extra/start-count");
+    let read_count = || fs::read_to_string(&count_file).unwrap().parse::<u64>().unwrap();
+    let old_count = read_count();
+    fixture.cluster.start_all();
+    fixture.cluster.kill_all();
+    let latest_count = read_count();
+    fs::write(&count_file, old_count.to_string()).unwrap();
+    fixture.assert_refusal("serving");
+    assert!(fixture.read_stderr().contains("extra\" is older"));
+    // A copy from an earlier release has segments and no count.
+    let segment = fixture.get_path("extra/journal/00000000ffffffff.segment");
+    fs::remove_file(&count_file).and_then(|()| fs::write(&segment, "")).unwrap();
+    fixture.assert_refusal("serving");
+    fs::remove_file(segment).and_then(|()| fs::write(&count_file, (latest_count - 1).to_string())).unwrap();
+    fixture.cluster.start_all();
+}
+
+#[test]
 fn provider_repairs_a_damaged_registration_without_consent() {
     let fixture = DiskFixture::start("");
     fixture.cluster.start_all();
