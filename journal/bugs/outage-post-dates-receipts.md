@@ -1,18 +1,26 @@
 # While ledger time is ahead of the clocks, a ledger outage post-dates receipts
 
-Status: open. Rank 2. Promises: B6, E1, E3, E11.
+Status: fixed. Rank 2. Promises: B6, E1, E3, E11.
 
 **Found by** the developer of [the fix for post-dated receipts](slewed-clock-post-dates-receipts.md).
 
 **Symptom.** The ledger's clocks were 10 minutes ahead and are corrected. The ledger is then down for 40 s. A receipt from just after that outage is
-saved 38 s later, and yields no evidence. By reading, so does one from the outage itself. An entry that is never saved still yields evidence.
+saved 38 s later, and yields no evidence.
 
-**Cause.** While it is ahead, ledger time stands still in an outage. A provider's estimate of it keeps running, until about 6 s after the outage.
+**Cause.** While it is ahead, ledger time stands still in an outage. A provider's estimate of it kept running, until about 6 s after the outage.
 
-**Fix.** None is known. The ledger sees the same timestamps after an outage as after the correction of clocks that had stepped back. A provider sees
-the same silence in an outage as in its own partition, during which ledger time runs.
+**Fix.** A receipt's time is extrapolated past a failed reading only as far as the provider's own clock. Ledger time obeys the same rule: it resumes
+at its last value or at the clocks, whichever is later.
 
-**Failed attempts.** Rejected without being built: advancing ledger time by each gap also adds each correction of slow clocks, which pays out escrow.
-Stopping a provider's estimate without readings backdates the receipts of a partitioned provider, so that honored ones lapse (E7).
+**Failed attempts.** Rejected without being built:
 
-**Test.** [An expected failure](../../tests/known-bugs/2-rules/outage-post-dates-receipts.py).
+- Advancing ledger time by each gap also adds each correction of slow clocks, which pays out escrow.
+- Stopping the estimate whatever the local clock says backdates the receipts of every partitioned provider.
+- Stopping it by the age of the last reading, in place of a failed one, backdates those of a provider that was paused.
+
+**Cost.** A provider cannot tell an outage from its own partition. If its clock is behind ledger time and it gets no reading within 2 s, even
+through a peer, it backdates receipts by at most that difference. Beyond 30 s, a writer can get an `uncorroborated` verdict on an honored receipt,
+which shows no blame and costs nothing. A provider notices an outage within 4 s, which bounds the remaining post-dating.
+
+**Test.** `outage_post_dates_no_receipt_while_ledger_time_is_ahead_of_the_clocks`. On real processes, the save after 38 s now yields evidence, and
+one after 18 s yields none.

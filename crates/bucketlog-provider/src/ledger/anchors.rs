@@ -83,16 +83,20 @@ async fn follow_ledger_clock(session: Arc<Session>) -> Result<(), SessionError> 
     loop {
         sleep(CLOCK_INTERVAL).await;
         // Several delayed readings in a row would backdate receipts.
-        timeout(CLOCK_INTERVAL, read_ledger_clock(&session)).await.ok();
+        if timeout(CLOCK_INTERVAL, read_ledger_clock(&session)).await != Ok(true) {
+            session.shards.broadcast_input(Input::LedgerTimeUnavailable);
+        }
     }
 }
 
-/// Passes the ledger's time to the shards, which date their receipts by it.
-async fn read_ledger_clock(session: &Session) {
-    if let Ok(MarketAnswer::Time(time_ms)) = session.node.ledger.query_market(&MarketQuery::Time).await {
-        session.node.ledger_route.record_answer();
-        session.shards.broadcast_input(Input::LedgerTime { time_ms });
-    }
+/// Passes the ledger's time to the shards, which date their receipts by it. Returns false if the query fails.
+async fn read_ledger_clock(session: &Session) -> bool {
+    let Ok(MarketAnswer::Time(time_ms)) = session.node.ledger.query_market(&MarketQuery::Time).await else {
+        return false;
+    };
+    session.node.ledger_route.record_answer();
+    session.shards.broadcast_input(Input::LedgerTime { time_ms });
+    true
 }
 
 /// Returns the oldest anchor that the ledger has not confirmed, or else a new one. It is durable on return.
