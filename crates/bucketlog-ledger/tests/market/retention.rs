@@ -35,6 +35,17 @@ fn repair_to_an_expensive_provider_does_not_bring_the_deletion_forward() {
 }
 
 #[test]
+fn agreement_reports_the_retention_of_a_term_that_a_repair_has_shortened() {
+    let mut harness = Harness::with_bucket();
+    harness.pay_until(365).unwrap();
+    let expected_ms = harness.get_agreement(0).kept_until_ms;
+    (3..6).for_each(|index| harness.publish_offer(index, create_offer(50, 10)).unwrap());
+    harness.execute_action(get_operator(0), MarketAction::Exit { provider: get_provider(0) }).unwrap();
+    harness.finish_migration(0);
+    assert_eq!((harness.get_end_day(0), harness.get_agreement(0).kept_until_ms), (21, expected_ms));
+}
+
+#[test]
 fn bucket_can_be_challenged_until_it_is_closed() {
     let mut harness = create_harness_in_extended_grace_period();
     let mut signed = create_seal(&harness.get_entry(0).record);

@@ -332,8 +332,6 @@ impl<S: Store> Ledger<S> {
 
     /// Returns true until the bucket is closed. Up to then it can be renewed, so its primaries must hold it.
     pub(in crate::state) fn is_bucket_kept(&self, bucket: &BucketId) -> Result<bool, StoreError> {
-        Ok(self.view().get_agreement(bucket)?.is_some_and(|agreement| {
-            if self.summary.rules < RulesVersion::V3 { agreement.is_kept() } else { !agreement.is_closed }
-        }))
+        self.view().is_kept(bucket)
     }
 }

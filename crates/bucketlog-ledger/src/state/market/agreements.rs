@@ -341,13 +341,14 @@ impl<S: Store> View<'_, S> {
         let successor_index = super::successors::REPLACED_BUCKETS.get(self.store, bucket)?;
         let config = &self.summary.market.config;
         let row = AGREEMENTS.get(self.store, bucket)?.map(|row| self.resolve_payer(row)).transpose()?;
+        let retained_row = self.find_retained_term(bucket)?;
         Ok(row.map(|row| Agreement {
             payer: row.payer,
             plan: row.plan,
             limits: row.get_limits(config),
             prices: row.prices,
             escrow: row.get_escrow(self.summary),
-            kept_until_ms: row.get_kept_until_ms(config),
+            kept_until_ms: retained_row.as_ref().unwrap_or(&row).get_kept_until_ms(config),
             is_closed: row.is_closed,
             successor_index,
             time_ms: self.summary.clock.time_ms,

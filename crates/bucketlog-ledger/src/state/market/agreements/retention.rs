@@ -52,8 +52,17 @@ impl<S: Store> View<'_, S> {
             || overdue_ms >= consumed_ms + self.count_downtime_ms(paid_until_ms..time_ms)?)
     }
 
+    /// Returns true until `bucket` is closed. Before version 3 of the rules, the grace period after its paid term
+    /// also ends it, even if a move has shortened that term.
+    pub(in crate::state) fn is_kept(&self, bucket: &BucketId) -> Result<bool, StoreError> {
+        let (config, time_ms) = (&self.summary.market.config, self.summary.clock.time_ms);
+        Ok(AGREEMENTS.get(self.store, bucket)?.is_some_and(|row| {
+            !row.is_closed && (self.summary.rules >= RulesVersion::V3 || time_ms < row.get_kept_until_ms(config))
+        }))
+    }
+
     /// Returns the agreement of an open `bucket`, with the `end_period` from which its grace period counts.
-    fn find_retained_term(&self, bucket: &BucketId) -> Result<Option<AgreementRow>, StoreError> {
+    pub(super) fn find_retained_term(&self, bucket: &BucketId) -> Result<Option<AgreementRow>, StoreError> {
         let Some(mut row) = AGREEMENTS.get(self.store, bucket)?.filter(|row| !row.is_closed) else { return Ok(None) };
         row.end_period = row.end_period.max(RETENTION_PERIODS.get(self.store, bucket)?.unwrap_or(0));
         Ok(Some(row))
