@@ -191,6 +191,9 @@ async fn save_edits(vault: &Vault) -> Result<(), FileError> {
 /// If another device has changed the note since this one showed it, the vault keeps that version as a conflict copy.
 async fn queue_text(vault: &Vault, notes: &mut Notes, title: &str, text: &str) -> Result<(), FileError> {
     let path = VaultPath::parse(title.trim())?;
+    if text.trim().is_empty() && !notes.contains_key(&path) {
+        return Err(FileError::InvalidInput(format!("cannot remove {path:?}, which this device has not shown")));
+    }
     let note = notes.entry(path.clone()).or_insert_with(|| vault.create_document(&path));
     match text.trim() {
         "" => note.queue_removal().await?,
@@ -207,9 +210,14 @@ async fn show_changes(vault: &Vault, notes: &mut Notes) -> Result<(), FileError>
         |path: &&VaultPath| notes.get(path).and_then(Document::get_content_id) != content_ids.get(path).copied();
     let changed: BTreeSet<_> = content_ids.keys().chain(notes.keys()).filter(is_changed).cloned().collect();
     for path in changed {
-        let note = vault.open_document(&path).await?;
-        print_note(&path, &note);
-        notes.insert(path, note);
+        // A file that is too large for the cache is unavailable offline.
+        match vault.open_document(&path).await {
+            Ok(note) => {
+                print_note(&path, &note);
+                notes.insert(path, note);
+            }
+            Err(error) => eprintln!("error: cannot show {path:?}: {error}"),
+        }
     }
     Ok(())
 }

@@ -359,17 +359,23 @@ fn group_whole_packs(
 fn list_discards(catalog: &Catalog, path: &VaultPath, log_size: u64, keep_count: u32) -> Vec<Operation> {
     let siblings =
         catalog.walk_tree(&path.parent().unwrap_or_default()).filter(|(copy, _)| catalog.get_current(copy).is_none());
-    let copies = siblings.filter(|(copy, versions)| {
-        versions.iter().any(|version| {
+    let copies = siblings.filter_map(|(copy, versions)| {
+        let copied = versions.iter().find(|version| {
             let Some(source_number) = version.source_number else { return false };
             let has_source =
                 || catalog.find_content_id(path, source_number) == catalog.find_content_id(copy, version.number);
-            **copy == path.to_conflict_path(&version.number.to_string())
+            *copy == path.to_conflict_path(&version.number.to_string())
                 && (copy.name().len() < MIN_SHORTENED_NAME_BYTES || has_source())
-        })
+        })?;
+        // An edit of the copy is no version of `path`.
+        let copied_id = catalog.find_content_id(copy, copied.number);
+        let first_edit = versions
+            .iter()
+            .find(|version| version.node().is_some_and(|node| Some(node.content.compute_id()) != copied_id));
+        Some((copy, first_edit.map_or(log_size, |edit| edit.number.min(log_size))))
     });
-    let paths = [path].into_iter().chain(copies.map(|(copy, _)| copy));
-    paths.map(|path| Operation::DiscardVersions { path: path.clone(), log_size, keep_count }).collect()
+    let paths = [(path, log_size)].into_iter().chain(copies);
+    paths.map(|(path, log_size)| Operation::DiscardVersions { path: path.clone(), log_size, keep_count }).collect()
 }
 
 /// Returns `None` if the quota refused a step.

@@ -399,6 +399,40 @@ async fn restored_version_that_the_device_never_synchronized_is_stored() {
 }
 
 #[tokio::test]
+async fn restored_version_that_equals_the_base_is_stored() {
+    let bucket = TestBucket::new();
+    let (laptop, desktop) = (bucket.open_device().await, bucket.open_device().await);
+    laptop.run_script("mkdir notes; echo good | tee notes/{edited,missing,removed,unchanged}");
+    laptop.sync_path("notes").await;
+    let version = laptop.vault.list_history(&parse_path("notes")).await.unwrap().last().unwrap().1.number;
+    for script in ["true", "echo damaged > notes/edited; rm notes/{missing,removed}"] {
+        desktop.run_script(script);
+        desktop.sync_path("notes").await;
+    }
+    laptop.run_script("rm notes/missing");
+    laptop.vault.get_tree(&parse_path("notes"), &laptop.get_path("notes"), Some(version)).await.unwrap();
+    let paths = ["notes/edited", "notes/missing", "notes/removed"];
+    assert_eq!(laptop.sync_path("notes").await.uploaded, paths.map(parse_path));
+    for path in paths {
+        assert_eq!(laptop.read_remote(path).await, b"good\n");
+    }
+}
+
+#[tokio::test]
+async fn repeated_get_of_a_link_does_not_write_through_it() {
+    let (device, path) = (TestBucket::new().open_device().await, parse_path("site/current"));
+    device.run_script("mkdir site restored first second");
+    for target in ["first", "first", "second"] {
+        device.run_script(&format!("ln -sfn ../{target} site/current"));
+        device.sync_path("site").await;
+        device.vault.get_tree(&path, &device.get_path("restored/current"), None).await.unwrap();
+        device.run_script(&format!("test $(readlink restored/current) = ../{target} -a ! -L first/current"));
+    }
+    device.vault.get_tree(&path, &device.get_path("restored/current/"), None).await.unwrap();
+    assert!(device.get_path("second/current").is_symlink());
+}
+
+#[tokio::test]
 async fn restored_version_that_was_current_is_no_edit() {
     let (device, path) = (TestBucket::new().open_device().await, parse_path("notes/plan"));
     let first = device.vault.write_file(&path, "first", None).await.unwrap().version;

@@ -73,6 +73,22 @@ async fn deletion_includes_removed_conflict_copies() {
 }
 
 #[tokio::test]
+async fn deletion_keeps_the_edits_of_a_removed_conflict_copy() {
+    let (device, path) = (TestBucket::new().open_device().await, parse_path("diary.md"));
+    device.vault.write_file(&path, "deleted", None).await.unwrap();
+    let copy = device.vault.write_file(&path, "current", None).await.unwrap().conflicts.remove(0).copy;
+    device.vault.get_tree(&copy, &device.get_path("copy"), None).await.unwrap();
+    device.write_local("copy", "edited");
+    device.vault.put_tree(&device.get_path("copy"), &copy).await.unwrap();
+    let history = device.vault.list_history(&copy).await.unwrap();
+    device.vault.remove_tree(&copy).await.unwrap();
+    device.vault.delete_tree(&path).await.unwrap();
+    let deleted = device.vault.read_file(&copy, Some(history[0].1.number)).await;
+    assert!(matches!(deleted, Err(FileError::ContentDeleted { .. })), "{deleted:?}");
+    assert_eq!(device.vault.read_file(&copy, Some(history[1].1.number)).await.unwrap(), b"edited");
+}
+
+#[tokio::test]
 async fn removals_leave_the_reserve_to_a_deletion() {
     let device = TestBucket::new().open_device().await;
     device.log.control.send_modify(|control| control.quota_bytes = Some(MIB));

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use super::bases::find_content_version;
+use super::bases::{find_content_version, has_content};
 use super::pass::{Pass, Trees};
 use super::plan::plan_restore;
 use super::synced::{Base, Intent};
@@ -10,7 +10,7 @@ use super::{Command, MAX_PASS_COUNT, Transfer};
 use crate::files::error::{FileError, IoContext, Result};
 use crate::files::local::{LocalCopy, PathMapping, Selection};
 use crate::files::vault::Shared;
-use crate::files::{Conflict, Skipped, Vault, VaultPath};
+use crate::files::{Conflict, Content, Skipped, Vault, VaultPath};
 
 /// What [`Vault::get_tree`] restored.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -65,10 +65,15 @@ impl Vault {
         };
         let items = self.0.state.read().list_tree(remote, version)?;
         let is_directory = remote.is_root() || items[0].node.is_directory();
-        let (is_new, is_link) = (!local.exists(), local.is_symlink() && !local.is_dir());
+        // An earlier `get` may have restored `local`, whose target the vault's writers chose.
+        let restores_link = !is_directory && matches!(items[0].node.content, Content::Symlink { .. });
+        let (is_new, is_link) = (!local.exists(), local.is_symlink() && (restores_link || !local.is_dir()));
         let mode = items.first().filter(|item| item.path == *remote).map(|item| item.node.mode);
-        let mapping =
-            if is_directory { PathMapping::create_root(local, remote, mode)? } else { map_file(remote, local)? };
+        let mapping = if is_directory {
+            PathMapping::create_root(local, remote, mode)?
+        } else {
+            map_file(remote, local, is_link)?
+        };
         let command = if version.is_some() { Command::GetVersion } else { Command::Get };
         let state = Pass::open_state(self, command, &mapping, is_directory).await?;
         // The bases may be later than the first list.
@@ -95,6 +100,7 @@ impl Vault {
         }
         pass.pull_changes(plan).await?;
         if let Some(version) = version {
+            pass.run_step(Trees::mark_restored_bases).await;
             pass.run_step(Trees::unmark_current_versions).await;
             let paths = self.0.state.read().catalog.list_incomplete_directories(remote, version);
             for path in paths {
@@ -106,9 +112,9 @@ impl Vault {
 }
 
 /// Returns the mapping of the file `remote`, after creating the ancestors of its local path.
-fn map_file(remote: &VaultPath, local: &Path) -> Result<PathMapping> {
+fn map_file(remote: &VaultPath, local: &Path, is_link: bool) -> Result<PathMapping> {
     let absolute = std::path::absolute(local).with_path(local)?;
-    let is_directory = local.is_dir() || local.as_os_str().as_encoded_bytes().ends_with(b"/");
+    let is_directory = local.is_dir() && !is_link || local.as_os_str().as_encoded_bytes().ends_with(b"/");
     let (parent, name) =
         absolute.parent().zip(absolute.file_name()).filter(|_| !is_directory).unwrap_or((&absolute, remote.name()));
     let mut mapping = PathMapping::create_directory(parent, remote)?;
@@ -117,6 +123,20 @@ fn map_file(remote: &VaultPath, local: &Path) -> Result<PathMapping> {
 }
 
 impl Trees {
+    /// An old version that `get --version` has restored is an edit, also if it equals the base.
+    fn mark_restored_bases(&mut self, shared: &Shared) {
+        let (remote, synced) = (&shared.state.read().catalog, &mut self.state.tree);
+        for path in &self.report.downloaded {
+            let Some(item) = self.local.items.get(path).filter(|item| !item.node.is_directory()) else { continue };
+            if synced.get_base(path).is_some_and(|base| has_content(item, base))
+                && remote.get_current(path).is_none_or(|(_, node)| node.content != item.node.content)
+            {
+                synced.set_base(path, None);
+                synced.set_intent(path, Some(Intent::RestoredVersion(item.node.content.compute_id())));
+            }
+        }
+    }
+
     /// A file that `get --version` has only brought up to date is no edit. A directory without bases gets none, so that
     /// its first `sync` still takes it for a copy.
     fn unmark_current_versions(&mut self, shared: &Shared) {

@@ -128,10 +128,13 @@ fn parse_put_target(text: OsString) -> Result<PutTarget> {
 }
 
 pub async fn run_file_command(context: &Context, command: FileCommand) -> Result<()> {
-    run_on_current_bucket(context, async || run_on_vault(context, command.clone()).await).await
+    let is_watching = matches!(command, FileCommand::Sync { watch: true, .. });
+    let result =
+        run_on_current_bucket(context, async || run_on_vault(context, command.clone(), is_watching).await).await;
+    result.or_else(|error| if is_watching && error.is::<super::Interrupted>() { Ok(()) } else { Err(error) })
 }
 
-async fn run_on_vault(context: &Context, command: FileCommand) -> Result<()> {
+async fn run_on_vault(context: &Context, command: FileCommand, is_watching: bool) -> Result<()> {
     let mut opened_archive = None;
     let vault = match &context.archive {
         Some(path) => {
@@ -139,9 +142,11 @@ async fn run_on_vault(context: &Context, command: FileCommand) -> Result<()> {
             let archive = opened_archive.insert(session.archive.allow_damage()).clone();
             open_archived_vault(context, ArchiveSession { archive, ..session }).await?
         }
+        None if is_watching && context.opened_bucket.get().is_some() => {
+            SignalGuard::install()?.run_until_signal(sync::open_successor(context)).await?
+        }
         None => open_vault(&context.open_session().await?).await?,
     };
-    let ends_by_signal = matches!(command, FileCommand::Sync { watch: true, .. });
     let result = SignalGuard::install()?.run_until_signal(dispatch_command(context, &vault, command)).await;
     let unreadable = vault.list_unreadable_entries();
     if !unreadable.is_empty() {
@@ -159,7 +164,7 @@ async fn run_on_vault(context: &Context, command: FileCommand) -> Result<()> {
         let message = format!("files may be missing or outdated, because {count} of the archive may be file metadata");
         return Err(anyhow::Error::from(bucketlog_client::Error::EntryLost { sequence: *first }).context(message));
     }
-    result.or_else(|error| if ends_by_signal && error.is::<super::Interrupted>() { Ok(()) } else { Err(error) })
+    result
 }
 
 async fn dispatch_command(context: &Context, vault: &Vault, command: FileCommand) -> Result<()> {

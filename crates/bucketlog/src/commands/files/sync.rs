@@ -9,7 +9,7 @@ use bucketlog_vault::files::{FileError, SyncReport, SyncSession, Transfer, Vault
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::{check_skipped, describe_conflicts, format_path, report_kept, report_skipped, show_progress};
+use super::{check_skipped, describe_conflicts, format_path, open_vault, report_kept, report_skipped, show_progress};
 use crate::context::Context;
 use crate::output::print_diagnostic;
 
@@ -45,12 +45,10 @@ pub async fn sync_continuously(context: &Context, vault: &Vault, directory: &Pat
                 }
                 idle_report = Some(SyncReport { skipped: report.skipped, ..SyncReport::default() });
             }
-            Err(error) if is_transient(&error) => {
-                print_diagnostic(&format!("warning: retrying after: {error:#}"));
-                sleep(MIN_SCAN_INTERVAL).await;
+            Err(error) => {
+                wait_before_retry(error).await?;
                 continue;
             }
-            Err(error) => return Err(error),
         }
         let wait_for_remote_change = async {
             if vault.wait_for_change().await.is_err() {
@@ -62,6 +60,26 @@ pub async fn sync_continuously(context: &Context, vault: &Vault, directory: &Pat
             () = wait_for_remote_change => {}
         }
     }
+}
+
+/// Opens the bucket by which an import has replaced a watched one. That needs the ledger, so it waits for it.
+pub async fn open_successor(context: &Context) -> Result<Vault> {
+    loop {
+        match async { open_vault(&context.open_session().await?).await }.await {
+            Ok(vault) => return Ok(vault),
+            Err(error) => wait_before_retry(error).await?,
+        }
+    }
+}
+
+/// Returns `error` unless it is transient.
+async fn wait_before_retry(error: anyhow::Error) -> Result<()> {
+    if !is_transient(&error) {
+        return Err(error);
+    }
+    print_diagnostic(&format!("warning: retrying after: {error:#}"));
+    sleep(MIN_SCAN_INTERVAL).await;
+    Ok(())
 }
 
 /// Returns true for an outage, and for a local disk that is full, absent or inaccessible.
