@@ -314,3 +314,4 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | The provider crate's test cluster | Requires disk consent, as by default. A test waives it for the provider whose disk it replaces, and `provider_waits_for_disk_space_*` for a store that is created without the ledger. | Not yet |
 | The script of `damaged-start-count-stops-provider` | Flips a bit that lowers the number, since the case of an unparsable count is fixed. | Not yet |
 | The scripts of `snapshot-after-crash-erases-extra-disk` and `uncounted-old-directory` | Replaced by the tests that their journal files name, and by the script of `snapshot-has-latest-start-count`. | Not yet |
+| `copy_that_is_being_indexed_*`, `provider_without_read_pending_*` | The first now expects success beside intact primaries. Its earlier assertions run beside a copy that serves no ordinary reads, whose mock the second shares. | Not yet |

@@ -5,15 +5,16 @@ Status: open. Rank 3. Promises: X9. A regression of [reused-empty-target-strands
 
 **Found by** an independent model-run test of the import fixes.
 
-**Symptom.** In the state of [empty-target-blocks-restore](empty-target-blocks-restore.md), `import --roll-back` stops at `--max-cost`, and
-the primaries return. The bucket is still current, but has no manager. The next import exits 0 without its grants.
+**Symptom.** The current bucket has no majority, and a failed import's empty bucket has no running primary. `import --roll-back` stops at
+`--max-cost`, and the primaries return. The bucket is still current, but has no manager. The next import exits 0 without its grants.
 
 **Cause.** The unreadable empty bucket counts as a possible successor, in which the owner may have revoked them. So `record_lineage` removes
 the manager and marks the grants as outdated, before the cost is checked.
 
-**Fix.** None.
+**Fix.** Only for the finder's case, in which [one primary shows that the bucket is empty](empty-target-blocks-restore.md). Without one,
+nothing tells it from a bucket that d96856e has filled.
 
-**Failed attempts.** The attempt for empty-target-blocks-restore made this script pass too, but let `manager revoke` succeed without
+**Failed attempts.** The first attempt for empty-target-blocks-restore made this script pass too, but let `manager revoke` succeed without
 revoking. Rejected in design: removing access after the candidates are recorded, which is repeated-ambiguous-switch-keeps-grants again; and
 checking the cost first, which leaves the bug for every later failure.
 

@@ -9,7 +9,7 @@ Status: fixed. Rank 3. Promises: X1, X11.
 **Cause.** The provider reported each storage error as `CatchingUp`, which the client takes for an index in progress.
 
 **Fix.** The salvage service reports a storage error with the status `INTERNAL`, so the client uses the other copies.
-A provider that always answers `CatchingUp` [still blocks it](unready-provider-blocks-salvage.md).
+A provider that always answers `CatchingUp` [was a separate bug](unready-provider-blocks-salvage.md).
 
 **Failed attempts.** None.
 

@@ -292,8 +292,11 @@ impl Client {
                 && (is_marked
                     || may_start_with_import(&bucket).await? && !is_unfinished_import(&bucket, &state).await?))
         };
-        let result = timeout(REPLACEMENT_TIMEOUT, inspect_bucket).await;
-        Ok(!matches!(result, Ok(Ok(false) | Err(Error::Refused { refusal: Refusal::Unauthorized, .. }))))
+        Ok(match timeout(REPLACEMENT_TIMEOUT, inspect_bucket).await {
+            Ok(Ok(may_be_import)) => may_be_import,
+            Ok(Err(Error::Refused { refusal: Refusal::Unauthorized, .. })) => false,
+            _ => !(may_be_reused_target(&bucket, &state) && Box::pin(bucket.is_known_empty()).await),
+        })
     }
 }
 

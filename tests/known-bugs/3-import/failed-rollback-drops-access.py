@@ -8,7 +8,7 @@ from harness.archives import IS_CONTROL, Cluster, Device, main
 
 
 def run_scenario():
-    cluster = Cluster(provider_count=5)
+    cluster = Cluster(provider_count=6)
     owner, guest, company = (Device(cluster, name) for name in ["owner", "guest", "company"])
     providers = ["--providers", cluster.format_providers(0, 1, 2)]
     other_providers = ["--providers", cluster.format_providers(2, 3, 4)]
@@ -20,10 +20,10 @@ def run_scenario():
     owner.run_json("export", "vault.archive")
     failing_import = ["import", "vault.archive", "--term", "900d", "--max-cost", 0]
     if not IS_CONTROL:
-        result = owner.run_command(*failing_import, *providers, check=False)
+        result = owner.run_command(*failing_import, "--providers", cluster.format_providers(0, 1, 5), check=False)
         assert "above the maximum" in result.error_text, result.error_text
     for node in cluster.run_command("status")["nodes"]:
-        if node["id"] in cluster.provider_ids[:2]:
+        if node["id"] not in cluster.provider_ids[2:5] and node["role"] == "provider":
             cluster.run_command("stop", node["name"])
     result = owner.run_command(*failing_import, *other_providers, "--roll-back", check=False)
     assert "above the maximum" in result.error_text, result.error_text

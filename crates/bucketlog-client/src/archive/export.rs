@@ -161,8 +161,11 @@ impl Bucket {
         }
         if self.record().owner == self.key.public_key() {
             let (copies, head) = Copies::find(self).await?;
-            if !options.allows_lost_entries {
-                copies.check_readiness()?;
+            if !options.allows_lost_entries
+                && let Err(error) = copies.check_readiness()
+                && copies.find_intact_checkpoint().await.is_none()
+            {
+                return Err(error);
             }
             let open_round = Some(copies.read_open_round(head.checkpoint).await?);
             return Ok(Source { bucket: self.clone(), head, open_round, copies: Some(copies) });

@@ -85,9 +85,18 @@ pub(super) async fn check_unavailable_bucket(archive: &Archive, bucket: &Bucket)
     if !is_source(bucket, archive) {
         return Err(refuse_import(bucket, ImportConflict::NoMajority));
     }
-    copies.check_readiness()?;
+    // Without an intact copy, a primary that has not answered may hold saved rounds of which nothing else knows.
+    let is_end_known = copies.list_primaries().len() == bucket.record().primaries.0.len()
+        || copies.find_intact_checkpoint().await.is_some();
+    if !is_end_known || archive.find_earliest_possible_loss().is_some() {
+        copies.check_readiness()?;
+    }
     if let Some(conflict) = copies.read_open_round(head.checkpoint).await?.find_conflict(archive).await? {
         return Err(refuse_import(bucket, conflict));
+    }
+    if !is_end_known {
+        let first_sequence = archive.summary().checkpoint.size;
+        return Err(refuse_import(bucket, ImportConflict::MissingEntries { first_sequence }));
     }
     check_lost_entries(archive, bucket).await
 }

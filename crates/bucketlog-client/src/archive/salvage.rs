@@ -14,12 +14,13 @@ use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::salvage_client::SalvageClient;
 use bucketlog_rpc::{Channel, MAX_MESSAGE_BYTES, ProviderError, TlsIdentity, connect_through, describe_status};
 use foldhash::HashMap;
-use futures::future::join_all;
+use futures::future::{join_all, select_ok};
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 pub(super) use self::tail::{OpenRound, Tail};
+use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
 use crate::{Bucket, Error, Failure, InputError, LogEntry, ProviderFailures, UnavailableCause, VerifiedHead};
 
 const EPOCH_LOOKUP_CONCURRENCY: usize = 32;
@@ -67,6 +68,16 @@ impl Copies {
 
     /// Asks the current and former primaries for their checkpoints, and returns the highest too.
     pub async fn find(bucket: &Bucket) -> Result<(Self, VerifiedHead), Error> {
+        let (mut copies, mut failures) = Self::connect_copies(bucket).await?;
+        let Some(head) = copies.select_head(u64::MAX).await? else {
+            failures.extend(copies.connections.iter().map(|(provider, _)| (*provider, describe_empty_copy())));
+            return Err(UnavailableCause::Provider(ProviderFailures(failures)).into());
+        };
+        Ok((copies, head))
+    }
+
+    /// Returns the failures of the providers that do not answer too.
+    async fn connect_copies(bucket: &Bucket) -> Result<(Self, Vec<(ProviderId, Failure)>), Error> {
         let record = bucket.record();
         if record.owner != bucket.key.public_key() {
             return Err(InputError::SalvageByOtherKey { bucket: record.bucket }.into());
@@ -101,11 +112,31 @@ impl Copies {
             copies.heads.push((provider, VerifiedHead { policy_hash: None, checkpoint, signed }));
             copies.connections.push((provider, connection));
         }
-        let Some(head) = copies.select_head(u64::MAX).await? else {
-            failures.extend(copies.connections.iter().map(|(provider, _)| (*provider, describe_empty_copy())));
-            return Err(UnavailableCause::Provider(ProviderFailures(failures)).into());
+        Ok((copies, failures))
+    }
+
+    /// Lists the current primaries whose copies have answered.
+    pub fn list_primaries(&self) -> Vec<ProviderId> {
+        let has_answered = |primary: &ProviderId| self.heads.iter().any(|(provider, _)| provider == primary);
+        self.bucket.record().primaries.0.into_iter().filter(has_answered).collect()
+    }
+
+    /// Returns the checkpoint of a copy that, with the ledger, holds or shows every saved round.
+    ///
+    /// That is a current primary's that serves ordinary reads, which it refuses while it may have forgotten a vote.
+    pub async fn find_intact_checkpoint(&self) -> Option<Checkpoint> {
+        let (Bucket { client, key, .. }, primaries) = (&self.bucket, self.list_primaries());
+        if self.ledger_entry.is_none() || primaries.is_empty() {
+            return None;
+        }
+        // A primary that is behind the known checkpoint answers only a handle without state.
+        let stateless = client.attach_bucket(self.bucket.record(), key.clone(), None);
+        let read_head = |provider| {
+            let pinned = stateless.pin_provider(provider);
+            Box::pin(async move { pinned?.read_any_head().await })
         };
-        Ok((copies, head))
+        let (head, _) = try_within(REPLACEMENT_TIMEOUT, select_ok(primaries.into_iter().map(read_head))).await?;
+        Some(head.checkpoint)
     }
 
     /// Disconnects the copies with more than `max_size` entries, and returns the highest checkpoint of the others.
@@ -209,6 +240,15 @@ impl Copies {
             .and_then(|proof| proof.verify_bucket(&bucket, genesis, &DirectVerifier).map_err(Error::from_ledger_proof));
         self.records.lock().insert(epoch, result.clone());
         result
+    }
+}
+
+impl Bucket {
+    /// Returns true if an intact primary and the ledger show that no entry is saved. It needs the owner's key, but no majority.
+    pub(crate) async fn is_known_empty(&self) -> bool {
+        let Ok((copies, _)) = Copies::connect_copies(self).await else { return false };
+        copies.read_open_round(Checkpoint::initial(self.id())).await.is_ok_and(|round| round.is_log_empty())
+            && copies.find_intact_checkpoint().await.is_some_and(|checkpoint| checkpoint.size == 0)
     }
 }
 

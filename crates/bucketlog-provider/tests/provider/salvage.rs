@@ -39,15 +39,19 @@ async fn provider_without_read_pending_yields_its_log() {
     bucket.append("saved").await.unwrap();
     cluster.wait_for_metric(0, "entries", 1).await;
     (0..3).for_each(|index| cluster.stop_provider(index));
-    let (config, key, network) = (&cluster.configs[0], &cluster.keys[0], cluster.genesis.network_id());
+    spawn_released_service(&cluster, 0);
+    let path = cluster.configs[0].data_directory.with_file_name("archive");
+    let options = ExportOptions { is_salvage: true, ..Default::default() };
+    assert_eq!(bucket.export_archive(&path, options, |_| ()).await.unwrap().checkpoint.size, 1);
+}
+
+/// Serves the copy of the stopped provider `index`, but no ordinary reads.
+fn spawn_released_service(cluster: &Cluster, index: usize) {
+    let (config, key, network) = (&cluster.configs[index], &cluster.keys[index], cluster.genesis.network_id());
     let store = Store::open(StoreConfig::new(&config.data_directory, network, key.public_key())).unwrap();
     let (listener, identity) = (bind_listener(config.listen_address).unwrap(), TlsIdentity::new(key, network));
-    let path = config.data_directory.with_file_name("archive");
-    let options = ExportOptions { is_salvage: true, ..Default::default() };
-    tokio::select! {
-        never = serve(&listener, &identity, Routes::new(SalvageServer::new(ReleasedService(store)))) => match never {},
-        result = bucket.export_archive(&path, options, |_| ()) => assert_eq!(result.unwrap().checkpoint.size, 1),
-    }
+    let routes = Routes::new(SalvageServer::new(ReleasedService(store)));
+    tokio::spawn(async move { serve(&listener, &identity, routes).await });
 }
 
 /// Still indexes a truncated log.
@@ -77,6 +81,11 @@ async fn copy_that_is_being_indexed_is_skipped_only_if_entries_may_be_lost() {
         (bind_listener(config.listen_address).unwrap(), config.data_directory.with_file_name("archive"));
     tokio::spawn(async move { serve(&listener, &identity, Routes::new(SalvageServer::new(IndexingService))).await });
     let options = ExportOptions { is_salvage: true, ..Default::default() };
+    // An intact primary and the ledger show that no entry is lost.
+    assert_eq!(bucket.export_archive(&path, options, |_| ()).await.unwrap().checkpoint.size, 1);
+    std::fs::remove_file(&path).unwrap();
+    (1..3).for_each(|index| cluster.stop_provider(index));
+    spawn_released_service(&cluster, 1);
     let result = bucket.export_archive(&path, options, |_| ()).await;
     assert!(matches!(result, Err(Error::Unavailable(_))) && !path.exists(), "{result:?}");
     let options = ExportOptions { allows_lost_entries: true, ..options };

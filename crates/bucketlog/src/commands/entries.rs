@@ -95,25 +95,24 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
         .await;
     let is_refused = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Refused { .. }));
     // A replaced bucket still confirms a retry, although its successor may lack the entry.
-    if result.as_ref().map_or_else(is_refused, |_| is_retry)
-        && let Err(error) = check_not_replaced(&session).await
-        && error.is::<FileError>()
-    {
-        if !is_retry {
-            locked.remove_file()?;
-        }
-        return Err(error);
-    }
+    let replacement_error = match result.as_ref().map_or_else(is_refused, |_| is_retry) {
+        true => check_not_replaced(&session).await.err().filter(anyhow::Error::is::<FileError>),
+        false => None,
+    };
     let is_expired = |error: &anyhow::Error| {
         matches!(error.downcast_ref(), Some(Error::Refused { refusal: Refusal::Expired { .. }, .. }))
     };
     // After any other refusal, a primary may hold the entry, and save it once a purchase or a grant allows that.
-    if !is_retry && result.as_ref().is_err_and(is_expired) {
+    // A salvage may also have copied it to the successor.
+    if !is_retry && replacement_error.is_none() && result.as_ref().is_err_and(is_expired) {
         locked.remove_file()?;
     } else if !is_retry && !is_private && result.as_ref().is_err_and(is_refused) {
         let members_at_refusal = list_members(&vault.get_known_policy(), &session.access.owner);
         let write = UnconfirmedWrite { members_at_refusal: Some(members_at_refusal), ..locked.write.clone() };
         locked = session.profile.store_unconfirmed_write(&session.network, &fingerprint, write)?;
+    }
+    if let Some(error) = replacement_error {
+        return Err(error);
     }
     // No primary saves the write ID any more, so the bytes need a new one unless the log has them.
     if is_retry && result.as_ref().is_err_and(is_expired) {

@@ -4,9 +4,10 @@ use bucketlog::cluster::ClusterOptions;
 use bucketlog_client::generate_write_id;
 use bucketlog_proof::WriteId;
 use bucketlog_vault::{BlobCipher, Keys, Profile, UnconfirmedWrite};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::collapse::add_collapsed_run;
-use crate::harness::{Owner, TestCluster, block_on, generate_bytes};
+use crate::harness::{Owner, TestCluster, block_on, generate_bytes, list_files, wait_until};
 use crate::migration_sdk::create_client;
 
 /// Leaves the profile and bucket 0 as an `append` of `plaintext` does that is killed before it prints its result.
@@ -39,6 +40,36 @@ fn retry_after_an_import_is_stored_exactly_once() {
     assert_eq!(owner.user.append_blob(b"saved"), 0);
     assert_eq!(owner.user.get_json(&["head"])["size"], size);
     assert_eq!(owner.user.read_blob(owner.user.append_blob(b"unsent")), b"unsent");
+}
+
+#[test]
+fn refused_append_that_the_successor_holds_is_stored_exactly_once() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    let (device, keys) = (cluster.recover_user(&phrase), Keys::derive(&phrase.parse().unwrap()));
+    device.append_blob(b"archived");
+    user.get_json(&["export", "archive"]);
+    primaries.iter().for_each(|primary| block_on(cluster.cluster.stop_node(primary)).unwrap());
+    std::fs::write(device.get_path("blob"), "later").unwrap();
+    let append = device.build_command(&["append", "blob", "--json", "--timeout", "5m"]).spawn().unwrap();
+    let fingerprint = BlobCipher::new(&keys.derive_owner_access()).compute_fingerprint(b"later").to_string();
+    let path = wait_until("the write is stored", || {
+        list_files(&device.get_path("")).into_iter().find(|path| path.to_string_lossy().contains(&fingerprint))
+    });
+    kill_process(Pid::from_child(&append), Signal::STOP).unwrap();
+    cluster.start_all();
+    user.get_json(&["import", "archive"]);
+    // A salvage copies a proposed entry like this, under a new write ID.
+    let (_, write): ([u8; 32], UnconfirmedWrite) = bucketlog_proof::decode(&std::fs::read(path).unwrap()).unwrap();
+    let sequence = block_on(async {
+        let successor = create_client(&cluster).open_owned_bucket(keys.signing_key(), 1).await.unwrap();
+        successor.append(write.blob).await.unwrap().sequence
+    });
+    kill_process(Pid::from_child(&append), Signal::CONT).unwrap();
+    let output = append.wait_with_output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()["sequence"], sequence);
+    assert_eq!(user.get_json(&["head"])["size"], sequence + 1);
 }
 
 #[test]

@@ -150,6 +150,11 @@ impl OpenRound {
         entries.any(|signed| is_write(&signed.entry.header))
     }
 
+    /// Returns true if no entry is known to be saved, and none is proposed.
+    pub fn is_log_empty(&self) -> bool {
+        self.saved.get_min_size() == 0 && self.candidates.is_empty()
+    }
+
     /// Returns why `archive`, which is of this bucket, may lack a saved write.
     pub async fn find_conflict(mut self, archive: &Archive) -> Result<Option<ImportConflict>, Error> {
         let (confirmed, whole) = (archive.summary().checkpoint, archive.checkpoint());

@@ -1,6 +1,6 @@
 //! Buckets that one release continues after another one was interrupted.
 
-use bucketlog_client::{Archive, Bucket, Client, Error, ImportOptions, InputError};
+use bucketlog_client::{Archive, Bucket, Client, Error, ImportOptions, InputError, UnavailableCause};
 use bucketlog_proof::BucketRequest;
 use bucketlog_proof::policy::Successor;
 use bucketlog_proof::{Policy, Primaries, SigningKey};
@@ -79,6 +79,33 @@ fn empty_target_that_an_earlier_release_has_filled_is_the_current_bucket() {
         device.get_json(&["import", "archive"]);
         assert_eq!(cluster.recover_user(&phrase).read_blob(sequence), b"saved");
     }
+}
+
+#[test]
+fn target_of_a_failed_import_is_a_candidate_without_a_majority_only_if_it_has_entries() {
+    let cluster = TestCluster::start_minimal();
+    let owners = [(); 2].map(|()| cluster.create_owner());
+    for Owner { user, .. } in &owners {
+        user.append_blob(b"archived");
+        user.get_json(&["export", "archive"]);
+        user.assert_failure(&["import", "archive", "--term", "300d", "--max-cost", "0"], b"", 1, "cost");
+    }
+    let ([empty_key, filled_key], primaries) =
+        (owners.each_ref().map(|owner| derive_key(&owner.phrase)), &owners[0].primaries);
+    block_on(async {
+        let target = create_client(&cluster).open_owned_bucket(&filled_key, 1).await.unwrap();
+        append_imported_entry(&target, &filled_key).await;
+        target.pin_provider(primaries[0].parse().unwrap()).unwrap().read(0).await.unwrap();
+    });
+    primaries[1..].iter().for_each(|primary| cluster.kill_node(primary));
+    block_on(async {
+        let client = create_client(&cluster);
+        let (empty_result, filled_result) =
+            futures::join!(client.find_current_bucket_index(&empty_key), client.find_current_bucket_index(&filled_key));
+        assert_eq!(empty_result, Ok(Some(0)));
+        let cause = UnavailableCause::AmbiguousSuccessor { bucket_index: 0, candidate_indexes: vec![1] };
+        assert_eq!(filled_result, Err(cause.into()));
+    });
 }
 
 #[test]

@@ -58,6 +58,40 @@ fn write_that_the_only_copy_has_forgotten_is_not_left_out() {
 }
 
 #[test]
+fn only_copy_that_may_have_forgotten_a_write_does_not_show_the_end_of_the_log() {
+    let cluster = start_large_cluster();
+    let Owner { user, primaries, .. } = cluster.create_owner();
+    let sequence = user.append_blob(b"archived").to_string();
+    user.get_stdout(&["read", &sequence, "--provider", &primaries[0]], b"");
+    user.get_json(&["export", "archive"]);
+    let get_boot_id = || {
+        let entry =
+            block_on(async { create_client(&cluster).ledger().get_provider(primaries[0].parse().unwrap()).await });
+        entry.unwrap().unwrap().position.map(|position| position.boot_id)
+    };
+    let boot_id = wait_until("the ledger has the primary's position", get_boot_id);
+    let (directory, backup) =
+        (cluster.cluster.get_node(&primaries[0]).unwrap().data_directory(), user.get_path("disk"));
+    block_on(cluster.cluster.stop_node(&primaries[0])).unwrap();
+    assert!(Command::new("cp").arg("-a").args([&directory, &backup]).status().unwrap().success());
+    cluster.start_all();
+    // Nothing that the import can reach would show a write that another device saved here.
+    wait_until("the backup is outdated", || get_boot_id().filter(|current_id| *current_id != boot_id));
+    primaries.iter().for_each(|primary| cluster.kill_node(primary));
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(&backup, &directory).unwrap();
+    fs::write(directory.join("accept-disk"), "").unwrap();
+    cluster.cluster.spawn_node(&primaries[0]).unwrap();
+    wait_until("the restored primary answers", || {
+        user.run_command(&["export", "rest", "--salvage"], b"").status.success().then_some(())
+    });
+    let destination = list_other_providers(&user, &primaries).join(",");
+    let arguments = ["import", "archive", "--providers", &destination, "--roll-back"];
+    user.assert_failure(&arguments[..4], b"", 1, "may have saved entries from 1 on");
+    assert_eq!(user.get_json(&arguments)["bucket_index"], 1);
+}
+
+#[test]
 fn unconfirmed_entry_does_not_replace_the_write_that_won_its_round() {
     let cluster = start_large_cluster();
     let Owner { user, phrase, primaries } = cluster.create_owner();
