@@ -54,7 +54,7 @@ pub async fn delete_bucket(context: &Context, bucket: BucketId, allows_current: 
     context.print_result(json!({ "bucket": bucket, "is_deleted": true }), &text)
 }
 
-/// Returns true if `bucket` is the current one of `owner`, who has imported or switched.
+/// Returns true if `bucket` is the current one of `owner`, who has switched, or has made or begun an import.
 async fn is_current_after_import(client: &Client, owner: &SigningKey, bucket: BucketId) -> Result<bool> {
     let (state, agreement) = client.get_replacement_state(bucket).await?;
     let has_index = |index| BucketId::derive(&owner.public_key(), index) == bucket;
@@ -63,11 +63,23 @@ async fn is_current_after_import(client: &Client, owner: &SigningKey, bucket: Bu
         return Ok(false);
     }
     // Earlier releases import and select a bucket without the ledger.
-    let is_unrecorded = state.is_unfinished_import || state.generation == 0 && has_index(0);
+    let is_unrecorded = state.is_unfinished_import
+        || state.generation == 0 && has_index(0) && !may_have_pending_import(client, owner).await?;
     if is_unrecorded && !client.open_bucket(bucket, owner).await?.holds_complete_import(&state).await {
         return Ok(false);
     }
     Ok(state.is_unfinished_import || client.find_current_bucket_index(owner).await?.is_some_and(has_index))
+}
+
+/// Returns true if `owner` has a further bucket that may be the target of an import that has not replaced bucket 0.
+async fn may_have_pending_import(client: &Client, owner: &SigningKey) -> Result<bool> {
+    let last_index = client.find_unused_bucket_index(&owner.public_key()).await?.saturating_sub(1);
+    if last_index == 0 {
+        return Ok(false);
+    }
+    let target = client.open_owned_bucket(owner, last_index).await?;
+    let (state, agreement) = client.get_replacement_state(target.id()).await?;
+    Ok(!agreement.is_closed && !target.holds_complete_import(&state).await)
 }
 
 /// Prints the owner's consent to its first bucket, which a payer submits.

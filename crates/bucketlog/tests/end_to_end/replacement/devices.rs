@@ -192,3 +192,19 @@ fn grant_continues_in_a_successor_that_is_committed_while_it_runs() {
     let output = grant.wait_with_output().unwrap();
     assert!(output.status.success(), "{output:?}");
 }
+
+#[test]
+fn first_bucket_is_not_deleted_after_its_requested_import_is_refused() {
+    let cluster = TestCluster::start_minimal();
+    let (user, company) = (cluster.create_owner().user, cluster.create_user());
+    put_file(&user, "removed", "text");
+    let bucket = user.get_json(&["export", "archive"])["bucket"].take();
+    let request = user.get_stdout(&["import", "archive", "--request"], b"");
+    company.get_json(&["account", "--key-file", "key"]);
+    company.get_stdout(&["account", "--key-file", "key", "create-buckets", "-"], &request);
+    put_file(&user, "note", "later");
+    user.get_json(&["rm", "removed"]);
+    user.assert_failure(&["import", "archive"], b"", 1, "has deleted blobs");
+    user.assert_failure(&["delete-bucket", bucket.as_str().unwrap()], b"", 1, "--current");
+    assert_eq!(get_file(&user, "note"), "later");
+}
