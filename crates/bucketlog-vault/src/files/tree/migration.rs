@@ -13,7 +13,7 @@ use crate::files::catalog::Catalog;
 use crate::files::frames::{open_locked, read_frames};
 use crate::files::local::{Fingerprint, PathMapping};
 use crate::files::packs::hash_chunk;
-use crate::files::{Timestamp, VaultPath};
+use crate::files::{Content, Timestamp, VaultPath};
 
 /// The file is the BLAKE3 hash of this value, and then the value.
 #[derive(BorshDeserialize)]
@@ -40,10 +40,38 @@ pub(super) fn find_version_1_file(state_directory: &Path, state: &SyncState) -> 
     (state.is_new && path.exists()).then_some(path)
 }
 
+/// Returns the latest [`find_version_1_file`] of a directory's `state` among the state directories in `parent`.
+pub(super) fn find_other_bucket_file(parent: &Path, state: &SyncState) -> Option<PathBuf> {
+    if !state.is_new || state.is_put_state() {
+        return None;
+    }
+    let paths = parent.read_dir().ok()?.flatten().filter_map(|entry| find_version_1_file(&entry.path(), state));
+    paths.max_by_key(|path| path.metadata().and_then(|metadata| metadata.modified()).ok())
+}
+
+/// Returns true if `catalog` has every version that the file at `path` names. A discarded one has no node to compare,
+/// so at least one file must be stored.
+pub(super) fn describes_log(path: &Path, state: &SyncState, catalog: &Catalog) -> bool {
+    let mut has_equal_file = false;
+    let is_in_log = |(path, number, hash): (VaultPath, u64, Digest)| {
+        let version = catalog.get_versions(&path).iter().rfind(|version| version.number == number);
+        let Some(node) = version.and_then(|version| version.node()) else {
+            return catalog.find_content_id(&path, number).is_some();
+        };
+        let is_file = matches!(node.content, Content::File { .. });
+        has_equal_file |= is_file;
+        hash == hash_chunk(&if is_file { encode(&**node) } else { encode(&node.content) })
+    };
+    list_synced_items(path, state).is_ok_and(|items| items.into_iter().all(is_in_log)) && has_equal_file
+}
+
 /// Adds the bases of the file at `path` to `state`. A damaged file, or that of a replaced directory, has none.
 pub(super) fn migrate_state(path: &Path, state: &mut SyncState, catalog: &Catalog) -> io::Result<()> {
-    let versions =
-        if state.is_put_state() { list_seen_versions(path, catalog)? } else { list_synced_versions(path, state)? };
+    let versions = if state.is_put_state() {
+        list_seen_versions(path, catalog)?
+    } else {
+        list_synced_items(path, state)?.into_iter().map(|(path, version, _)| (path, version)).collect()
+    };
     let first_unsynced_version = versions.iter().map(|(_, version)| version.saturating_add(1)).max();
     let root = if state.is_put_state() { VaultPath::default() } else { state.root.mapping.remote.clone() };
     first_unsynced_version.inspect(|version| state.tree.add_update(Update::FirstUnsyncedVersion(root, *version)));
@@ -54,7 +82,7 @@ pub(super) fn migrate_state(path: &Path, state: &mut SyncState, catalog: &Catalo
     Ok(())
 }
 
-fn list_synced_versions(path: &Path, state: &SyncState) -> io::Result<Vec<(VaultPath, u64)>> {
+fn list_synced_items(path: &Path, state: &SyncState) -> io::Result<Vec<(VaultPath, u64, Digest)>> {
     let bytes = std::fs::read(path)?;
     let payload = bytes.split_first_chunk().filter(|(hash, payload)| hash_chunk(payload).0 == **hash);
     let id = state.root.directory_id;
@@ -63,7 +91,7 @@ fn list_synced_versions(path: &Path, state: &SyncState) -> io::Result<Vec<(Vault
     };
     let stored = payload.and_then(|(_, payload)| decode(payload).ok()).filter(is_same_directory);
     let items = stored.into_iter().flat_map(|stored| stored.items);
-    Ok(items.filter_map(|(path, (version, ..))| Some((path, version?))).collect())
+    Ok(items.filter_map(|(path, (version, hash, _))| Some((path, version?, hash))).collect())
 }
 
 fn list_seen_versions(path: &Path, catalog: &Catalog) -> io::Result<Vec<(VaultPath, u64)>> {

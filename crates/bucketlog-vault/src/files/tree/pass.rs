@@ -9,7 +9,7 @@ use itertools::{EitherOrBoth, merge_join_by};
 use parking_lot::Mutex;
 
 use super::bases::has_content;
-use super::migration::{find_version_1_file, migrate_state};
+use super::migration::{describes_log, find_other_bucket_file, find_version_1_file, migrate_state};
 use super::plan::{Plan, plan_changes};
 use super::read::ReadMode;
 use super::state::SyncState;
@@ -69,7 +69,7 @@ impl Pass {
         vault.update_catalog().await?;
         vault.check_imported_packs().await?;
         let log_size = vault.0.state.read().log_size;
-        if vault.0.find_version_1_file(&state).is_some()
+        if vault.0.find_version_1_file(&state, |_| true).is_some()
             || !state.tree.list_roots_above(&VaultPath::default(), log_size).is_empty()
         {
             state.tree.lower_first_unsynced_version(&VaultPath::default(), vault.refresh_history().await?);
@@ -91,7 +91,8 @@ impl Pass {
             Selection::Paths(_) => Default::default(),
         };
         let scan_tree = move |shared: &Shared| {
-            if let Some(path) = shared.find_version_1_file(&state) {
+            let is_usable = |path: &PathBuf| describes_log(path, &state, &shared.state.read().catalog);
+            if let Some(path) = shared.find_version_1_file(&state, is_usable) {
                 migrate_state(&path, &mut state, &shared.state.read().catalog).with_path(&path)?;
                 state.save()?;
                 std::fs::remove_file(&path).ok();
@@ -177,8 +178,11 @@ impl Pass {
 }
 
 impl Shared {
-    fn find_version_1_file(&self, state: &SyncState) -> Option<PathBuf> {
-        find_version_1_file(self.options.state_directory.as_ref()?, state)
+    /// Also returns the file of another bucket, which an import may have replaced, if `is_usable` accepts it.
+    fn find_version_1_file(&self, state: &SyncState, is_usable: impl FnOnce(&PathBuf) -> bool) -> Option<PathBuf> {
+        let directory = self.options.state_directory.as_ref()?;
+        let parent = directory.parent().filter(|_| self.options.tree_state_directory.is_some());
+        find_version_1_file(directory, state).or_else(|| find_other_bucket_file(parent?, state).filter(is_usable))
     }
 }
 
