@@ -72,15 +72,16 @@ pub async fn send_snapshot(network: &Network, peer: &Peer, vote: Vote, snapshot:
     }
 }
 
-/// Returns the receiver's vote, and the time that the link took for the request's bytes.
+/// Returns the receiver's vote, and the time that the link took for the request and its answer.
+///
+/// The peer's round trip is not subtracted, because it includes the time that requests wait behind the chunks.
 async fn send_chunk(peer: &Peer, request: &Request, mut attempt_count: u32) -> io::Result<(Vote, Duration)> {
     loop {
         let start_time = Instant::now();
         attempt_count -= 1;
         match peer.send_data::<(Vote, u64)>(request, CHUNK_TIMEOUT).await {
             Ok((vote, handling_ms)) => {
-                let latency = Duration::from_millis(handling_ms) + peer.get_round_trip();
-                return Ok((vote, start_time.elapsed().saturating_sub(latency)));
+                return Ok((vote, start_time.elapsed().saturating_sub(Duration::from_millis(handling_ms))));
             }
             Err(error) if attempt_count == 0 => return Err(error),
             Err(_) => sleep(RETRY_DELAY).await,
@@ -143,4 +144,53 @@ pub(crate) fn decode_rows(compressed_rows: &[u8]) -> io::Result<Vec<Row>> {
         return Err(io::Error::other("the keys of a snapshot chunk are not in ascending order"));
     }
     Ok(rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use bucketlog_proof::market::MarketConfig;
+    use bucketlog_proof::{Genesis, LedgerNode, PublicKey, SigningKey};
+    use bucketlog_rpc::{RaftService, Routes, Status, TlsIdentity, create_raft_server, encode_bytes, serve};
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::raft::addresses::GenesisLoader;
+    use crate::raft::clock::ClusterClock;
+    use crate::raft::rejoin::NodeReport;
+
+    const LINK_DELAY: Duration = Duration::from_millis(500);
+
+    /// Delays every answer by `LINK_DELAY`, like the queue of a saturated link.
+    struct DelayedService;
+
+    impl RaftService for DelayedService {
+        async fn exchange(&self, _: PublicKey, request: Bytes) -> Result<Bytes, Status> {
+            sleep(LINK_DELAY).await;
+            Ok(match decode::<(u8, Request)>(&request).unwrap().1 {
+                Request::Report => encode_bytes(&(0u64, NodeReport::default())),
+                _ => encode_bytes(&(0u64, (Vote::default(), 0u64))),
+            })
+        }
+    }
+
+    #[tokio::test]
+    async fn upload_time_includes_the_queueing_that_delays_reports() {
+        let (listener, key) = (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), SigningKey::generate());
+        let node = LedgerNode { key: key.public_key(), address: listener.local_addr().unwrap().to_string() };
+        let genesis =
+            Genesis { ledger_nodes: vec![node], window: Default::default(), market: MarketConfig::for_test_network() };
+        let identity = TlsIdentity::new(&key, genesis.network_id());
+        let load_genesis: GenesisLoader = Arc::new(|| None);
+        let peer = Peer::list_all(&identity, &genesis, &load_genesis, &Arc::new(ClusterClock::new(1))).remove(0);
+        let routes = Routes::new(create_raft_server(Arc::new(DelayedService)));
+        tokio::spawn(async move { serve(&listener, &identity, routes).await });
+        let measure_round_trip = async { while peer.request_report().await.is_err() {} };
+        tokio::time::timeout(Duration::from_secs(120), measure_round_trip).await.unwrap();
+
+        let chunk = SnapshotChunk { vote: Vote::default(), transfer_id: 0, chunk_index: 0, compressed_rows: vec![] };
+        let (_, upload_time) = send_chunk(&peer, &Request::Snapshot(chunk), MAX_CHUNK_ATTEMPT_COUNT).await.unwrap();
+        assert!(upload_time >= LINK_DELAY, "upload_time is {upload_time:?}");
+    }
 }
