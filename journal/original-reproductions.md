@@ -28,7 +28,7 @@ that creates `ledger.bootstrap` only once all ledger nodes are empty. No injecte
 | `dispute-after-import`, `import-hides-lapsed-receipts` | Give the consent that is now required: `--roll-back`, and in the second also `--salvage`. |
 | `known-salvage-drops-last-round` | Adds `unconfirmed_count` to the archive's size. |
 | `revoked-key-keeps-unfinished-import`, `recover-selects-unfinished-import` | None. The first run had inherited an ignored SIGINT. |
-| `state-copy-never-ends-on-slow-link` | None. **It failed in one of three runs**: after 121 s the node had received twice the state's size, and was not ready. The cause is unknown. The script disables the log archive, so a purge during the copy would force a second one, as would a new leader. |
+| `state-copy-never-ends-on-slow-link` | None. **It failed in one of three runs**: after 121 s the node had received twice the state's size, and was not ready. See [oversized-chunk-restarts-state-copy](bugs/oversized-chunk-restarts-state-copy.md). |
 
 | Other failure | Reason |
 |---|---|

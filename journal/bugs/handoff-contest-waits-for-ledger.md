@@ -23,4 +23,4 @@ wait up to 500 ms. A takeover, or clocks that differ at a boundary, can still ca
 
 **Test.** `concurrent_writes_at_a_handoff_are_saved_before_the_outage_is_detected`, `withheld_grant_delays_a_write_only_until_the_handoff_ends`
 and `ledger_is_late_from_a_stream_failure_until_the_next_batch`. The process test is unchanged. With six copies of its load on two cores,
-a bucket stalled in 6 of 120 runs without the fix.
+a bucket stalled in 6 of 120 runs without the fix, and in none of 180 with it.

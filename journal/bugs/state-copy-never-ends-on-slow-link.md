@@ -9,7 +9,7 @@ Status: fixed. Rank 3. Promises: L5.
 **Cause.** `send_snapshot` gives each 8 MiB chunk a fixed 30 s regardless of progress, and restarts from the first chunk after a
 timeout.
 
-**Fix.** Chunks start at 64 KiB, and grow to what the link carries in 2 s, without the round trip and the receiver's own time. A
+**Fix.** Chunks start at 64 KiB, and grow to what the link carries in 2 s, without the receiver's own time. A
 failed chunk is sent up to four times, and the receiver accepts a repetition. An append's timeout grows with its size.
 
 **Failed attempts.** None.
