@@ -12,7 +12,9 @@
 | `fund` races with a commit | [Reproduced and fixed](../bugs/fund-races-with-commit.md). |
 | A faulty copy or a longer partial file blocks a salvage | [Reproduced and fixed](../bugs/faulty-copy-blocks-salvage.md). |
 | `delete-bucket` of an unfinished import races with its commit | Not reproduced if the commit is first: it exits 4. The other order is [fixed](../bugs/first-import-commits-deleted-bucket.md). |
-| An import by d96856e that began earlier ends during another import's fence | Not run. By reading, it takes the fence for a successor, and its device stays in its own bucket. |
+| An import by d96856e that began earlier ends during another import's fence | [Reproduced, and partly fixed](../bugs/old-import-ends-during-fence.md). |
+| The documented restore deletes the only bucket after a refused import | [Reproduced and fixed](../bugs/refused-import-deletes-only-bucket.md). |
+| A repeated `import --request` and `create-buckets` leave an empty bucket that the payer renews | Not run. By reading, it loses no data, and `delete-bucket` or `renew --except` ends the payments. |
 | After an import, a writer's copy of a deleter's record is privileged | [Reproduced, and open](../bugs/import-authorizes-copied-record.md). |
 | A writer replays ciphertext between an owner's buckets | Not run. An import copies ciphertext unchanged, so a blob cannot be bound to one of them. |
 | Another guest's `gc` precedes the sharing of a private blob's key | Not run. The owner and the writer can always decrypt such a blob. |

@@ -14,7 +14,7 @@ use bucketlog_proof::market::{Agreement, Delegation, MarketAction, Replacement, 
 use bucketlog_proof::policy::Successor;
 use bucketlog_proof::{BucketId, Policy, PublicKey, SigningKey};
 
-use crate::archive::{is_unfinished_import, may_be_reused_target};
+use crate::archive::{ends_with_device_write, is_unfinished_import, may_be_reused_target};
 use crate::policy::MAX_CHANGE_ATTEMPTS;
 use crate::successor::{Lineage, REPLACEMENT_TIMEOUT, try_within};
 use crate::{Bucket, Client, Error, InputError, POLICY_LEASE, UnavailableCause};
@@ -197,7 +197,32 @@ impl Replacer {
     pub async fn begin_replacement(&mut self, step: ReplacementStep) -> Result<(), Error> {
         self.record_lineage().await?;
         self.abort_earlier_attempt().await;
-        self.execute_step(step).await
+        self.execute_step(step).await?;
+        self.stop_unrecorded_import().await
+    }
+
+    /// Makes the source the successor of a bucket to which an import of format version 2 may still be copying. That import
+    /// would take the source's fence for a successor, and succeed without replacing it.
+    async fn stop_unrecorded_import(&mut self) -> Result<(), Error> {
+        let Bucket { client, key, .. } = self.source.clone();
+        let bucket_count = client.find_unused_bucket_index(&key.public_key()).await?;
+        // Its bucket was the owner's last one before this attempt.
+        for target_index in bucket_count.saturating_sub(2).max(self.source_index.saturating_add(1))..bucket_count {
+            let id = BucketId::derive(&key.public_key(), target_index);
+            let (state, agreement) = client.get_replacement_state(id).await?;
+            if state.generation > 0 || agreement.is_closed || agreement.successor_index.is_some() {
+                continue;
+            }
+            let is_copying = async {
+                let bucket = client.open_bucket(id, &key).await?;
+                let size = bucket.head().await?.checkpoint.size;
+                Ok(is_unfinished_import(&bucket, &state).await? && !ends_with_device_write(&bucket, size).await?)
+            };
+            if try_within(REPLACEMENT_TIMEOUT, is_copying).await == Some(true) {
+                self.execute_step(ReplacementStep::BeginSwitch { target_index }).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Removes the fence of an earlier attempt, during which the ledger creates no further bucket for the owner.

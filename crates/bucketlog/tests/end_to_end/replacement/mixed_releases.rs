@@ -3,7 +3,7 @@
 use bucketlog_client::{Archive, Bucket, Client, Error, ImportOptions, InputError, UnavailableCause};
 use bucketlog_proof::BucketRequest;
 use bucketlog_proof::policy::Successor;
-use bucketlog_proof::{Policy, Primaries, SigningKey};
+use bucketlog_proof::{Policy, Primaries, SigningKey, WriteId};
 use serde_json::json;
 
 use super::interruptions::{get_stated_successor, poll_until};
@@ -177,4 +177,27 @@ fn check_repeated_choice(bucket_index: u32, is_source_stopped: bool) {
     let (_, key) = invite_guest(&cluster, &user);
     ["0", "1"].into_iter().for_each(|index| _ = user.get_json(&["switch", "--bucket-index", index]));
     assert_eq!(user.get_json(&["grants"])["writers"], json!([key]));
+}
+
+#[test]
+fn import_stops_a_running_import_of_an_earlier_release_unless_a_device_has_written_to_it() {
+    let cluster = TestCluster::start_minimal();
+    for (has_device_write, expected_index) in [(false, Some(0)), (true, None)] {
+        let Owner { user, phrase, .. } = cluster.create_owner();
+        (0..2).for_each(|_| _ = user.append_blob(b"archived"));
+        user.get_json(&["export", "archive"]);
+        block_on(async {
+            let (client, owner) = (create_client(&cluster), derive_key(&phrase));
+            let target = client.create_bucket(&owner, 1, None).await.unwrap();
+            // The ID states that two entries follow.
+            let entry = target.sign_blob(WriteId(*b"impt\0\0\0\0\0\0\x02\0\0\0\0\0"), "imported".into()).unwrap();
+            target.submit_batch(vec![entry]).await.unwrap();
+            if has_device_write {
+                target.append("saved").await.unwrap();
+            }
+            let archive = Archive::open(&user.get_path("archive")).unwrap();
+            client.import_archive(&archive, &owner, ImportOptions::default(), |_| ()).await.unwrap();
+            assert_eq!(get_stated_successor(&client, &owner, 1).await, expected_index);
+        });
+    }
 }

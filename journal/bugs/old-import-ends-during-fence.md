@@ -1,0 +1,20 @@
+# An import by d96856e that ends during another import's fence splits the devices
+
+Status: open. Rank 2. Promises: X10.
+
+**Found by** reading the code, and reproduced with that release's program.
+
+**Symptom.** Both imports exit 0. The device on d96856e stays in its own bucket, and no other device sees its writes.
+
+**Cause.** That release takes the fence for a successor, and so ends without replacing the source.
+
+**Fix.** Only for an import that is still copying when the other one begins. That one makes the source the successor of its bucket on the
+ledger, which stops it. The bug remains if the copy is then complete or empty, so the old import must stall for the whole other copy.
+
+**Failed attempts.** The fix above, which passes the first script but not the current one. It cannot be extended to a complete or empty
+bucket, which may be an application's independent one.
+
+**Cost.** An import or a switch also ends an earlier release's running import of another archive, which has to be repeated.
+
+**Test.** `import_stops_a_running_import_of_an_earlier_release_unless_a_device_has_written_to_it` failed without the fix. The remaining case
+is [an expected failure](../../tests/known-bugs/2-import/old-import-ends-during-fence.py).
