@@ -21,5 +21,6 @@
 | Merges of the later tiers, tables over 64 MB, restarts with very many buckets | Not tested. |
 | A salvage skips a copy that answers `CatchingUp` | [Fixed](../bugs/salvage-skips-copy-being-indexed.md). |
 | Retirement drops the target of a partial catch-up | Not run. By reading, `enter_epoch` does, so a salvage no longer learns the size from that provider. With the ledger it gets the size from the activation. Without it, it says only that later entries may be missing. |
-| A volume is mounted over the directory of a running provider | Not run. By reading, the store then creates files on that volume. An empty directory that has no [consent](../bugs/unrecorded-volumes-halt.md) is never opened. |
+| A volume is mounted over the directory of a running provider | [Reproduced and fixed](../bugs/late-mount-marks-volume-lost.md) for a provider that waits for the ledger. By reading, one that serves still creates its next segments and index files on that volume. An empty directory that has no [consent](../bugs/unrecorded-volumes-halt.md) is never opened. |
 | SIGTERM waits for an index rebuild | Not run. By reading it still does. |
+| One zeroed sector makes a lone survivor's salvage return nothing | Seen once by a model-run test. Not reproduced with the 4 KiB at offsets 0, 4,096 and 16,384 of a journal of 14 entries: the salvages got 14, 14 and 13. |

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -229,10 +229,19 @@ impl Directory {
         self.clear_marker(Marker::RebuildIndex)
     }
 
-    /// Keeps a handle of a closed store from changing a directory that has been opened again.
+    /// Keeps a handle of a closed store from changing a directory that has been opened again, and any handle from changing
+    /// a volume that was mounted over the directory.
     fn hold_lock(&self) -> io::Result<impl Sized> {
         let guard = self.lock_files.lock();
-        if !guard.is_empty() { Ok(guard) } else { Err(io::Error::other("the store is closed")) }
+        let locked = guard.first().ok_or_else(|| io::Error::other("the store is closed"))?.metadata()?;
+        let is_other_file = |actual: fs::Metadata| (actual.dev(), actual.ino()) != (locked.dev(), locked.ino());
+        if fs::metadata(self.path.join("lock")).is_ok_and(is_other_file) {
+            return Err(io::Error::other(format!(
+                "data directory {:?} was replaced while in use; restart the provider",
+                self.path
+            )));
+        }
+        Ok(guard)
     }
 
     fn get_marker_path(&self, marker: Marker) -> PathBuf {

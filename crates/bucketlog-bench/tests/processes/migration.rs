@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::support::{Fixture, get_count};
+use crate::support::{Fixture, build_consent_setting, get_count};
 
 const BUCKET_COUNT: u64 = 150;
 
@@ -42,8 +42,8 @@ fn run_spaced_migrations(interval_us: u64, destination: &str, schedule: &str) ->
     fixture
         .write_file("placement.csv", &(0..BUCKET_COUNT).map(|bucket| format!("{bucket},0;1;2\n")).collect::<String>());
     fixture.write_file("faults.csv", &schedule.split_whitespace().collect::<Vec<_>>().join("\n"));
-    let report =
-        fixture.run_bench("run --ledger-nodes 3 --trace trace.csv --placement placement.csv --faults faults.csv");
+    let files = "--trace trace.csv --placement placement.csv --faults faults.csv";
+    let report = fixture.run_bench(&format!("run --ledger-nodes 3 {files} {}", build_consent_setting(schedule)));
     assert_eq!([&report["unsaved_count"], &report["failed_read_count"]], [0, 0], "{report}");
     assert_eq!(report["read_back_bucket_count"], BUCKET_COUNT);
     report["migration"].clone()

@@ -82,15 +82,19 @@ pub fn run_with_faults(schedule: &str) -> Value {
     run_load_with_faults("--rate 300 --read-fraction 0.2", schedule)
 }
 
+/// Waives disk consent only if `schedule` makes a provider lose data. An intact disk must never need it.
+pub fn build_consent_setting(schedule: &str) -> String {
+    let actions = ["wipe_disk", "restore_disk", "flip_bits", "skip_sync"];
+    let has_disk_loss = actions.iter().any(|action| schedule.contains(&format!("{action},provider")));
+    format!("--provider-setting accept_any_disk={has_disk_loss}")
+}
+
 pub fn run_load_with_faults(load: &str, schedule: &str) -> Value {
     let fixture = Fixture::new();
     let rows: Vec<&str> = schedule.split_whitespace().collect();
     fixture.write_file("faults.csv", &format!("time_ms,action,target,argument\n{}", rows.join("\n")));
     let shape = "--providers 3 --ledger-nodes 3 --buckets 40 --window 2s --duration 5s";
-    // An intact disk must never need the operator's consent.
-    let has_disk_loss =
-        ["wipe_disk", "restore_disk", "flip_bits", "skip_sync"].iter().any(|name| schedule.contains(name));
-    let setting = format!("--provider-setting accept_any_disk={has_disk_loss}");
+    let setting = build_consent_setting(schedule);
     let report = fixture.run_bench(&format!("run {shape} {load} {setting} --faults faults.csv"));
     assert_eq!([&report["unsaved_count"], &report["failed_read_count"]], [0, 0], "{report}");
     assert_eq!(report["read_back_bucket_count"], report["checked_bucket_count"]);

@@ -288,3 +288,21 @@ fn removal_of_one_of_two_extra_disks_is_not_taken_for_an_old_copy() {
     disk.config.may_be_old_copy = true;
     (0..2).for_each(|_| assert!(disk.open_store().has_lost_state()));
 }
+
+#[test]
+fn loss_is_not_recorded_on_a_volume_that_replaced_the_open_directory() {
+    let disk = TestDisk::new();
+    let (link, volume) = (&disk.config.directory, disk.config.directory.with_file_name("volume"));
+    let mount_directory = |directory: &Path| {
+        fs::remove_file(link).ok();
+        fs::create_dir_all(directory).and_then(|()| std::os::unix::fs::symlink(directory, link)).unwrap();
+    };
+    mount_directory(&volume);
+    drop(disk.open_store());
+    mount_directory(&link.with_file_name("mount-point"));
+    let store = disk.open_store();
+    mount_directory(&volume);
+    let error = store.report_lost_state().unwrap_err();
+    assert!(error.to_string().contains("was replaced"), "{error}");
+    assert!(!volume.join("lost-state").exists());
+}

@@ -133,6 +133,7 @@ fn every_primary_keeps_exactly_the_live_blobs_through_kills_and_disk_losses() {
                 cluster.cluster.kill_node(&name).await.unwrap();
                 if index % 2 == 1 {
                     std::fs::remove_dir_all(cluster.cluster.get_node(&name).unwrap().data_directory()).unwrap();
+                    cluster.waive_disk_consent(&name);
                 }
                 tokio::time::sleep(Duration::from_millis(700 * index as u64)).await;
                 cluster.cluster.start_node(&name).await.unwrap();

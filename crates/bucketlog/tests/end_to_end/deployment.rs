@@ -111,7 +111,7 @@ impl DiskFixture {
         let options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ..ClusterOptions::default() };
         let cluster = TestCluster::create_stopped(options);
         let node = cluster.cluster.get_node("provider-0").unwrap().clone();
-        let config = fs::read_to_string(node.config_file()).unwrap().replace("accept_any_disk = true", settings);
+        let config = fs::read_to_string(node.config_file()).unwrap().replace("accept_any_disk = false", settings);
         fs::write(node.config_file(), config).and_then(|()| fs::create_dir(node.directory.join("extra"))).unwrap();
         cluster.start_all();
         let user = cluster.create_owner().user;

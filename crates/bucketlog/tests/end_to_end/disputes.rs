@@ -310,6 +310,7 @@ fn late_save_yields_evidence_although_its_signer_was_wiped_or_the_bucket_migrate
         if is_wiped {
             fixture.cluster.kill_node(&signer);
             std::fs::remove_dir_all(fixture.cluster.cluster.get_node(&signer).unwrap().data_directory()).unwrap();
+            fixture.cluster.waive_disk_consent(&signer);
         }
         peers.iter().for_each(|name| fixture.cluster.cluster.signal_node(name, Signal::CONT).unwrap());
         fixture.cluster.start_all();

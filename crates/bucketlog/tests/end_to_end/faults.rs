@@ -111,7 +111,6 @@ fn interrupt_retry(user: &User, signal: Signal) {
 fn saved_writes_survive_sigkill_of_every_process_under_load() {
     let mut options = ClusterOptions::default();
     options.window.length_ms = NonZeroU64::new(200).unwrap();
-    options.provider_settings.insert("accept_any_disk".into(), false.into());
     let cluster = TestCluster::start_with(options);
     let owners = [(); 3].map(|()| cluster.create_owner());
     let saved_writes = Mutex::new(Vec::new());
@@ -162,6 +161,7 @@ fn primary_with_an_empty_disk_recovers_the_log() {
     user.append_blob(b"before");
     cluster.kill_node(&primaries[0]);
     std::fs::remove_dir_all(cluster.cluster.get_node(&primaries[0]).unwrap().data_directory()).unwrap();
+    cluster.waive_disk_consent(&primaries[0]);
     user.append_blob(b"during");
     cluster.start_all();
     assert_eq!(user.get_stdout(&["read", "0", "--provider", &primaries[0]], b""), b"before");

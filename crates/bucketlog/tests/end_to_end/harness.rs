@@ -128,7 +128,9 @@ impl TestCluster {
         test_cluster
     }
 
-    pub fn create_stopped(options: ClusterOptions) -> Self {
+    pub fn create_stopped(mut options: ClusterOptions) -> Self {
+        // A provider's default, which local clusters override. An intact disk must never need the operator's consent.
+        options.provider_settings.insert("accept_any_disk".into(), false.into());
         let directory = tempfile::tempdir().unwrap();
         let mut cluster = Cluster::open_or_create(directory.path(), &options).unwrap();
         cluster.set_launcher(Launcher { executable: Some(EXECUTABLE.into()), dies_with_parent: true, customize: None });
@@ -168,6 +170,13 @@ impl TestCluster {
 
     pub fn kill_node(&self, name: &str) {
         block_on(self.cluster.kill_node(name)).unwrap();
+    }
+
+    /// Lets provider `name` continue on an empty or old disk, from its next start on.
+    pub fn waive_disk_consent(&self, name: &str) {
+        let path = self.cluster.get_node(name).unwrap().config_file();
+        let config = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, config.replace("accept_any_disk = false", "accept_any_disk = true")).unwrap();
     }
 
     pub fn kill_all(&self) {

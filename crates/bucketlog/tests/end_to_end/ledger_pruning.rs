@@ -60,6 +60,7 @@ fn stale_and_empty_providers_recover_from_a_pruned_feed_and_issued_proofs_verify
     wait_for_copy(stale);
     cluster.kill_node(joining);
     std::fs::remove_dir_all(cluster.cluster.get_node(joining).unwrap().data_directory()).unwrap();
+    cluster.waive_disk_consent(joining);
     wait_for_copy(joining);
     user.append_blob(b"after the recovery");
 

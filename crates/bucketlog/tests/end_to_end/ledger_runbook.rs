@@ -117,6 +117,7 @@ fn a_provider_whose_registration_was_lost_serves_after_the_loss_is_accepted() {
     cluster.kill_node("ledger-3");
     cluster.kill_node("ledger-4");
     let [replaced, stopped, _] = owner.primaries.each_ref().map(String::as_str);
+    cluster.waive_disk_consent(replaced);
     restart_nodes(&cluster, &[replaced], 1);
     let node = cluster.cluster.get_node(replaced).unwrap();
     wait_until("the provider has registered", || (block_on(node.check_health()) == Health::Ready).then_some(()));

@@ -27,6 +27,7 @@ fn destroyed_provider_is_replaced_without_the_owner() {
     user.append_blob(&blob);
     cluster.kill_node(&primaries[0]);
     fs::remove_dir_all(cluster.cluster.get_node(&primaries[0]).unwrap().data_directory()).unwrap();
+    cluster.waive_disk_consent(&primaries[0]);
     assert_eq!(user.append_blob(b"degraded"), 1);
 
     let device = cluster.recover_user(&phrase);

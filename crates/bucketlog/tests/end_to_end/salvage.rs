@@ -20,6 +20,7 @@ fn get_data_directory(cluster: &TestCluster, provider: &str) -> PathBuf {
 
 /// Flips two bits, which no CRC corrects, in each copy of `pattern` in the journal of `provider`.
 pub fn damage_pattern(cluster: &TestCluster, provider: &str, pattern: &[u8]) {
+    cluster.waive_disk_consent(provider);
     let mut copy_count = 0;
     for path in list_files(&get_data_directory(cluster, provider).join("journal")) {
         let mut bytes = fs::read(&path).unwrap();
@@ -202,6 +203,7 @@ fn salvage_from_a_restored_disk_reports_the_gap_to_a_published_checkpoint() {
     cluster.recover_user(&phrase).get_json(&["status", "--publish"]);
     primaries.iter().for_each(|provider| cluster.kill_node(provider));
     fs::remove_dir_all(&directory).and_then(|()| fs::rename(backup, directory)).unwrap();
+    cluster.waive_disk_consent(&primaries[0]);
     cluster.cluster.spawn_node(&primaries[0]).unwrap();
     wait_for_gap(&user, "entries 3 to 52 are saved");
 }

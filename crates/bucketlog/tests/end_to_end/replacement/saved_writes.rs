@@ -44,6 +44,7 @@ fn write_that_the_only_copy_has_forgotten_is_not_left_out() {
     primaries.iter().for_each(|primary| cluster.kill_node(primary));
     fs::remove_dir_all(&directory).unwrap();
     fs::rename(&backup, &directory).unwrap();
+    cluster.waive_disk_consent(&primaries[0]);
     cluster.cluster.spawn_node(&primaries[0]).unwrap();
     wait_until("the restored primary answers", || {
         user.run_command(&["export", "rest", "--salvage", "--allow-missing"], b"").status.success().then_some(())
