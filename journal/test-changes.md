@@ -315,3 +315,5 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | The script of `damaged-start-count-stops-provider` | Flips a bit that lowers the number, since the case of an unparsable count is fixed. | Not yet |
 | The scripts of `snapshot-after-crash-erases-extra-disk` and `uncounted-old-directory` | Replaced by the tests that their journal files name, and by the script of `snapshot-has-latest-start-count`. | Not yet |
 | `copy_that_is_being_indexed_*`, `provider_without_read_pending_*` | The first now expects success beside intact primaries. Its earlier assertions run beside a copy that serves no ordinary reads, whose mock the second shares. | Not yet |
+| The end-to-end `TestCluster`, `run_load_with_faults` and the migration schedules | Require disk consent, as by default. An end-to-end test waives it for the provider whose disk it replaces or damages, and a schedule only if a provider's disk loses data. | Not yet |
+| `first_segment_moves_to_the_emptiest_disk_*`, `old_extra_directory_is_refused_*` | The first also writes after the move. The second's old copy has no segment. | Not yet |

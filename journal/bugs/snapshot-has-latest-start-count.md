@@ -10,6 +10,7 @@ Status: open. Rank 1. Promises: B3, W2, O8.
 By the code, any counted copy does the same if no count is kept outside it, as with a read-only configuration directory and no extra directory.
 A snapshot of an extra directory from the run that crashed is refused by the ledger, but only after the store has started a segment in
 `data_directory` that hides the volume's later records. So is an old extra directory at the first start after an upgrade.
+A snapshot of `data_directory` on a [full disk](full-data-disk-blocks-start.md) can damage the extra disks.
 
 **Cause.** The counts change only at a start and at a clean shutdown.
 

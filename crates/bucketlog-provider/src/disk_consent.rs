@@ -8,6 +8,7 @@ use std::{fs, io};
 
 use bucketlog_fs::{PUBLIC_MODE, replace_file, sync_directory};
 use bucketlog_protocol::StorageError;
+use bucketlog_store::Store;
 use parking_lot::Mutex;
 
 use crate::node::run_blocking;
@@ -67,10 +68,18 @@ pub(crate) fn check_start_count(config: &ProviderConfig) -> Result<bool, RunErro
 }
 
 fn has_missed_start(extra_directory: &Path, max_count: u64) -> bool {
-    // A new directory has no count until the store has opened, and no segment either.
-    let has_segments = || fs::read_dir(extra_directory.join("journal")).is_ok_and(|mut files| files.next().is_some());
-    read_count(&extra_directory.join(START_COUNT_FILE_NAME))
-        .is_some_and(|count| max_count.saturating_sub(count) >= COUNT_INCREMENT && (count > 0 || has_segments()))
+    Store::is_extra_directory(extra_directory)
+        && read_count(&extra_directory.join(START_COUNT_FILE_NAME))
+            .is_some_and(|count| max_count.saturating_sub(count) >= COUNT_INCREMENT)
+}
+
+/// Gives each new extra directory the latest count before the store takes it into use, so that it never looks old. Blocks.
+pub(crate) fn initialize_start_counts(config: &ProviderConfig) {
+    let count = read_max_count(config).to_string();
+    for directory in config.extra_data_directories.iter().filter(|directory| !Store::is_extra_directory(directory)) {
+        // The store reports a directory that is missing or not writable.
+        _ = replace_file(&directory.join(START_COUNT_FILE_NAME), count.as_bytes(), PUBLIC_MODE);
+    }
 }
 
 /// Returns the previous count. Blocks.

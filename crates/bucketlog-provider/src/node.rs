@@ -13,7 +13,9 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::disk_consent::{check_consent, check_start_count, increment_start_count, save_start_count};
+use crate::disk_consent::{
+    check_consent, check_start_count, increment_start_count, initialize_start_counts, save_start_count,
+};
 use crate::error::SessionError;
 use crate::hook::HookFactory;
 use crate::ledger::{LedgerRoute, check_empty_directory};
@@ -162,6 +164,7 @@ async fn open_store(node: &Node, may_be_old_copy: bool) -> Result<(Store, Option
         let provider_config = node.config.clone();
         let open_last_disk = move || {
             let is_counted = check_start_count(&provider_config)?;
+            initialize_start_counts(&provider_config);
             let consent = check_consent(&provider_config);
             let config = StoreConfig { may_be_old_copy: may_be_old_copy && consent.is_err(), ..config };
             let store = match (Store::open(config), consent) {

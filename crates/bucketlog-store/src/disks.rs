@@ -14,7 +14,7 @@ use crate::directory::{Directory, DiskIdentity, Marker};
 use crate::{OpenError, StoreConfig};
 
 const MAX_EXTRA_DIRECTORIES: usize = 63;
-const ID_FILE_NAME: &str = "disk-id";
+pub(crate) const ID_FILE_NAME: &str = "disk-id";
 const LIST_FILE_NAME: &str = "disks";
 
 /// The configured directories, which have passed every check.

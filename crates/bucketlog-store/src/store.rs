@@ -38,6 +38,9 @@ use crate::{Loss, OpenError, StoreConfig};
 /// The most bytes of keys and values in one [`Store::write_metadata`] call.
 const MAX_METADATA_WRITE_BYTES: usize = 16 << 20;
 
+/// The free space that the first batches of a start need.
+const MIN_START_BYTES: u64 = 1 << 20;
+
 const SYNC_THREAD_NAME: &str = "store-sync";
 
 /// A handle to a provider's disk. Clones share one journal, so each shard and each reader takes its own.
@@ -83,6 +86,11 @@ impl Store {
         matches!(directory.join("journal").try_exists(), Ok(false))
     }
 
+    /// Returns true if a store has taken `directory` into use as an extra directory.
+    pub fn is_extra_directory(directory: &Path) -> bool {
+        directory.join(crate::disks::ID_FILE_NAME).exists()
+    }
+
     /// Opens or creates the store, recovers it, and durably records a new boot. Blocks.
     pub fn open(config: StoreConfig) -> Result<Self, OpenError> {
         let directory = Directory::lock(&config.directory)?;
@@ -96,14 +104,28 @@ impl Store {
         if !config.may_be_old_copy {
             segments.enable_extra_directories()?;
         }
+        let (had_lost_state, earlier_lost_buckets) =
+            (directory.has_marker(Marker::LostState)?, directory.list_lost_buckets()?);
         let Recovery { mut state, tree, end, truncated_buckets, gaps, .. } =
             recover_state(&config, &directory, &segments, &identity)?;
         if segments.has_disabled_directories()
             && !has_removed_disk
-            && let Some(position) = segments.find_missing_end(&state.global.get_mut().summary.unreported_gaps)?
+            && let Some(position) = segments.find_missing_end(&state.global.get_mut().summary.unreported_gaps)
         {
+            // The missing records may return. If they do not, the next replay sets these markers again.
+            let new_markers =
+                (&directory.list_lost_buckets()? - &earlier_lost_buckets).into_iter().map(Marker::LostBucket);
+            new_markers
+                .chain((!had_lost_state).then_some(Marker::LostState))
+                .try_for_each(|marker| directory.clear_marker(marker))?;
             // The later segments make `covers_position` true, so no other check would reveal an old copy.
             return Err(OpenError::IncompleteJournal { position });
+        }
+        // No confirmation can precede the boot record, so a journal that has left a full first disk continues elsewhere.
+        if segments.find_start(end).and_then(|start| segments.get_directory_index(start)) > Some(0)
+            && config.file_layer.get_available_bytes(&config.directory).is_ok_and(|bytes| bytes < MIN_START_BYTES)
+        {
+            segments.enable_extra_directories()?;
         }
         let get_alignment = |directory: &PathBuf| config.file_layer.get_write_alignment(directory);
         let alignments = segments.directories().iter().map(get_alignment).collect::<io::Result<Vec<_>>>()?;

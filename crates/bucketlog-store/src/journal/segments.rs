@@ -115,15 +115,10 @@ impl Segments {
         self.directories.len() > 1 && !self.are_extra_directories_enabled.load(Ordering::Acquire)
     }
 
-    /// Returns the end of a segment that one of `gaps` includes, if a later state of the first directory could hold it.
-    pub fn find_missing_end(&self, gaps: &[Range<u64>]) -> io::Result<Option<u64>> {
-        let missing_ends = self.list_missing_ranges()?.into_iter().map(|range| range.end);
-        let segments = self.segments.read();
-        // Zero fill can give an unfinished copy of a segment its full length.
-        let first_directory_ends = (segments.values().zip(segments.iter().skip(1)))
-            .filter(|(segment, (_, next))| segment.directory_index == 0 && next.directory_index != 0)
-            .map(|(_, (&next_start, _))| next_start);
-        Ok(missing_ends.chain(first_directory_ends).find(|end| gaps.iter().any(|gap| gap.contains(&(end - 1)))))
+    /// Returns a segment's start that one of `gaps` reaches. File lengths do not show that, because zero fill can hide an
+    /// unfinished copy or a missing short segment.
+    pub fn find_missing_end(&self, gaps: &[Range<u64>]) -> Option<u64> {
+        gaps.iter().find_map(|gap| self.find_next_start(gap.start).filter(|start| *start <= gap.end))
     }
 
     pub fn directories(&self) -> &[PathBuf] {

@@ -43,6 +43,8 @@ pub(crate) struct SyncWorker<'a> {
     /// The disk of the current segment, and the disk with the most free space.
     directory_index: usize,
     emptiest_directory_index: usize,
+    /// True if the last check of the free space left out disabled directories.
+    has_unchecked_directories: bool,
     spare_buffer: AlignedBuffer,
     zeros: AlignedBuffer,
     mean_batch_bytes: u64,
@@ -73,6 +75,7 @@ impl<'a> SyncWorker<'a> {
             segment_start_time: Instant::now(),
             directory_index: 0,
             emptiest_directory_index: 0,
+            has_unchecked_directories: false,
             spare_buffer: AlignedBuffer::default(),
             zeros: AlignedBuffer::default(),
             mean_batch_bytes: 0,
@@ -144,6 +147,9 @@ impl<'a> SyncWorker<'a> {
     fn commit_batch(&mut self, batch: Arc<Batch>) -> io::Result<()> {
         let journal = self.journal;
         if batch.start == batch.segment_start {
+            if self.has_unchecked_directories {
+                self.check_space();
+            }
             self.start_segment(batch.start, self.emptiest_directory_index);
         }
         self.mean_batch_bytes = (7 * self.mean_batch_bytes + (batch.get_end() - batch.start)) / 8;
@@ -254,7 +260,8 @@ impl<'a> SyncWorker<'a> {
         journal.has_rewrite_space.store(has_space(min_free_bytes / 8 * 3), Ordering::Relaxed);
         journal.has_reserved_space.store(has_space(min_free_bytes / 2), Ordering::Relaxed);
         journal.has_free_space.store(has_free_space, Ordering::Relaxed);
-        let is_space_low = !has_free_space && spaces.len() == journal.segments.directories().len();
+        self.has_unchecked_directories = spaces.len() < journal.segments.directories().len();
+        let is_space_low = !has_free_space && !self.has_unchecked_directories;
         if !mem::replace(&mut self.is_space_low, is_space_low) && is_space_low {
             tracing::warn!(
                 available_bytes = ?spaces,

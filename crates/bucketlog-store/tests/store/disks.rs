@@ -272,6 +272,7 @@ fn first_segment_moves_to_the_emptiest_disk_once_that_is_enabled() {
     store.sync_journal().unwrap();
     assert!(read_segments(&disk, &second).is_empty());
     store.enable_extra_directories().and_then(|()| store.compact_journal()).unwrap();
+    buckets[0].save(&mut store, &[100]);
     drop(store);
     volume.restore();
     let store = disk.open_store();
@@ -305,4 +306,36 @@ fn loss_is_not_recorded_on_a_volume_that_replaced_the_open_directory() {
     let error = store.report_lost_state().unwrap_err();
     assert!(error.to_string().contains("was replaced"), "{error}");
     assert!(!volume.join("lost-state").exists());
+}
+
+#[test]
+fn segment_that_returns_after_a_refused_start_is_no_loss() {
+    let (mut disk, second, buckets) = fill_two_disks();
+    drop(disk.open_store());
+    disk.config.may_be_old_copy = true;
+    let mut paths = disk.list_segments();
+    paths.sort_by_key(|path| path.file_name().map(ToOwned::to_owned));
+    for path in &paths[..paths.len() - 1] {
+        fs::rename(path, second.join("moved")).unwrap();
+        assert!(matches!(Store::open(disk.config.clone()), Err(OpenError::IncompleteJournal { .. })), "{path:?}");
+        fs::rename(second.join("moved"), path).unwrap();
+    }
+    let store = disk.open_store();
+    assert!(!store.has_lost_state());
+    verify_buckets(&buckets, &store).unwrap();
+}
+
+#[test]
+fn full_first_disk_enables_the_extra_disk_only_if_the_journal_ends_there() {
+    for is_end_on_extra_disk in [false, true] {
+        let (mut disk, ..) = take_snapshot_during_run();
+        if is_end_on_extra_disk {
+            drop(open_with_full_disk(&disk, &disk.config.directory).unwrap());
+        }
+        disk.config.may_be_old_copy = true;
+        disk.lock_faults().full_disk = None;
+        disk.lock_faults().available_bytes = Some(0);
+        let store = Store::open(disk.config.clone()).unwrap();
+        assert_eq!(store.has_disabled_directories(), !is_end_on_extra_disk);
+    }
 }

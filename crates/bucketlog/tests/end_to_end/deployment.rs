@@ -259,11 +259,13 @@ fn old_extra_directory_is_refused_but_an_interrupted_count_is_not() {
     fs::write(&count_file, old_count.to_string()).unwrap();
     fixture.assert_refusal("serving");
     assert!(fixture.read_stderr().contains("extra\" is older"));
-    // A copy from an earlier release has segments and no count.
-    let segment = fixture.get_path("extra/journal/00000000ffffffff.segment");
-    fs::remove_file(&count_file).and_then(|()| fs::write(&segment, "")).unwrap();
+    // A copy from an earlier release may have neither a count nor a segment.
+    fixture.move_disk("extra/journal", "journal");
+    fs::remove_file(&count_file).and_then(|()| fs::create_dir(fixture.get_path("extra/journal"))).unwrap();
     fixture.assert_refusal("serving");
-    fs::remove_file(segment).and_then(|()| fs::write(&count_file, (latest_count - 1).to_string())).unwrap();
+    assert!(fixture.read_stderr().contains("extra\" is older"));
+    fixture.move_disk("journal", "extra/journal");
+    fs::write(&count_file, (latest_count - 1).to_string()).unwrap();
     fixture.cluster.start_all();
 }
 
