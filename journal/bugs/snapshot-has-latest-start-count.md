@@ -6,6 +6,7 @@ Status: open. Rank 1. Promises: B3, W2, O8.
 [uncounted-old-directory](uncounted-old-directory.md) and [old-extra-directory-loses-entries](old-extra-directory-loses-entries.md), of which it is the remainder.
 
 **Symptom.** Three primaries crash, start on snapshots from that run while the ledger is down, and save a sequence number twice.
+An independent model-run test showed the same with the ledger up, if they crash before they anchor the write, which takes up to 1 s.
 
 By the code, any counted copy does the same if no count is kept outside it, as with a read-only configuration directory and no extra directory.
 A snapshot of an extra directory from the run that crashed is refused by the ledger, but only after the store has started a segment in
