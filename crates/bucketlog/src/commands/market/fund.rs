@@ -114,7 +114,10 @@ async fn pay_buckets(
     let renewal = Renewal { purchase, max_monthly_cost: options.max_monthly_cost };
     if let Some(max_cost) = options.max_cost.filter(|_| !options.dry_run) {
         let cost = run_renewal(&client, key, &renewal, true).await?.cost;
-        ensure!(cost <= max_cost, "the cost of {cost} credits exceeds --max-cost; nothing was paid");
+        ensure!(
+            cost <= max_cost,
+            "the cost of {cost} credits exceeds --max-cost, of which {max_cost} credits remain; this cost was not paid"
+        );
     }
     let totals = run_renewal(&client, key, &renewal, options.dry_run).await?;
     Ok((renewal, totals))

@@ -103,6 +103,21 @@ fn fund_pays_for_a_successor_that_is_committed_while_it_runs() {
 }
 
 #[test]
+fn fund_reports_its_first_payment_if_the_successor_exceeds_the_cost_limit() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = create_owner_with_archive(&cluster);
+    let device = cluster.recover_user(&phrase);
+    let quote = user.get_json(&["fund", "--term", "310d", "--dry-run"]);
+    let arguments = ["fund", "--term", "300d", "--max-cost", quote["cost"].as_str().unwrap()];
+    let import = || drop(user.get_json(&["import", "archive"]));
+    let output = run_with_pause(&cluster, &device, &arguments, ("/Submit", 0), import);
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert!(stderr.contains("were paid for the replaced bucket") && stderr.contains("exceeds --max-cost"), "{stderr}");
+    assert!(!stderr.contains("nothing was paid"), "{stderr}");
+}
+
+#[test]
 fn revoke_continues_in_a_successor_that_is_committed_while_it_runs() {
     let cluster = TestCluster::start_minimal();
     let Owner { user, phrase, .. } = create_owner_with_archive(&cluster);
