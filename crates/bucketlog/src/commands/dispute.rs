@@ -5,11 +5,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use bucketlog_client::{Bucket, ReceiptOutcome};
-use bucketlog_proof::Digest;
+use bucketlog_client::{Bucket, Error, ReceiptOutcome};
 use bucketlog_proof::file::EvidenceFile;
+use bucketlog_proof::{Digest, ProviderId, Record};
 use bucketlog_vault::atomic_file::{PUBLIC_MODE, replace_file};
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -19,8 +20,9 @@ use crate::output::print_diagnostic;
 
 /// How long the primaries get to show that receipts were honored, before the command waits for their deadlines.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+const CONCURRENT_QUERY_COUNT: usize = 8;
 
-/// Resolves every kept receipt, and writes all evidence against the bucket's primaries to `directory`.
+/// Resolves every kept receipt, and writes all evidence against the bucket's current and former primaries to `directory`.
 pub async fn dispute_receipts(context: &Context, directory: &Path) -> Result<()> {
     let buckets = context.open_session().await?.bucket.open_buckets_with_receipts().await?;
     let receipts = collect_receipts(&buckets).await?;
@@ -48,7 +50,12 @@ pub async fn dispute_receipts(context: &Context, directory: &Path) -> Result<()>
         }
     }
     let bucket = &buckets[0];
-    for provider in BTreeSet::from_iter(buckets.iter().flat_map(|bucket| bucket.record().primaries.0)) {
+    let mut providers = BTreeSet::from_iter(buckets.iter().flat_map(|bucket| bucket.record().primaries.0));
+    match list_former_primaries(&buckets).await {
+        Ok(former_primaries) => providers.extend(former_primaries),
+        Err(error) => first_error = first_error.or(Some(error)),
+    }
+    for provider in providers {
         match bucket.client().fetch_equivocation_evidence(&provider).await {
             Ok(file) => written.extend(file.map(|file| write_evidence(bucket, &file, directory)).transpose()?),
             Err(error) => {
@@ -72,6 +79,22 @@ pub async fn dispute_receipts(context: &Context, directory: &Path) -> Result<()>
     context.print_result(json, &paragraphs.join("\n\n"))?;
     first_error
         .map_or(Ok(()), |error| Err(error).context("not every dispute is resolved; run `bucketlog dispute` again"))
+}
+
+/// Returns the primaries of the earlier epochs of `buckets`. A conviction starts a repair, which replaces its provider.
+async fn list_former_primaries(buckets: &[Bucket]) -> Result<BTreeSet<ProviderId>, Error> {
+    let mut providers = BTreeSet::new();
+    for bucket in buckets {
+        let prove_epoch = |epoch| bucket.client().ledger().prove_epoch(bucket.id(), epoch);
+        let mut proofs = stream::iter(0..bucket.record().epoch).map(prove_epoch).buffered(CONCURRENT_QUERY_COUNT);
+        while let Some(proof) = proofs.try_next().await? {
+            // An aborted epoch has no record.
+            if let Some(Record::Bucket(record)) = proof.map(|proof| proof.record) {
+                providers.extend(record.primaries.0);
+            }
+        }
+    }
+    Ok(providers)
 }
 
 /// Returns the file's description as JSON and as text.

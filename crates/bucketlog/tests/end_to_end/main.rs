@@ -11,6 +11,7 @@ mod deletion;
 mod deployment;
 mod descriptors;
 mod disputes;
+mod equivocation;
 mod evidence;
 mod faults;
 mod faulty_copies;
