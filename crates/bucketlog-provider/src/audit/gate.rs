@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::audit::RecoveryKind;
-use bucketlog_proof::{BucketId, ProviderId};
+use bucketlog_proof::{BucketId, ProviderId, Record};
 use bucketlog_protocol::LogReader;
 use bucketlog_protocol::api::FetchRequest;
-use bucketlog_protocol::storage::BucketState;
+use bucketlog_protocol::storage::{BucketState, Role};
 use bucketlog_protocol::{Storage, StorageError};
 use bucketlog_rpc::ledger::{AuditStatus, Recovery};
+use bucketlog_store::StoredCheckpoint;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -71,10 +72,13 @@ struct CachedStatus {
     status: Option<AuditStatus>,
 }
 
-/// The first entry of a fetch that is not recent.
+/// The first entry of a fetch that is not recent, or precedes the active epoch. A provider that has just joined the
+/// bucket has stored all of those recently, whatever their age.
 #[derive(Clone, Copy)]
 struct OldEntry {
     bucket: BucketId,
+    /// The epoch of the earliest stored checkpoint that includes the entry.
+    epoch: u32,
     age: Duration,
     byte_offset: u64,
 }
@@ -102,9 +106,12 @@ pub(crate) async fn limit_fetch(
     let (threads, FetchRequest { bucket, first_sequence, .. }) = (&session.reader.peer_threads, request);
     let find = move |session: &Session, state| find_old_entry(session, &state, caller, request);
     let Some(entry) = threads.read_bucket(session, bucket, find).await? else { return Ok(max_count) };
-    let Some(end_offset) = session.audits.gate.get_end_offset(session, caller, entry).await else {
-        count_fetch(session, caller, &bucket);
-        return Ok(max_count);
+    let end_offset = match session.audits.gate.get_end_offset(session, caller, entry).await {
+        Some(end_offset) if !is_recent_for_caller(session, caller, entry).await => end_offset,
+        _ => {
+            count_fetch(session, caller, &bucket);
+            return Ok(max_count);
+        }
     };
     let find_end = move |session: &Session, BucketState { checkpoint, .. }| match end_offset < checkpoint.byte_count {
         true => Ok(session.store.find_entry_at_offset(&checkpoint, end_offset)?),
@@ -118,6 +125,16 @@ pub(crate) async fn limit_fetch(
         count_fetch(session, caller, &bucket);
     }
     Ok(count.min(max_count))
+}
+
+/// Returns true if `entry` was stored recently and `caller` was a primary of its epoch, whose last rounds it may lack.
+async fn is_recent_for_caller(session: &Session, caller: ProviderId, entry: OldEntry) -> bool {
+    if entry.age > RECENT_AGE {
+        return false;
+    }
+    let proof = session.node.ledger.with_timeout(QUERY_TIMEOUT).prove_epoch(entry.bucket, entry.epoch).await;
+    let Some(Record::Bucket(record)) = proof.ok().flatten().map(|proof| proof.record) else { return true };
+    record.primaries.0.contains(&caller)
 }
 
 /// Returns true if `limit_fetch` would permit all of `request` without asking the ledger, and counts it likewise. Blocks.
@@ -147,20 +164,24 @@ fn find_old_entry(
     if !state.info.record.primaries.0.contains(&caller) || first_sequence >= state.checkpoint.size {
         return Ok(None);
     }
-    let age = get_entry_age(session, &bucket, first_sequence)?;
-    if age <= RECENT_AGE {
+    let Some(stored) = session.store.find_earliest_checkpoint(&bucket, first_sequence)? else { return Ok(None) };
+    let (epoch, age) = (stored.signed.checkpoint.epoch, get_checkpoint_age(session, &stored));
+    let precedes_active_epoch = matches!(state.info.role, Role::Active { .. }) && epoch < state.info.record.epoch;
+    if age <= RECENT_AGE && !precedes_active_epoch {
         return Ok(None);
     }
     let byte_offset = session.store.get_entry_bytes(&bucket, first_sequence)?.start;
-    Ok(Some(OldEntry { bucket, age, byte_offset }))
+    Ok(Some(OldEntry { bucket, epoch, age, byte_offset }))
 }
 
 /// Returns a lower bound of the time since this provider stored the entry. Blocks.
 pub(super) fn get_entry_age(session: &Session, bucket: &BucketId, sequence: u64) -> Result<Duration, StorageError> {
     let stored = session.store.find_earliest_checkpoint(bucket, sequence)?;
-    Ok(stored.map_or(Duration::ZERO, |stored| {
-        session.audits.gate.marks.lock().get_min_age(stored.journal_position(), Instant::now())
-    }))
+    Ok(stored.map_or(Duration::ZERO, |stored| get_checkpoint_age(session, &stored)))
+}
+
+fn get_checkpoint_age(session: &Session, stored: &StoredCheckpoint) -> Duration {
+    session.audits.gate.marks.lock().get_min_age(stored.journal_position(), Instant::now())
 }
 
 /// Returns true if a provider in `recovery` may lack an entry of `age`.

@@ -2,14 +2,15 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
+use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use bucketlog_ledger::{LedgerConfig, run_ledger};
 use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::transaction::{OperatorCertificate, Registration};
-use bucketlog_proof::{Genesis, LedgerNode, Operation, Primaries, SigningKey, Transaction};
-use bucketlog_provider::{HookFactory, ProviderConfig, run_provider_until};
+use bucketlog_proof::{Genesis, LedgerNode, Operation, Primaries, ProviderId, SigningKey, Transaction};
+use bucketlog_provider::{BlobHook, HookFactory, ProviderConfig, run_provider_until};
 use bucketlog_rpc::{Channel, LedgerClient, ProviderClient, TlsIdentity, connect};
 use futures::FutureExt;
 use tempfile::TempDir;
@@ -36,7 +37,7 @@ pub struct Cluster {
 }
 
 /// Stops its node when dropped.
-struct NodeThread {
+pub struct NodeThread {
     stop_sender: Option<oneshot::Sender<()>>,
     thread: Option<JoinHandle<()>>,
 }
@@ -135,6 +136,33 @@ impl Cluster {
         self.providers[index] = Some(NodeThread::spawn(|stop| async {
             run_provider_until(config, key, genesis, hook, stop.map(|_| Ok(()))).await.unwrap();
         }));
+    }
+
+    /// Starts a fourth provider, which runs until its thread is dropped.
+    pub async fn start_spare_provider(&self, blob_hook: Arc<dyn BlobHook>) -> (ProviderId, NodeThread) {
+        let (key, genesis) = (SigningKey::generate(), self.genesis.clone());
+        let provider = key.public_key();
+        let operator = OperatorCertificate::sign(&SigningKey::generate(), &self.identity.network(), &provider);
+        let get_address = |port| SocketAddr::new(self.ledger_config.listen_address.ip(), port);
+        let data_directory = self.configs[0].data_directory.with_file_name("provider-3");
+        let config = ProviderConfig::new(data_directory, get_address(11_013), get_address(11_023), operator);
+        let config = ProviderConfig {
+            threads: 1,
+            min_free_bytes: Some(0),
+            blob_hook: Some(blob_hook),
+            audit_samples_per_second: self.configs[0].audit_samples_per_second,
+            scrub_interval: self.configs[0].scrub_interval,
+            ..config
+        };
+        let thread = NodeThread::spawn(|stop| async {
+            run_provider_until(config, key, genesis, None, stop.map(|_| Ok(()))).await.unwrap();
+        });
+        let find_offer = async || {
+            let listings = crate::sdk::create_client(self).list_listings().await.ok()?;
+            listings.into_iter().find(|listing| listing.id() == provider)?.offer
+        };
+        wait_until("the spare provider has an offer", find_offer).await;
+        (provider, thread)
     }
 
     pub async fn start_provider(&mut self, index: usize) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bucketlog_client::{AuditOutcome, AuditScope, Client, ClientConfig, MemoryStore};
 use bucketlog_proof::market::{Delegation, GIB, SignUpRequest};
-use bucketlog_proof::{BucketId, Checkpoint, PublicKey, SigningKey};
+use bucketlog_proof::{BucketId, Checkpoint, Primaries, PublicKey, SigningKey};
 use bucketlog_provider::{BlobHook, RepairMode};
 
 use crate::audits::{Adversary, OLD_ENTRY_AGE, start_with_adversary, start_without_audits};
@@ -110,6 +110,37 @@ async fn audit_is_inconclusive_if_a_peer_restarts_or_does_not_answer() {
     assert_eq!(count_errors().await, 1);
     cluster.start_provider(1).await;
     assert_eq!(count_errors().await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_right_after_a_migration_passes_no_primary_that_fetches_on_demand() {
+    let adversaries = [(); 2].map(|()| {
+        Arc::new(Adversary { repair_mode: RepairMode::FetchOnly, is_armed: false.into(), repair_count: 0.into() })
+    });
+    let cluster = start_without_audits(|cluster| cluster.configs[0].blob_hook = Some(adversaries[0].clone())).await;
+    let (joining, _thread) = cluster.start_spare_provider(adversaries[1].clone()).await;
+    let (client, owner, mut primaries) = (create_client(&cluster), SigningKey::generate(), cluster.get_primaries());
+    let bucket = client.create_bucket(&owner, 0, Some(primaries)).await.unwrap();
+    let append_to_all = async |primaries: Primaries, length: usize| {
+        let sequence = bucket.append(vec![1; length]).await.unwrap().sequence;
+        for provider in primaries.0 {
+            let read_entry = async || bucket.pin_provider(provider).unwrap().read(sequence).await.ok();
+            wait_until("the primary has the entry", read_entry).await;
+        }
+    };
+    // An entry that reaches a source only during the copy would be recent.
+    append_to_all(primaries, 3000).await;
+    primaries.0[1] = joining;
+    bucket.migrate(primaries, |_| ()).await.unwrap();
+    append_to_all(primaries, 1).await;
+    for (provider, adversary) in primaries.0.into_iter().zip(adversaries) {
+        let plan = client.plan_audit(&owner, provider, 16).await.unwrap();
+        adversary.is_armed.store(true, Ordering::Relaxed);
+        let audit = client.execute_audit(&owner, &plan, |_| ()).await;
+        // A permitted fetch makes the audit inconclusive, and a refused one yields evidence.
+        assert!(audit.errors.len() + audit.evidence.len() > 0, "{audit:?}");
+        adversary.is_armed.store(false, Ordering::Relaxed);
+    }
 }
 
 /// Once armed, discards entry 0 after each read.
