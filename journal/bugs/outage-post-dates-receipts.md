@@ -19,8 +19,9 @@ at its last value or at the clocks, whichever is later.
 - Stopping it by the age of the last reading, in place of a failed one, backdates those of a provider that was paused.
 
 **Cost.** A provider cannot tell an outage from its own partition. If its clock is behind ledger time and it gets no reading within 2 s, even
-through a peer, it backdates receipts by at most that difference. Beyond 30 s, a writer can get an `uncorroborated` verdict on an honored receipt,
-which shows no blame and costs nothing. A provider notices an outage within 4 s, which bounds the remaining post-dating.
+through a peer, it backdates receipts by at most that difference. Beyond 30 s, an honored receipt [can get a verdict](partition-backdates-receipts.md)
+that shows no blame. A running provider notices an outage within 4 s, and can post-date a receipt by that much. The bug
+[remains](paused-provider-post-dates-receipts.md) for a provider that is paused during the outage or has a fast clock.
 
 **Test.** `outage_post_dates_no_receipt_while_ledger_time_is_ahead_of_the_clocks`. On real processes, the save after 38 s now yields evidence, and
 one after 18 s yields none.
