@@ -62,7 +62,9 @@ These attempts used debug builds on one machine of 32 cores, whose load average 
 | Lapses with a quorum, unfinished migrations and slow writes under faults | `--random-faults` with seeds 303 and 304: 7 providers, 300 migrations and 60 s each | No lapse, violation or unfinished migration. The slowest of 32,303 writes took 3.8 s. |
 | Repair collapses without CPU | `scenario repair --scale 0.05` | It passed. The slowest write took 2.6 s. |
 | A huge client backlog saves nothing | 30,000 writes/s for 20 s, with all nodes on two cores | 180,691 were saved and 419,726 were not. No receipt lapsed. |
-| Overload by devices gives a late save without a verdict | 300 sessions/s for 20 s, with all nodes on two cores | **Reproduced**: 3 of 36,588 writes were seen saved 30 to 31 s after their receipts, which the checker reports as `lapsed_receipt`. It found no `missing_evidence`, so they seem to have been anchored in time. By reading, a client replaces an acknowledged request after 4 s, and an overloaded primary refuses the repetition. That is not confirmed. |
+| Overload by devices gives a late save without a verdict | 300 sessions/s for 20 s, with all nodes on two cores | **Reproduced**: 3 of 36,588 writes were seen saved 30 to 31 s after their receipts, which the checker reports as `lapsed_receipt`. It found no `missing_evidence`, so they seem to have been anchored in time. By reading, a client replaces an acknowledged request after 4 s, and an overloaded primary refuses the repetition. That is not confirmed. A higher load shows [device-overload-lapses-receipts](../bugs/device-overload-lapses-receipts.md). |
+| One run of `clients_that_hold_all_response_buffers_of_their_host_do_not_block_a_peer` took 13 s | 420 runs, with four copies on two cores or eight on three | All passed, the slowest in 3.9 s. The cause is still unknown. |
+| An adversary that keeps its peers behind delays a final refusal | Seed 4610 with slow links, on two drafts of [handoff-contest-waits-for-ledger](../bugs/handoff-contest-waits-for-ledger.md) | A write stayed unfinished for 40 s, while the primaries answered `Unauthorized` and `CatchingUp`. The seed passes with the final change, which skips its short hand-offs. [catch-up-delays-final-refusal](../bugs/catch-up-delays-final-refusal.md) may therefore be incomplete. Not run on real processes. |
 | Stalls of 1 s under uniform load | 2,000 writes/s for 40 s | The slowest write took 2.1 s. Not traced, since the machine's load can explain it. |
 | A diverged ledger node answers wrongly for 500 ms; two colluders hide a fork from a version 1 checkpoint | Not run | Each needs a modified node. |
 | Ledger overload by reads or by a bulk renewal | Not run | They were seen with 3 million buckets. |
