@@ -310,7 +310,7 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | The script `lost-history-page-undoes-rm` | Runs `gc --allow-missing` before the `sync`. A test of `losses` has the fixed case without it. | Not yet |
 | The script `import-authorizes-copied-record` | Replaced by `replacement::copied_records`, which expects a refusal and then imports. | Not yet |
 | The two `put_state_of_version_2` tests | Their setup removes the directory `put.v2` before it creates that file. | Not yet |
-| The script `known-two-proposals-wait-for-ledger` | Pauses the ledger for 2 s before it kills it, and is marked as a race. It showed the bug in 6 of 6 runs. With the kill alone, it now passed 6 of 6. | Not yet |
+| The script `known-two-proposals-wait-for-ledger` | Pauses the ledger for 2 s before it kills it, and is marked as a race. It showed the bug in 6 of 6 runs. With the kill alone, it now passed 4 of 6. | Not yet |
 | The provider crate's test cluster | Requires disk consent, as by default. A test waives it for the provider whose disk it replaces, and `provider_waits_for_disk_space_*` for a store that is created without the ledger. | Not yet |
 | The script of `damaged-start-count-stops-provider` | Flips a bit that lowers the number, since the case of an unparsable count is fixed. | Not yet |
 | The scripts of `snapshot-after-crash-erases-extra-disk` and `uncounted-old-directory` | Replaced by the tests that their journal files name, and by the script of `snapshot-has-latest-start-count`. | Not yet |
