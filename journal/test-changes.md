@@ -306,14 +306,21 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | The program of `collapsed-retry-has-no-position` | Waits for the collapse on every primary. | As strict, and more sensitive: no lagging primary can hide the bug. The check is unchanged. |
 | `run_scripts.py` | Also runs `fixed/`, whose scripts must exit 0. | Stricter. The rules for open bugs are unchanged, and `# Race:` excuses no failure in `fixed/`. |
 | The scripts `device-stranded-by-earlier-import` and `sdk-import-is-forgotten` | Restored in `fixed/`. | As strict. Both, and the second's program, are identical to the deleted files. |
-| `concurrent_switches_leave_one_writable_bucket`, and `run_with_pause` in `races.rs` | The test prints both outputs if it fails. The helper now calls `pause_command`. | Not yet |
-| The script `lost-history-page-undoes-rm` | Runs `gc --allow-missing` before the `sync`. A test of `losses` has the fixed case without it. | Not yet |
-| The script `import-authorizes-copied-record` | Replaced by `replacement::copied_records`, which expects a refusal and then imports. | Not yet |
-| The two `put_state_of_version_2` tests | Their setup removes the directory `put.v2` before it creates that file. | Not yet |
-| The script `known-two-proposals-wait-for-ledger` | Pauses the ledger for 2 s before it kills it, and is marked as a race. It showed the bug in 6 of 6 runs. With the kill alone, it now passed 4 of 6. | Not yet |
-| The provider crate's test cluster | Requires disk consent, as by default. A test waives it for the provider whose disk it replaces, and `provider_waits_for_disk_space_*` for a store that is created without the ledger. | Not yet |
-| The script of `damaged-start-count-stops-provider` | Flips a bit that lowers the number, since the case of an unparsable count is fixed. | Not yet |
-| The scripts of `snapshot-after-crash-erases-extra-disk` and `uncounted-old-directory` | Replaced by the tests that their journal files name, and by the script of `snapshot-has-latest-start-count`. | Not yet |
-| `copy_that_is_being_indexed_*`, `provider_without_read_pending_*` | The first now expects success beside intact primaries. Its earlier assertions run beside a copy that serves no ordinary reads, whose mock the second shares. | Not yet |
-| The end-to-end `TestCluster`, `run_load_with_faults` and the migration schedules | Require disk consent, as by default. An end-to-end test waives it for the provider whose disk it replaces or damages, and a schedule only if a provider's disk loses data. | Not yet |
-| `first_segment_moves_to_the_emptiest_disk_*`, `old_extra_directory_is_refused_*` | The first also writes after the move. The second's old copy has no segment. | Not yet |
+| `concurrent_switches_leave_one_writable_bucket`, and `run_with_pause` in `races.rs` | The test prints both outputs if it fails. The helper now calls `pause_command`. | As strict. The test accepts the same exit codes, and the helper delays the same calls. |
+| The script `lost-history-page-undoes-rm` | Runs `gc --allow-missing` before the `sync`. A test of `losses` has the fixed case without it. | As strict together: the script's check is unchanged, and the test asserts the exact remote paths. The test uses the library and imitates the import. |
+| The script `import-authorizes-copied-record` | Replaced by `replacement::copied_records`, which expects a refusal and then imports. | Stricter: the version must still be readable after an import, and the tests add a hidden key and a deleted bucket. **Narrower**: they construct the record, where the script copied the blob of a real `rm` into the bucket of a rollback. |
+| The two `put_state_of_version_2` tests | Their setup removes the directory `put.v2` before it creates that file. | As strict. The fix creates that directory. The resulting state and the assertions are unchanged. |
+| The script `known-two-proposals-wait-for-ledger` | Pauses the ledger for 2 s before it kills it, and is marked as a race. It showed the bug in 6 of 6 runs. With the kill alone, it now passed 4 of 6. | **Weaker**: `# Race:` lets `run_scripts.py` accept exit code 0. **Narrower**: the fault and its timing changed, so the script no longer kills a running ledger, although that still stalled a bucket in 2 of 6 runs. The load and the check are unchanged. |
+| The provider crate's test cluster | Requires disk consent, as by default. A test waives it for the provider whose disk it replaces, and `provider_waits_for_disk_space_*` for a store that is created without the ledger. | Stricter, which repairs the narrowing above: a refusal of an intact disk now fails a test. `provider_waits_for_disk_space_*` runs as before, so it does not check a full disk with the default setting. |
+| The script of `damaged-start-count-stops-provider` | Flips a bit that lowers the number, since the case of an unparsable count is fixed. | As strict together. The script's check is unchanged, and `directory_without_a_valid_start_count_*` requires a start without consent from an unparsable count. |
+| The scripts of `snapshot-after-crash-erases-extra-disk` and `uncounted-old-directory` | Replaced by the tests that their journal files name, and by the script of `snapshot-has-latest-start-count`. | The tests have no race, and also require unchanged extra disks. **Narrower**: they restart one provider, not all three, and imitate the crash and `d96856e` by copying or deleting start counts. The test of the second bug uses the current directory and reads no entry; `volume_is_accepted_after_the_ledger_refuses_*` has an old one, but no ledger outage. The new script shows another case. |
+| `copy_that_is_being_indexed_*`, `provider_without_read_pending_*` | The first now expects success beside intact primaries. Its earlier assertions run beside a copy that serves no ordinary reads, whose mock the second shares. | The first is as exact, for a more lenient rule: the setup that required a refusal now requires the complete archive. **Narrower**: it checks the refusal only against mocks. The second is as strict. |
+| The end-to-end `TestCluster`, `run_load_with_faults` and the migration schedules | Require disk consent, as by default. An end-to-end test waives it for the provider whose disk it replaces or damages, and a schedule only if a provider's disk loses data. | Stricter, which repairs the narrowing above. `DiskFixture` and `saved_writes_survive_sigkill_*` keep their settings. One provider's disk fault still waives consent for all providers of a schedule, and the benchmark's other tests still waive it. |
+| `first_segment_moves_to_the_emptiest_disk_*`, `old_extra_directory_is_refused_*` | The first also writes after the move. The second's old copy has no segment. | The first is stricter: it verifies one more write. The second is stricter too: the check used to exempt a copy without a segment, and the test now asserts the reason. It drops the copy with a segment, which the check no longer distinguishes. |
+| The script `outage-post-dates-receipts` | Replaced by `outage_post_dates_no_receipt_*`, a unit test of `ReceiptClock`. | **Weaker**: the script required evidence from real processes. The test is exact and has no race, but records the failed reading itself. It passes if a provider never sends `LedgerTimeUnavailable`, or dates its proposals by `get_ledger_time_ms` again. |
+| The script `empty-target-blocks-restore` | Replaced by `target_of_a_failed_import_is_a_candidate_*`, which adds a filled target. | **Narrower**: the test checks only `find_current_bucket_index`. The script required `init --recover`, `fund` and `import` to succeed. |
+| The script `unready-provider-blocks-salvage` | Replaced by the first export of `copy_that_is_being_indexed_*`. | **Narrower**: that export has two intact primaries and a mock. The script had one intact primary, a dead one, and a real provider with a truncated log. |
+| The script `failed-rollback-drops-access` | Its case passes now. It uses a sixth provider, and stops all primaries of the empty bucket, not two. | **Narrower**: the checks are unchanged, but the fixed case was not moved to `fixed/`, and the test of that fix checks neither the manager nor the grants. |
+| The script `old-gc-after-lost-page-deletes-files` | Moved to `fixed/`, unchanged. | Stricter: it must exit 0. |
+| The unit test in the provider's `session.rs`; the provider crate's test cluster, again | Passes `is_counted = true`; can start a fourth provider. | As strict. `true` selects the former startup, and only a new test starts that provider. |
+| The mutation `receipt_has_local_time` | Matches `get_receipt_time_ms`. | As strict. It puts the same local time into the same field. |
