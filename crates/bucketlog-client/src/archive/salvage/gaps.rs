@@ -13,8 +13,8 @@ pub(super) struct SavedRounds {
     /// The size of a partial archive that is longer than every copy.
     pub archived_size: u64,
     decision: Option<RoundValue>,
-    /// True if `decision` may be that of a seal, which has no entries.
-    is_migrating: bool,
+    /// True if `decision` is known to be that of a seal, which has no entries.
+    is_seal_decided: bool,
 }
 
 impl SavedRounds {
@@ -22,10 +22,15 @@ impl SavedRounds {
         self.checkpoint = std::cmp::max_by_key(checkpoint, self.checkpoint, |checkpoint| checkpoint.round);
     }
 
-    /// Returns a lower bound on the size of the log.
+    /// `proposal` needs no verification, because the decision has its digest.
+    pub fn check_for_decided_seal(&mut self, proposal: &Proposal) {
+        self.is_seal_decided |= proposal.is_seal() && self.is_decided(proposal) == Some(true);
+    }
+
+    /// Returns a lower bound on the size of the log. A decided round counts as an entry unless a copy shows it to be a seal.
     pub fn get_min_size(&self) -> u64 {
         // Only an epoch's first and last round can be empty, and `checkpoint` is not before the first.
-        let last_round = self.decision.map_or(0, |decision| decision.round.saturating_sub(self.is_migrating.into()));
+        let last_round = self.decision.map_or(0, |decision| decision.round.saturating_sub(self.is_seal_decided.into()));
         self.checkpoint.size.saturating_add(last_round.saturating_sub(self.checkpoint.round)).max(self.archived_size)
     }
 
@@ -48,11 +53,11 @@ impl SavedRounds {
 impl Copies {
     /// Combines `head` with the client's and the copies' checkpoints, and the ledger's activation, posted checkpoint and decision.
     pub(super) async fn find_saved_rounds(&self, head: Checkpoint) -> Result<SavedRounds, Error> {
-        let mut saved = SavedRounds { checkpoint: head, archived_size: 0, decision: None, is_migrating: false };
+        let mut saved = SavedRounds { checkpoint: head, archived_size: 0, decision: None, is_seal_decided: false };
         saved.add_checkpoint(self.bucket.get_known_checkpoint());
         self.heads.iter().for_each(|(_, head)| saved.add_checkpoint(head.checkpoint));
         let (Some(entry), ledger) = (self.ledger_entry, self.bucket.client.ledger()) else { return Ok(saved) };
-        (saved.decision, saved.is_migrating) = (entry.decision, entry.migration.target.is_some());
+        saved.decision = entry.decision;
         if entry.record.epoch > saved.checkpoint.epoch
             && let Some(proof) = ledger.prove_record(entry.record_index + 1).await?
             && let Record::Migration(MigrationRecord::Activated { first_checkpoint, .. }) = proof.record

@@ -62,6 +62,9 @@ impl Copies {
                 {
                     round.saved.add_checkpoint(*target.checkpoint());
                 }
+                if let Some((proposal, _)) = &response.candidate {
+                    round.saved.check_for_decided_seal(proposal);
+                }
                 let network = self.bucket.client.network_id();
                 round
                     .candidates
