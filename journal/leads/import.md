@@ -22,3 +22,8 @@
 | Anyone with the ciphertext can sign an old archive as fresh | Not run. `is_fresh` is a statement by `exporter`, which `verify` prints. By reading, `import` compares the archive with the bucket whatever it states. |
 | A bucket confirms writes although the ledger has fenced it | Not run. Three primaries that cannot reach the ledger cannot learn of the fence, and must keep saving during a ledger outage. |
 | A writer on d96856e seals keys to auditors | Not run. It takes an auditor for a reader, and providers cannot inspect a key entry. The changelog has the upgrade step. |
+| `is_known_empty` takes the ledger's decision of a pending migration for a seal | From reading; not run. It shares the bound that was [fixed](../bugs/pending-migration-hides-saved-round.md). |
+| Import and salvage discard the checkpoint of `find_intact_checkpoint`, so a primary that recovers during its 10 s timeout validates an outdated head | From reading; not run. |
+| A brief ledger outage makes `import` advise `--roll-back` | From reading; not run. |
+| One append is stored once in each of two switched buckets | Seen once by a model-run test. By reading, the code allows it. |
+| `append` just after `import` and `delete-bucket` stalls for 18 s, and under faults can exit 4 | One model-run test saw the stall in 9 of 9 runs. See [first-append-after-import-fails](../bugs/first-append-after-import-fails.md). |

@@ -24,3 +24,6 @@
 | A volume is mounted over the directory of a running provider | [Reproduced and fixed](../bugs/late-mount-marks-volume-lost.md) for a provider that waits for the ledger. By reading, one that serves still creates its next segments and index files on that volume. An empty directory that has no [consent](../bugs/unrecorded-volumes-halt.md) is never opened. |
 | SIGTERM waits for an index rebuild | Not run. By reading it still does. |
 | One zeroed sector makes a lone survivor's salvage return nothing | Seen once by a model-run test. Not reproduced with the 4 KiB at offsets 0, 4,096 and 16,384 of a journal of 14 entries: the salvages got 14, 14 and 13. |
+| Damage at the end of a data segment needs `accept-disk` | Seen once by a model-run test. An earlier build repaired itself. |
+| Removing the disk with the latest records needs no consent, contrary to docs/storage.md | Seen once by a model-run test. An earlier build did the same. |
+| Removing an extra disk needs `accept-disk` | Seen once by a model-run test. docs/storage.md now states when it does. |

@@ -12,3 +12,9 @@
 | Two unrelated buckets of one owner | Not tested. By reading, the second starts from the first one's bases, so a local deletion also removes an equal file there. It stays in the history. |
 | Two disks without IDs that share most files | No fix is known: nothing on them tells them from one disk with deletions. |
 | A write through an open descriptor after a replaced file's second hash | Not tested. By reading it is lost, as after any replacement by a rename. |
+| Deleting a synchronized directory, then `get --version` and `sync`, undoes the restore | Seen once by a model-run test. It may be intended. |
+| A deleted directory returns empty if `put` stored an editor backup (`f~`) in it | Seen once by a model-run test. |
+| On an outdated device, `get --version`, `get` and `sync` upload a file that another device removed | Seen once by a model-run test. A build before [sync-removes-undeleted-file](../bugs/sync-removes-undeleted-file.md) was fixed does not. |
+| `sync` removes an empty directory that `get --version` restored | Seen once by a model-run test. [That fix](../bugs/sync-removes-undeleted-file.md) covers only files. |
+| `rm` leaves a file's contents readable if its conflict copy was edited and reverted | Seen once by a model-run test. A build before [rm-destroys-edits-of-conflict-copy](../bugs/rm-destroys-edits-of-conflict-copy.md) was fixed does not. |
+| In a full bucket, `gc` spends the reserve, and `gc --keep 0` fails after further autosaves | Seen once by a model-run test. |
