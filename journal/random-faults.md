@@ -87,3 +87,8 @@ pinned cores, the generator did not reach 5,000.
 `bucketlog-bench run --rate 2000 --read-fraction 0.1 --window 5s --duration 30m --migrations 5000 --random-faults --seed 7` had no violation
 in 1.57 million operations and 625 completed migrations. Another 1,557 migrations were rejected or aborted. The slowest write took 5.9 s.
 The faults ran for 30 minutes, but the load ended after 13, when the cluster reached its `--max-disk` of 16 GB.
+
+## A run at `b06694c`
+
+The same command with `--rate 1500` ran for all 30 minutes, with the cluster on tmpfs, and had no violation in 2.7 million operations. Every write was
+saved, the slowest in 3.1 s. There were six slashes, and no false evidence.
