@@ -325,4 +325,3 @@ checkers' diffs. The changes that it made itself are marked, and another model c
 | The unit test in the provider's `session.rs`; the provider crate's test cluster, again | Passes `is_counted = true`; can start a fourth provider. | As strict. `true` selects the former startup, and only a new test starts that provider. |
 | The mutation `receipt_has_local_time` | Matches `get_receipt_time_ms`. | As strict. It puts the same local time into the same field. |
 | The scripts `outage-post-dates-receipts`, `empty-target-blocks-restore`, `unready-provider-blocks-salvage`, `snapshot-after-crash-erases-extra-disk` and `uncounted-old-directory` | Restored in `fixed/`, identical to the deleted files. That of `import-authorizes-copied-record` is not: it now ends at the import's refusal, without a verdict. | The review above asked for this repair. |
-| The mutation `receipt_has_local_time` | Its pattern follows a renamed call. The replacement is the same. | None |

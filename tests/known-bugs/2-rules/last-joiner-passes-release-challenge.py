@@ -13,7 +13,7 @@ import time
 
 from harness.migration import IS_CONTROL, Cluster, run_main
 
-FLAGS = "is_inbound_blocked is_outbound_blocked is_disk_full is_sync_failing is_sync_skipped".split()
+FLAGS = ["is_inbound_blocked", "is_outbound_blocked", "is_disk_full", "is_sync_failing", "is_sync_skipped"]
 
 
 def start_outsourcer(cluster, index):
