@@ -2,13 +2,13 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use bucketlog_proof::error::{check_field, check_limit};
 use bucketlog_proof::limits::{MAX_BLOB_BYTES, MAX_ENTRIES_PER_SIGNATURE, MAX_ROUND_BYTES};
 use bucketlog_proof::{
     BucketId, BucketRecord, Checkpoint, Entry, EntryKind, ProviderId, SignedEntry, SigningKey, WriteId,
 };
+use bucketlog_runtime::time::{SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 
 use crate::append::Submission;

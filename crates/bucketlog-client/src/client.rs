@@ -2,10 +2,10 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use bucketlog_proof::{CachingVerifier, Genesis, NetworkId};
 use bucketlog_rpc::{DeviceConnector, LedgerClient, TlsIdentity};
+use bucketlog_runtime::time::{SystemTime, UNIX_EPOCH};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::append::Appender;
@@ -58,7 +58,7 @@ impl Client {
         let shared = Arc::new(Shared {
             genesis: Arc::new(genesis),
             network,
-            runtime: tokio::runtime::Handle::current(),
+            runtime: bucketlog_runtime::Handle::current(),
             tls: config.tls_sessions.clone().unwrap_or_else(|| DeviceConnector::new(network)),
             ledger: OnceLock::new(),
             driver: Driver::new(config.verifier_task_count),
@@ -119,7 +119,7 @@ pub(crate) struct Shared {
     pub network: NetworkId,
     pub config: ClientConfig,
     /// Lets a caller outside the runtime start a task.
-    runtime: tokio::runtime::Handle,
+    runtime: bucketlog_runtime::Handle,
     pub tls: DeviceConnector,
     /// Created by the first call that needs the ledger, other than a lookup.
     ledger: OnceLock<LedgerClient>,

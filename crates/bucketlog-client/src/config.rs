@@ -69,8 +69,7 @@ impl Default for ClientConfig {
             max_pending_bytes: 128 << 20,
             signature_cache_capacity: 32_768,
             uncached_verification_fraction: 0.0,
-            verifier_task_count: tokio::runtime::Handle::try_current()
-                .map_or(1, |runtime| runtime.metrics().num_workers().min(8)),
+            verifier_task_count: bucketlog_runtime::get_worker_count().min(8),
             connector: Arc::new(DirectConnector),
         }
     }

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bucketlog_client_core::{Answer, Failure, ProviderHealth};
 use bucketlog_proof::{BucketId, BucketLookup, ProviderId, ProviderRecord, Record};
+use bucketlog_runtime::time::timeout;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, oneshot};
-use tokio::time::timeout;
 
 use crate::client::Shared;
 use crate::driver::{CoreHandle, Handler, OperationGuard};

@@ -41,10 +41,12 @@ mod epoch;
 mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod import_detection;
 mod market;
 mod migration;
 mod open;
 mod policy;
+mod progress;
 mod read;
 mod replacement;
 mod state;
@@ -52,10 +54,7 @@ mod successor;
 mod transaction;
 
 pub use append::{AppendObserver, PendingAppend};
-pub use archive::{
-    Archive, CopyProgress, DamagedEntry, ExportOptions, ImportOptions, ImportPlan, ImportSource, Imported,
-    is_import_of_granted_entry,
-};
+pub use archive::{Archive, DamagedEntry, ExportOptions, ImportOptions, ImportPlan, ImportSource, Imported};
 pub use audit::{AuditOutcome, AuditReport, AuditScope, ProviderAudit};
 pub use bucket::{Bucket, generate_write_id};
 pub use bucketlog_client_core::{Failure, KnownCheckpoint, LogEntry, Peaks, ProviderFailures, Saved, VerifiedHead};
@@ -69,9 +68,11 @@ pub use error::{
     DestinationConflict, Error, ErrorKind, ImportConflict, InputError, MigrationStall, Source, StoreError,
     UnavailableCause, VerificationCause,
 };
+pub use import_detection::is_import_of_granted_entry;
 pub use market::*;
 pub use migration::Migrated;
 pub use policy::POLICY_LEASE;
+pub use progress::CopyProgress;
 pub use read::EntryStream;
 pub use replacement::Switched;
 pub use state::{DiskStore, KeptReceipt, MemoryStore, StateStore, UpdateFunction};

@@ -11,9 +11,9 @@ use bucketlog_proof::{BucketRecord, Checkpoint, Operation, Primaries, ProviderId
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::ledger::BucketEntry;
+use bucketlog_runtime::time::{Instant, sleep, timeout};
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
-use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Bucket, Client, CopyProgress, Error, ErrorKind, InputError, MigrationStall, UnavailableCause, VerificationCause,

@@ -76,7 +76,7 @@ impl Bucket {
             update(&mut policy);
             let Some(saved) = self.append_policy(&policy, version).await? else { continue };
             if members.iter().any(|key| !policy.may_decrypt(&owner, key)) {
-                tokio::time::sleep(POLICY_LEASE + LEASE_MARGIN).await;
+                bucketlog_runtime::time::sleep(POLICY_LEASE + LEASE_MARGIN).await;
             }
             return Ok(saved);
         }

@@ -14,7 +14,7 @@ use bucketlog_proof::market::{Agreement, Delegation, MarketAction, Replacement, 
 use bucketlog_proof::policy::Successor;
 use bucketlog_proof::{BucketId, Policy, PublicKey, SigningKey};
 
-use crate::archive::{ends_with_device_write, is_unfinished_import, may_be_reused_target};
+use crate::import_detection::{ends_with_device_write, is_unfinished_import, may_be_reused_target};
 use crate::policy::MAX_CHANGE_ATTEMPTS;
 use crate::successor::{Lineage, REPLACEMENT_TIMEOUT, try_within};
 use crate::{Bucket, Client, Error, InputError, POLICY_LEASE, UnavailableCause};
@@ -244,7 +244,7 @@ impl Replacer {
         }
         if may_have_majority {
             self.execute_step(ReplacementStep::Fence { is_enforced: false }).await?;
-            match tokio::time::timeout(REPLACEMENT_TIMEOUT, self.append_source_fence()).await {
+            match bucketlog_runtime::time::timeout(REPLACEMENT_TIMEOUT, self.append_source_fence()).await {
                 Ok(Ok(fenced)) => return Ok(Some(fenced)),
                 Ok(Err(error)) if error == self.report_conflict() => return Err(error),
                 _ => self.has_unconfirmed_fence = true,
@@ -252,7 +252,7 @@ impl Replacer {
         }
         self.execute_step(ReplacementStep::Fence { is_enforced: true }).await?;
         // Primaries that only this device cannot reach receive the fence meanwhile.
-        tokio::time::sleep(POLICY_LEASE).await;
+        bucketlog_runtime::time::sleep(POLICY_LEASE).await;
         let read_source = async {
             let head = self.source.head().await?;
             let grants = extract_grants(&self.source.fetch_policy_at(&head).await?.0, &self.source.record().owner);

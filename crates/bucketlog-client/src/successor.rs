@@ -9,9 +9,11 @@ use std::time::Duration;
 use bucketlog_proof::fresh::{REPLACED_POLICY_HASH, hash_policy};
 use bucketlog_proof::market::{Agreement, MarketAnswer, MarketQuery, ReplacementState};
 use bucketlog_proof::{BucketId, PublicKey, SigningKey};
-use tokio::time::{Instant, sleep, timeout};
+use bucketlog_runtime::time::{Instant, sleep, timeout};
 
-use crate::archive::{ends_with_device_write, is_unfinished_import, may_be_reused_target, may_start_with_import};
+use crate::import_detection::{
+    ends_with_device_write, is_unfinished_import, may_be_reused_target, may_start_with_import,
+};
 use crate::transaction::report_mismatch;
 use crate::{Bucket, Client, Error, ErrorKind, InputError, Refusal, UnavailableCause, VerifiedHead};
 

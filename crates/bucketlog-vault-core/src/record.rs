@@ -26,10 +26,9 @@ pub struct Timestamp {
 }
 
 impl Timestamp {
-    /// Reads the system clock, which a browser does not have.
-    #[cfg(not(target_family = "wasm"))]
+    /// Reads the system clock.
     pub fn now() -> Self {
-        Self::from_system_time(SystemTime::now())
+        Self::from_system_time(UNIX_EPOCH + web_time::UNIX_EPOCH.elapsed().unwrap_or_default())
     }
 
     pub fn from_system_time(time: SystemTime) -> Self {

@@ -9,8 +9,9 @@ use bucketlog_proof::{BucketId, Credits, EntryKind, Policy, Primaries, PublicKey
 use super::import_check::{
     Relation, check_unavailable_bucket, compare_bucket, compare_origin, find_write, refuse_import,
 };
-use super::import_copy::{Copier, ImportSource, ImportedLog, find_device_write, has_only_policies, may_begin_import};
+use super::import_copy::{Copier, ImportSource, ImportedLog, find_device_write, has_only_policies};
 use super::{Archive, CopyProgress};
+use crate::import_detection::may_begin_import;
 use crate::replacement::{FencedSource, Replacer};
 use crate::successor::{Lineage, REPLACEMENT_TIMEOUT, try_within};
 use crate::{Bucket, Client, Error, ErrorKind, ImportConflict, InputError, UnavailableCause};

@@ -8,7 +8,7 @@ use bucketlog_proof::audit::{ByteRange, Challenge, ChallengeRequest, MAX_SAMPLE_
 use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{Digest, Primaries, ProviderId, SignedCheckpoint};
 use bucketlog_protocol::api::MAX_RANGE_ENTRIES;
-use tokio::time::{Instant, sleep};
+use bucketlog_runtime::time::{Instant, sleep};
 
 use super::AuditScope;
 use crate::Bucket;

@@ -10,7 +10,7 @@ use bucketlog_proof::random::generate_u64;
 use bucketlog_proof::verdict::Fault;
 use bucketlog_proof::{BucketId, Digest, Operation, ProviderId, Record, RecordProof, SignedCheckpoint, SigningKey};
 use bucketlog_protocol::backoff::Backoff;
-use tokio::time::{Instant, sleep};
+use bucketlog_runtime::time::{Instant, sleep};
 
 use crate::{Bucket, Client, Error, InputError, UnavailableCause, VerificationCause};
 

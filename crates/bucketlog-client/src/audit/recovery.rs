@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bucketlog_proof::ProviderId;
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
-use tokio::time::{Instant, sleep};
+use bucketlog_runtime::time::{Instant, sleep};
 
 use crate::transaction::report_mismatch;
 use crate::{Client, Error};

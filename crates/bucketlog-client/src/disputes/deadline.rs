@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
-use tokio::time::Instant;
+use bucketlog_runtime::time::Instant;
 
 use crate::KeptReceipt;
 use crate::client::get_unix_ms;

@@ -17,9 +17,9 @@ use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::{Operation, Record, RecordProof, SigningKey};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::device::EntryKey;
+use bucketlog_runtime::time::{Instant, sleep, timeout};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use self::deadline::{ClockReading, HeldReceipt};
 pub(crate) use self::equivocation::LatestSignatures;

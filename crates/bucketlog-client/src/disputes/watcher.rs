@@ -7,10 +7,10 @@ use std::time::Duration;
 use bucketlog_proof::file::EvidenceFile;
 use bucketlog_proof::{Digest, ProviderId};
 use bucketlog_protocol::backoff::Backoff;
+use bucketlog_runtime::time::sleep;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
-use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::{HeldReceipt, ReceiptOutcome};

@@ -11,8 +11,8 @@ use std::sync::{Arc, OnceLock};
 use bucketlog_client_core::{Answer, Failure, Now, Operation, OperationError, OperationId, Target, Task};
 use bucketlog_proof::{BucketId, ProviderId};
 use bucketlog_protocol::leader::get_shard_index;
+use bucketlog_runtime::time::timeout;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
 
 pub(crate) use self::task::{CoreTask, Handler};
 use crate::client::Shared;

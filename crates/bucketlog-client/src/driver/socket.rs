@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use bucketlog_client_core::ConnectionId;
 use bucketlog_proof::ProviderId;
+use bucketlog_runtime::AbortOnDropHandle;
+use bucketlog_runtime::time::timeout;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncWrite, BufReader};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::timeout;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::CoreHandle;
 use crate::client::Shared;
@@ -37,7 +37,7 @@ pub(super) struct Socket {
 impl Socket {
     pub fn spawn(shared: Arc<Shared>, core: CoreHandle, id: ConnectionId, provider: ProviderId) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let task = tokio::spawn(async move {
+        let task = bucketlog_runtime::spawn(async move {
             let report_progress = || core.send_input(move |task, now| task.core.handle_handshake_progress(id, now));
             // Boxed, so that an open connection does not keep the memory of the handshake's future.
             let reason = match Box::pin(open_stream(&shared, provider, &report_progress)).await {

@@ -9,9 +9,9 @@ use bucketlog_client_core::{
 };
 use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{BucketId, ReadNonce};
+use bucketlog_runtime::time::{Instant, sleep_until};
 use foldhash::HashMap;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep_until};
 
 use super::socket::Socket;
 use super::{CoreHandle, Input, convert_read_error};
@@ -82,7 +82,7 @@ impl CoreTask {
                 () = &mut timer, if is_timer_set => {
                     is_timer_set = false;
                     // After a pause of this process, the sockets must deliver their bytes before anything is late.
-                    tokio::task::yield_now().await;
+                    bucketlog_runtime::yield_now().await;
                     inputs.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(MAX_INPUT_BATCH));
                 }
             }

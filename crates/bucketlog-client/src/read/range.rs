@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::ops::{Bound, Range, RangeBounds};
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bucketlog_client_core::Target;
 use bucketlog_protocol::api::{MAX_RANGE_BYTES, MAX_RANGE_ENTRIES};
+use bucketlog_runtime::AbortOnDropHandle;
+use bucketlog_runtime::time::Instant;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use tokio_util::task::AbortOnDropHandle;
 
 use super::{EntryStream, LogEntry};
 use crate::{Bucket, Error};
@@ -115,7 +116,7 @@ impl RangeReader {
             }
             target => target,
         };
-        let task = tokio::spawn(async move {
+        let task = bucketlog_runtime::spawn(async move {
             let started_at = Instant::now();
             let entries = bucket.read_page(page.start, page.end - page.start, target).await?;
             let is_large = entries.iter().map(|entry| entry.blob.len()).sum::<usize>() >= LARGE_PAGE_BYTES;

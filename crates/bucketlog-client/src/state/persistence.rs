@@ -75,7 +75,7 @@ impl Persistence {
         drop(queue);
         if !is_writing && self.store.is_blocking() {
             let this = self.clone();
-            tokio::task::spawn_blocking(move || this.write_queued_updates());
+            bucketlog_runtime::spawn_blocking(move || this.write_queued_updates());
         } else if !is_writing {
             self.write_queued_updates();
         }
@@ -159,7 +159,7 @@ impl Persistence {
             return function(self);
         }
         let this = self.clone();
-        tokio::task::spawn_blocking(move || function(&this)).await.map_err(|_| Error::from_shutdown())?
+        bucketlog_runtime::spawn_blocking(move || function(&this)).await.map_err(|_| Error::from_shutdown())?
     }
 
     fn get_bucket_key(&self, bucket: &BucketId) -> String {

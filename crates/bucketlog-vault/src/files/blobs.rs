@@ -34,7 +34,7 @@ impl Vault {
             return Err(CipherError::PlaintextTooLarge.into());
         }
         let confirmation = KeyConfirmation::start();
-        let blob = match tokio::time::timeout(HEAD_TIMEOUT, self.0.log.fetch_head()).await {
+        let blob = match bucketlog_runtime::time::timeout(HEAD_TIMEOUT, self.0.log.fetch_head()).await {
             Ok(Ok(head)) => self.encrypt_for_members(confirmation, head, plaintext).await?,
             Ok(Err(error)) if error.kind() != ErrorKind::Unavailable => return Err(error.into()),
             _ => {
@@ -98,7 +98,8 @@ impl Vault {
         let keyring = &self.0.initial_keyring;
         if let Some((key, sequence)) = keyring.get_owner_key_id().zip(head.size.checked_sub(1))
             && !self.0.has_owner_key.load(Ordering::Relaxed)
-            && let Ok(Ok(entry)) = tokio::time::timeout(HEAD_TIMEOUT, read_entry(&*self.0.log, sequence)).await
+            && let Ok(Ok(entry)) =
+                bucketlog_runtime::time::timeout(HEAD_TIMEOUT, read_entry(&*self.0.log, sequence)).await
             && keyring.open_header(&entry.blob).is_some_and(|header| header.key == key)
         {
             self.0.has_owner_key.store(true, Ordering::Relaxed);

@@ -183,7 +183,7 @@ impl Vault {
         let number = commit.outcomes.remove(0).into_result()?.expect("a write is never outdated");
         if self.0.state.read().is_snapshot_due() {
             let vault = self.clone();
-            tokio::spawn(async move { vault.store_snapshot_if_due().await });
+            bucketlog_runtime::spawn(async move { vault.store_snapshot_if_due().await });
         }
         Ok(WriteReport { version: FileVersion { number, content_id }, conflicts: commit.conflicts })
     }

@@ -365,7 +365,7 @@ fn list_discards(catalog: &Catalog, path: &VaultPath, log_size: u64, keep_count:
             let has_source =
                 || catalog.find_content_id(path, source_number) == catalog.find_content_id(copy, version.number);
             *copy == path.to_conflict_path(&version.number.to_string())
-                && (copy.name().len() < MIN_SHORTENED_NAME_BYTES || has_source())
+                && (copy.name_bytes().len() < MIN_SHORTENED_NAME_BYTES || has_source())
         })?;
         // An edit of the copy is no version of `path`.
         let copied_id = catalog.find_content_id(copy, copied.number);

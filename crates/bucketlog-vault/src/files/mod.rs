@@ -22,6 +22,7 @@ mod losses;
 mod packs;
 mod queue;
 mod refresh;
+mod removal_hooks;
 mod request;
 mod reserve;
 mod snapshots;

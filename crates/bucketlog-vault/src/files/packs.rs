@@ -4,9 +4,10 @@ use std::collections::HashSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bucketlog_proof::{Digest, Policy};
+use bucketlog_runtime::time::Instant;
 use futures::FutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -167,7 +168,7 @@ impl Vault {
         let (policy_sender, policy) = watch::channel(self.0.state.read().policy().clone());
         let mut watch_policy = Box::pin(self.watch_policy(policy_sender));
         // A connection that runs out of packs sends the next one as a burst, which overflows the link's queue.
-        let spawn_job = |job| join_task(tokio::spawn(self.clone().save_pack(job, policy.clone())));
+        let spawn_job = |job| join_task(bucketlog_runtime::spawn(self.clone().save_pack(job, policy.clone())));
         let mut results = pin!(stream::iter(jobs.map(spawn_job)).buffered(MAX_WINDOW).peekable());
         let mut upload = Upload { outputs: Vec::new(), operations: Vec::new(), byte_count: 0, refusal: None };
         let mut index_time = Instant::now();
@@ -290,7 +291,7 @@ impl Shared {
 
 /// Returns `u64::MAX` if the free space is unknown.
 pub(super) async fn fetch_free_bytes(vault: Vault) -> u64 {
-    let result = tokio::time::timeout(FREE_SPACE_TIMEOUT, vault.0.log.fetch_free_bytes()).await;
+    let result = bucketlog_runtime::time::timeout(FREE_SPACE_TIMEOUT, vault.0.log.fetch_free_bytes()).await;
     result.ok().and_then(Result::ok).unwrap_or(u64::MAX)
 }
 

@@ -60,7 +60,7 @@ impl Vault {
             return Ok(());
         };
         let (vault, CacheIndex { link, unreadable_packs, replayed_byte_count }) = (self.clone(), index);
-        let replay = tokio::spawn(async move {
+        let replay = bucketlog_runtime::spawn(async move {
             let (_guard, mut source) = (vault.0.replay_lock.lock().await, EntrySource::new(&vault, true));
             if is_version_2 && vault.0.state.read().log_size > 0 {
                 return Ok(());
@@ -125,7 +125,7 @@ impl Vault {
     pub(super) async fn replay_log(&self, log_size: u64) -> Result<u64> {
         // A task finishes the replay even if the caller is cancelled, so no stale result ever replaces the state.
         let vault = self.clone();
-        let replay = tokio::spawn(async move {
+        let replay = bucketlog_runtime::spawn(async move {
             let _guard = vault.0.replay_lock.lock().await;
             let mut source = EntrySource::new(&vault, false);
             source.entries = vault.0.own_entries.lock().metadata.clone();

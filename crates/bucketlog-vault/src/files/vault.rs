@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use bucketlog_proof::random::generate_u64;
 use bucketlog_proof::{BucketId, SigningKey};
+use bucketlog_runtime::time::{Instant, sleep_until};
+use bucketlog_runtime::{AbortOnDropHandle, JoinError};
 use parking_lot::{Mutex, RwLock};
-use tokio::task::JoinError;
-use tokio::time::{Instant, sleep_until};
-use tokio_util::task::AbortOnDropHandle;
 
 use super::cache::Cache;
 use super::catalog::RecordOutcome;
@@ -274,7 +273,7 @@ impl Vault {
     /// temporary files, and a snapshot in progress is stored. Call it before the process exits.
     pub async fn close(self) {
         while Arc::strong_count(&self.0) > 1 {
-            tokio::time::sleep(Duration::from_millis(1)).await;
+            bucketlog_runtime::time::sleep(Duration::from_millis(1)).await;
         }
     }
 
@@ -286,11 +285,11 @@ impl Vault {
 
 async fn run_blocking<T: Send + 'static>(task: impl FnOnce() -> T + Send + 'static) -> T {
     // The simulation of `sync` needs a deterministic order, and reaches its hooks through thread-local state.
-    if cfg!(test) { task() } else { join_task(tokio::task::spawn_blocking(task)).await }
+    if cfg!(test) { task() } else { join_task(bucketlog_runtime::spawn_blocking(task)).await }
 }
 
 /// Returns the task's output. Dropping the future aborts the task.
-pub(super) fn join_task<T>(task: tokio::task::JoinHandle<T>) -> impl Future<Output = T> {
+pub(super) fn join_task<T>(task: bucketlog_runtime::JoinHandle<T>) -> impl Future<Output = T> {
     unwrap_task(AbortOnDropHandle::new(task))
 }
 

@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
+use bucketlog_runtime::time::Instant;
 use futures::stream::{self, FuturesOrdered, Stream, StreamExt};
-use tokio::time::Instant;
 
 use super::vault::join_task;
 
@@ -26,7 +26,7 @@ pub(super) fn run_transfers<T: Send + 'static>(
     stream::poll_fn(move |context| {
         for transfer in transfers.by_ref().take(window.saturating_sub(running.len())) {
             let start = Instant::now();
-            running.push_back(join_task(tokio::spawn(async move { (transfer.await, start.elapsed()) })));
+            running.push_back(join_task(bucketlog_runtime::spawn(async move { (transfer.await, start.elapsed()) })));
         }
         let adjust_window = |(output, latency)| {
             let target_latency = TARGET_LATENCY.max(min_latency.unwrap_or_default() * 3 / 2);
@@ -42,8 +42,8 @@ pub(super) fn run_transfers<T: Send + 'static>(
 mod tests {
     use std::sync::Arc;
 
+    use bucketlog_runtime::time::sleep;
     use tokio::sync::Mutex;
-    use tokio::time::sleep;
 
     use super::*;
 

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bucketlog_client::{Error, POLICY_LEASE, Refusal};
 use bucketlog_proof::{Digest, EntryKind, Policy, encode};
+use bucketlog_runtime::time::{Instant, SystemTime};
 use bytes::Bytes;
 use futures::TryFutureExt;
 use rangemap::RangeSet;
 use tokio::sync::watch;
-use tokio::time::Instant;
 
 use super::catalog::RecordOutcome;
 use super::envelope::{BodyKind, Link, MAX_RECORD_BYTES, PACK_BYTES, compress_bytes};
@@ -221,7 +221,7 @@ impl Vault {
     /// Keeps `policy` current. A failed request is left to the appends to report.
     pub(super) async fn watch_policy(&self, policy: watch::Sender<Policy>) -> Infallible {
         loop {
-            tokio::time::sleep(POLICY_LEASE).await;
+            bucketlog_runtime::time::sleep(POLICY_LEASE).await;
             self.confirm_policy().await.ok();
             let current = self.0.state.read().policy().clone();
             if current != *policy.borrow() {

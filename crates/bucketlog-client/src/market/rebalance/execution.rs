@@ -7,7 +7,7 @@ use std::time::Duration;
 use bucketlog_proof::market::BucketSummary;
 use bucketlog_proof::migration::MAX_MIGRATIONS_PER_TRANSACTION;
 use bucketlog_proof::{MigrationOperation, MigrationRequest, Operation, Primaries, SigningKey};
-use tokio::time::{Instant, sleep};
+use bucketlog_runtime::time::{Instant, sleep};
 
 use super::Move;
 use crate::{Client, Error};
