@@ -48,22 +48,10 @@ pub fn plan_entry(
     let write_time_us = now_us.saturating_sub(age.as_micros() as u64).max(info.horizon.write_time_us);
     let horizon = Horizon { write_time_us, collapse_count: info.horizon.collapse_count + 1 };
     let rules = CollapseRules { reader, checkpoint, horizon, min_removed_count: config.min_collapsed_count };
-    Ok(rules.find_collapse(first_sequence, now_us, config.plans_short_collapses)?.map(|(collapse, next_sequence)| {
+    Ok(rules.plan_collapse(first_sequence, now_us)?.map(|(collapse, next_sequence)| {
         let entry = collapse.to_entry(checkpoint.bucket, writer, horizon);
         (entry.expect("a collapse is below the blob limit"), next_sequence)
     }))
-}
-
-/// Returns true if `entry`, which [`plan_entry`] returned for `checkpoint`, needs [`ShardConfig::plans_short_collapses`].
-pub fn is_short_collapse(
-    reader: &impl LogReader,
-    config: &ShardConfig,
-    checkpoint: &Checkpoint,
-    entry: &Entry,
-) -> Result<bool, StorageError> {
-    let collapse = Collapse::from_entry(entry).unwrap_or_default();
-    let removed = list_removed_ranges(reader, &checkpoint.bucket, checkpoint.size, &collapse)?;
-    Ok(count_sequences(&removed.unwrap_or_default()) < config.min_collapsed_count)
 }
 
 fn count_sequences(ranges: &[Range<u64>]) -> u64 {
@@ -111,18 +99,8 @@ impl<R: LogReader> CollapseRules<'_, R> {
     /// Returns the first valid collapse that removes entries from `first_sequence` on, and the sequence number at which
     /// the search continues once it is saved. The search ends at an entry that was written between the horizon and `now_us`.
     pub fn plan_collapse(&self, first_sequence: u64, now_us: u64) -> Result<Option<(Collapse, u64)>, StorageError> {
-        self.find_collapse(first_sequence, now_us, true)
-    }
-
-    fn find_collapse(
-        &self,
-        first_sequence: u64,
-        now_us: u64,
-        may_be_short: bool,
-    ) -> Result<Option<(Collapse, u64)>, StorageError> {
         let is_worthwhile = |selection: &Selection| {
-            selection.removed_count >= self.min_removed_count
-                || (may_be_short && selection.target_count >= FULL_TARGET_COUNT)
+            selection.removed_count >= self.min_removed_count || selection.target_count >= FULL_TARGET_COUNT
         };
         let (reader, bucket, size) = (self.reader, &self.checkpoint.bucket, self.checkpoint.size);
         let (mut selection, mut sequence) = (Selection::default(), first_sequence);

@@ -42,9 +42,6 @@ pub struct ShardConfig {
     /// The fewest entries that a collapse entry removes, so that it cannot make a log grow. It must be equal on all
     /// providers. Only the simulator, whose logs are short, lowers it.
     pub min_collapsed_count: u64,
-    /// True if the planner may remove fewer entries where their delete entries are too wide for more. Every primary of this
-    /// release accepts that, but none of an earlier one.
-    pub plans_short_collapses: bool,
     /// The number of idle buckets that stay in memory. A small number keeps their allocations in the CPU cache.
     pub cached_bucket_count: usize,
     /// The most entries that wait to be saved. Further appends are refused.
@@ -65,7 +62,6 @@ impl Default for ShardConfig {
             retry_interval: Duration::from_micros(crate::timing::MIN_RETRY_INTERVAL_US),
             collapse_delay: Duration::from_hours(7 * 24),
             min_collapsed_count: 32,
-            plans_short_collapses: true,
             cached_bucket_count: 256,
             // One bucket may take half, which is a full round and the entries of the next.
             max_queued_entries: 4 * MAX_ROUND_ENTRIES,

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bucketlog_proof::{BucketId, Horizon, SignedEntry};
 use bucketlog_protocol::api::Refusal;
-use bucketlog_protocol::collapse::{is_short_collapse, plan_entry};
+use bucketlog_protocol::collapse::plan_entry;
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_protocol::{Input, RequestToken, ShardConfig};
 use futures::{StreamExt, stream};
@@ -51,18 +51,9 @@ pub(crate) async fn collapse_logs(session: Arc<Session>) -> Result<(), SessionEr
 
 async fn collapse_log(session: &Arc<Session>, bucket: BucketId, pass_index: u64) -> Result<(), ReadError> {
     let (threads, mut first_sequence) = (&session.reader.background_threads, 0);
-    let mut may_be_short = true;
     loop {
-        let plan =
-            move |session: &Session, state| sign_next_entry(session, &state, pass_index, first_sequence, may_be_short);
-        let Some(PlannedEntry { entry, next_sequence, is_short }) = threads.read_bucket(session, bucket, plan).await?
-        else {
-            return Ok(());
-        };
-        if is_short && !check_peer_support(session, bucket).await? {
-            may_be_short = false;
-            continue;
-        }
+        let plan = move |session: &Session, state| sign_next_entry(session, &state, pass_index, first_sequence);
+        let Some((entry, next_sequence)) = threads.read_bucket(session, bucket, plan).await? else { return Ok(()) };
         let expected = Horizon::from_header(&entry.entry.header);
         session.shards.send_inputs(vec![Input::Append { token: TOKEN, entry }], 0).await;
         let wait_until_saved = async {
@@ -76,32 +67,13 @@ async fn collapse_log(session: &Arc<Session>, bucket: BucketId, pass_index: u64)
     }
 }
 
-/// Returns true if both other primaries accept short collapse entries.
-async fn check_peer_support(session: &Arc<Session>, bucket: BucketId) -> Result<bool, ReadError> {
-    let threads = &session.reader.background_threads;
-    for peer in threads.read_bucket(session, bucket, |_, state| Ok(state.info.record.primaries.0)).await? {
-        if peer != session.id() && !session.peers.accepts_short_collapses(session, &peer).await {
-            return Ok(false);
-        }
-    }
-    Ok(true)
-}
-
-struct PlannedEntry {
-    entry: SignedEntry,
-    /// Where its search ended.
-    next_sequence: u64,
-    is_short: bool,
-}
-
-/// Returns the next collapse entry, if the pass assigns the bucket to this primary. Blocks.
+/// Returns the next collapse entry and the end of its search, if the pass assigns the bucket to this primary. Blocks.
 fn sign_next_entry(
     session: &Session,
     state: &BucketState,
     pass_index: u64,
     first_sequence: u64,
-    plans_short_collapses: bool,
-) -> Result<Option<PlannedEntry>, ReadError> {
+) -> Result<Option<(SignedEntry, u64)>, ReadError> {
     let checkpoint = &state.checkpoint;
     let primary_index = (pass_index + u64::from(checkpoint.bucket.0[0])) % 3;
     // An import dates its entries by their sequence numbers, and an entry in between would end it.
@@ -110,16 +82,11 @@ fn sign_next_entry(
     {
         return Ok(None);
     }
-    let config = ShardConfig {
-        collapse_delay: session.node.config.dispute_retention,
-        plans_short_collapses,
-        ..ShardConfig::default()
-    };
+    let config = ShardConfig { collapse_delay: session.node.config.dispute_retention, ..ShardConfig::default() };
     let planned = plan_entry(&session.store, &config, state, session.id(), (first_sequence, get_unix_us()))?;
     let Some((entry, next_sequence)) = planned else { return Ok(None) };
-    let is_short = is_short_collapse(&session.store, &config, checkpoint, &entry)?;
     let signed = SignedEntry::sign_entries(vec![entry], &session.identity.key, &session.identity.network).pop();
-    Ok(signed.map(|entry| PlannedEntry { entry, next_sequence, is_short }))
+    Ok(signed.map(|entry| (entry, next_sequence)))
 }
 
 fn get_unix_us() -> u64 {

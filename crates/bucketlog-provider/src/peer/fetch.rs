@@ -42,17 +42,6 @@ pub(super) enum FetchCall {
     /// Like `Range` for each request. The response is a `Vec<Option<Bytes>>` with the encoded responses to a non-empty
     /// prefix of them, and `None` for a refusal.
     Batch(Vec<FetchRequest>),
-    /// Asks whether the recipient accepts short collapse entries. The response is empty, and an earlier release refuses the call.
-    ShortCollapses,
-}
-
-impl super::PeerTable {
-    /// Returns true if `peer` confirms that it accepts short collapse entries.
-    pub async fn accepts_short_collapses(&self, session: &Session, peer: &ProviderId) -> bool {
-        let Some(peer) = self.get_peer(peer) else { return false };
-        let call = bulk::send_call(session, &peer, &FetchCall::ShortCollapses, || ());
-        matches!(timeout(REPAIR_TIMEOUT, call).await, Ok(Ok(_)))
-    }
 }
 
 pub(super) struct FetchSlots(Semaphore);

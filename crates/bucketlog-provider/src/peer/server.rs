@@ -64,7 +64,6 @@ impl Replication for PeerService {
                 }
             }
             FetchCall::Batch(requests) => Ok(serve_batch(session, caller, requests).await),
-            FetchCall::ShortCollapses => Ok(Bytes::new()),
         };
         Ok(permits.build_response(Payload { data: result.map_err(|error| encode_refusal(error.into()))? }))
     }
