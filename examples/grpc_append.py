@@ -110,6 +110,9 @@ class Client:
                 with self.open_channel(*nodes[attempt % len(nodes)]) as channel:
                     return call(channel)
             except (OSError, grpc.RpcError, RefusedError) as error:
+                # This status is final. A node also gives it to stubs that were generated for an earlier release.
+                if isinstance(error, grpc.RpcError) and error.code() == grpc.StatusCode.INVALID_ARGUMENT:
+                    raise RuntimeError(f"the node refused the call: {error.details()}") from error
                 last_error = error
         raise RuntimeError(f"no node answered in {ATTEMPT_COUNT} attempts; is the cluster up?") from last_error
 

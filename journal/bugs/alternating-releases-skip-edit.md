@@ -15,4 +15,6 @@ warning, and the bucket keeps the edit.
 
 **Cost.** With that profile, d96856e fails wherever it needs the put state, until `trees/put.v2` is removed.
 
-**Test.** [A script with the released program](../../tests/known-bugs/fixed/alternating-releases-skip-edit.py).
+**Test.** A script with the released program.
+
+**Since 0.4.** Nodes [refuse the programs of earlier releases](../release-refusal.md), so this can no longer be triggered, and its script is deleted.

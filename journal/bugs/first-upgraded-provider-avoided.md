@@ -1,6 +1,6 @@
 # A staggered upgrade gets an honest provider avoided
 
-Status: open. Rank 3. Promises: U1, E7.
+Status: fixed. Rank 3. Promises: U1, E7.
 
 **Found by** an independent model-run test of the ledger nodes.
 
@@ -20,4 +20,6 @@ The provider's log shows that the releases share neither the link's frames nor t
 writes, it therefore fails challenges. Stopping those writes would break W5 and lapse the peers' receipts instead. That leaves a second,
 first-release peer protocol in the provider, which was not built.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-ledger/first-upgraded-provider-avoided.py).
+**Test.** An expected failure.
+
+**Since 0.4.** Nodes [refuse the programs of earlier releases](../release-refusal.md), so this can no longer be triggered, and its script is deleted.

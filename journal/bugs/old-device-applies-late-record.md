@@ -1,6 +1,6 @@
 # A device on d96856e applies a record that upgraded devices reject
 
-Status: open. Rank 2. Promises: F4, F6.
+Status: fixed. Rank 2. Promises: F4, F6.
 
 **Found by** an independent test of the fixes of the queue, by reading. It was then reproduced with a proxy that
 delays the record.
@@ -44,5 +44,7 @@ which are never deleted. A record that is overtaken beyond its limit is sent aga
 is deleted before the record, d96856e warns and refuses `gc` until an upgraded device has run it. If another key wrote
 that entry, its `gc` leaves the expired record stored. Both are by reading.
 
-**Test.** The tests of `expiry`, and [an expected
-failure](../../tests/known-bugs/2-files/old-device-applies-late-record.py) for the closed pack.
+**Test.** The tests of `expiry`, and an expected
+failure for the closed pack.
+
+**Since 0.4.** Nodes [refuse the programs of earlier releases](../release-refusal.md), so this can no longer be triggered, and its script is deleted.

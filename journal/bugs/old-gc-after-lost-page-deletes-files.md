@@ -23,4 +23,6 @@ could not restore the rows.
 **Cost.** Two entries, and perhaps a key entry, so a longer archive then needs `--roll-back`. They follow the commit: an import that is killed in
 between must be repeated, and one into a full bucket warns. An SDK program has to call the method itself.
 
-**Test.** [A script with the released program](../../tests/known-bugs/fixed/old-gc-after-lost-page-deletes-files.py).
+**Test.** A script with the released program.
+
+**Since 0.4.** Nodes [refuse the programs of earlier releases](../release-refusal.md), so this can no longer be triggered, and its script is deleted.

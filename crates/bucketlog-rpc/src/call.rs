@@ -22,11 +22,12 @@ use tonic::{Request, Response, Status};
 use tower::ServiceExt;
 
 use crate::codec::decode_bounded;
+use crate::outdated::check_call_path;
 use crate::provider::MAX_APPEND_BATCH_BYTES;
 use crate::{ConnectionBudget, MAX_MESSAGE_BYTES, Permit, ResponsePermits, encode_overload, proto};
 
 /// The only call with several request messages.
-const APPEND_PATH: &str = "/bucketlog.v1.Provider/Append";
+const APPEND_PATH: &str = "/bucketlog.v2.Provider/Append";
 /// What every call counts as. It covers the call's task, and a request and a response frame of up to this length.
 const CALL_BYTES: usize = 16 << 10;
 /// The estimated CPU time of a call, apart from its service's work.
@@ -86,6 +87,7 @@ pub(crate) async fn serve_call(
     let delay = budget.schedule_work(CALL_COST).map_err(encode_overload)?;
     let call_permit = reserve_buffer(&budget, CALL_BYTES)?;
     crate::wait_unless_zero(delay).await;
+    check_call_path(request.uri().path())?;
     let (mut parts, body) = request.into_parts();
     parts.extensions.insert(budget.clone());
     let mut reader = MessageReader::new(body, budget.clone());

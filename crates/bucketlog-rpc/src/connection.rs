@@ -9,17 +9,15 @@ use std::time::Duration;
 use bucketlog_proof::PublicKey;
 use hyper_util::rt::TokioIo;
 use rustls::ClientConfig;
-use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::io::InspectReader;
-use tonic::Status;
 use tonic::transport::{Channel, Endpoint};
+use tonic::{Code, Status};
 
-use crate::tls::{HTTP2_PROTOCOL, SERVER_NAME, TlsIdentity};
+use crate::tls::{HTTP2_PROTOCOL, TlsIdentity, connect_tls};
 use crate::wire::sanitize_text;
 use crate::{Connector, DirectConnector};
 
@@ -105,9 +103,7 @@ pub(crate) async fn open_tls_stream<S: AsyncRead + AsyncWrite + Unpin>(
     let handshake = async {
         let socket = connector.open_stream(address).await?;
         socket.set_nodelay(true)?;
-        TlsConnector::from(config)
-            .connect(ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?, wrap_socket(socket))
-            .await
+        connect_tls(config, wrap_socket(socket)).await
     };
     let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
     result.map_err(|error| io::Error::other(format!("cannot connect to {address}: {error}")))
@@ -121,7 +117,14 @@ pub(crate) fn buffer_socket(stream: TcpStream) -> Socket {
 pub fn describe_status(status: &Status) -> String {
     let root_cause = std::iter::successors(status.source(), |&error| error.source()).last();
     sanitize_text(&match root_cause.map(ToString::to_string) {
+        // Only release 0.1 sends this TLS alert, which the HTTP/2 library keeps as text.
+        Some(cause) if cause.ends_with("CertificateRequired") => {
+            "the node runs release 0.1, and its operator must upgrade it".into()
+        }
         Some(cause) if !status.message().contains(&cause) => format!("{}: {cause}", status.message()),
+        _ if status.message().is_empty() && status.code() == Code::Unimplemented => {
+            "the node does not implement the call; if it runs a release before 0.4, its operator must upgrade it".into()
+        }
         _ if status.message().is_empty() => status.code().to_string(),
         _ => status.message().to_owned(),
     })

@@ -7,15 +7,14 @@ use std::sync::Arc;
 use bucketlog_proof::{NetworkId, ProviderId};
 use parking_lot::Mutex;
 use rustls::ClientConfig;
-use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+use tokio_rustls::{TlsAcceptor, client, server};
 
 use crate::TlsIdentity;
-use crate::tls::SERVER_NAME;
+use crate::tls::connect_tls;
 
 /// The ALPN name that selects device frames instead of HTTP/2.
-pub(crate) const DEVICE_PROTOCOL: &[u8] = b"bucketlog-device/1";
+pub(crate) const DEVICE_PROTOCOL: &[u8] = b"bucketlog-device/2";
 
 /// Opens a device's TLS sessions, and keeps each provider's tickets in memory. Clones share the tickets.
 #[derive(Clone, Debug)]
@@ -38,7 +37,7 @@ impl DeviceConnector {
     ) -> io::Result<client::TlsStream<S>> {
         let build_config = || Arc::new(self.identity.build_client_config(provider, DEVICE_PROTOCOL));
         let config = self.configs.lock().entry(provider).or_insert_with(build_config).clone();
-        TlsConnector::from(config).connect(ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?, stream).await
+        connect_tls(config, stream).await
     }
 }
 

@@ -19,6 +19,7 @@ use crate::admission::{Pacer, Resource};
 use crate::connection::{HANDSHAKE_TIMEOUT, Socket, buffer_socket};
 use crate::device::DEVICE_PROTOCOL;
 use crate::link::LINK_PROTOCOL;
+use crate::outdated::OUTDATED_DEVICE_PROTOCOL;
 use crate::server::get_node_source;
 use crate::tls::parse_binding;
 use crate::tunnel::TUNNEL_PROTOCOL;
@@ -90,9 +91,10 @@ impl<H: ConnectionHandler> Acceptor<H> {
     async fn complete_handshake(&self, stream: TcpStream, budget: &ConnectionBudget) -> HandshakeResult {
         stream.set_nodelay(true)?;
         let start = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), stream).await?;
-        let [is_device, is_link, is_tunnel] = [DEVICE_PROTOCOL, LINK_PROTOCOL, TUNNEL_PROTOCOL]
-            .map(|protocol| start.client_hello().alpn().is_some_and(|mut names| names.any(|name| name == protocol)));
-        if is_device {
+        let [is_device, is_outdated_device, is_link, is_tunnel] =
+            [DEVICE_PROTOCOL, OUTDATED_DEVICE_PROTOCOL, LINK_PROTOCOL, TUNNEL_PROTOCOL]
+                .map(|protocol| offers_protocol(&start, protocol));
+        if is_device || is_outdated_device {
             return self.accept_device(start, budget).await;
         }
         if is_link {
@@ -179,6 +181,10 @@ impl<H: ConnectionHandler> Acceptor<H> {
         let share = if self.handler.is_overloaded() { OVERLOADED_HANDSHAKE_SHARE } else { DEVICE_HANDSHAKE_SHARE };
         share * budget.admission().thread_count() as f64
     }
+}
+
+pub(crate) fn offers_protocol(start: &StartHandshake<TcpStream>, protocol: &[u8]) -> bool {
+    start.client_hello().alpn().is_some_and(|mut names| names.any(|name| name == protocol))
 }
 
 /// A zero sleep would still wait for the timer's next tick.

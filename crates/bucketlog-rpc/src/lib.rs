@@ -12,6 +12,7 @@ mod handshake;
 pub mod ledger;
 mod link;
 mod monitoring;
+mod outdated;
 mod paced_stream;
 pub mod provider;
 mod raft;
@@ -23,7 +24,7 @@ mod wire;
 
 /// The code generated from the `.proto` files.
 pub mod proto {
-    tonic::include_proto!("bucketlog.v1");
+    tonic::include_proto!("bucketlog.v2");
 }
 
 pub use admission::{

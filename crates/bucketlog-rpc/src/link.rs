@@ -19,7 +19,7 @@ use crate::tls::TlsIdentity;
 use crate::{DirectConnector, TlsSocket};
 
 /// The ALPN name that selects a link instead of HTTP/2.
-pub(crate) const LINK_PROTOCOL: &[u8] = b"bucketlog-link/1";
+pub(crate) const LINK_PROTOCOL: &[u8] = b"bucketlog-link/2";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-bucketlog-link/1";
 const MAX_READ_BYTES: usize = 256 << 10;
 

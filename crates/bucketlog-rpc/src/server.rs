@@ -24,7 +24,9 @@ use tonic::service::Routes;
 use crate::admission::Resource;
 use crate::call::serve_call;
 use crate::connection::{CONNECTION_WINDOW_BYTES, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES, Socket};
-use crate::handshake::{Accepted, Acceptor};
+use crate::device::DEVICE_PROTOCOL;
+use crate::handshake::{Accepted, Acceptor, offers_protocol};
+use crate::outdated::refuse_device;
 use crate::paced_stream::PacedStream;
 use crate::{
     Admission, AdmissionConfig, CallerClass, ConnectionBudget, LinkStream, Permit, Source, TlsIdentity, TlsSocket,
@@ -126,9 +128,11 @@ async fn serve_device<H: ConnectionHandler>(
     acceptor: Arc<Acceptor<H>>,
     handler: Arc<H>,
 ) {
+    let is_outdated = !offers_protocol(&start, DEVICE_PROTOCOL);
     // Boxed, so that the connection does not keep the handshake's memory.
     let result = Box::pin(acceptor.finish_device(start, permit.budget())).await;
     match result {
+        Ok(stream) if is_outdated => Box::pin(refuse_device(stream)).await,
         Ok(stream) => handler.serve_device(stream, permit.budget().clone()).await,
         Err(error) => tracing::debug!(%error, "a device's handshake failed"),
     }

@@ -3,6 +3,7 @@
 //! Stock gRPC libraries do not accept Ed25519 certificates, so each process creates a self-signed ECDSA P-256
 //! certificate. An extension holds the identity key and its signature over the network ID and the certificate's key.
 
+use std::io;
 use std::sync::{Arc, LazyLock};
 
 use bucketlog_proof::encoding::hash_tagged;
@@ -18,16 +19,22 @@ use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime
 use rustls::server::NoClientAuth;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::{ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme};
+use rustls::{
+    AlertDescription, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
+};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use x509_parser::oid_registry::Oid;
 
 use crate::device::DEVICE_PROTOCOL;
 use crate::link::LINK_PROTOCOL;
+use crate::outdated::OUTDATED_DEVICE_PROTOCOL;
 use crate::tunnel::TUNNEL_PROTOCOL;
 
 pub(crate) const HTTP2_PROTOCOL: &[u8] = b"h2";
 /// The DNS name in every certificate. It carries no meaning.
-pub(crate) const SERVER_NAME: &str = "bucketlog";
+const SERVER_NAME: &str = "bucketlog";
 /// The identity extension. The arc 2.25 (ITU-T X.667) needs no registration.
 pub const IDENTITY_EXTENSION_OID: [u64; 3] = [2, 25, 0x6275_636b_6574_6c67];
 /// The DER header of an OCTET STRING that holds a 32-byte key and a 64-byte signature.
@@ -115,7 +122,7 @@ impl TlsIdentity {
     /// Returns the configuration for devices. Its tickets hold their own state, under a key that never leaves memory.
     pub(crate) fn build_device_server_config(&self) -> ServerConfig {
         let mut config = self.start_server_config(Arc::new(NoClientAuth));
-        config.alpn_protocols = vec![DEVICE_PROTOCOL.to_vec()];
+        config.alpn_protocols = vec![DEVICE_PROTOCOL.to_vec(), OUTDATED_DEVICE_PROTOCOL.to_vec()];
         config.ticketer = aws_lc_rs::Ticketer::new().expect("the system has a random source");
         config.send_tls13_tickets = 1;
         config
@@ -144,6 +151,22 @@ pub fn parse_binding(certificate: &[u8], network: &NetworkId) -> Result<SignedDi
         Some(SignedDigest { signer, digest: hash_binding(network, certificate.public_key().raw), signature })
     };
     parse().ok_or_else(|| Error::General("the certificate has no valid identity extension".into()))
+}
+
+/// Performs a client's handshake on `stream`. It has no timeout.
+pub(crate) async fn connect_tls<S: AsyncRead + AsyncWrite + Unpin>(
+    config: Arc<ClientConfig>,
+    stream: S,
+) -> io::Result<TlsStream<S>> {
+    let name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
+    TlsConnector::from(config).connect(name, stream).await.map_err(|error| {
+        match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => io::Error::other(
+                "the node runs a release with another protocol version; if that is before 0.4, its operator must upgrade it",
+            ),
+            _ => error,
+        }
+    })
 }
 
 fn hash_binding(network: &NetworkId, subject_public_key_info: &[u8]) -> Digest {

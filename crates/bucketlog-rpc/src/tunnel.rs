@@ -14,7 +14,7 @@ use crate::connection::open_tls_stream;
 use crate::{DirectConnector, TlsIdentity};
 
 /// The ALPN name that selects a tunnel.
-pub(crate) const TUNNEL_PROTOCOL: &[u8] = b"bucketlog-tunnel/1";
+pub(crate) const TUNNEL_PROTOCOL: &[u8] = b"bucketlog-tunnel/2";
 
 /// Connects to ledger node `node_index` through the provider at `address`, which must prove the identity `peer`.
 pub async fn open_tunnel(

@@ -25,7 +25,7 @@ fn list_method_paths() -> Vec<String> {
     for line in PROTO_FILES.iter().flat_map(|file| file.lines()) {
         match line.split([' ', '(']).filter(|word| !word.is_empty()).collect::<Vec<_>>()[..] {
             ["service", name, ..] => service = name,
-            ["rpc", method, ..] => paths.push(format!("/bucketlog.v1.{service}/{method}")),
+            ["rpc", method, ..] => paths.push(format!("/bucketlog.v2.{service}/{method}")),
             _ => {}
         }
     }

@@ -22,7 +22,7 @@ type Interceptor = Arc<dyn Fn(&str) -> BoxFuture<'static, Result<(), Status>> + 
 struct LedgerProxy(Channel, Interceptor);
 
 impl NamedService for LedgerProxy {
-    const NAME: &str = "bucketlog.v1.Ledger";
+    const NAME: &str = "bucketlog.v2.Ledger";
 }
 
 impl Service<Request<Body>> for LedgerProxy {
