@@ -1,5 +1,6 @@
 //! Load generator, fault injector and history checker for Bucketlog. It runs on Linux.
 
+mod audits;
 mod autosave;
 mod checker;
 mod cluster;

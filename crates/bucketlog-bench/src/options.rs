@@ -66,6 +66,9 @@ pub struct CommonOptions {
     /// Do not count a timeout in a bucket with a quorum as a violation, because the load exceeds the network's capacity
     #[arg(long)]
     pub overload: bool,
+    /// Audits of random buckets that start per second, after the warm-up
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(0..=1000))]
+    pub audit_rate: u32,
     /// Time offline after which the ledger moves a provider's buckets [default: 5m, and 10s in scenario repair]
     #[arg(long, value_name = "DURATION", value_parser = parse_positive_duration)]
     pub repair_delay: Option<Duration>,

@@ -37,6 +37,8 @@ pub struct Report {
     pub repair: Option<crate::migration::RepairReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub manager: Option<crate::migration::manager::ManagerReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub audits: Option<crate::audits::AuditReport>,
     pub timeline: Vec<TimelineEntry>,
 }
 

@@ -15,6 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::time::sleep_until;
 
+use crate::audits::{AuditReport, AuditSample, run_audits};
 use crate::checker::ViolationKind;
 use crate::checker::statements::SignedStatement;
 use crate::cluster::{TestCluster, get_fault_directory};
@@ -138,7 +139,7 @@ async fn run_phases(
         sleep_until(start.into()).await;
         Ok(subscribers.get_traffic_bytes())
     };
-    let ((measurement, mut injection, manager), initial_bytes) =
+    let ((measurement, mut injection, manager, audit_samples), initial_bytes) =
         tokio::try_join!(run_load(&plan, cluster, &buckets, &generator, &collector), get_initial_bytes)?;
     let subscriber_bytes = subscribers.get_traffic_bytes() - initial_bytes;
     let interference = interference.map(Interference::into_report);
@@ -176,6 +177,8 @@ async fn run_phases(
     let mut checks = verification.check_buckets().await?;
     checks.violations.merge(injection.violations, "");
     let faults = FaultHistory { faults: &injection.faults, outages: &injection.outages, start_unix_ms };
+    let audits = (plan.common.audit_rate > 0).then(|| AuditReport::create(audit_samples, &buckets, &faults));
+    let audits = OptionFuture::from(audits).await.transpose()?;
     let evidence = collector.judge_evidence(&buckets, &operations, faults, &mut checks).await?;
     if let Some(file) = findings_file {
         write_findings(file, buckets.providers(), &checks, &evidence).context("cannot write the findings")?;
@@ -217,6 +220,7 @@ async fn run_phases(
         detection: injection.detection,
         repair,
         manager: manager.map(|report| report.add_latencies(&operations)),
+        audits,
         timeline: build_timeline(&operations, &measurement.samples),
     };
     Ok(RunOutput { report, operations })
@@ -229,7 +233,7 @@ async fn run_load(
     buckets: &BucketTable,
     generator: &Arc<Generator>,
     collector: &EvidenceCollector,
-) -> Result<(Measurement, InjectionResult, Option<ManagerReport>)> {
+) -> Result<(Measurement, InjectionResult, Option<ManagerReport>, Vec<AuditSample>)> {
     let client = buckets.client();
     let monitor = Monitor {
         sampler: Sampler::new(cluster.map(|cluster| cluster.cluster.clone()), client.clone()),
@@ -260,8 +264,9 @@ async fn run_load(
     let manager = Manager { buckets, generator };
     let manage_buckets =
         OptionFuture::from(plan.migrations.manager.map(|plan| manager.run_plan(plan, cluster))).map(Ok);
-    let (managed, ..) = tokio::try_join!(
+    let (managed, audit_samples, ..) = tokio::try_join!(
         manage_buckets,
+        run_audits(buckets, generator, plan.warm_up_us, plan.common.audit_rate, plan.common.seed).map(Ok),
         inject_faults,
         force_reconnection,
         collector.run_abandoned_writes(generator.recorder.start)
@@ -275,7 +280,7 @@ async fn run_load(
     if let Some(Err(error)) = &managed {
         injection.violations.add(ViolationKind::FailedManagement, format!("{error:#}"));
     }
-    Ok((measurement, injection, managed.and_then(Result::ok)))
+    Ok((measurement, injection, managed.and_then(Result::ok), audit_samples))
 }
 
 pub fn create_client(genesis: Genesis, options: &CommonOptions) -> Result<Client> {
