@@ -1,6 +1,6 @@
 # A device's first `append` after an import exits 1 if `rm` ran since its last command
 
-Status: open. Rank 4. Promises: X10. Partly a regression of [salvaged-append-is-saved-twice](salvaged-append-is-saved-twice.md).
+Status: fixed. Rank 4. Promises: X10. Partly a regression of [salvaged-append-is-saved-twice](salvaged-append-is-saved-twice.md).
 
 **Found by** an independent model-run test of the import fixes.
 
@@ -11,6 +11,13 @@ regression. With the old bucket deleted, or two of its primaries dead, it also f
 **Cause.** `encrypt_blob` gets no head within 3 s, so `append_plaintext` stores the device's outdated log size as `origin`. `find_write` then counts every
 deleted entry after it as possibly this write, although the import committed before the write was created.
 
-**Attempts.** None: it was found too late for a fix and its independent test. The causing fix, b9995126, stays, because its bug had rank 2.
+**Fix.** Without a fresh head, `append` asks the ledger for a successor before it stores or submits the write, and it takes `origin` from any one primary.
+The first also removes the wait for the append's timeout in the replaced bucket.
 
-**Test.** [An expected failure](../../tests/known-bugs/4-import/first-append-after-import-fails.py).
+**Failed attempts.** Rejected in design: ignoring deletions that precede the write's creation. An import replaces the times in write IDs, so the successor
+does not show when an entry was deleted.
+
+**Cost.** An `append` without a fresh head waits up to 2 s more if the ledger is down too. If no primary answers and the import comes later, the
+device cannot know which deletions are earlier, and still exits 1 once.
+
+**Test.** `first_append_after_an_import_ignores_earlier_deletions` and `append_without_a_majority_ignores_earlier_deletions_after_a_restore` failed without the fix.

@@ -46,7 +46,6 @@ An independent model-run test examined these suspicions from reviews of `d96856e
 | Others: a frozen ledger time that is far ahead | Time no longer freezes, with [corrected-clock-freezes-ledger-time](../bugs/corrected-clock-freezes-ledger-time.md), by reading. A brief step is now [ignored](../bugs/known-clock-step-drains-escrow.md), but [not at a start](../bugs/wrong-clocks-at-start-drain-escrow.md). Its effect on collapse was not run. |
 | Others: a wrongly corrected entry ID | Its cause is [known-miscorrected-record-stops-provider](../bugs/known-miscorrected-record-stops-provider.md), by reading that report; not run. |
 | Others: the offline queue keeps an expired write ID | Not present, by reading: a queued edit stores no write ID, and each append generates one. |
-| Others: an `append` after `revoke` sends older ciphertext | Cause still present by reading; not run. docs/encryption.md states it. |
 | A full disk's queued blob blocks a deletion; many short reads on a slow link; a move just before a ledger outage | Not run. [known-full-disks-refuse-delete](../bugs/known-full-disks-refuse-delete.md), [slow-link-batch-timeout](../bugs/slow-link-batch-timeout.md) and [stale-device-ledger-outage](../bugs/stale-device-ledger-outage.md) list them. |
 
 ## Suspected losses, wrong answers and stalls of earlier runs

@@ -34,19 +34,38 @@ pub struct UnconfirmedWrite {
     pub blob: Vec<u8>,
     /// The bucket in which `write_id` identifies it, and a log size that preceded it. Earlier releases stored none.
     pub origin: Option<(BucketId, u64)>,
-    /// The granted keys that can decrypt `blob`, as of the refusal of its first submission, if that was refused.
-    pub members_at_refusal: Option<Vec<PublicKey>>,
+    /// The granted keys that could decrypt `blob` at its creation. It is `None` if only the writer and the owner could.
+    pub members: Option<Vec<PublicKey>>,
 }
 
-/// An [`UnconfirmedWrite`] that is durable in the profile. No other process uses it while this value exists.
+/// An unconfirmed append that is durable in the profile. No other process uses it while this value exists.
 #[derive(Debug)]
 pub struct LockedWrite {
-    pub write: UnconfirmedWrite,
+    /// One write for each bucket in which the append was attempted, oldest first. It is not empty.
+    pub writes: Vec<UnconfirmedWrite>,
     path: PathBuf,
-    _lock: File,
+    /// Another process may have opened any file that had `path`, so each one stays locked.
+    locked_files: Vec<File>,
 }
 
 impl LockedWrite {
+    /// Durably adds `write`. The earlier ones stay, because a switch can make their buckets current again.
+    pub fn add_write(&mut self, write: UnconfirmedWrite) -> Result<(), ProfileError> {
+        self.writes.push(write);
+        let payload = Vec::from_iter(self.writes.iter().flat_map(encode));
+        let store_file = || {
+            let directory = self.path.parent().expect("the path is inside the profile directory");
+            create_private_directory(directory)?;
+            let (mut file, temporary_path) = tempfile::NamedTempFile::new_in(directory)?.into_parts();
+            file.lock()?;
+            file.write_all(&[blake3::hash(&payload).as_bytes(), &payload[..]].concat())?;
+            commit_file(&file, &temporary_path, &self.path).map(|()| file)
+        };
+        let file = store_file().map_err(|source| ProfileError::Io { path: self.path.clone(), source })?;
+        self.locked_files.push(file);
+        Ok(())
+    }
+
     /// Removes the write from the profile, once its outcome is known.
     pub fn remove_file(&self) -> Result<(), ProfileError> {
         let directory = self.path.parent().expect("the path is inside the profile directory");
@@ -165,19 +184,9 @@ impl Profile {
         fingerprint: &Digest,
         write: UnconfirmedWrite,
     ) -> Result<LockedWrite, ProfileError> {
-        let directory = self.get_unconfirmed_directory(network);
-        let path = directory.join(format!("{fingerprint}-{}", write.write_id));
-        let store_file = || {
-            create_private_directory(&directory)?;
-            let (mut file, temporary_path) = tempfile::NamedTempFile::new_in(&directory)?.into_parts();
-            file.lock()?;
-            file.write_all(&encode(&(blake3::hash(&encode(&write)).as_bytes(), &write)))?;
-            commit_file(&file, &temporary_path, &path).map(|()| file)
-        };
-        match store_file() {
-            Ok(file) => Ok(LockedWrite { write, path, _lock: file }),
-            Err(source) => Err(ProfileError::Io { path, source }),
-        }
+        let path = self.get_unconfirmed_directory(network).join(format!("{fingerprint}-{}", write.write_id));
+        let mut locked = LockedWrite { writes: Vec::new(), path, locked_files: Vec::new() };
+        locked.add_write(write).map(|()| locked)
     }
 
     /// Returns a write that is stored under `fingerprint`, and that no running process has locked.
@@ -235,25 +244,24 @@ fn lock_write(path: PathBuf) -> io::Result<Option<LockedWrite>> {
         result => result?,
     }
     // Reading by path fails if the previous holder of the lock has removed the file.
-    match decode_write(&fs::read(&path)?) {
-        Some(write) => Ok(Some(LockedWrite { write, path, _lock: file })),
+    match decode_writes(&fs::read(&path)?) {
+        Some(writes) => Ok(Some(LockedWrite { writes, path, locked_files: vec![file] })),
         None => fs::remove_file(path).map(|()| None),
     }
 }
 
-fn decode_write(bytes: &[u8]) -> Option<UnconfirmedWrite> {
-    let (hash, payload) = bytes.split_first_chunk::<32>()?;
+fn decode_writes(bytes: &[u8]) -> Option<Vec<UnconfirmedWrite>> {
+    let (hash, mut payload) = bytes.split_first_chunk::<32>()?;
     if blake3::hash(payload) == *hash {
-        return decode(payload).ok();
+        let mut writes = vec![UnconfirmedWrite::deserialize(&mut payload).ok()?];
+        while !payload.is_empty() {
+            writes.push(UnconfirmedWrite::deserialize(&mut payload).ok()?);
+        }
+        return Some(writes);
     }
     // Versions 1 and 2 have no origin, and hash the blob alone.
     let (write_id, blob): (WriteId, Vec<u8>) = decode(payload).ok()?;
-    (blake3::hash(&blob) == *hash).then_some(UnconfirmedWrite {
-        write_id,
-        blob,
-        origin: None,
-        members_at_refusal: None,
-    })
+    (blake3::hash(&blob) == *hash).then(|| vec![UnconfirmedWrite { write_id, blob, origin: None, members: None }])
 }
 
 type Parser<T> = fn(&str) -> Result<T, String>;
@@ -340,7 +348,7 @@ mod tests {
                 write_id: WriteId([4; 16]),
                 blob: vec![5; 9],
                 origin: Some((BucketId([6; 32]), 7)),
-                members_at_refusal: Some(vec![PublicKey([8; 32])]),
+                members: Some(vec![PublicKey([8; 32])]),
             },
         );
         let store_write = || profile.store_unconfirmed_write(&NETWORK, &fingerprint, write.clone()).unwrap();
@@ -350,8 +358,10 @@ mod tests {
         // Version 1 named the file by the fingerprint alone.
         fs::rename(&stored.path, stored.path.with_file_name(fingerprint.to_string())).unwrap();
         drop(stored);
+        let later_write = UnconfirmedWrite { origin: Some((BucketId([9; 32]), 1)), ..write.clone() };
+        lock_write().unwrap().add_write(later_write.clone()).unwrap();
         let locked = lock_write().unwrap();
-        assert!(locked.write == write && lock_write().is_none());
+        assert!(locked.writes == [write.clone(), later_write] && lock_write().is_none());
         locked.remove_file().unwrap();
         assert!(lock_write().is_none());
 
@@ -365,13 +375,9 @@ mod tests {
     #[test]
     fn unconfirmed_write_of_version_2_has_no_origin() {
         let bytes = [&blake3::hash(b"blob").as_bytes()[..], &[4; 16], &[4, 0, 0, 0], b"blob"].concat();
-        let expected = UnconfirmedWrite {
-            write_id: WriteId([4; 16]),
-            blob: b"blob".into(),
-            origin: None,
-            members_at_refusal: None,
-        };
-        assert_eq!(decode_write(&bytes), Some(expected));
+        let expected =
+            UnconfirmedWrite { write_id: WriteId([4; 16]), blob: b"blob".into(), origin: None, members: None };
+        assert_eq!(decode_writes(&bytes), Some(vec![expected]));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use bucketlog_client::{Bucket, Error, KeptReceipt, Refusal, generate_write_id};
 use bucketlog_proof::fresh::hash_policy;
 use bucketlog_proof::{Checkpoint, Deletion, EntryHeader, EntryKind, Policy, ProviderId, PublicKey};
-use bucketlog_vault::files::{EncryptedBlob, FileError, is_file_entry};
+use bucketlog_vault::files::{EncryptedBlob, FileError, Vault, is_file_entry};
 use bucketlog_vault::{BlobCipher, CipherError, LockedWrite, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
 use futures::stream::{self, Stream, StreamExt};
 use serde_json::json;
@@ -17,7 +17,7 @@ use super::archive::open_archive;
 use super::evidence::write_receipt_file;
 use super::files::{convert_error, open_archived_vault, open_vault};
 use super::init::describe_bucket;
-use super::switch::{check_not_replaced, run_on_current_bucket};
+use super::switch::{check_ledger_successor, check_not_replaced, run_on_current_bucket};
 use super::{SignalGuard, read_input};
 use crate::context::{Context, Session};
 use crate::output::{print_diagnostic, write_data};
@@ -41,49 +41,48 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
     let fingerprint = BlobCipher::new(&session.access).compute_fingerprint(plaintext);
     let mut signals = SignalGuard::install()?;
     let known_size = session.bucket.get_known_checkpoint().size;
-    let mut earlier = session.profile.lock_unconfirmed_write(&session.network, &fingerprint)?;
-    // An import gives its copies new write IDs, so the primaries of another bucket do not recognize a retry.
-    let may_be_imported = |locked: &mut LockedWrite| match locked.write.origin {
-        Some((bucket, _)) => bucket != session.bucket.id(),
-        None => session.access.bucket_index > 0,
-    };
-    if let Some(locked) = earlier.take_if(may_be_imported) {
-        let found = signals.run_until_signal(find_write(&session, &locked)).await;
-        match found.context("the write is not confirmed")? {
-            Some(position) => return report_append(context, &locked, position, Some(known_size), None),
-            None if locked.write.origin.is_some() => locked.remove_file()?,
-            None => earlier = Some(locked),
+    let earlier = session.profile.lock_unconfirmed_write(&session.network, &fingerprint)?;
+    let is_other_bucket = |write: &UnconfirmedWrite| write.origin.is_some_and(|(id, _)| id != session.bucket.id());
+    let mut retried_write = None;
+    if let Some(locked) = &earlier {
+        retried_write = locked.writes.iter().find(|write| !is_other_bucket(write)).cloned();
+        // An import gives its copies new write IDs, so the primaries of another bucket do not recognize a retry.
+        let may_be_imported = (locked.writes.last())
+            .is_some_and(|write| is_other_bucket(write) || write.origin.is_none() && session.access.bucket_index > 0);
+        let inspect_log = async {
+            let is_exposed = match &retried_write {
+                Some(write) => has_revoked_member(&session, write).await?,
+                None => false,
+            };
+            Ok((is_exposed, if may_be_imported || is_exposed { find_write(&session, locked).await? } else { None }))
+        };
+        match signals.run_until_signal(inspect_log).await.context("the write is not confirmed")? {
+            (_, Some(position)) => return report_append(context, locked, position, Some(known_size), None),
+            (false, None) => {}
+            (true, None) => {
+                locked.remove_file()?;
+                bail!(
+                    "nothing was appended: an unconfirmed `append` of the same bytes was encrypted for a key that has been \
+                     revoked since, and is not saved so far; to append them as a new entry, run the command again"
+                );
+            }
         }
     }
-    if let Some(locked) = &earlier
-        && signals
-            .run_until_signal(has_revoked_member(&session, &locked.write))
-            .await
-            .context("the write is not confirmed")?
-    {
-        let found = signals.run_until_signal(find_write(&session, locked)).await;
-        if let Some(position) = found.context("the write is not confirmed")? {
-            return report_append(context, locked, position, Some(known_size), None);
-        }
-        locked.remove_file()?;
-        bail!(
-            "nothing was appended: a refused `append` of the same bytes was encrypted for a key that has been revoked since, \
-             and is not saved so far; to append them as a new entry, run the command again"
-        );
-    }
-    let (mut locked, is_retry, is_private) = match earlier {
-        Some(locked) => (locked, true, true),
+    let is_retry = retried_write.is_some();
+    let write = match retried_write {
+        Some(write) => write,
         None => {
-            let encrypt = async { vault.encrypt_blob(plaintext).await.map_err(convert_error) };
-            let EncryptedBlob { blob, is_private } =
-                signals.run_until_signal(encrypt).await.context("the write is not confirmed")?;
-            let origin = Some((session.bucket.id(), session.bucket.get_known_checkpoint().size));
-            let write =
-                UnconfirmedWrite { write_id: generate_write_id(), blob: blob.into(), origin, members_at_refusal: None };
-            (session.profile.store_unconfirmed_write(&session.network, &fingerprint, write)?, false, is_private)
+            let write = signals.run_until_signal(create_write(&session, &vault, plaintext)).await;
+            write.context("the write is not confirmed")?
         }
     };
-    let entry = session.bucket.sign_blob(locked.write.write_id, locked.write.blob.clone().into())?;
+    let may_be_private = is_retry || write.members.is_none();
+    let locked = match earlier {
+        Some(locked) if is_retry => locked,
+        Some(mut locked) => locked.add_write(write.clone()).map(|()| locked)?,
+        None => session.profile.store_unconfirmed_write(&session.network, &fingerprint, write.clone())?,
+    };
+    let entry = session.bucket.sign_blob(write.write_id, write.blob.into())?;
     let header = entry.entry.header.clone();
     let mut receipt = None;
     let result = signals
@@ -106,10 +105,6 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
     // A salvage may also have copied it to the successor.
     if !is_retry && replacement_error.is_none() && result.as_ref().is_err_and(is_expired) {
         locked.remove_file()?;
-    } else if !is_retry && !is_private && result.as_ref().is_err_and(is_refused) {
-        let members_at_refusal = list_members(&vault.get_known_policy(), &session.access.owner);
-        let write = UnconfirmedWrite { members_at_refusal: Some(members_at_refusal), ..locked.write.clone() };
-        locked = session.profile.store_unconfirmed_write(&session.network, &fingerprint, write)?;
     }
     if let Some(error) = replacement_error {
         return Err(error);
@@ -139,19 +134,48 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
     }
 
     let saved = result.context("the write is not confirmed")?;
-    if is_private && let Err(error) = signals.run_until_signal(async { Ok(vault.share_blob_keys().await?) }).await {
+    if may_be_private && let Err(error) = signals.run_until_signal(async { Ok(vault.share_blob_keys().await?) }).await {
         print_diagnostic(&format!("warning: other keys can decrypt this entry only after the next write: {error:#}"));
     }
     let position = (saved.sequence, *saved.checkpoint.checkpoint());
     report_append(context, &locked, position, is_retry.then_some(known_size), receipt_path)
 }
 
-/// Returns true if a key that can decrypt the refused `write` has lost that access.
+/// Encrypts `plaintext`. Fails with [`FileError::BucketReplaced`] if the bucket is known to have a successor.
+async fn create_write(session: &Session, vault: &Vault, plaintext: &[u8]) -> Result<UnconfirmedWrite> {
+    // `find_write` suspects each deleted entry after the origin, which is therefore recent even without a majority.
+    let read_any_head = async {
+        tokio::time::sleep(MIN_POLICY_TIMEOUT).await;
+        _ = session.bucket.read_head().await;
+        std::future::pending().await
+    };
+    let result = tokio::select! {
+        result = vault.encrypt_blob(plaintext) => result,
+        result = read_any_head => result,
+    };
+    let EncryptedBlob { blob, is_private } = result.map_err(convert_error)?;
+    if is_private {
+        check_ledger_successor(session).await?;
+    }
+    Ok(UnconfirmedWrite {
+        write_id: generate_write_id(),
+        blob: blob.into(),
+        origin: Some((session.bucket.id(), session.bucket.get_known_checkpoint().size)),
+        members: (!is_private).then(|| list_members(&vault.get_known_policy(), &session.access.owner)),
+    })
+}
+
+/// Returns true if a key that can decrypt `write` has lost that access.
 async fn has_revoked_member(session: &Session, write: &UnconfirmedWrite) -> Result<bool> {
-    let (Some(mut members), Some((_, start))) = (write.members_at_refusal.clone(), write.origin) else {
+    let (Some(mut members), Some((_, start))) = (write.members.clone(), write.origin) else {
         return Ok(false);
     };
     let bucket = &session.bucket;
+    if bucket.head().await?.policy_hash == Some(hash_policy(&Policy::default(), 0)) {
+        return Ok(false);
+    }
+    // A replaced bucket has no grants, although its successor may have them all.
+    check_not_replaced(session).await?;
     let grants = bucket.get_grants().await?;
     // A key that is granted later gets the earlier file keys too.
     let mut headers = read_headers(bucket, start..bucket.get_known_checkpoint().size);
@@ -175,20 +199,22 @@ fn read_headers(bucket: &Bucket, sequences: Range<u64>) -> impl Stream<Item = Re
     stream::iter(sequences).map(read_header).buffered(HEADER_READ_CONCURRENCY)
 }
 
-/// Returns the sequence number of the entry with the blob of `locked`, and a checkpoint that includes it.
+/// Returns the sequence number of the entry with a blob of `locked`, and a checkpoint that includes it.
 ///
 /// Fails and removes the write from the profile if it may be a deleted entry whose hash is gone.
 async fn find_write(session: &Session, locked: &LockedWrite) -> Result<Option<(u64, Checkpoint)>> {
     check_not_replaced(session).await?;
-    let (bucket, write) = (&session.bucket, &locked.write);
+    let (bucket, writes) = (&session.bucket, &locked.writes);
     let checkpoint = bucket.head().await?.checkpoint;
-    let hash_blob = |blob| bucket.sign_blob(write.write_id, blob).map(|signed| signed.entry.header.blob_hash);
-    let (blob_hash, placeholder_hash) =
-        (hash_blob(write.blob.clone().into())?, hash_blob(Deletion::default().to_blob())?);
-    let mut headers = read_headers(bucket, write.origin.map_or(0, |(_, size)| size)..checkpoint.size);
+    let hash_blob = |blob| bucket.sign_blob(generate_write_id(), blob).map(|signed| signed.entry.header.blob_hash);
+    let blob_hashes: Vec<_> =
+        writes.iter().map(|write| hash_blob(write.blob.clone().into())).collect::<Result<_, _>>()?;
+    let placeholder_hash = hash_blob(Deletion::default().to_blob())?;
+    let start = writes.iter().map(|write| write.origin.map_or(0, |(_, size)| size)).min().unwrap_or(0);
+    let mut headers = read_headers(bucket, start..checkpoint.size);
     let mut may_be_deleted = false;
     while let Some((sequence, header)) = headers.next().await.transpose()? {
-        if header.blob_hash == blob_hash {
+        if blob_hashes.contains(&header.blob_hash) {
             return Ok(Some((sequence, checkpoint)));
         }
         // An import copies a deleted blob as an empty one, and a collapsed entry as an empty deletion.
@@ -213,7 +239,8 @@ fn report_append(
     retry_size: Option<u64>,
     receipt_path: Option<String>,
 ) -> Result<()> {
-    let age_us = generate_write_id().get_time_us().saturating_sub(locked.write.write_id.get_time_us());
+    let time_us = locked.writes.iter().map(|write| write.write_id.get_time_us()).max().unwrap_or(0);
+    let age_us = generate_write_id().get_time_us().saturating_sub(time_us);
     if retry_size.is_some_and(|size| size > sequence + 1) && Duration::from_micros(age_us) > MAX_RETRY_AGE {
         locked.remove_file()?;
         bail!(

@@ -119,6 +119,13 @@ pub async fn check_not_replaced(session: &Session) -> Result<()> {
     report_successor(session, find_successor_index(&session.bucket).await?)
 }
 
+/// Like [`check_not_replaced`], but asks only the ledger, and succeeds if that does not answer.
+pub async fn check_ledger_successor(session: &Session) -> Result<()> {
+    let answer = timeout(LOOKUP_TIMEOUT, session.bucket.client().get_agreement(session.bucket.id())).await;
+    let successor_index = answer.ok().and_then(|result| result.ok()?.successor_index);
+    report_successor(session, successor_index.filter(|index| *index != session.access.bucket_index))
+}
+
 /// Like [`check_not_replaced`], after a change on the ledger. An import or a switch copies the manager and the term between
 /// its fence and its commit, and so may have missed the change.
 pub async fn check_no_concurrent_commit(session: &Session) -> Result<()> {

@@ -8,6 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::collapse::add_collapsed_run;
 use crate::harness::{Owner, TestCluster, block_on, generate_bytes, list_files, wait_until};
+use crate::migration::list_other_providers;
 use crate::migration_sdk::create_client;
 
 /// Leaves the profile and bucket 0 as an `append` of `plaintext` does that is killed before it prints its result.
@@ -16,8 +17,7 @@ fn store_unconfirmed_write(cluster: &TestCluster, owner: &Owner, plaintext: &[u8
     let (access, network) = (keys.derive_owner_access(), cluster.cluster.genesis().network_id());
     let cipher = BlobCipher::new(&access);
     let blob = cipher.encrypt_blob(plaintext).unwrap();
-    let write =
-        UnconfirmedWrite { write_id, blob: blob.clone(), origin: Some((access.bucket(), 0)), members_at_refusal: None };
+    let write = UnconfirmedWrite { write_id, blob: blob.clone(), origin: Some((access.bucket(), 0)), members: None };
     let profile = Profile::new(owner.user.get_path(".local/share/bucketlog/profile"));
     profile.store_unconfirmed_write(&network, &cipher.compute_fingerprint(plaintext), write).unwrap();
     if is_saved {
@@ -159,4 +159,89 @@ fn check_revocation_after_refusal(is_granted_first: bool) {
     user.get_json(&["export", path.to_str().unwrap()]);
     let output = guest.run_command(&["read", &sequence, "--archive", "archive"], b"");
     assert!(output.stdout.is_empty() && String::from_utf8_lossy(&output.stderr).contains("no key for entry"));
+}
+
+#[test]
+fn retry_after_a_switch_and_its_reversal_is_stored_exactly_once() {
+    let mut options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ..Default::default() };
+    options.market.initial_plan.quota_bytes = 1 << 20;
+    let cluster = TestCluster::start_with(options);
+    let (owner, plaintext) = (cluster.create_owner(), generate_bytes(700_000));
+    let user = &owner.user;
+    user.append_blob(b"archived");
+    user.get_json(&["export", "archive"]);
+    store_unconfirmed_write(&cluster, &owner, &plaintext, generate_write_id(), true);
+    user.get_json(&["import", "archive", "--roll-back"]);
+    user.append_blob(&generate_bytes(700_000));
+    user.assert_failure(&["append", "-"], &plaintext, 1, "quota");
+    user.get_json(&["switch", "--bucket-index", "0"]);
+    user.get_json(&["fund", "--quota", "10MiB"]);
+    assert_eq!(user.append_blob(&plaintext), 1);
+}
+
+#[test]
+fn first_append_after_an_import_ignores_earlier_deletions() {
+    let cluster = TestCluster::start_with(ClusterOptions { ledger_node_count: 1, ..Default::default() });
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    let device = cluster.recover_user(&phrase);
+    device.append_blob(b"first");
+    delete_new_blob(&cluster, &phrase);
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["import", "archive", "--providers", &list_other_providers(&user, &primaries).join(",")]);
+    primaries.iter().for_each(|primary| cluster.kill_node(primary));
+    assert_eq!(user.read_blob(device.append_blob(b"new")), b"new");
+}
+
+#[test]
+fn append_without_a_majority_ignores_earlier_deletions_after_a_restore() {
+    let cluster = TestCluster::start_with(ClusterOptions { ledger_node_count: 1, ..Default::default() });
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    let device = cluster.recover_user(&phrase);
+    device.append_blob(b"first");
+    delete_new_blob(&cluster, &phrase);
+    let sequence = user.append_blob(b"last").to_string();
+    user.get_stdout(&["read", &sequence, "--provider", &primaries[0]], b"");
+    user.get_json(&["export", "archive"]);
+    primaries[1..].iter().for_each(|primary| cluster.kill_node(primary));
+    device.assert_failure(&["append", "-", "--timeout", "5s"], b"new", 4, "not confirmed");
+    let destination = list_other_providers(&user, &primaries).join(",");
+    user.get_json(&["import", "archive", "--roll-back", "--providers", &destination]);
+    device.get_json(&["switch"]);
+    assert_eq!(user.read_blob(device.append_blob(b"new")), b"new");
+}
+
+fn delete_new_blob(cluster: &TestCluster, phrase: &str) {
+    let keys = Keys::derive(&phrase.parse().unwrap());
+    block_on(async {
+        let bucket = create_client(cluster).open_owned_bucket(keys.signing_key(), 0).await.unwrap();
+        let sequence = bucket.append("deleted").await.unwrap().sequence;
+        bucket.delete(std::iter::once(sequence..sequence + 1)).await.unwrap();
+    });
+}
+
+#[test]
+fn interrupted_write_is_not_submitted_after_a_revocation() {
+    // The quota keeps the write from being saved, however late the signal arrives.
+    let mut options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ..Default::default() };
+    options.market.initial_plan.quota_bytes = 1 << 20;
+    let cluster = TestCluster::start_with(options);
+    let (Owner { user, phrase, .. }, guest) = (cluster.create_owner(), cluster.create_user());
+    let (key, plaintext) = (guest.join_bucket(&user, &[]), generate_bytes(700_000));
+    user.append_blob(&generate_bytes(700_000));
+    std::fs::write(user.get_path("blob"), &plaintext).unwrap();
+    let access = Keys::derive(&phrase.parse().unwrap()).derive_owner_access();
+    let fingerprint = BlobCipher::new(&access).compute_fingerprint(&plaintext).to_string();
+    let network = cluster.cluster.genesis().network_id();
+    let directory = user.get_path(&format!(".local/share/bucketlog/profile/networks/{network}/unconfirmed"));
+    let is_stored = || list_files(&directory).iter().any(|path| path.to_string_lossy().contains(&fingerprint));
+    let mut append = user.build_command(&["append", "blob"]).spawn().unwrap();
+    while !is_stored() && append.try_wait().unwrap().is_none() {}
+    append.kill().unwrap();
+    append.wait().unwrap();
+    user.get_json(&["revoke", &key]);
+    user.get_json(&["fund", "--quota", "10MiB"]);
+    user.assert_failure(&["append", "blob"], b"", 1, "revoked since");
+    let sequence = user.append_blob(&plaintext).to_string();
+    user.get_json(&["export", guest.get_path("archive").to_str().unwrap()]);
+    guest.assert_failure(&["read", &sequence, "--archive", "archive"], b"", 1, "no key for entry");
 }
