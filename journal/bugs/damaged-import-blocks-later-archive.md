@@ -1,6 +1,6 @@
 # A damaged import blocks the import of a later intact archive
 
-Status: open. Rank 4. Promise: docs/export.md, Import. A regression of [old-gc-after-lost-page-deletes-files](old-gc-after-lost-page-deletes-files.md).
+Status: fixed. Rank 4. Promise: docs/export.md, Import. A regression of [old-gc-after-lost-page-deletes-files](old-gc-after-lost-page-deletes-files.md).
 
 **Found by** an independent model-run test of that fix.
 
@@ -9,7 +9,6 @@ bucket has an entry "that the archive lacks". It advises an export of the damage
 
 **Cause.** `block_version_2_collection` appends blobs that `compare_bucket` takes for a device's writes.
 
-**Attempts.** None: it was found too late for a fix and its independent test. The causing fix, afb6cb9a, stays, because its bug had rank 1 and this
-refusal loses nothing.
+**Fix.** Nodes [refuse d96856e](../release-refusal.md), so `block_version_2_collection` is deleted.
 
-**Test.** [An expected failure](../../tests/known-bugs/4-import/damaged-import-blocks-later-archive.py).
+**Test.** `import_without_some_file_metadata_appends_nothing_that_blocks_a_later_archive` failed with the released program.

@@ -1,6 +1,6 @@
 # An import by d96856e that ends during another import's fence splits the devices
 
-Status: open. Rank 2. Promises: X10.
+Status: fixed. Rank 2. Promises: X10.
 
 **Found by** reading the code, and reproduced with that release's program.
 
@@ -16,5 +16,6 @@ bucket, which may be an application's independent one.
 
 **Cost.** An import or a switch also ends an earlier release's running import of another archive, which has to be repeated.
 
-**Test.** `import_stops_a_running_import_of_an_earlier_release_unless_a_device_has_written_to_it` failed without the fix. The remaining case
-is [an expected failure](../../tests/known-bugs/2-import/old-import-ends-during-fence.py).
+**Final fix.** Nodes [refuse d96856e](../release-refusal.md), so none of its imports can run.
+
+**Test.** None remains, because the bug needs a running d96856e program.

@@ -1,6 +1,6 @@
 # After a `switch`, d96856e cannot repeat its interrupted import
 
-Status: open. Rank 4. Promises: X8.
+Status: fixed. Rank 4. Promises: X8.
 
 **Found by** an independent model-run test of imports.
 
@@ -13,4 +13,6 @@ the owner's last, and d96856e resumes in it.
 **Fix.** None was attempted, because no time remained for its independent test. `4ce1564f` stays, because it prevents a wrong
 answer: racing imports failed 5 of 47 times without it, and 0 of 19 times with it.
 
-**Test.** [An expected failure](../../tests/known-bugs/4-import/switch-blocks-repeated-old-import.py).
+**Final fix.** Nodes [refuse d96856e](../release-refusal.md), so none of its imports can run.
+
+**Test.** None remains, because the bug needs a running d96856e program.

@@ -24,7 +24,7 @@ def run_scenario(network):
         network.run_command(*user, "append", "-", stdin=os.urandom(1 << 20), check=False)
     byte_count = network.get_json(*user, "head")["byte_count"]
     if not IS_CONTROL:
-        network.run_command(*user, "delete-bucket", bucket)
+        network.run_command(*user, "delete-bucket", bucket, "--current")
     paid, price = 10 - network.get_balance(user), Decimal(3 * byte_count) / (1 << 30)
     return paid >= price * Decimal(
         "0.95"

@@ -31,7 +31,7 @@ def import_without_history_page(root, device, kept_path, removed_path):
         device.run_json("put", root / "source", kept_path)
     device.run_json("rm", removed_path)
     archive = device.profile.with_suffix(".archive")
-    device.run_json("delete-bucket", device.run_json("export", archive)["bucket"])
+    device.run_json("delete-bucket", device.run_json("export", archive)["bucket"], "--current")
     if not IS_CONTROL:
         # The compaction's record, the record that links it and the delete entry follow its two pages.
         page = max(read_blobs(archive.read_bytes())[-5:-3], key=len)

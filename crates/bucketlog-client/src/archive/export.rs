@@ -163,7 +163,7 @@ impl Bucket {
             let (copies, head) = Copies::find(self).await?;
             if !options.allows_lost_entries
                 && let Err(error) = copies.check_readiness()
-                && copies.find_intact_checkpoint().await.is_none()
+                && !copies.is_intact_head(&head.checkpoint).await
             {
                 return Err(error);
             }

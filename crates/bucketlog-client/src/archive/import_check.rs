@@ -87,7 +87,7 @@ pub(super) async fn check_unavailable_bucket(archive: &Archive, bucket: &Bucket)
     }
     // Without an intact copy, a primary that has not answered may hold saved rounds of which nothing else knows.
     let is_end_known = copies.list_primaries().len() == bucket.record().primaries.0.len()
-        || copies.find_intact_checkpoint().await.is_some();
+        || copies.is_intact_head(&head.checkpoint).await;
     if !is_end_known || archive.find_earliest_possible_loss().is_some() {
         copies.check_readiness()?;
     }

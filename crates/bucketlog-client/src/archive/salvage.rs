@@ -121,13 +121,14 @@ impl Copies {
         self.bucket.record().primaries.0.into_iter().filter(has_answered).collect()
     }
 
-    /// Returns the checkpoint of a copy that, with the ledger, holds or shows every saved round.
+    /// Returns true if a copy that, with the ledger, holds or shows every saved round is not ahead of `head`.
     ///
-    /// That is a current primary's that serves ordinary reads, which it refuses while it may have forgotten a vote.
-    pub async fn find_intact_checkpoint(&self) -> Option<Checkpoint> {
+    /// That is a current primary's that serves ordinary reads, which it refuses while it may have forgotten a vote. It may
+    /// have recovered since it stated its checkpoint, so only a later [`Self::read_open_round`] shows its proposals.
+    pub async fn is_intact_head(&self, head: &Checkpoint) -> bool {
         let (Bucket { client, key, .. }, primaries) = (&self.bucket, self.list_primaries());
         if self.ledger_entry.is_none() || primaries.is_empty() {
-            return None;
+            return false;
         }
         // A primary that is behind the known checkpoint answers only a handle without state.
         let stateless = client.attach_bucket(self.bucket.record(), key.clone(), None);
@@ -135,8 +136,8 @@ impl Copies {
             let pinned = stateless.pin_provider(provider);
             Box::pin(async move { pinned?.read_any_head().await })
         };
-        let (head, _) = try_within(REPLACEMENT_TIMEOUT, select_ok(primaries.into_iter().map(read_head))).await?;
-        Some(head.checkpoint)
+        let answer = try_within(REPLACEMENT_TIMEOUT, select_ok(primaries.into_iter().map(read_head))).await;
+        answer.is_some_and(|(intact, _)| intact.checkpoint.round <= head.round)
     }
 
     /// Disconnects the copies with more than `max_size` entries, and returns the highest checkpoint of the others.
@@ -247,8 +248,8 @@ impl Bucket {
     /// Returns true if an intact primary and the ledger show that no entry is saved. It needs the owner's key, but no majority.
     pub(crate) async fn is_known_empty(&self) -> bool {
         let Ok((copies, _)) = Copies::connect_copies(self).await else { return false };
-        copies.read_open_round(Checkpoint::initial(self.id())).await.is_ok_and(|round| round.is_log_empty())
-            && copies.find_intact_checkpoint().await.is_some_and(|checkpoint| checkpoint.size == 0)
+        let head = Checkpoint::initial(self.id());
+        copies.is_intact_head(&head).await && copies.read_open_round(head).await.is_ok_and(|round| round.is_log_empty())
     }
 }
 

@@ -5,16 +5,13 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use rangemap::RangeSet;
 
 use super::Vault;
 use super::catalog::Catalog;
-use super::discovery::ReplayDepth;
 use super::envelope::{BodyKind, SnapshotPointer};
 use super::error::{FileError, Result};
-use super::log::read_entry;
 use super::replica::{Replica, decode_page};
 use super::source::{EntrySource, READ_CONCURRENCY, collect_ranges};
 
@@ -37,31 +34,6 @@ impl Vault {
     /// the lost entries describe.
     pub fn allow_lost_entries(&self) {
         self.0.allows_lost_entries.store(true, Ordering::Relaxed);
-    }
-
-    /// Makes programs of format version 2 refuse to free space until the next compaction, if an import has omitted
-    /// metadata. They would delete the files that only a snapshot or an incomplete compaction describes.
-    ///
-    /// Call it after such an import. It appends nothing to a log without a snapshot.
-    pub async fn block_version_2_collection(&self) -> Result<()> {
-        self.refresh().await?;
-        if self.0.state.read().snapshot.is_none() {
-            return Ok(());
-        }
-        self.0.raise_depth(ReplayDepth::History);
-        let log_size = self.refresh().await?;
-        if self.list_unreadable_entries().is_empty() {
-            return Ok(());
-        }
-        // They take the entry at which a record has expired for its part, and an empty part for a deleted one.
-        let header = self.0.initial_keyring.open_header(&read_entry(&*self.0.log, log_size - 1).await?.blob);
-        if header.and_then(|header| header.body_kind.get_last_sequence()) != log_size.checked_sub(2) {
-            self.confirm_key().await?;
-            let piece = self.append_parts(Vec::new()).await?;
-            let last_sequence = self.append_blob(Bytes::new(), false).await?;
-            self.append_last_piece(&piece, Some(last_sequence)).await?;
-        }
-        Ok(())
     }
 
     /// Fails if the catalog is incomplete, unless the caller has allowed that. It requires the history.

@@ -11,7 +11,6 @@ use bucketlog_vault::{BucketAccess, Keys};
 use serde_json::json;
 
 use super::archive::{ArchiveSession, open_archive_of_network, warn_unless_fresh};
-use super::files::open_vault;
 use super::market::{RequestOptions, print_import_request};
 use super::switch::adopt_bucket;
 use crate::context::{Context, Session};
@@ -54,15 +53,6 @@ pub async fn import_archive(
     let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
     let session = Session { network: *client.network_id(), profile, keys, access, bucket };
     let (mut json, text) = adopt_bucket(&session, true).await?;
-    if allows_damage || summary.first_lost_sequence.is_some() {
-        let block_collection = async { anyhow::Ok(open_vault(&session).await?.block_version_2_collection().await?) };
-        if let Err(error) = block_collection.await {
-            print_diagnostic(&format!(
-                "warning: `rm` or `gc` of an earlier release can delete intact files, until you repeat this import or \
-                 run `bucketlog gc --allow-missing`: {error:#}"
-            ));
-        }
-    }
     let checkpoint = session.bucket.head().await?.checkpoint;
     for key in &imported.ungranted_keys {
         print_diagnostic(&format!(

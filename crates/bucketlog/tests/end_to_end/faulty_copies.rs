@@ -1,16 +1,24 @@
 //! Salvages from one intact primary, beside a faulty copy or a partial archive that is longer.
 
+use std::collections::HashMap;
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bucketlog::cluster::Signal;
-use bucketlog_client::Saved;
+use bucketlog_client::{
+    Archive, Client, ClientConfig, Error, ExportOptions, ImportOptions, MemoryStore, Refusal, Saved,
+};
 use bucketlog_proof::decode;
 use bucketlog_proof::salvage::{LostEntry, PendingResponse, SalvageContent, SalvageResponse};
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::salvage_server::{Salvage, SalvageServer};
-use bucketlog_rpc::{Routes, TlsIdentity, bind_listener, encode_bytes, serve};
+use bucketlog_rpc::provider::encode_refusal;
+use bucketlog_rpc::{Connector, Routes, TlsIdentity, bind_listener, encode_bytes, serve};
 use bucketlog_vault::Keys;
+use futures::future::BoxFuture;
 use serde_json::Value;
+use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Runtime};
 use tonic::{Request, Response, Status};
 
@@ -132,4 +140,81 @@ fn proposal_of_an_intact_primary_replaces_an_entry_that_another_copy_has_lost() 
     };
     let count = (0..3).filter(has_last_write).count();
     assert!(count >= 2, "two primaries signed for the write, and {count} yield it");
+}
+
+/// Answers a salvage with the checkpoint of `last`, or without it as a provider does that still indexes its copy.
+struct RecoveringCopy {
+    last: Option<Saved>,
+    has_answered: Arc<AtomicBool>,
+}
+
+#[tonic::async_trait]
+impl Salvage for RecoveringCopy {
+    async fn read(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
+        let last = self.last.clone().ok_or_else(|| encode_refusal(Refusal::CatchingUp))?;
+        self.has_answered.store(true, Ordering::SeqCst);
+        FaultyCopy { last, reports_loss: false }.read(request).await
+    }
+
+    async fn read_pending(&self, _: Request<Payload>) -> Result<Response<Payload>, Status> {
+        Ok(Response::new(Payload { data: encode_bytes(&PendingResponse::default()) }))
+    }
+}
+
+/// Maps a primary's address to that of its [`RecoveringCopy`], until that copy has answered with a checkpoint.
+#[derive(Debug, Default)]
+struct RecoveryConnector(HashMap<String, (String, Arc<AtomicBool>)>);
+
+impl Connector for RecoveryConnector {
+    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, std::io::Result<TcpStream>> {
+        let copy = self.0.get(address).filter(|(_, has_answered)| !has_answered.load(Ordering::SeqCst));
+        Box::pin(TcpStream::connect(copy.map_or(address, |(copy_address, _)| copy_address)))
+    }
+}
+
+/// Returns a client for which the first of `primaries` recovers just after it has stated `last`, and the others never do.
+fn create_client_during_recovery(cluster: &TestCluster, primaries: &[String], last: &Saved) -> Client {
+    let (genesis, mut connector) = (cluster.cluster.genesis().clone(), RecoveryConnector::default());
+    for (index, provider) in primaries.iter().enumerate() {
+        let node = cluster.cluster.get_node(provider).unwrap();
+        let key = bucketlog::files::load_key(&node.config_file().with_file_name("node.key")).unwrap();
+        let identity = TlsIdentity::new(&key, genesis.network_id());
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let copy = RecoveringCopy { last: (index == 0).then(|| last.clone()), has_answered: Arc::default() };
+        let route = (listener.local_addr().unwrap().to_string(), copy.has_answered.clone());
+        connector.0.insert(node.address.to_string(), route);
+        tokio::spawn(async move { serve(&listener, &identity, Routes::new(SalvageServer::new(copy))).await });
+    }
+    let config = ClientConfig { connector: Arc::new(connector), ..Default::default() };
+    Client::new(genesis, config, Arc::new(MemoryStore::default())).unwrap()
+}
+
+#[test]
+fn primary_that_recovers_after_stating_its_checkpoint_does_not_confirm_that_checkpoint() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    let keys = Keys::derive(&phrase.parse().unwrap());
+    let owner = keys.signing_key();
+    block_on(async {
+        let bucket = create_client(&cluster).open_owned_bucket(owner, 0).await.unwrap();
+        let first = bucket.append("first").await.unwrap();
+        user.get_json(&["export", "archive"]);
+        fs::copy(user.get_path("archive"), user.get_path("rest.partial")).unwrap();
+        bucket.append("second").await.unwrap();
+        bucket.pin_provider(primaries[0].parse().unwrap()).unwrap().read(1).await.unwrap();
+
+        let salvage = async {
+            let client = create_client_during_recovery(&cluster, &primaries, &first);
+            let options = ExportOptions { is_salvage: true, ..Default::default() };
+            let bucket = client.open_owned_bucket(owner, 0).await.unwrap();
+            bucket.export_archive(&user.get_path("rest"), options, |_| ()).await.map(|summary| summary.checkpoint.size)
+        };
+        let import = async {
+            let client = create_client_during_recovery(&cluster, &primaries, &first);
+            let archive = Archive::open(&user.get_path("archive")).unwrap();
+            client.plan_import(&archive, owner, ImportOptions::default()).await.map(|plan| plan.entry_count)
+        };
+        let results = futures::join!(salvage, import);
+        assert!(matches!(results, (Err(Error::Unavailable(_)), Err(Error::Unavailable(_)))), "{results:?}");
+    });
 }

@@ -95,7 +95,7 @@ fn provider_that_missed_pruned_migrations_deletes_only_the_buckets_that_have_lef
     cluster.kill_node(stale);
     aborted.get_json(&["migrate", "--cancel"]);
     moved.get_json(&["migrate", "--to", &join_ids([1, 2, 3])]);
-    deleted.get_json(&["delete-bucket", deleted.get_json(&["manager"])["bucket"].as_str().unwrap()]);
+    deleted.get_json(&["delete-bucket", deleted.get_json(&["manager"])["bucket"].as_str().unwrap(), "--current"]);
     for indexes in [[0, 1, 3], [0, 2, 3]] {
         continuing.get_json(&["migrate", "--to", &join_ids(indexes)]);
     }

@@ -242,7 +242,7 @@ fn check_restored_deletion(is_ignored_at_first: bool) {
     cluster.kill_node("ledger-3");
     cluster.kill_node("ledger-4");
     user.get_json(&["migrate", "--to", &others.join(",")]);
-    user.get_json(&["delete-bucket", bucket]);
+    user.get_json(&["delete-bucket", bucket, "--current"]);
     let get_directory = |name: &String| cluster.cluster.get_node(name).unwrap().data_directory();
     let mut files = Vec::new();
     for path in others.iter().map(|name| get_directory(name).join("lookups/closed").join(bucket)) {

@@ -2,7 +2,6 @@
 
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{Checkpoint, Digest, MigrationRecord, Proposal, Record, RoundValue};
-use bucketlog_rpc::LedgerError;
 
 use super::Copies;
 use crate::Error;
@@ -64,11 +63,9 @@ impl Copies {
         {
             saved.add_checkpoint(first_checkpoint.checkpoint);
         }
-        match ledger.query_market(&MarketQuery::PostedCheckpoint(head.bucket)).await {
-            Ok(MarketAnswer::PostedCheckpoint(Some(checkpoint))) => saved.add_checkpoint(checkpoint),
-            // An earlier release rejects the query, which must not keep an owner from leaving its network.
-            Ok(_) | Err(LedgerError::Rejected(_)) => {}
-            Err(error) => return Err(error.into()),
+        let answer = ledger.query_market(&MarketQuery::PostedCheckpoint(head.bucket)).await?;
+        if let MarketAnswer::PostedCheckpoint(Some(checkpoint)) = answer {
+            saved.add_checkpoint(checkpoint);
         }
         Ok(saved)
     }

@@ -113,10 +113,6 @@ impl Copies {
             let data = encode_bytes(&PendingRequest { bucket: self.bucket.id(), candidate_index });
             let response =
                 timeout(duration, connection.read_pending(Payload { data })).await.map_err(to_unreachable)?;
-            // An owner cannot make the operator of its last copy upgrade.
-            if response.as_ref().is_err_and(|status| status.code() == bucketlog_rpc::Status::unimplemented("").code()) {
-                break;
-            }
             let payload = response.map_err(|status| Failure::Unreachable(describe_status(&status)))?.into_inner();
             if responses.push_mut(decode(&payload.data)?).candidate.is_none() {
                 break;

@@ -33,7 +33,7 @@ pub enum MarketCommand {
     DeleteBucket {
         /// The whole ID, as printed by `status`
         bucket: BucketId,
-        /// Allow the current bucket, which is protected after an import or a switch, or once its key has a further one
+        /// Allow the current bucket, which is the one that the recovery phrase restores
         #[arg(long)]
         current: bool,
     },

@@ -45,7 +45,7 @@ pub async fn delete_bucket(context: &Context, bucket: BucketId, allows_current: 
         let generation = client.get_replacement_state(bucket).await?.0.generation;
         // A restore ends with the deletion of the previous bucket, which is still the current one if the import did nothing.
         let advice = "pass --current to delete it with all its contents";
-        let result = is_current_after_import(&client, keys.signing_key(), bucket).await;
+        let result = is_current_bucket(&client, keys.signing_key(), bucket).await;
         let is_protected = result.with_context(|| format!("bucket {bucket} may be the current one; {advice}"))?;
         ensure!(!is_protected, "bucket {bucket} is the current one, and no import has replaced it; {advice}");
         client.delete_unchanged_bucket(keys.signing_key(), bucket, generation).await?;
@@ -54,32 +54,18 @@ pub async fn delete_bucket(context: &Context, bucket: BucketId, allows_current: 
     context.print_result(json!({ "bucket": bucket, "is_deleted": true }), &text)
 }
 
-/// Returns true if `bucket` is the current one of `owner`, who has switched, or has made or begun an import.
-async fn is_current_after_import(client: &Client, owner: &SigningKey, bucket: BucketId) -> Result<bool> {
+/// Returns true if `bucket` is the current one of `owner`, or an unfinished import that a device has used.
+async fn is_current_bucket(client: &Client, owner: &SigningKey, bucket: BucketId) -> Result<bool> {
     let (state, agreement) = client.get_replacement_state(bucket).await?;
     let has_index = |index| BucketId::derive(&owner.public_key(), index) == bucket;
     let is_replaced = agreement.successor_index.is_some_and(|index| !has_index(index));
     if is_replaced || agreement.is_closed {
         return Ok(false);
     }
-    // Earlier releases import and select a bucket without the ledger.
-    let is_unrecorded = state.is_unfinished_import
-        || state.generation == 0 && has_index(0) && !may_have_pending_import(client, owner).await?;
-    if is_unrecorded && !client.open_bucket(bucket, owner).await?.holds_complete_import(&state).await {
-        return Ok(false);
+    if state.is_unfinished_import {
+        return Ok(client.open_bucket(bucket, owner).await?.holds_complete_import(&state).await);
     }
-    Ok(state.is_unfinished_import || client.find_current_bucket_index(owner).await?.is_some_and(has_index))
-}
-
-/// Returns true if `owner` has a further bucket that may be the target of an import that has not replaced bucket 0.
-async fn may_have_pending_import(client: &Client, owner: &SigningKey) -> Result<bool> {
-    let last_index = client.find_unused_bucket_index(&owner.public_key()).await?.saturating_sub(1);
-    if last_index == 0 {
-        return Ok(false);
-    }
-    let target = client.open_owned_bucket(owner, last_index).await?;
-    let (state, agreement) = client.get_replacement_state(target.id()).await?;
-    Ok(!agreement.is_closed && !target.holds_complete_import(&state).await)
+    Ok(client.find_current_bucket_index(owner).await?.is_some_and(has_index))
 }
 
 /// Prints the owner's consent to its first bucket, which a payer submits.

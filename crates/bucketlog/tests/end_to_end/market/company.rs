@@ -291,7 +291,7 @@ fn explorer_names_replaced_and_deleted_buckets() {
     user.get_json(&["export", "archive"]);
     user.get_json(&["import", "archive"]);
     wait_for_state("Replaced");
-    user.get_json(&["delete-bucket", &bucket]);
+    user.get_json(&["delete-bucket", &bucket, "--current"]);
     wait_for_state("Deleted");
 }
 

@@ -64,7 +64,7 @@ fn import_refuses_a_copied_record_until_a_collection_has_replaced_it() {
 fn import_of_a_deleted_bucket_can_omit_a_copied_record() {
     let cluster = TestCluster::start_minimal();
     let (user, version) = append_copied_record(&cluster, false);
-    user.get_json(&["delete-bucket", user.get_json(&["export", "after"])["bucket"].as_str().unwrap()]);
+    user.get_json(&["delete-bucket", user.get_json(&["export", "after"])["bucket"].as_str().unwrap(), "--current"]);
     user.assert_failure(&["import", "after"], b"", 1, REFUSAL);
     user.get_json(&["import", "after", "--allow-missing"]);
     assert_eq!(user.get_stdout(&["get", "note", "-", "--version", &version], b""), b"first");

@@ -9,7 +9,6 @@ mod mixed_releases;
 mod model;
 mod outages;
 mod races;
-mod released_ledger;
 mod saved_writes;
 mod version_2;
 

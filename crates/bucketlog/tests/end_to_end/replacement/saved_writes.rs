@@ -163,3 +163,43 @@ fn repeated_restore_does_not_delete_the_current_bucket() {
     assert!(text.contains("Nothing was changed") && !text.contains("new bucket"), "{text}");
     assert_eq!(get_file(&user, "second"), "second");
 }
+
+#[test]
+fn only_bucket_is_deleted_only_as_the_current_one() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_owner().user;
+    let bucket = user.get_json(&["head"])["bucket"].take();
+    let arguments = ["delete-bucket", bucket.as_str().unwrap(), "--current"];
+    user.assert_failure(&arguments[..2], b"", 1, "--current");
+    assert_eq!(user.get_json(&arguments)["is_deleted"], true);
+}
+
+#[test]
+fn import_without_some_file_metadata_appends_nothing_that_blocks_a_later_archive() {
+    let [old_cluster, cluster] = [(); 2].map(|()| TestCluster::start_minimal());
+    let mut user = old_cluster.create_owner().user;
+    fs::create_dir(user.get_path("tree")).unwrap();
+    for _ in 0..2 {
+        (0..100).for_each(|index| fs::write(user.get_path(&format!("tree/{index}")), generate_bytes(9)).unwrap());
+        user.get_json(&["put", "tree"]);
+    }
+    user.get_json(&["gc", "--keep", "0"]);
+    user.get_json(&["export", "damaged"]);
+    put_file(&user, "later", "text");
+    user.get_json(&["export", "intact"]);
+    let original = fs::read(user.get_path("damaged")).unwrap();
+    let has_damaged_metadata = |offset: usize| {
+        // An archive has two copies of each metadata entry.
+        let mut bytes = original.clone();
+        let copies = (0..original.len()).filter(|start| original[*start..].starts_with(&original[offset..][..16]));
+        copies.for_each(|start| bytes[start..][..16].fill(0));
+        fs::write(user.get_path("damaged"), bytes).unwrap();
+        let output = user.run_command(&["--archive", "damaged", "history"], b"");
+        String::from_utf8_lossy(&output.stderr).contains("may be file metadata")
+    };
+    assert!((5000..original.len() - 16).step_by(5000).any(has_damaged_metadata));
+    user.network_file = Some(cluster.cluster.network_file());
+    user.get_json(&["import", "damaged", "--allow-missing"]);
+    user.get_json(&["import", "intact"]);
+    assert_eq!(get_file(&user, "later"), "text");
+}
