@@ -6,7 +6,7 @@ use std::time::Duration;
 use bucketlog_client_core::CoreConfig;
 use bucketlog_client_core::timing::IDLE_CONNECTION_TIMEOUT;
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
-use bucketlog_rpc::{Connector, DeviceConnector, DirectConnector};
+use bucketlog_rpc::{Connector, DeviceConnector, SystemConnector};
 
 use crate::{Error, InputError};
 
@@ -70,7 +70,7 @@ impl Default for ClientConfig {
             signature_cache_capacity: 32_768,
             uncached_verification_fraction: 0.0,
             verifier_task_count: bucketlog_runtime::get_worker_count().min(8),
-            connector: Arc::new(DirectConnector),
+            connector: Arc::new(SystemConnector),
         }
     }
 }

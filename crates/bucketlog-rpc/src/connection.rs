@@ -19,7 +19,7 @@ use tonic::{Code, Status};
 
 use crate::tls::{HTTP2_PROTOCOL, TlsIdentity, connect_tls};
 use crate::wire::sanitize_text;
-use crate::{Connector, DirectConnector};
+use crate::{Connector, SystemConnector, open_socket};
 
 /// The largest gRPC message. It holds a full round with its signatures.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -42,7 +42,7 @@ pub(crate) type Socket = BufReader<TcpStream>;
 /// The channel has one connection, which it opens on first use and again after a failure. Calls have no timeout of
 /// their own, but fail within 8 s once the server is silent. Requires a tokio runtime.
 pub fn connect(identity: &TlsIdentity, address: &str, server: PublicKey) -> Channel {
-    connect_through(Arc::new(DirectConnector), identity, address, server)
+    connect_through(Arc::new(SystemConnector), identity, address, server)
 }
 
 /// Like [`connect`], with the TCP connections of `connector`.
@@ -67,7 +67,13 @@ pub fn connect_metered(
     let count_bytes = move |bytes: &[u8]| _ = received_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
     let wrap_socket = move |socket| InspectReader::new(buffer_socket(socket), count_bytes);
     let config = identity.build_client_config(server, HTTP2_PROTOCOL);
-    open_channel(build_endpoint(), Arc::new(DirectConnector), config, address, wrap_socket)
+    open_channel(build_endpoint(), Arc::new(SystemConnector), config, address, wrap_socket)
+}
+
+/// Checks that the node at `address` accepts a connection and proves the identity `server`.
+pub async fn probe_node(identity: &TlsIdentity, address: &str, server: PublicKey) -> io::Result<()> {
+    let config = identity.build_client_config(server, HTTP2_PROTOCOL);
+    open_tls_stream(&SystemConnector, config.into(), address, |socket| socket).await.map(drop)
 }
 
 fn build_endpoint() -> Endpoint {
@@ -100,13 +106,11 @@ pub(crate) async fn open_tls_stream<S: AsyncRead + AsyncWrite + Unpin>(
     address: &str,
     wrap_socket: impl FnOnce(TcpStream) -> S,
 ) -> io::Result<TlsStream<S>> {
-    let handshake = async {
-        let socket = connector.open_stream(address).await?;
-        socket.set_nodelay(true)?;
-        connect_tls(config, wrap_socket(socket)).await
+    let connect = async {
+        let socket = wrap_socket(open_socket(connector, address).await?);
+        timeout(HANDSHAKE_TIMEOUT, connect_tls(config, socket)).await?
     };
-    let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
-    result.map_err(|error| io::Error::other(format!("cannot connect to {address}: {error}")))
+    connect.await.map_err(|error| io::Error::other(format!("cannot connect to {address}: {error}")))
 }
 
 pub(crate) fn buffer_socket(stream: TcpStream) -> Socket {

@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 
 use crate::connection::{MAX_MESSAGE_BYTES, open_tls_stream};
 use crate::tls::TlsIdentity;
-use crate::{DirectConnector, TlsSocket};
+use crate::{SystemConnector, TlsSocket};
 
 /// The ALPN name that selects a link instead of HTTP/2.
 pub(crate) const LINK_PROTOCOL: &[u8] = b"bucketlog-link/2";
@@ -45,7 +45,7 @@ impl LinkStream {
     /// Opens a link to the provider at `address` (`host:port`), which must prove the identity `peer`.
     pub async fn connect(identity: &TlsIdentity, address: &str, peer: PublicKey) -> io::Result<Self> {
         let config = identity.build_client_config(peer, LINK_PROTOCOL);
-        Self::new(open_tls_stream(&DirectConnector, config.into(), address, |socket| socket).await?.into_inner(), peer)
+        Self::new(open_tls_stream(&SystemConnector, config.into(), address, |socket| socket).await?.into_inner(), peer)
     }
 
     pub(crate) fn new((socket, tls): (TcpStream, impl Into<Connection>), peer: PublicKey) -> io::Result<Self> {

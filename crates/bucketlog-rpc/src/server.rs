@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,9 +63,11 @@ pub trait ConnectionHandler: Send + Sync + 'static {
 impl ConnectionHandler for () {}
 
 /// Binds `address` with `SO_REUSEADDR`, so that a restarted node gets its port back at once.
+///
+/// `[::]` accepts both address families, whatever the system's default is, and only IPv4 on a kernel without IPv6.
 pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let (socket, address) = create_socket(address)?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)
@@ -74,6 +76,18 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
         let next_step = "check that the node is not already running, or change the address in its configuration file";
         io::Error::new(error.kind(), format!("cannot listen on {address}: {error}; {next_step}"))
     })
+}
+
+/// Returns a socket for `address`, and the address to bind it to.
+fn create_socket(address: SocketAddr) -> io::Result<(TcpSocket, SocketAddr)> {
+    if address.is_ipv4() {
+        return Ok((TcpSocket::new_v4()?, address));
+    }
+    match TcpSocket::new_v6() {
+        Ok(socket) => socket2::SockRef::from(&socket).set_only_v6(false).map(|()| (socket, address)),
+        Err(_) if address.ip().is_unspecified() => create_socket((Ipv4Addr::UNSPECIFIED, address.port()).into()),
+        Err(error) => Err(error),
+    }
 }
 
 /// Like [`serve_callers`], with the default limits. Every caller counts as a client.

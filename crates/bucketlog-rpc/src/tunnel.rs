@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
 
 use crate::connection::open_tls_stream;
-use crate::{DirectConnector, TlsIdentity};
+use crate::{SystemConnector, TlsIdentity};
 
 /// The ALPN name that selects a tunnel.
 pub(crate) const TUNNEL_PROTOCOL: &[u8] = b"bucketlog-tunnel/2";
@@ -24,7 +24,7 @@ pub async fn open_tunnel(
     node_index: u8,
 ) -> io::Result<TcpStream> {
     let config = identity.build_client_config(peer, TUNNEL_PROTOCOL);
-    let mut stream = open_tls_stream(&DirectConnector, config.into(), address, |socket| socket).await?;
+    let mut stream = open_tls_stream(&SystemConnector, config.into(), address, |socket| socket).await?;
     stream.write_u8(node_index).await?;
     stream.flush().await?;
     stream.read_u8().await?;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bucketlog_client_core::ConnectionId;
 use bucketlog_proof::ProviderId;
+use bucketlog_rpc::open_socket;
 use bucketlog_runtime::AbortOnDropHandle;
 use bucketlog_runtime::time::timeout;
 use parking_lot::Mutex;
@@ -68,12 +69,12 @@ async fn open_stream(
         Err(error) => return Err(format!("its address is unknown: {error}")),
     };
     let handshake = async {
-        let stream = shared.config.connector.open_stream(&address).await?;
+        let stream = open_socket(&*shared.config.connector, &address).await?;
         report_progress();
-        stream.set_nodelay(true)?;
-        shared.tls.connect(BufReader::with_capacity(READ_BUFFER_BYTES, stream), provider).await
+        timeout(HANDSHAKE_TIMEOUT, shared.tls.connect(BufReader::with_capacity(READ_BUFFER_BYTES, stream), provider))
+            .await?
     };
-    let result = timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|elapsed| Err(elapsed.into()));
+    let result = handshake.await;
     result.map(|stream| Box::new(Mutex::new(stream))).map_err(|error| format!("cannot connect to {address}: {error}"))
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use bucketlog_proof::{Genesis, PublicKey};
-use bucketlog_rpc::{Connector, DirectConnector};
+use bucketlog_rpc::{Connector, SystemConnector};
 use futures::future::BoxFuture;
 use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
@@ -25,7 +25,7 @@ impl Connector for NodeConnector {
             let nodes =
                 spawn_blocking(move || load_genesis()).await?.map_or(Vec::new(), |genesis| genesis.ledger_nodes);
             let node = nodes.iter().find(|node| node.key == self.key);
-            DirectConnector.open_stream(node.map_or(initial_address, |node| &node.address)).await
+            SystemConnector.open_stream(node.map_or(initial_address, |node| &node.address)).await
         })
     }
 }

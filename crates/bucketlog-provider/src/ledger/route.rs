@@ -12,7 +12,7 @@ use std::{fmt, io};
 use bucketlog_proof::market::MarketQuery;
 use bucketlog_proof::{Genesis, ProviderId};
 use bucketlog_protocol::backoff::Backoff;
-use bucketlog_rpc::{Connector, LedgerClient, TlsIdentity, open_tunnel};
+use bucketlog_rpc::{Connector, LedgerClient, SystemConnector, TlsIdentity, open_tunnel};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
@@ -81,7 +81,7 @@ impl LedgerRoute {
         let node_index = (0..=u8::MAX).zip(&self.node_addresses).find(|(_, known)| *known == address);
         let relay = self.relay.lock().as_ref().map(|relay| (relay.peer, relay.address.clone()));
         let Some(((node_index, _), (peer, peer_address))) = node_index.zip(relay) else {
-            return TcpStream::connect(address).await;
+            return SystemConnector.open_stream(address).await;
         };
         let socket = open_tunnel(&self.identity, &peer_address, peer, node_index).await?.into_std()?;
         let mut relay = self.relay.lock();

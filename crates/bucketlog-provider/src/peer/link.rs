@@ -94,8 +94,8 @@ async fn open_link(
     stream: impl Future<Output = io::Result<LinkStream>>,
     is_preferred: bool,
 ) {
-    let handshake = async { start_link(session, peer, stream.await?, is_preferred).await };
-    if let Err(error) = timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+    let handshake = async { timeout(HANDSHAKE_TIMEOUT, start_link(session, peer, stream.await?, is_preferred)).await? };
+    if let Err(error) = handshake.await {
         tracing::debug!(peer = ?peer.id, %error, "cannot open a link");
     }
 }

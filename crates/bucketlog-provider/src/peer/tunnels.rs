@@ -4,9 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_rpc::TunnelRequest;
+use bucketlog_rpc::{SystemConnector, TunnelRequest, open_socket};
 use tokio::io::copy_bidirectional;
-use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -57,8 +56,7 @@ async fn run_tunnel(session: &Session, mut request: TunnelRequest) -> io::Result
         let node_index = request.read_node_index().await?;
         let node = session.node.genesis.ledger_nodes.get(usize::from(node_index));
         let node = node.ok_or_else(|| io::Error::other(format!("the ledger has no node {node_index}")))?;
-        let node_socket = TcpStream::connect(&node.address).await?;
-        node_socket.set_nodelay(true)?;
+        let node_socket = open_socket(&SystemConnector, &node.address).await?;
         io::Result::Ok((request.accept_tunnel().await?, node_socket))
     };
     let (mut peer_socket, mut node_socket) = timeout(OPEN_TIMEOUT, open_sockets).await??;

@@ -19,7 +19,7 @@ use tonic::{Response, Status};
 use super::feed::{Feed, FeedCursor, FeedEvent};
 use super::{AuditStatus, BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, Outcome, ProviderEntry};
 use crate::wire::{decode_list, decode_optional};
-use crate::{Connector, DirectConnector, MAX_MESSAGE_BYTES, TlsIdentity, Wire, connect_through, encode_bytes, proto};
+use crate::{Connector, MAX_MESSAGE_BYTES, SystemConnector, TlsIdentity, Wire, connect_through, encode_bytes, proto};
 
 pub(super) type NodeClient = proto::ledger_client::LedgerClient<Channel>;
 
@@ -63,7 +63,7 @@ pub struct LedgerClient {
 impl LedgerClient {
     /// Connects on first use. Requires a tokio runtime.
     pub fn new(identity: &TlsIdentity, genesis: &Genesis) -> Self {
-        Self::with_connector(Arc::new(DirectConnector), identity, genesis)
+        Self::with_connector(Arc::new(SystemConnector), identity, genesis)
     }
 
     /// Like [`Self::new`], with the TCP connections of `connector`.

@@ -102,9 +102,28 @@ fn derive_listen_address(advertised_address: &str) -> Result<SocketAddr> {
     let (host, port) = advertised_address.rsplit_once(':').context("--advertise has no port")?;
     let ip: IpAddr = match advertised_address.parse::<SocketAddr>() {
         Ok(address) if address.ip().is_loopback() => address.ip(),
-        Ok(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        Ok(SocketAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
         _ if host.eq_ignore_ascii_case("localhost") => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
+        // A name may have addresses of both families, and this one accepts both.
+        _ => Ipv6Addr::UNSPECIFIED.into(),
     };
     Ok(SocketAddr::new(ip, port.parse()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_listen_address_accepts_each_family_of_the_advertised_one() {
+        for (advertised, expected) in [
+            ("node.test:1", "[::]:1"),
+            ("[2001:db8::1]:1", "[::]:1"),
+            ("192.0.2.1:1", "0.0.0.0:1"),
+            ("localhost:1", "127.0.0.1:1"),
+            ("[::1]:1", "[::1]:1"),
+        ] {
+            assert_eq!(derive_listen_address(advertised).unwrap().to_string(), expected);
+        }
+    }
 }
