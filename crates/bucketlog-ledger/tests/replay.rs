@@ -1,8 +1,8 @@
 //! Replays commands that earlier releases applied, and requires the results that they had.
 //!
-//! `data/rules-1.zst` (commit 678d78e) and `data/rules-2.zst` (d96856e) hold the commands of those releases' state machine
-//! tests: registrations, purchases, billing, exits, migrations, repairs, challenges, disputes and each kind of verdict.
-//! They must never be regenerated.
+//! `data/rules-1.zst` (commit 678d78e), `data/rules-2.zst` (d96856e) and `data/rules-3.zst` (d99df104) hold the commands
+//! of those releases' state machine tests: registrations, purchases, billing, exits, migrations, repairs, challenges,
+//! disputes and each kind of verdict. They must never be regenerated.
 
 use std::collections::{HashMap, HashSet};
 use std::mem::discriminant;
@@ -55,6 +55,11 @@ fn released_logs_give_their_released_histories_and_continue_under_the_latest_rul
 #[test]
 fn logs_of_version_2_give_their_released_histories_and_continue_under_the_latest_rules() {
     assert_eq!(replay_logs(include_bytes!("data/rules-2.zst")), (14, 10));
+}
+
+#[test]
+fn logs_of_version_3_give_their_released_histories_and_continue_under_the_latest_rules() {
+    assert_eq!(replay_logs(include_bytes!("data/rules-3.zst")), (14, 10));
 }
 
 /// Returns the number of kinds of commands, and of records, in `fixture`.

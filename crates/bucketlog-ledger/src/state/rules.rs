@@ -19,10 +19,11 @@ pub enum RulesVersion {
     V1 = 1,
     V2 = 2,
     V3 = 3,
+    V4 = 4,
 }
 
 impl RulesVersion {
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 
     pub(super) fn load(store: &impl Store) -> Result<Self, StoreError> {
         Ok(RULES.get(store, &())?.unwrap_or_default())
