@@ -9,7 +9,8 @@ use bucketlog_proof::transaction::OperatorCertificate;
 use bucketlog_proof::{NetworkId, ProviderId, WindowConfig};
 use bucketlog_protocol::ShardConfig;
 use bucketlog_rpc::AdmissionConfig;
-use bucketlog_store::{FileLayer, StoreConfig};
+use bucketlog_store::StoreConfig;
+use bucketlog_store::platform::Platform;
 use serde::{Deserialize, Serialize};
 
 use crate::RunError;
@@ -75,9 +76,9 @@ pub struct ProviderConfig {
     #[cfg(not(feature = "test-hooks"))]
     #[serde(skip)]
     pub(crate) blob_hook: Option<Arc<dyn BlobHook>>,
-    /// Replaces [`StoreConfig::file_layer`], so that tests can inject disk faults.
+    /// Replaces [`StoreConfig::platform`], so that tests can inject disk faults.
     #[serde(skip)]
-    pub file_layer: Option<Arc<dyn FileLayer>>,
+    pub platform: Option<Arc<dyn Platform>>,
 }
 
 impl ProviderConfig {
@@ -108,7 +109,7 @@ impl ProviderConfig {
             dispute_retention: get_default_dispute_retention(),
             admission: AdmissionConfig::default(),
             blob_hook: None,
-            file_layer: None,
+            platform: None,
         }
     }
 
@@ -149,7 +150,7 @@ impl ProviderConfig {
             cache_bytes: self.cache_bytes.unwrap_or(defaults.cache_bytes),
             max_sync_delay: defaults.max_sync_delay.min(self.max_step_interval),
             min_free_bytes: self.min_free_bytes.unwrap_or(defaults.min_free_bytes),
-            file_layer: self.file_layer.clone().unwrap_or(defaults.file_layer),
+            platform: self.platform.clone().unwrap_or(defaults.platform),
             ..defaults
         }
     }

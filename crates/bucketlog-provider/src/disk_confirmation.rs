@@ -4,20 +4,10 @@
 //! So a bucket needs the confirmations of one of those pairs. A peer's is the rollback check in its link's handshake,
 //! which precedes any of its messages.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use bucketlog_proof::Primaries;
-use bucketlog_protocol::Storage;
 use tokio::sync::watch;
-use tokio::time::timeout;
 
-use crate::error::SessionError;
-use crate::metadata;
-use crate::node::run_blocking;
 use crate::session::Session;
-
-const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Whether the ledger's record of this provider has passed the rollback check in this session.
 #[derive(Default)]
@@ -35,24 +25,6 @@ impl LedgerConfirmation {
     fn is_confirmed(&self) -> bool {
         *self.0.borrow()
     }
-}
-
-/// Lets the store write to its extra directories once the ledger has confirmed the data directory.
-///
-/// Peers may be equally old, so their confirmations suffice only if the provider would otherwise refuse writes.
-pub(crate) async fn enable_extra_directories(session: Arc<Session>) -> Result<(), SessionError> {
-    let store = session.store.clone();
-    while store.has_disabled_directories()
-        && timeout(SPACE_CHECK_INTERVAL, session.ledger_confirmation.wait_for_confirmation()).await.is_err()
-    {
-        if !store.has_free_space() {
-            let providers = metadata::load_providers(&store)?;
-            if providers.iter().filter(|record| session.peers.has_confirmed_disk(&record.provider)).count() >= 2 {
-                break;
-            }
-        }
-    }
-    Ok(run_blocking(move || store.enable_extra_directories()).await?)
 }
 
 impl Session {

@@ -8,7 +8,7 @@ use bucketlog_proof::{Genesis, SigningKey};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::{Admission, LedgerClient, TlsIdentity, bind_listener, serve_monitoring, wait_for_termination};
-use bucketlog_store::{OpenError, Store, StoreConfig, is_disk_full};
+use bucketlog_store::{OpenError, Store, is_disk_full};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -115,15 +115,14 @@ async fn connect_ledger_nodes(node: Arc<Node>) {
 /// Leaves the current store in `current_store`, so that the caller can close it after dropping this future.
 async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Result<Infallible, RunError> {
     let (mut restart_delay, mut backoff) = (Duration::ZERO, RESTART_BACKOFF);
-    let (mut count_before_run, mut may_be_old_copy) = (None, true);
+    let mut count_before_run = None;
     loop {
-        let (store, previous_count) = open_store(node, may_be_old_copy).await?;
+        let (store, previous_count) = open_store(node).await?;
         *current_store = Some(store.clone());
         count_before_run = count_before_run.or(previous_count);
         let start_time = Instant::now();
         let Err(error) = run_session(node, &store, previous_count.is_some()).await;
         tracing::error!(%error, "the provider stopped serving");
-        may_be_old_copy = store.has_disabled_directories();
         if let Some(start_count) = count_before_run
             && matches!(error, SessionError::Fatal(RunError::UnacceptedDisk { .. }))
         {
@@ -157,7 +156,7 @@ async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Re
 }
 
 /// Returns the store and the previous start count, if this start is counted. Waits for as long as the disk is full.
-async fn open_store(node: &Node, may_be_old_copy: bool) -> Result<(Store, Option<u64>), RunError> {
+async fn open_store(node: &Node) -> Result<(Store, Option<u64>), RunError> {
     loop {
         check_empty_directory(node).await?;
         let config = node.config.to_store_config(node.tls.network(), node.key.public_key());
@@ -165,15 +164,12 @@ async fn open_store(node: &Node, may_be_old_copy: bool) -> Result<(Store, Option
         let open_last_disk = move || {
             let is_counted = check_start_count(&provider_config)?;
             initialize_start_counts(&provider_config);
-            let consent = check_consent(&provider_config);
-            let config = StoreConfig { may_be_old_copy: may_be_old_copy && consent.is_err(), ..config };
-            let store = match (Store::open(config), consent) {
-                (Err(error @ OpenError::IncompleteJournal { .. }), Err(refusal)) => {
-                    tracing::error!(%error, "cannot open the store");
-                    return Err(refusal);
-                }
-                (result, _) => result?,
-            };
+            let store = Store::open_read_only(config)?;
+            if let Err(error) = store.check_journal() {
+                tracing::error!(%error, "the journal needs consent");
+                check_consent(&provider_config)?;
+            }
+            store.activate(true)?;
             Ok((store, is_counted.then(|| increment_start_count(&provider_config))))
         };
         match run_blocking(open_last_disk).await {

@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::audit::{self, Audits};
-use crate::disk_confirmation::{LedgerConfirmation, enable_extra_directories};
+use crate::disk_confirmation::LedgerConfirmation;
 use crate::disk_consent::increment_start_count;
 use crate::error::SessionError;
 use crate::ledger::{self, FeedState, OpenDisputes, SubmissionQueue};
@@ -152,7 +152,6 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store, is_counted: boo
         feed_session.ledger_confirmation.wait_for_confirmation().await;
         ledger::follow_feed(feed_session).await
     });
-    session.spawn_task("extra directories", enable_extra_directories(session.clone()));
     session.spawn_task("ledger route", ledger::maintain_route(session.clone()));
     session.spawn_task("submissions", ledger::post_submissions(session.clone(), submission_receiver));
     session.spawn_task("migration steps", ledger::post_migration_steps(session.clone(), step_receiver));

@@ -4,7 +4,6 @@
 //! state. A record is removed only after the record that supersedes it is durable.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -38,8 +37,6 @@ pub(crate) struct JournalCompactor {
     pub lock: Mutex<bool>,
     pub written_bytes: AtomicU64,
     pub checks: Mutex<SegmentChecks>,
-    /// The positions that were written while the extra directories were disabled.
-    pub first_disk_positions: Mutex<Range<u64>>,
     /// The time of each recent failure, by the segment's start.
     failure_times: Mutex<BTreeMap<u64, Instant>>,
 }
@@ -75,7 +72,7 @@ impl Shared {
     fn run_compaction_step(&self) -> Result<bool, StorageError> {
         let mut is_running = self.journal_compactor.lock.lock();
         let journal = &self.journal;
-        journal.progress.check_failure()?;
+        journal.check_active()?;
         self.update_time_marks()?;
         if self.check_next_segment()? || self.release_deleted_entries()? || self.remove_expired_anchors()? {
             return Ok(true);
@@ -85,19 +82,14 @@ impl Shared {
             return if self.is_flush_due() { Ok(false) } else { self.remove_deleted_rows(log_end, log).map(|()| true) };
         }
         self.state.global.write().summary.usage.release_expired_bytes(self.get_expired_unix_seconds());
-        if journal.segments.has_disabled_directories() {
-            return Ok(false);
-        }
         let mut sizes = journal.segments.list_sizes(journal.get_end());
         let mut failure_times = self.journal_compactor.failure_times.lock();
         failure_times.retain(|_, time| time.elapsed() < FAILURE_DELAY);
         sizes.retain(|(positions, _)| !failure_times.contains_key(&positions.start));
         drop(failure_times);
-        let spaces = journal.list_available_bytes(&self.config);
-        let directory_index = (0..spaces.len()).max_by_key(|&index| spaces[index]).unwrap_or(0);
-        let positions = self.select_segment(&sizes, spaces[0], spaces[directory_index], *is_running);
-        let positions =
-            positions.or_else(|| self.select_deferred_segment(&sizes, directory_index, spaces[directory_index]));
+        let spaces = journal.list_available_bytes();
+        let disk_index = (0..spaces.len()).max_by_key(|&index| spaces[index]).unwrap_or(0);
+        let positions = self.select_segment(&sizes, spaces[0], spaces[disk_index], *is_running);
         *is_running = positions.is_some();
         let Some(positions) = positions else {
             self.flush_obsolete_rows();
@@ -120,7 +112,7 @@ impl Shared {
         let positions = Some(merged).filter(is_readable).unwrap_or(start..end);
         let earlier_usage = self.state.global.read().summary.usage.get_usage(&positions);
         let file_bytes = if is_readable(&positions) {
-            self.compact_segments(positions.clone(), directory_index).inspect_err(|error| {
+            self.compact_segments(positions.clone(), disk_index).inspect_err(|error| {
                 if !matches!(error, StorageError::Io(error) if is_disk_full(error)) {
                     self.journal_compactor.failure_times.lock().insert(start, Instant::now());
                     self.journal_compactor.signal.request_work();
@@ -155,46 +147,26 @@ impl Shared {
             return positions;
         }
         let is_movable = |(positions, file_bytes): &&SegmentSize| {
-            segments.get_directory_index(positions.start) == Some(0)
+            segments.get_disk_index(positions.start) == Some(0)
                 && max_free_bytes.saturating_sub(*file_bytes)
                     > config.min_free_bytes.max(first_free_bytes.saturating_add(*file_bytes))
         };
         sizes.iter().find(is_movable).map(|(positions, _)| positions.clone())
     }
 
-    /// Returns a segment that would be on disk `directory_index`, which has `free_bytes`, had that not been disabled.
-    fn select_deferred_segment(
-        &self,
-        sizes: &[SegmentSize],
-        directory_index: usize,
-        free_bytes: u64,
-    ) -> Option<Range<u64>> {
-        let mut deferred = self.journal_compactor.first_disk_positions.lock();
-        let is_movable = |(positions, file_bytes): &&SegmentSize| {
-            deferred.contains(&positions.start)
-                && directory_index != 0
-                && self.journal.segments.get_directory_index(positions.start) == Some(0)
-                && free_bytes.saturating_sub(*file_bytes) > self.config.min_free_bytes
-        };
-        let positions = sizes.iter().find(is_movable).map(|(positions, _)| positions.clone());
-        deferred.start = positions.as_ref().map_or(deferred.end, |positions| positions.start + 1);
-        positions
-    }
-
-    /// Replaces the segments at `positions` with a file on disk `directory_index`, and returns its length.
-    fn compact_segments(&self, positions: Range<u64>, directory_index: usize) -> Result<u64, StorageError> {
-        let (journal, path) =
-            (&self.journal, self.journal.segments.get_temporary_path(positions.start, directory_index));
-        let writer = CompactedWriter::new(self.config.file_layer.create_segment(&path)?);
+    /// Replaces the segments at `positions` with a file on disk `disk_index`, and returns its length.
+    fn compact_segments(&self, positions: Range<u64>, disk_index: usize) -> Result<u64, StorageError> {
+        let (journal, start) = (&self.journal, positions.start);
+        let writer = CompactedWriter::new(journal.segments.create_temporary_file(start, disk_index)?);
         let result = self.copy_needed_records(positions.clone(), writer).and_then(|file_bytes| {
             // The deletions and checkpoints that made records unnecessary must survive a power loss.
             journal.block_until_durable(journal.get_end())?;
-            journal.segments.install_compacted(positions, directory_index, file_bytes)?;
+            journal.segments.install_compacted(positions, disk_index, file_bytes)?;
             self.journal_compactor.written_bytes.fetch_add(file_bytes, Ordering::Relaxed);
             Ok(file_bytes)
         });
         // If this fails too, the next start removes the file.
-        result.inspect_err(|_| _ = fs::remove_file(&path))
+        result.inspect_err(|_| _ = journal.segments.remove_temporary_file(start, disk_index))
     }
 
     fn copy_needed_records(

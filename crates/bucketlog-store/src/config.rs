@@ -7,7 +7,7 @@ use std::time::Duration;
 use bucketlog_proof::dispute::DISPUTE_WINDOW_MS;
 use bucketlog_proof::{NetworkId, ProviderId};
 
-use crate::{DiskLayer, FileLayer};
+use crate::platform::{NativePlatform, Platform};
 
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
@@ -15,9 +15,6 @@ pub struct StoreConfig {
     pub directory: PathBuf,
     /// Existing directories on other disks. Each new segment goes to the disk with the most free space.
     pub extra_directories: Vec<PathBuf>,
-    /// True if `directory` may be an old copy of the one that last used `extra_directories`. Their records then stay as they
-    /// are until [`crate::Store::enable_extra_directories`].
-    pub may_be_old_copy: bool,
     pub network: NetworkId,
     pub provider: ProviderId,
     /// The memory for cached bucket states and index blocks. The default holds 150,000 small buckets.
@@ -43,8 +40,8 @@ pub struct StoreConfig {
     pub memtable_bytes: usize,
     /// The index is flushed before the journal grows by more than this, which bounds the replay at startup.
     pub replay_bytes: u64,
-    /// Writes the journal. Tests wrap it to inject faults.
-    pub file_layer: Arc<dyn FileLayer>,
+    /// Performs all I/O. Tests replace it to inject faults.
+    pub platform: Arc<dyn Platform>,
 }
 
 impl StoreConfig {
@@ -53,7 +50,6 @@ impl StoreConfig {
         Self {
             directory: directory.into(),
             extra_directories: Vec::new(),
-            may_be_old_copy: false,
             network,
             provider,
             cache_bytes: 56 << 20,
@@ -67,13 +63,13 @@ impl StoreConfig {
             zero_fill_bytes: 1 << 20,
             memtable_bytes: 12 << 20,
             replay_bytes: 192 << 20,
-            file_layer: Arc::new(DiskLayer),
+            platform: Arc::new(NativePlatform),
         }
     }
 
     /// Returns the space that a merge of the index may take. It leaves the reserve for the entries that are already accepted.
-    pub(crate) fn get_max_merge_bytes(&self) -> std::io::Result<u64> {
-        Ok(self.file_layer.get_available_bytes(&self.directory)?.saturating_sub(self.min_free_bytes / 2))
+    pub(crate) fn get_max_merge_bytes(&self, available_bytes: u64) -> u64 {
+        available_bytes.saturating_sub(self.min_free_bytes / 2)
     }
 
     pub(crate) fn get_block_cache_bytes(&self) -> u64 {

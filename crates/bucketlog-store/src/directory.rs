@@ -1,258 +1,211 @@
-//! The data directory: its lock, its identity and its marker files.
+//! The data directory: its locks, its marker files and the directory of its index.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::io;
+use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_fs::{create_directory, sync_directory};
-use bucketlog_proof::random::generate_bytes;
-use bucketlog_proof::{BucketId, NetworkId, ProviderId, decode, encode};
-use bucketlog_protocol::StorageError;
+use bucketlog_proof::BucketId;
 use parking_lot::Mutex;
 
-use crate::StoreConfig;
-use crate::journal::frame::{HEADER_BYTES, Header, RecordKind};
-use crate::journal::segments::Segments;
+use crate::platform::{Caching, Directory, LockGuard, ignore_missing};
+use crate::{Loss, OpenError, StoreConfig};
 
-/// A journal of an earlier version is read as it is.
-const FORMAT_VERSION: u32 = 3;
-/// An index of an earlier version is rebuilt.
-const MIN_INDEX_VERSION: u32 = 2;
+const LOCK_FILE_NAME: &str = "lock";
+const INDEX_NAME: &str = "index";
+/// Holds a rebuilt index that does not fit into memory, until the store is activated.
+const SCRATCH_INDEX_NAME: &str = "index.temporary";
 const LOST_BUCKET_PREFIX: &str = "lost-bucket-";
 
-#[derive(Debug, thiserror::Error)]
-pub enum OpenError {
-    #[error("data directory {directory:?} is in use by another process")]
-    Locked { directory: PathBuf },
-    #[error("data directory {directory:?} has {field} {actual}, but this provider has {field} {expected}")]
-    IdentityMismatch { directory: PathBuf, field: &'static str, expected: String, actual: String },
-    #[error("extra data directory {directory:?} {reason}")]
-    ExtraDirectory { directory: PathBuf, reason: &'static str },
-    #[error(
-        "the journal lacks the end of a segment before position {position}, so the data directory may be an old copy"
-    )]
-    IncompleteJournal { position: u64 },
-    #[error(transparent)]
-    Storage(#[from] StorageError),
-}
-
-impl From<io::Error> for OpenError {
-    fn from(error: io::Error) -> Self {
-        Self::Storage(error.into())
-    }
-}
-
-/// Stored in the `identity` file, and again as the first record of most segments.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct DiskIdentity {
-    version: u32,
-    network: NetworkId,
-    provider: ProviderId,
-    /// Keys the record header checksums and the index's hashes, so that a client can forge neither.
-    pub secret: [u8; 32],
-}
-
-/// An identity followed by its CRC-32, which can be checked without knowing the secret.
-pub(crate) type EncodedIdentity = [u8; 104];
-
-impl DiskIdentity {
-    pub fn to_bytes(self) -> EncodedIdentity {
-        let bytes = encode(&(self, crc32fast::hash(&encode(&self))));
-        bytes.try_into().expect("an identity has a fixed length")
-    }
-
-    pub fn get_frame_seed(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(&self.secret)
-    }
-
-    /// Returns the start of the IDs that this data directory gives to its extra directories.
-    pub fn get_disk_id_prefix(&self) -> String {
-        format!("{:016x}-", siphasher::sip::SipHasher::new().hash(&self.secret))
-    }
-
-    /// Reads the identity that follows a record header of `header_length` bytes, which is 0 in the `identity` file.
-    fn read(path: &Path, header_length: usize) -> io::Result<Option<Self>> {
-        let mut record = vec![0; header_length + size_of::<EncodedIdentity>()];
-        match File::open(path).and_then(|file| file.read_exact_at(&mut record, 0)) {
-            Err(error) if crate::progress::is_data_unreadable(&error) => return Ok(None),
-            result => result?,
-        }
-        let (header, bytes) = record.split_at(header_length);
-        // A segment can start with an entry, whose bytes a client chooses.
-        if header_length > 0 && Header::parse_unverified_kind(header) != Some(RecordKind::Identity) {
-            return Ok(None);
-        }
-        let decoded = decode::<(Self, u32)>(bytes).ok();
-        Ok(decoded.map(|(identity, _)| identity).filter(|identity| identity.to_bytes() == bytes))
-    }
-
-    fn check_owner(&self, config: &StoreConfig) -> Result<(), OpenError> {
-        let fields = [
-            ("format version", self.version.clamp(1, FORMAT_VERSION).to_string(), self.version.to_string()),
-            ("network", config.network.to_string(), self.network.to_string()),
-            ("key", config.provider.to_string(), self.provider.to_string()),
-        ];
-        match fields.into_iter().find(|(_, expected, actual)| expected != actual) {
-            Some((field, expected, actual)) => {
-                Err(OpenError::IdentityMismatch { directory: config.directory.clone(), field, expected, actual })
-            }
-            None => Ok(()),
-        }
-    }
-}
-
 /// An empty file whose existence is a durable flag.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Marker {
     /// Durable records were lost, and the provider has not acknowledged it.
     LostState,
     /// The same, for records of one bucket only.
     LostBucket(BucketId),
-    /// The next start must discard the index.
+    /// The index on disk must be discarded.
     RebuildIndex,
 }
 
-pub(crate) struct Directory {
-    path: PathBuf,
-    /// Those of this directory and of the extra ones. It is empty once they are unlocked.
-    lock_files: Mutex<Vec<File>>,
-}
-
-impl Directory {
-    pub fn lock(path: &Path) -> Result<Self, OpenError> {
-        let describe = |error: io::Error| io::Error::new(error.kind(), format!("data directory {path:?}: {error}"));
-        let path = std::path::absolute(path).map_err(describe)?;
-        create_directory(&path.join("journal")).map_err(describe)?;
-        let lock_file = File::options().create(true).append(true).open(path.join("lock")).map_err(describe)?;
-        let directory = Self { path, lock_files: Mutex::default() };
-        match directory.add_lock(&directory.path, lock_file) {
-            Err(OpenError::Storage(StorageError::Io(error))) => Err(describe(error).into()),
-            result => result.map(|()| directory),
+impl Marker {
+    fn to_name(self) -> String {
+        match self {
+            Self::LostState => "lost-state".to_owned(),
+            Self::LostBucket(bucket) => format!("{LOST_BUCKET_PREFIX}{bucket}"),
+            Self::RebuildIndex => "rebuild-index".to_owned(),
         }
     }
 
-    /// Locks `file`, which stands for `directory`, until [`Self::unlock`].
-    pub fn add_lock(&self, directory: &Path, file: File) -> Result<(), OpenError> {
-        file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => OpenError::Locked { directory: directory.to_owned() },
-            TryLockError::Error(error) => error.into(),
+    fn from_name(name: &str) -> Option<Self> {
+        match name.strip_prefix(LOST_BUCKET_PREFIX) {
+            Some(bucket) => bucket.parse().ok().map(Self::LostBucket),
+            None => [Self::LostState, Self::RebuildIndex].into_iter().find(|marker| marker.to_name() == name),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    /// Markers change only in memory.
+    ReadOnly,
+    Writable,
+    /// Another store may have opened the directory.
+    Closed,
+}
+
+pub(crate) struct DataDirectory {
+    pub root: Arc<dyn Directory>,
+    state: Mutex<DirectoryState>,
+}
+
+struct DirectoryState {
+    mode: Mode,
+    markers: BTreeSet<Marker>,
+    /// Those of this directory and of the extra ones.
+    locks: Vec<LockGuard>,
+    has_lock_file: bool,
+}
+
+impl DataDirectory {
+    /// Opens the directory read-only, and locks it. Creates it if it does not exist.
+    pub fn lock(config: &StoreConfig) -> Result<Self, OpenError> {
+        let (platform, path) = (&config.platform, &config.directory);
+        let describe = |error: io::Error| io::Error::new(error.kind(), format!("data directory {path:?}: {error}"));
+        let root = platform.create_directory(path).and_then(|()| platform.open_directory(path)).map_err(describe)?;
+        let directory = Self::open_view(root);
+        directory.add_lock(&*directory.root, ".")?;
+        let names = directory.root.list_names().map_err(describe)?;
+        let has_lock_file = names.iter().any(|name| name == LOCK_FILE_NAME);
+        // Unlike a directory's lock, a file's also holds between the clients of a network file system.
+        if has_lock_file {
+            directory.add_lock(&*directory.root, LOCK_FILE_NAME)?;
+        }
+        let mut state = directory.state.lock();
+        state.markers = names.iter().filter_map(|name| Marker::from_name(name)).collect();
+        state.has_lock_file = has_lock_file;
+        drop(state);
+        Ok(directory)
+    }
+
+    /// Returns a read-only directory without locks and markers.
+    pub fn open_view(root: Arc<dyn Directory>) -> Self {
+        let (markers, locks, has_lock_file) = Default::default();
+        Self { root, state: Mutex::new(DirectoryState { mode: Mode::ReadOnly, markers, locks, has_lock_file }) }
+    }
+
+    /// Locks `name`, which stands for `directory`, until [`Self::unlock`].
+    pub fn add_lock(&self, directory: &dyn Directory, name: &str) -> Result<(), OpenError> {
+        let path = directory.path();
+        let lock = directory.try_lock(name).map_err(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => OpenError::Locked { directory: path.to_owned() },
+            kind => io::Error::new(kind, format!("data directory {path:?}: {error}")).into(),
         })?;
-        self.lock_files.lock().push(file);
+        self.state.lock().locks.push(lock);
         Ok(())
     }
 
     pub fn unlock(&self) {
-        // A child process may hold a copy of the descriptor between fork and exec, so closing it is not enough.
-        for error in self.lock_files.lock().drain(..).filter_map(|file| file.unlock().err()) {
-            tracing::warn!(%error, "cannot unlock the data directory");
+        let mut state = self.state.lock();
+        (state.mode, state.locks) = (Mode::Closed, Vec::new());
+    }
+
+    /// Makes the markers durable, now and after each change.
+    pub fn enable_writes(&self) -> Result<(), OpenError> {
+        if !self.state.lock().has_lock_file {
+            self.root.create_file(LOCK_FILE_NAME, Caching::Buffered)?;
+            self.add_lock(&*self.root, LOCK_FILE_NAME)?;
         }
-    }
-
-    pub fn get_journal_path(&self) -> PathBuf {
-        self.path.join("journal")
-    }
-
-    pub fn get_index_path(&self) -> PathBuf {
-        self.path.join("index")
-    }
-
-    /// Checks the `identity` file, if it is intact, against `config`, and returns it. Changes nothing.
-    pub fn check_identity(&self, config: &StoreConfig) -> Result<Option<DiskIdentity>, OpenError> {
-        let identity = DiskIdentity::read(&self.path.join("identity"), 0)?;
-        identity.iter().try_for_each(|identity| identity.check_owner(config))?;
-        Ok(identity)
-    }
-
-    /// Reads the identity from any intact copy or creates one, checks it against `config`, and restores its file.
-    pub fn load_identity(&self, config: &StoreConfig, segments: &Segments) -> Result<DiskIdentity, OpenError> {
-        let path = self.path.join("identity");
-        let file_copy = self.check_identity(config)?;
-        let starts = segments.list_starts();
-        let read_copy = |&start| DiskIdentity::read(&segments.get_path(start), HEADER_BYTES).transpose();
-        let segment_copy = starts.iter().rev().find_map(read_copy).transpose()?;
-        segment_copy.iter().try_for_each(|copy| copy.check_owner(config))?;
-        let identity = match segment_copy.or(file_copy) {
-            Some(identity) => {
-                if file_copy.unwrap_or(identity).version < MIN_INDEX_VERSION {
-                    self.set_marker(Marker::RebuildIndex)?;
-                }
-                DiskIdentity { version: FORMAT_VERSION, ..identity }
-            }
-            None => {
-                if !starts.is_empty() {
-                    self.set_marker(Marker::LostState)?;
-                }
-                let (network, provider) = (config.network, config.provider);
-                DiskIdentity { version: FORMAT_VERSION, network, provider, secret: generate_bytes() }
-            }
-        };
-        if file_copy != Some(identity) {
-            let mut file = File::create(&path)?;
-            file.write_all(&identity.to_bytes())?;
-            file.sync_all()?;
-            sync_directory(&self.path)?;
+        let mut state = self.state.lock();
+        // The index may be the only evidence of a loss, so the order of the set puts `RebuildIndex` last.
+        for marker in &state.markers {
+            self.write_marker(*marker)?;
         }
-        Ok(identity)
+        state.mode = Mode::Writable;
+        Ok(())
     }
 
-    pub fn has_marker(&self, marker: Marker) -> io::Result<bool> {
-        self.get_marker_path(marker).try_exists()
+    pub fn has_marker(&self, marker: Marker) -> bool {
+        self.state.lock().markers.contains(&marker)
     }
 
-    /// Lists the buckets that have a [`Marker::LostBucket`].
-    pub fn list_lost_buckets(&self) -> io::Result<BTreeSet<BucketId>> {
-        let parse_name =
-            |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix(LOST_BUCKET_PREFIX)?.parse().ok();
-        fs::read_dir(&self.path)?.filter_map(|entry| entry.map(parse_name).transpose()).collect()
+    pub fn get_loss(&self) -> Loss {
+        let get_bucket = |marker: &Marker| if let Marker::LostBucket(bucket) = marker { Some(*bucket) } else { None };
+        let markers = &self.state.lock().markers;
+        match markers.contains(&Marker::LostState) {
+            true => Loss::Unknown,
+            false => Loss::Buckets(markers.iter().filter_map(get_bucket).collect()),
+        }
     }
 
     pub fn set_marker(&self, marker: Marker) -> io::Result<()> {
-        let _lock_file = self.hold_lock()?;
-        File::create(self.get_marker_path(marker))?.sync_all()?;
-        sync_directory(&self.path)
-    }
-
-    pub fn clear_marker(&self, marker: Marker) -> io::Result<()> {
-        let _lock_file = self.hold_lock()?;
-        ignore_missing(fs::remove_file(self.get_marker_path(marker)))?;
-        sync_directory(&self.path)
-    }
-
-    /// Deletes the index. The marker stays until all of it is gone, so a partial index is never opened.
-    pub fn remove_index(&self) -> io::Result<()> {
-        self.set_marker(Marker::RebuildIndex)?;
-        ignore_missing(fs::remove_dir_all(self.get_index_path()))?;
-        sync_directory(&self.path)?;
-        self.clear_marker(Marker::RebuildIndex)
-    }
-
-    /// Keeps a handle of a closed store from changing a directory that has been opened again, and any handle from changing
-    /// a volume that was mounted over the directory.
-    fn hold_lock(&self) -> io::Result<impl Sized> {
-        let guard = self.lock_files.lock();
-        let locked = guard.first().ok_or_else(|| io::Error::other("the store is closed"))?.metadata()?;
-        let is_other_file = |actual: fs::Metadata| (actual.dev(), actual.ino()) != (locked.dev(), locked.ino());
-        if fs::metadata(self.path.join("lock")).is_ok_and(is_other_file) {
-            return Err(io::Error::other(format!(
-                "data directory {:?} was replaced while in use; restart the provider",
-                self.path
-            )));
+        let mut state = self.state.lock();
+        match state.mode {
+            Mode::ReadOnly => (),
+            Mode::Writable => self.write_marker(marker)?,
+            Mode::Closed => return Err(io::Error::other("the store is closed")),
         }
-        Ok(guard)
+        state.markers.insert(marker);
+        Ok(())
     }
 
-    fn get_marker_path(&self, marker: Marker) -> PathBuf {
-        self.path.join(match marker {
-            Marker::LostState => "lost-state".to_owned(),
-            Marker::LostBucket(bucket) => format!("{LOST_BUCKET_PREFIX}{bucket}"),
-            Marker::RebuildIndex => "rebuild-index".to_owned(),
-        })
+    /// Makes the next start rebuild the index, which has turned out to be damaged.
+    ///
+    /// A read-only store that has read `index/` also records this durably. Otherwise reopening it would not help a salvage.
+    pub fn report_damaged_index(&self) -> io::Result<()> {
+        let state = self.state.lock();
+        if state.mode == Mode::ReadOnly && !state.locks.is_empty() && !state.markers.contains(&Marker::RebuildIndex) {
+            self.write_marker(Marker::RebuildIndex)?;
+        }
+        drop(state);
+        self.set_marker(Marker::RebuildIndex)
     }
-}
 
-pub(crate) fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    /// Durably removes the markers that `is_selected` accepts.
+    pub fn clear_markers(&self, is_selected: impl Fn(&Marker) -> bool) -> io::Result<()> {
+        let mut state = self.state.lock();
+        if state.mode != Mode::Writable {
+            return Err(io::Error::other("the store is read-only or closed"));
+        }
+        for marker in Vec::from_iter(state.markers.iter().rev().copied().filter(is_selected)) {
+            ignore_missing(self.root.remove_file(&marker.to_name()))?;
+            self.root.sync()?;
+            state.markers.remove(&marker);
+        }
+        Ok(())
+    }
+
+    /// Returns the directory of the stored index, unless it is absent or must be discarded.
+    pub fn open_index(&self) -> io::Result<Option<Arc<dyn Directory>>> {
+        if self.has_marker(Marker::RebuildIndex) {
+            Ok(None)
+        } else {
+            ignore_missing(self.root.open_directory(INDEX_NAME))
+        }
+    }
+
+    /// Returns an empty directory for a new index.
+    pub fn create_index(&self) -> io::Result<Arc<dyn Directory>> {
+        let name = if self.state.lock().mode == Mode::Writable { INDEX_NAME } else { SCRATCH_INDEX_NAME };
+        ignore_missing(self.root.remove_directory(name))?;
+        self.root.open_or_create_directory(name)
+    }
+
+    /// Deletes a discarded index, and replaces it with the scratch index if `has_scratch_index`. The marker stays until all
+    /// of it is gone, so a partial index is never opened.
+    pub fn install_index(&self, has_scratch_index: bool) -> io::Result<()> {
+        if self.has_marker(Marker::RebuildIndex) {
+            ignore_missing(self.root.remove_directory(INDEX_NAME))?;
+        }
+        match has_scratch_index {
+            true => self.root.rename(SCRATCH_INDEX_NAME, INDEX_NAME)?,
+            false => _ = ignore_missing(self.root.remove_directory(SCRATCH_INDEX_NAME))?,
+        }
+        self.root.sync()?;
+        self.clear_markers(|marker| *marker == Marker::RebuildIndex)
+    }
+
+    fn write_marker(&self, marker: Marker) -> io::Result<()> {
+        self.root.create_file(&marker.to_name(), Caching::Buffered)?.sync()?;
+        self.root.sync()
+    }
 }

@@ -1,13 +1,13 @@
 //! Entry points for the `index` target in `fuzz/`.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 
 use bucketlog_proof::{BucketRecord, Checkpoint, Digest, LogPosition, NodeId, encode};
 use bucketlog_protocol::storage::BucketInfo;
 
 use crate::index::{EntryRow, HeadPrefix, IndexedEntry, ProviderTable, decode_row};
 use crate::journal::compacted::ExtentTable;
+use crate::platform::{FileReader, NativeFile};
 use crate::runs::RunRow;
 use crate::state::Snapshot;
 
@@ -32,6 +32,7 @@ pub fn decode_rows(bytes: &[u8]) {
 
 /// Reads `length` bytes at `offset` through the table of the compacted `file`, in each version's format.
 pub fn read_compacted(file: &File, offset: u64, length: usize) {
+    let file = &NativeFile::from(file.try_clone().expect("a descriptor is available"));
     for table in [ExtentTable::load::<u32>(file), ExtentTable::load::<u64>(file)].into_iter().flatten() {
         let read_records = |bytes: &mut [u8], offset| file.read_exact_at(bytes, offset);
         let _ = (table.list_extents(file), table.read_exact_at(file, &mut vec![0; length], offset, read_records));

@@ -7,7 +7,6 @@ use bucketlog_proof::random::generate_u64;
 use bucketlog_protocol::StorageError;
 use parking_lot::{Condvar, Mutex};
 
-use crate::StoreConfig;
 use crate::index::Tree;
 use crate::journal::frame::RecordKind;
 use crate::progress::is_disk_full;
@@ -126,7 +125,8 @@ impl Shared {
     fn run_compactions(&self, signal: &Signal, compact_tree: fn(&Tree, u64) -> Result<bool, StorageError>) {
         // A merge that waits for space gets no signal.
         while signal.wait_for_work_or(RETRY_INTERVAL) {
-            let compact = || compact_tree(&self.tree, self.config.get_max_merge_bytes().unwrap_or(0));
+            let get_available_bytes = || self.directory.root.get_available_bytes().unwrap_or(0);
+            let compact = || compact_tree(&self.tree, self.config.get_max_merge_bytes(get_available_bytes()));
             match self.retry_while_full(signal, compact) {
                 Ok(true) => self.compaction_signals.iter().for_each(Signal::request_work),
                 Ok(false) => (),
@@ -167,7 +167,6 @@ impl Shared {
         signal: &Signal,
         operation: impl Fn() -> Result<T, StorageError>,
     ) -> Result<T, StorageError> {
-        let StoreConfig { file_layer, directory, min_free_bytes, .. } = &self.config;
         loop {
             let error = match operation() {
                 Err(StorageError::Io(error)) if is_disk_full(&error) => error,
@@ -179,7 +178,7 @@ impl Shared {
                 if !signal.wait_for(RETRY_INTERVAL) {
                     return Err(error.into());
                 }
-                if file_layer.get_available_bytes(directory)? >= *min_free_bytes / 4 {
+                if self.directory.root.get_available_bytes()? >= self.config.min_free_bytes / 4 {
                     break;
                 }
             }

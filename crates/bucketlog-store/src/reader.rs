@@ -109,7 +109,7 @@ impl LogReader for Store {
 
     fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
         // The next start finds the damaged vote, and reports its bucket.
-        self.shared.read_staged(staged).map_err(|error| self.shared.handle_damage(error, &[]))
+        self.shared.read_staged(staged).map_err(|error| self.shared.handle_damage(error, |_| Ok(())))
     }
 }
 

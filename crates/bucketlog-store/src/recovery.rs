@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use bucketlog_proof::{BucketId, Checkpoint, LogPosition};
@@ -9,7 +10,8 @@ use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::BucketInfo;
 
 use crate::StoreConfig;
-use crate::directory::{Directory, DiskIdentity, Marker};
+use crate::directory::{DataDirectory, Marker};
+use crate::identity::DiskIdentity;
 use crate::index::{Head, HeadPrefix, IndexedEntry, Key, KeyHasher, Tree, decode_row};
 use crate::journal::decode_record;
 use crate::journal::frame::{Location, RecordKind};
@@ -24,6 +26,9 @@ use crate::runs::RunRecord;
 use crate::segment_check::contains_gap;
 use crate::state::{Snapshot, SnapshotId, State};
 use crate::update::PreparedUpdate;
+
+/// A replay writes to the index only once its rows exceed `memtable_bytes` by this factor.
+const REPLAY_MEMORY_FACTOR: usize = 8;
 
 pub(crate) struct Recovery<'a> {
     pub state: State,
@@ -41,38 +46,39 @@ pub(crate) struct Recovery<'a> {
     pub config: &'a StoreConfig,
 }
 
-/// Replays the journal, and drops its torn tail. Rebuilds the index if it is damaged or does not fit the journal.
+/// Replays the journal. Rebuilds the index if it is damaged or does not fit the journal. Also returns whether it has used
+/// the stored index.
 pub(crate) fn recover_state<'a>(
     config: &'a StoreConfig,
-    directory: &Directory,
+    directory: &Arc<DataDirectory>,
     segments: &'a Segments,
     identity: &DiskIdentity,
-) -> Result<Recovery<'a>, StorageError> {
+) -> Result<(Recovery<'a>, bool), StorageError> {
     sync_tail(segments)?;
-    if directory.has_marker(Marker::RebuildIndex)? {
-        directory.remove_index()?;
-    }
-    let recovery = match replay_journal(config, directory, segments, identity) {
-        Err(StorageError::Damaged(reason)) => {
-            tracing::warn!(reason, "rebuilding the index from the journal");
-            directory.remove_index()?;
-            replay_journal(config, directory, segments, identity)?
+    let cache_bytes = config.get_block_cache_bytes();
+    if let Some(index) = directory.open_index()? {
+        match Tree::open(index, cache_bytes)
+            .and_then(|tree| replay_journal(config, directory, segments, identity, tree))
+        {
+            Err(StorageError::Damaged(reason)) => tracing::warn!(reason, "rebuilding the index from the journal"),
+            result => return Ok((result?, true)),
         }
-        result => result?,
-    };
-    segments.truncate(recovery.end)?;
-    Ok(recovery)
+        directory.set_marker(Marker::RebuildIndex)?;
+    }
+    let parent = Arc::clone(directory);
+    let tree = Tree::new(Box::new(move || parent.create_index()), cache_bytes);
+    Ok((replay_journal(config, directory, segments, identity, tree)?, false))
 }
 
-/// Returns [`StorageError::Damaged`] only if the index must be discarded.
+/// Returns [`StorageError::Damaged`] only if `tree` must be discarded.
 fn replay_journal<'a>(
     config: &'a StoreConfig,
-    directory: &Directory,
+    directory: &DataDirectory,
     segments: &'a Segments,
     identity: &DiskIdentity,
+    tree: Tree,
 ) -> Result<Recovery<'a>, StorageError> {
     let (seed, hasher) = (identity.get_frame_seed(), KeyHasher(identity.secret));
-    let tree = Tree::open(&directory.get_index_path(), config.get_block_cache_bytes())?;
     let snapshot = match tree.get_value(&Key::for_snapshot())? {
         Some(row) => {
             let snapshot: Snapshot = decode_row(&row)?;
@@ -140,8 +146,7 @@ fn replay_journal<'a>(
         // If a pack or a run is lost or abandoned, the flushed rows point to records that compaction has removed since.
         return Err(StorageError::Damaged("a record after the index's end is lost".into()));
     }
-    let row_bytes = recovery.state.stripes.iter().map(|stripe| stripe.read().memtables.active.get_byte_count()).sum();
-    *recovery.state.unflushed_bytes.get_mut() = row_bytes;
+    *recovery.state.unflushed_bytes.get_mut() = recovery.count_row_bytes();
     Ok(recovery)
 }
 
@@ -214,16 +219,26 @@ impl Recovery<'_> {
             RecordKind::AnchorChunk => self.state.global.get_mut().apply_anchor_chunk(decode_body!(), location),
             RecordKind::Anchor => _ = self.state.global.get_mut().apply_anchor(&decode_body!(), location),
             RecordKind::AnchorConfirmation => self.state.global.get_mut().apply_anchor_confirmation(&decode_body!()),
-            RecordKind::IndexSnapshot => self.flush_rows(SnapshotId { location, nonce: decode_body!() })?,
+            RecordKind::IndexSnapshot => {
+                let id = SnapshotId { location, nonce: decode_body!() };
+                if self.count_row_bytes() / REPLAY_MEMORY_FACTOR >= self.config.memtable_bytes {
+                    self.flush_rows(id)?;
+                }
+            }
         }
         Ok(true)
+    }
+
+    pub fn count_row_bytes(&self) -> usize {
+        self.state.stripes.iter().map(|stripe| stripe.read().memtables.active.get_byte_count()).sum()
     }
 
     pub fn flush_rows(&mut self, id: SnapshotId) -> Result<(), StorageError> {
         self.tree.ingest_rows(&self.state.start_flush(|| Ok(id))?)?;
         self.state.finish_flush();
         if self.tree.is_compaction_behind() {
-            let get_max_bytes = || self.config.get_max_merge_bytes();
+            let root = &self.segments.disks()[0].root;
+            let get_max_bytes = || root.get_available_bytes().map(|bytes| self.config.get_max_merge_bytes(bytes));
             while self.tree.compact_first_tier(get_max_bytes()?)? || self.tree.compact_later_tiers(get_max_bytes()?)? {}
         }
         Ok(())

@@ -27,7 +27,9 @@ impl Store {
             if !self.has_run(bucket, &bounds, sequence)? {
                 self.sync_journal()?;
                 let error = StorageError::Damaged(format!("bucket {bucket} lacks the run {:?}", bounds.sequences));
-                return Err(self.shared.handle_damage(error, &[Marker::LostBucket(*bucket)]));
+                return Err(self
+                    .shared
+                    .handle_damage(error, |directory| directory.set_marker(Marker::LostBucket(*bucket))));
             }
         }
         Ok(())

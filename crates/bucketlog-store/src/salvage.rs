@@ -4,17 +4,18 @@
 //! supplies those entries again, a second, temporary index of that one bucket makes them readable for its owner.
 
 use std::collections::BTreeMap;
-use std::io::Write;
+use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_fs::replace_locked_file;
 use bucketlog_proof::{BucketId, Frontier, decode, encode};
 use bucketlog_protocol::{LogReader, StorageError};
 use parking_lot::{Condvar, Mutex};
 
-use crate::directory::{Directory, ignore_missing};
+use crate::directory::DataDirectory;
+use crate::index::Tree;
+use crate::platform::ignore_missing;
 use crate::salvage_replay::replay_bucket;
 use crate::store::Shared;
 use crate::{Store, StoreConfig};
@@ -87,14 +88,9 @@ impl Shared {
         Ok(head.is_some_and(|head| head.checkpoint.size < truncation.size).then_some(truncation))
     }
 
-    /// Loads the truncations of earlier starts, and durably adds those of this one. Call it before any compaction.
+    /// Loads the truncations of earlier starts, and adds those of this one.
     pub fn add_truncations(&self, sizes: &[(BucketId, u64)], journal_end: u64) -> Result<(), StorageError> {
-        ignore_missing(fs::remove_dir_all(self.config.directory.join(INDEX_DIRECTORY_NAME)))?;
-        let path = self.config.directory.join(TRUNCATIONS_FILE_NAME);
-        let stored: BTreeMap<BucketId, Truncation> = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => BTreeMap::new(),
-            result => decode(&result?).unwrap_or_default(),
-        };
+        let stored = self.read_truncations()?;
         self.salvage.truncations.lock().clone_from(&stored);
         let mut truncations = BTreeMap::new();
         for bucket in stored.keys() {
@@ -105,11 +101,26 @@ impl Shared {
                 truncations.insert(bucket, Truncation { size, journal_end });
             }
         }
-        if truncations != stored {
-            replace_locked_file(&path, |mut file| file.write_all(&encode(&truncations)))?;
-        }
         *self.salvage.truncations.lock() = truncations;
         Ok(())
+    }
+
+    /// Makes the truncations durable, and removes the indexes of earlier salvages. Call it before any compaction.
+    pub fn save_truncations(&self) -> io::Result<()> {
+        let (root, copies) = (&self.directory.root, self.salvage.copies.lock());
+        if copies.is_empty() {
+            ignore_missing(root.remove_directory(INDEX_DIRECTORY_NAME))?;
+        }
+        let truncations = self.salvage.truncations.lock();
+        match *truncations == self.read_truncations()? {
+            true => Ok(()),
+            false => root.replace_file(TRUNCATIONS_FILE_NAME, &encode(&*truncations)),
+        }
+    }
+
+    fn read_truncations(&self) -> io::Result<BTreeMap<BucketId, Truncation>> {
+        let bytes = ignore_missing(self.directory.root.read_file(TRUNCATIONS_FILE_NAME))?;
+        Ok(bytes.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default())
     }
 
     fn run_build(&self, bucket: BucketId, truncation: Truncation) {
@@ -130,12 +141,17 @@ impl Shared {
         // It keeps the segments unchanged, and makes `close` wait.
         let _compaction_lock = self.journal_compactor.lock.lock();
         self.journal.progress.check_failure()?;
-        let path = self.config.directory.join(INDEX_DIRECTORY_NAME).join(bucket.to_string());
-        let directory = Directory::lock(&path).map_err(io::Error::other)?;
-        directory.remove_index()?;
-        let config = StoreConfig { directory: path, cache_bytes: COPY_CACHE_BYTES, ..self.config.clone() };
-        let (state, tree) = replay_bucket(self, &config, &directory, bucket, truncation.journal_end)?;
-        let copy = Store::open_unsynced(Shared::new(config, directory, self.journal.open_view(), tree, state, 0)?);
+        let config = StoreConfig { cache_bytes: COPY_CACHE_BYTES, ..self.config.clone() };
+        let root = self.directory.root.clone();
+        let directory = Arc::new(DataDirectory::open_view(root.clone()));
+        let create_directory = move || {
+            let (parent, name) = (root.open_or_create_directory(INDEX_DIRECTORY_NAME)?, bucket.to_string());
+            ignore_missing(parent.remove_directory(&name))?;
+            parent.open_or_create_directory(&name)
+        };
+        let tree = Tree::new(Box::new(create_directory), config.get_block_cache_bytes());
+        let (state, tree) = replay_bucket(self, &config, tree, bucket, truncation.journal_end)?;
+        let copy = Store::new(Shared::new(config, directory, self.journal.open_view(), tree, state, 0), None);
         copy.drop_damaged_pending()?;
         let own_size = self.load_head(&bucket)?.map_or(0, |head| head.checkpoint.size);
         if let Some(checkpoint) = copy.get_checkpoint(&bucket)?.map(|signed| signed.checkpoint)

@@ -12,7 +12,6 @@ use bucketlog_protocol::StorageError;
 use bytes::Bytes;
 
 use crate::StoreConfig;
-use crate::directory::Directory;
 use crate::index::{BlobState, Head, Tree};
 use crate::journal::frame::{Location, RecordKind};
 use crate::journal::scan::{ScanItem, scan_journal};
@@ -28,11 +27,11 @@ use crate::store::Shared;
 const MAX_SEARCHED_LEAF_COUNT: usize = 1 << 25;
 const MAX_PART_COUNT: usize = 1 << 20;
 
-/// Builds an index in `directory` from the bucket's records before `journal_end`.
+/// Fills the empty `tree` from the bucket's records before `journal_end`.
 pub(crate) fn replay_bucket(
     shared: &Shared,
     config: &StoreConfig,
-    directory: &Directory,
+    tree: Tree,
     bucket: BucketId,
     journal_end: u64,
 ) -> Result<(State, Tree), StorageError> {
@@ -46,7 +45,7 @@ pub(crate) fn replay_bucket(
     })?;
     let recovery = Recovery {
         state: State::new(Snapshot::default(), shared.hasher, config.get_head_cache_bytes()),
-        tree: Tree::open(&directory.get_index_path(), config.get_block_cache_bytes())?,
+        tree,
         end: journal_end,
         hasher: shared.hasher,
         seed: shared.journal.seed,
@@ -58,7 +57,9 @@ pub(crate) fn replay_bucket(
     };
     let mut replay = BucketReplay { recovery, bucket, packs, updates, unlisted_entries: Vec::new(), is_stopped: false };
     scan_bucket(shared, bucket, journal_end, |kind, location, body| replay.replay_record(kind, location, body))?;
-    replay.recovery.flush_rows(SnapshotId::default())?;
+    if replay.recovery.count_row_bytes() as u64 > config.cache_bytes {
+        replay.recovery.flush_rows(SnapshotId::default())?;
+    }
     Ok((replay.recovery.state, replay.recovery.tree))
 }
 

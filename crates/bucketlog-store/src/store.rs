@@ -3,12 +3,10 @@
 use std::io;
 use std::ops::Bound;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 
-use bucketlog_proof::random::generate_u64;
 use bucketlog_proof::{BatchPosition, BucketId};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::JournalSequence;
@@ -16,30 +14,25 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::compaction::JournalCompactor;
-use crate::directory::{Directory, Marker};
-use crate::disks::Disks;
+use crate::directory::{DataDirectory, Marker};
 use crate::expiry::RetentionClock;
 use crate::index::{KeyHasher, Tree};
 use crate::journal::Journal;
 use crate::journal::frame::RecordKind;
-use crate::journal::segments::Segments;
 use crate::journal::sync::SyncWorker;
 use crate::maintenance::{Signal, draw_flush_percent};
 use crate::pack::{PackCache, build_pack_cache};
 use crate::progress::{build_input_error, clone_error};
-use crate::record::{BootRecord, MetadataRecord};
-use crate::recovery::{Recovery, recover_state};
+use crate::record::MetadataRecord;
 use crate::runs::{CACHED_NODE_COUNT, RunNodeCache};
 use crate::salvage::SalvageCopies;
+use crate::startup::Activation;
 use crate::state::State;
 use crate::stripe::StripeSummary;
-use crate::{Loss, OpenError, StoreConfig};
+use crate::{Loss, StoreConfig};
 
 /// The most bytes of keys and values in one [`Store::write_metadata`] call.
 const MAX_METADATA_WRITE_BYTES: usize = 16 << 20;
-
-/// The free space that the first batches of a start need.
-const MIN_START_BYTES: u64 = 1 << 20;
 
 const SYNC_THREAD_NAME: &str = "store-sync";
 
@@ -50,7 +43,7 @@ const SYNC_THREAD_NAME: &str = "store-sync";
 #[derive(Clone)]
 pub struct Store {
     pub(crate) shared: Arc<Shared>,
-    workers: Arc<Workers>,
+    pub(crate) workers: Arc<Workers>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,105 +74,10 @@ pub struct StoreStatistics {
 }
 
 impl Store {
-    /// Returns true if no store has been created in `directory`, which need not exist.
-    pub fn is_absent(directory: &Path) -> bool {
-        matches!(directory.join("journal").try_exists(), Ok(false))
-    }
-
-    /// Returns true if a store has taken `directory` into use as an extra directory.
-    pub fn is_extra_directory(directory: &Path) -> bool {
-        directory.join(crate::disks::ID_FILE_NAME).exists()
-    }
-
-    /// Opens or creates the store, recovers it, and durably records a new boot. Blocks.
-    pub fn open(config: StoreConfig) -> Result<Self, OpenError> {
-        let directory = Directory::lock(&config.directory)?;
-        let disks = Disks::check_directories(&config, &directory, directory.check_identity(&config)?)?;
-        let segments = Segments::open(disks.journal_paths.clone())?;
-        // This makes the last check that can refuse the directories, and the first change to them.
-        let identity = directory.load_identity(&config, &segments)?;
-        let has_removed_disk = disks.has_removed_disk();
-        disks.save_list(&config, &directory, &identity)?;
-        segments.remove_obsolete_files(&segments.directories()[..1])?;
-        if !config.may_be_old_copy {
-            segments.enable_extra_directories()?;
-        }
-        let (had_lost_state, earlier_lost_buckets) =
-            (directory.has_marker(Marker::LostState)?, directory.list_lost_buckets()?);
-        let Recovery { mut state, tree, end, truncated_buckets, gaps, .. } =
-            recover_state(&config, &directory, &segments, &identity)?;
-        if segments.has_disabled_directories()
-            && !has_removed_disk
-            && let Some(position) = segments.find_missing_end(&state.global.get_mut().summary.unreported_gaps)
-        {
-            // The missing records may return. If they do not, the next replay sets these markers again.
-            let new_markers =
-                (&directory.list_lost_buckets()? - &earlier_lost_buckets).into_iter().map(Marker::LostBucket);
-            new_markers
-                .chain((!had_lost_state).then_some(Marker::LostState))
-                .try_for_each(|marker| directory.clear_marker(marker))?;
-            // The later segments make `covers_position` true, so no other check would reveal an old copy.
-            return Err(OpenError::IncompleteJournal { position });
-        }
-        // No confirmation can precede the boot record, so a journal that has left a full first disk continues elsewhere.
-        if segments.find_start(end).and_then(|start| segments.get_directory_index(start)) > Some(0)
-            && config.file_layer.get_available_bytes(&config.directory).is_ok_and(|bytes| bytes < MIN_START_BYTES)
-        {
-            segments.enable_extra_directories()?;
-        }
-        let get_alignment = |directory: &PathBuf| config.file_layer.get_write_alignment(directory);
-        let alignments = segments.directories().iter().map(get_alignment).collect::<io::Result<Vec<_>>>()?;
-        let journal = Journal::new(segments, identity, end, alignments.into_iter().max().unwrap_or(0));
-
-        let global = state.global.get_mut();
-        let is_unused = |boot_id: &u32| global.summary.boots.iter().all(|boot| boot.boot_id != *boot_id);
-        let boot_id =
-            std::iter::repeat_with(|| generate_u64() as u32).find(is_unused).expect("the iterator is infinite");
-        let record = BootRecord { boot_id, previous_end: end, reported_gaps: global.summary.unreported_gaps.clone() };
-        let mut appender = journal.start_append()?;
-        appender.append_record(RecordKind::Boot, &record);
-        global.apply_boot(&record);
-        global.write_full_chunk(&mut appender);
-        drop(appender);
-
-        let shared = Arc::new(Shared::new(config, directory, journal, tree, state, boot_id)?);
-        *shared.journal_compactor.first_disk_positions.lock() = end..end;
-        shared.add_truncations(&truncated_buckets, end)?;
-        shared.add_known_gaps(gaps)?;
-        let store = Self { workers: Arc::new(Workers::start(&shared)?), shared };
-        truncated_buckets.iter().try_for_each(|(bucket, _)| store.record_truncation(bucket))?;
-        store.drop_damaged_pending()?;
-        store.restore_lost_runs()?;
-        store.sync_journal()?;
-        store.shared.flush_signal.request_work();
-        store.shared.compaction_signals.iter().for_each(Signal::request_work);
-        store.shared.journal_compactor.signal.request_work();
-        Ok(store)
-    }
-
-    /// Ends the effect of [`StoreConfig::may_be_old_copy`]: new segments can go to any disk, and compaction starts. Blocks.
-    pub fn enable_extra_directories(&self) -> Result<(), StorageError> {
-        let Shared { journal, journal_compactor, .. } = &*self.shared;
-        if journal.segments.has_disabled_directories() {
-            // A closed store must not remove a file.
-            let _compaction_lock = journal_compactor.lock.lock();
-            journal.progress.check_failure()?;
-            journal.segments.enable_extra_directories()?;
-            journal_compactor.first_disk_positions.lock().end = journal.get_end();
-            journal_compactor.signal.request_work();
-        }
-        Ok(())
-    }
-
-    /// Returns true while [`StoreConfig::may_be_old_copy`] keeps the store from using an extra directory.
-    pub fn has_disabled_directories(&self) -> bool {
-        self.shared.journal.segments.has_disabled_directories()
-    }
-
-    /// Returns a store without threads, none of whose writes reaches the disk.
-    pub(crate) fn open_unsynced(shared: Shared) -> Self {
-        let shared = Arc::new(shared);
-        Self { workers: Arc::new(Workers { shared: shared.clone(), threads: Mutex::default() }), shared }
+    /// Returns a store without threads. Without `activation`, none of its writes ever reaches the disk.
+    pub(crate) fn new(shared: Shared, activation: Option<Activation>) -> Self {
+        let (shared, activation) = (Arc::new(shared), Mutex::new(activation));
+        Self { workers: Arc::new(Workers { shared: shared.clone(), activation, threads: Mutex::default() }), shared }
     }
 
     /// Syncs the journal, stops the store's threads and releases the directory. Blocks. Remaining clones can no
@@ -208,7 +106,7 @@ impl Store {
         let mut receiver = self.subscribe_durable();
         self.shared.journal.request_sync(sequence);
         while *receiver.borrow_and_update() < sequence {
-            self.shared.journal.progress.check_failure()?;
+            self.shared.journal.check_active()?;
             // `self` owns the sender, so the channel cannot close.
             let _ = receiver.changed().await;
         }
@@ -241,34 +139,21 @@ impl Store {
 
     /// Returns what was lost since the last [`Self::acknowledge_lost_state`].
     pub fn get_loss(&self) -> Loss {
-        self.shared.loss.lock().clone()
+        self.shared.directory.get_loss()
     }
 
-    /// Durably sets [`Self::has_lost_state`], for a loss that the provider has detected. Blocks.
+    /// Sets [`Self::has_lost_state`], for a loss that the provider has detected. It is durable if the store is active. Blocks.
     pub fn report_lost_state(&self) -> Result<(), StorageError> {
-        self.shared.directory.set_marker(Marker::LostState)?;
-        *self.shared.loss.lock() = Loss::Unknown;
-        Ok(())
-    }
-
-    /// Durably adds `bucket` to [`Self::get_loss`]. Blocks.
-    pub(crate) fn report_lost_bucket(&self, bucket: BucketId) -> Result<(), StorageError> {
-        self.shared.directory.set_marker(Marker::LostBucket(bucket))?;
-        if let Loss::Buckets(buckets) = &mut *self.shared.loss.lock() {
-            buckets.insert(bucket);
-        }
-        Ok(())
+        // The loss may be that of a directory that a mount has hidden since.
+        self.check_directories().map_err(io::Error::other)?;
+        Ok(self.shared.directory.set_marker(Marker::LostState)?)
     }
 
     /// Syncs the journal, then durably clears [`Self::has_lost_state`]. Blocks.
     pub fn acknowledge_lost_state(&self) -> Result<(), StorageError> {
         self.sync_journal()?;
         // Damage that is found while the store is open is attributed by the next start, so no new marker can appear.
-        let directory = &self.shared.directory;
-        let markers = directory.list_lost_buckets()?.into_iter().map(Marker::LostBucket);
-        markers.chain([Marker::LostState]).try_for_each(|marker| directory.clear_marker(marker))?;
-        *self.shared.loss.lock() = Loss::Buckets(Default::default());
-        Ok(())
+        Ok(self.shared.directory.clear_markers(|marker| *marker != Marker::RebuildIndex)?)
     }
 
     /// Sets or, with `None`, deletes keys atomically, in order with all other records. All metadata stays in memory.
@@ -351,25 +236,20 @@ pub(crate) struct Shared {
     pub is_compaction_behind: AtomicBool,
     pub damaged_entry_count: AtomicU64,
     pub salvage: SalvageCopies,
-    directory: Directory,
-    loss: Mutex<Loss>,
+    pub directory: Arc<DataDirectory>,
     boot_id: u32,
 }
 
 impl Shared {
     pub fn new(
         config: StoreConfig,
-        directory: Directory,
+        directory: Arc<DataDirectory>,
         journal: Journal,
         tree: Tree,
         mut state: State,
         boot_id: u32,
-    ) -> io::Result<Self> {
-        Ok(Self {
-            loss: Mutex::new(match directory.has_marker(Marker::LostState)? {
-                true => Loss::Unknown,
-                false => Loss::Buckets(directory.list_lost_buckets()?),
-            }),
+    ) -> Self {
+        Self {
             hasher: state.stripes[0].get_mut().hasher,
             retention_clock: RetentionClock::new(&state.global.get_mut().summary),
             state,
@@ -387,20 +267,24 @@ impl Shared {
             journal,
             tree,
             boot_id,
-        })
+        }
     }
 
     /// If `error` reports damage, stops the store and makes the next start rebuild the index. Returns `error`.
     pub fn handle_index_error(&self, error: StorageError) -> StorageError {
-        self.handle_damage(error, &[Marker::RebuildIndex])
+        self.handle_damage(error, DataDirectory::report_damaged_index)
     }
 
-    /// If `error` reports damage, sets `markers` for the next start and stops the store. Returns `error`.
-    pub fn handle_damage(&self, error: StorageError, markers: &[Marker]) -> StorageError {
+    /// If `error` reports damage, stops the store and calls `set_markers` for the next start. Returns `error`.
+    pub fn handle_damage(
+        &self,
+        error: StorageError,
+        set_markers: impl FnOnce(&DataDirectory) -> io::Result<()>,
+    ) -> StorageError {
         if let StorageError::Damaged(reason) = &error {
             tracing::error!(reason, "the store is damaged and must be opened again");
             self.journal.set_failure(clone_error(&error));
-            if let Err(error) = markers.iter().try_for_each(|&marker| self.directory.set_marker(marker)) {
+            if let Err(error) = set_markers(&self.directory) {
                 tracing::warn!(%error, "cannot record the damage for the next start");
             }
         }
@@ -409,23 +293,26 @@ impl Shared {
 }
 
 /// The store's threads, which stop when the last handle is dropped.
-struct Workers {
+pub(crate) struct Workers {
     shared: Arc<Shared>,
+    /// Present while the store is read-only. It is locked while the threads start or stop.
+    pub activation: Mutex<Option<Activation>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
 impl Workers {
-    fn start(shared: &Arc<Shared>) -> io::Result<Self> {
-        let workers = Self { shared: Arc::clone(shared), threads: Mutex::default() };
-        workers.spawn(SYNC_THREAD_NAME, |shared| {
+    pub fn start(&self) -> io::Result<()> {
+        self.spawn(SYNC_THREAD_NAME, |shared| {
             let start_compaction = || shared.journal_compactor.signal.request_work();
             SyncWorker::run(&shared.journal, &shared.config, || shared.state.count_pending_buckets(), &start_compaction)
         })?;
-        workers.spawn("store-flush", Shared::run_flushes)?;
-        workers.spawn("store-compact", Shared::run_first_tier_compactions)?;
-        workers.spawn("store-compact", Shared::run_later_tier_compactions)?;
-        workers.spawn("store-reclaim", Shared::run_journal_compactions)?;
-        Ok(workers)
+        self.shared.flush_signal.request_work();
+        self.shared.compaction_signals.iter().for_each(Signal::request_work);
+        self.shared.journal_compactor.signal.request_work();
+        self.spawn("store-flush", Shared::run_flushes)?;
+        self.spawn("store-compact", Shared::run_first_tier_compactions)?;
+        self.spawn("store-compact", Shared::run_later_tier_compactions)?;
+        self.spawn("store-reclaim", Shared::run_journal_compactions)
     }
 
     fn spawn(&self, name: &'static str, run_worker: fn(&Shared)) -> io::Result<()> {
@@ -446,18 +333,19 @@ impl Workers {
     }
 
     fn stop(&self) {
+        let _activation = self.activation.lock();
         let mut threads = self.threads.lock();
         self.shared.flush_signal.request_stop();
         self.shared.compaction_signals.iter().for_each(Signal::request_stop);
         self.shared.journal_compactor.signal.request_stop();
         self.shared.journal.start_close();
-        for thread in threads.drain(..) {
-            // A worker catches its own panic.
-            let _ = thread.join();
-            // The sync thread is first. Once it has exited, the flush thread must not wait for it.
-            self.shared.journal.set_failure(io::Error::other("the store is closed").into());
-            self.shared.tree.start_close();
-        }
+        // A worker catches its own panic.
+        let mut join_results = threads.drain(..).map(JoinHandle::join);
+        // The sync thread is first. Once it has exited, the flush thread must not wait for it.
+        join_results.next();
+        self.shared.journal.set_failure(io::Error::other("the store is closed").into());
+        self.shared.tree.start_close();
+        join_results.for_each(drop);
         // A caller of `compact_journal` must not replace a file after the directory has been opened again.
         let _compaction_lock = self.shared.journal_compactor.lock.lock();
         self.shared.directory.unlock();

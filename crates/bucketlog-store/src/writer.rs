@@ -9,6 +9,7 @@ use bucketlog_protocol::storage::{BucketInfo, BucketUpdate, JournalSequence, New
 use bucketlog_protocol::{LogReader, Storage, StorageError};
 
 use crate::Store;
+use crate::directory::Marker;
 use crate::index::{BlobState, Head, IndexedEntry, Key};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::journal::{EncodedRecords, encode_boxed};
@@ -146,7 +147,7 @@ impl Store {
                     continue;
                 }
             }
-            self.report_lost_bucket(bucket)?;
+            self.shared.directory.set_marker(Marker::LostBucket(bucket))?;
             let Some(state) = self.load_bucket(&bucket)? else { continue };
             self.clone().write_update(BucketUpdate { pending: None, ..state.to_update() })?;
         }

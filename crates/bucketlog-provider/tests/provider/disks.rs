@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use bucketlog_proof::{Deletion, EntryKind};
 use bucketlog_provider::{RunError, run_provider_until};
-use bucketlog_store::{DiskLayer, FileLayer, SegmentFile};
+use bucketlog_store::platform::{FileWriter, Interceptor, intercept_platform};
 use bucketlog_vault::files::Vault;
 use bucketlog_vault::{Keys, RecoveryPhrase};
 use tokio::net::TcpStream;
@@ -39,24 +39,24 @@ impl DiskState {
 #[derive(Clone, Debug, Default)]
 struct LimitedDisk(Arc<DiskState>);
 
-struct LimitedFile(Box<dyn SegmentFile>, Arc<DiskState>);
+struct LimitedFile(Box<dyn FileWriter>, Arc<DiskState>);
 
-impl FileLayer for LimitedDisk {
-    fn create_segment(&self, path: &Path) -> io::Result<Box<dyn SegmentFile>> {
-        Ok(Box::new(LimitedFile(DiskLayer.create_segment(path)?, self.0.clone())))
+impl Interceptor for LimitedDisk {
+    fn wrap_segment(&self, _path: &Path, file: Box<dyn FileWriter>) -> Box<dyn FileWriter> {
+        Box::new(LimitedFile(file, self.0.clone()))
     }
 
     fn get_available_bytes(&self, _directory: &Path) -> io::Result<u64> {
         Ok(DISK_BYTES - self.0.used_bytes.load(Relaxed))
     }
 
-    /// The real layer creates a file for this.
-    fn get_write_alignment(&self, directory: &Path) -> io::Result<usize> {
-        self.0.check_quota().and_then(|()| DiskLayer.get_write_alignment(directory))
+    /// The real platform may create a file for this.
+    fn get_write_alignment(&self, actual: usize) -> io::Result<usize> {
+        self.0.check_quota().map(|()| actual)
     }
 }
 
-impl SegmentFile for LimitedFile {
+impl FileWriter for LimitedFile {
     fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.1.check_quota().and_then(|()| self.0.write_at(bytes, offset))
     }
@@ -70,7 +70,7 @@ impl SegmentFile for LimitedFile {
 async fn provider_waits_for_disk_space_during_its_start_and_its_registration() {
     for is_store_open in [false, true] {
         let (mut cluster, disk) = (Cluster::new(), LimitedDisk::default());
-        cluster.configs[0].file_layer = Some(Arc::new(disk.clone()));
+        cluster.configs[0].platform = Some(intercept_platform(disk.clone()));
         disk.0.is_quota_exceeded.store(!is_store_open, Relaxed);
         // Without consent, a new store is created only after the ledger has answered.
         cluster.waive_disk_consent(0);
@@ -98,7 +98,7 @@ async fn provider_waits_for_disk_space_during_its_start_and_its_registration() {
 async fn disks_that_refuse_blobs_still_save_a_deletion() {
     let (mut cluster, disk, min_free_bytes) = (Cluster::new(), LimitedDisk::default(), 1 << 30);
     for config in &mut cluster.configs {
-        config.file_layer = Some(Arc::new(disk.clone()));
+        config.platform = Some(intercept_platform(disk.clone()));
         config.min_free_bytes = Some(min_free_bytes);
     }
     cluster.start_all().await;
@@ -123,7 +123,7 @@ async fn disks_that_refuse_blobs_still_save_a_deletion() {
 async fn disks_that_refuse_blobs_still_delete_a_file() {
     let (mut cluster, disk, min_free_bytes) = (Cluster::new(), LimitedDisk::default(), 1 << 30);
     for config in &mut cluster.configs[..2] {
-        config.file_layer = Some(Arc::new(disk.clone()));
+        config.platform = Some(intercept_platform(disk.clone()));
         config.min_free_bytes = Some(min_free_bytes);
     }
     cluster.start_all().await;
@@ -157,13 +157,9 @@ async fn disks_that_refuse_blobs_still_delete_a_file() {
 #[derive(Debug)]
 struct SmallerDisk(PathBuf);
 
-impl FileLayer for SmallerDisk {
-    fn create_segment(&self, path: &Path) -> io::Result<Box<dyn SegmentFile>> {
-        DiskLayer.create_segment(path)
-    }
-
+impl Interceptor for SmallerDisk {
     fn get_available_bytes(&self, directory: &Path) -> io::Result<u64> {
-        Ok(if directory.starts_with(self.0.canonicalize()?) { DISK_BYTES / 2 } else { DISK_BYTES })
+        Ok(if directory.starts_with(&self.0) { DISK_BYTES / 2 } else { DISK_BYTES })
     }
 }
 
@@ -181,7 +177,7 @@ async fn refused_snapshot_with_the_latest_start_count_leaves_the_volume_usable()
     let mut cluster = Cluster::new();
     let (directory, extra_directory) = add_extra_directory(&mut cluster);
     let snapshot = directory.with_extension("snapshot");
-    cluster.configs[0].file_layer = Some(Arc::new(SmallerDisk(extra_directory.clone())));
+    cluster.configs[0].platform = Some(intercept_platform(SmallerDisk(extra_directory.clone())));
     cluster.start_all().await;
     let bucket = Bucket::create(&cluster).await;
     cluster.stop_provider(0);
@@ -200,7 +196,7 @@ async fn refused_snapshot_with_the_latest_start_count_leaves_the_volume_usable()
     fs::copy(directory.join("start-count"), snapshot.join("start-count")).unwrap();
 
     let mut config = cluster.configs[0].clone();
-    config.file_layer = Some(Arc::new(SmallerDisk(snapshot.clone())));
+    config.platform = Some(intercept_platform(SmallerDisk(snapshot.clone())));
     config.data_directory = snapshot;
     let run =
         run_provider_until(config, cluster.keys[0].clone(), cluster.genesis.clone(), None, std::future::pending());
@@ -217,7 +213,7 @@ async fn refused_snapshot_with_the_latest_start_count_leaves_the_volume_usable()
 async fn provider_with_a_full_first_disk_uses_its_extra_disk_after_a_restart_without_the_ledger() {
     let mut cluster = Cluster::new();
     let (directory, _) = add_extra_directory(&mut cluster);
-    cluster.configs[0].file_layer = Some(Arc::new(SmallerDisk(directory)));
+    cluster.configs[0].platform = Some(intercept_platform(SmallerDisk(directory)));
     cluster.configs[0].min_free_bytes = Some(DISK_BYTES / 4 * 3);
     cluster.start_all().await;
     cluster.wait_for_metric(0, "disk_available_bytes", DISK_BYTES / 2 * 3).await;

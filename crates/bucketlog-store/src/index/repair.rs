@@ -10,7 +10,7 @@ use bucketlog_protocol::StorageError;
 use parking_lot::Mutex;
 
 use super::parity::{repair_pages, write_parity};
-use crate::directory::ignore_missing;
+use crate::platform::ignore_missing;
 use crate::progress::is_device_error;
 
 const MAX_LOCK_WAIT: Duration = Duration::from_millis(50);
@@ -87,7 +87,7 @@ impl Repairer {
                 fs::remove_file(parity_path)?;
             }
         }
-        files.iter().try_for_each(|(parity_path, path)| ignore_missing(write_parity(path, parity_path)))
+        files.iter().try_for_each(|(parity_path, path)| ignore_missing(write_parity(path, parity_path)).map(drop))
     }
 
     /// Returns the paths of the manifest and of the tables with `table_ids`, by the paths of their parity files.

@@ -4,10 +4,12 @@ use std::collections::HashSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::ops::{Bound, RangeInclusive};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bucketlog_protocol::StorageError;
 use lsm_tree::compaction::CompactionStrategy;
@@ -20,7 +22,7 @@ use super::repair::Repairer;
 use super::tiers::TIER_COUNT;
 use super::writeback::{TableDirectory, Writeback, WritebackFactory};
 use super::{Key, Memtable, Table};
-use crate::directory::ignore_missing;
+use crate::platform::{Directory, ignore_missing};
 use crate::progress::is_data_unreadable;
 
 const COPIED_ROW_COUNT: usize = 128;
@@ -28,8 +30,13 @@ const COPIED_ROW_COUNT: usize = 128;
 /// Tables with ascending, disjoint key ranges.
 type Run = Vec<lsm_tree::Table>;
 
+type CreateDirectory = Box<dyn Fn() -> std::io::Result<Arc<dyn Directory>> + Send + Sync>;
+
 pub(crate) struct Tree {
-    tree: AnyTree,
+    /// A new tree has none until it needs them.
+    files: OnceLock<TreeFiles>,
+    create_directory: Option<CreateDirectory>,
+    cache_bytes: u64,
     /// A copy of the tree's runs, by level, the newest first. The tree locks its own list during the five syncs that
     /// replace its manifest, and a write must not wait for those.
     levels: RwLock<Vec<Vec<Run>>>,
@@ -42,20 +49,32 @@ pub(crate) struct Tree {
     pub(super) tier_locks: [Mutex<()>; TIER_COUNT],
     /// The rows that flushes have deleted or replaced since the whole tree was last merged.
     pub(super) obsolete_count: AtomicU64,
-    table_directory: Arc<TableDirectory>,
-    repairer: Arc<Repairer>,
 }
 
-impl Tree {
-    /// Opens the tree at `path`, or creates it if `path` does not exist.
-    pub fn open(path: &Path, cache_bytes: u64) -> Result<Self, StorageError> {
+struct TreeFiles {
+    tree: AnyTree,
+    table_directory: Arc<TableDirectory>,
+    repairer: Arc<Repairer>,
+    /// `lsm-tree` takes only paths. Those below `/proc/self/fd` stay valid after a rename or a mount.
+    _descriptor: fs::File,
+}
+
+impl TreeFiles {
+    fn open(directory: &dyn Directory, cache_bytes: u64, is_new: bool) -> Result<Self, StorageError> {
+        let descriptor = fs::File::open(directory.path())?;
+        if descriptor.metadata().map(|metadata| (metadata.dev(), metadata.ino()))? != directory.id() {
+            return Err(std::io::Error::other(format!("{:?} was replaced while in use", directory.path())).into());
+        }
+        let path = &Path::new("/proc/self/fd").join(descriptor.as_raw_fd().to_string());
         let repairer = Arc::new(Repairer::new(path));
         let list_table_ids = || repairer.list_file_numbers(lsm_tree::file::TABLES_FOLDER, "");
-        repairer.retry_after_repair(|| Self::open_files(path, cache_bytes, Arc::clone(&repairer)), list_table_ids)
+        let (tree, table_directory) =
+            repairer.retry_after_repair(|| Self::open_tree(path, cache_bytes, is_new), list_table_ids)?;
+        Ok(Self { tree, table_directory, repairer, _descriptor: descriptor })
     }
 
-    fn open_files(path: &Path, cache_bytes: u64, repairer: Arc<Repairer>) -> Result<Self, StorageError> {
-        if path.try_exists()? {
+    fn open_tree(path: &Path, cache_bytes: u64, is_new: bool) -> Result<(AnyTree, Arc<TableDirectory>), StorageError> {
+        if !is_new {
             verify_manifest(path)?;
         }
         let sequence_counter = SequenceNumberCounter::new(1);
@@ -78,11 +97,49 @@ impl Tree {
         if let AnyTree::Standard(tree) = &tree {
             table_directory.id_counter.get_or_init(|| tree.table_id_counter.clone());
         }
-        let (levels, installed_ids, write_lock, tier_locks, obsolete_count) = Default::default();
-        let tree =
-            Self { tree, levels, installed_ids, write_lock, tier_locks, obsolete_count, table_directory, repairer };
-        tree.refresh_levels();
+        Ok((tree, table_directory))
+    }
+}
+
+impl Tree {
+    /// Returns an empty tree, which calls `create_directory` when it needs files.
+    pub fn new(create_directory: CreateDirectory, cache_bytes: u64) -> Self {
+        Self::from_parts(OnceLock::new(), Some(create_directory), cache_bytes)
+    }
+
+    pub fn open(directory: Arc<dyn Directory>, cache_bytes: u64) -> Result<Self, StorageError> {
+        let tree = Self::from_parts(TreeFiles::open(&*directory, cache_bytes, false)?.into(), None, cache_bytes);
+        tree.load_levels();
         Ok(tree)
+    }
+
+    fn from_parts(files: OnceLock<TreeFiles>, create_directory: Option<CreateDirectory>, cache_bytes: u64) -> Self {
+        let (levels, installed_ids, write_lock, tier_locks, obsolete_count) = Default::default();
+        Self { files, create_directory, cache_bytes, levels, installed_ids, write_lock, tier_locks, obsolete_count }
+    }
+
+    pub fn has_files(&self) -> bool {
+        self.files.get().is_some()
+    }
+
+    /// Creates the missing files, unless the disk is full.
+    pub fn enable_writes(&self) -> Result<(), StorageError> {
+        match self.create_files() {
+            Err(StorageError::Io(error)) if crate::is_disk_full(&error) => Ok(()),
+            result => result.map(|()| self.refresh_levels()),
+        }
+    }
+
+    fn create_files(&self) -> Result<(), StorageError> {
+        if let Some(create_directory) = self.create_directory.as_ref().filter(|_| !self.has_files()) {
+            let files = TreeFiles::open(&*create_directory()?, self.cache_bytes, true)?;
+            self.files.get_or_init(|| files);
+        }
+        Ok(())
+    }
+
+    fn get_files(&self) -> &TreeFiles {
+        self.files.get().expect("a tree with rows has files")
     }
 
     pub fn get_value(&self, key: &Key) -> Result<Option<Slice>, StorageError> {
@@ -92,7 +149,7 @@ impl Tree {
             let table = run.get(run.partition_point(|table| **table.metadata.key_range.max() < *key));
             if let Some(table) = table.filter(|table| **table.metadata.key_range.min() <= *key)
                 && let get_row = (|| table.get(key, SeqNo::MAX, key_hash).map_err(convert_error))
-                && let Some(row) = self.repairer.retry_after_repair(get_row, || vec![table.id()])?
+                && let Some(row) = self.get_files().repairer.retry_after_repair(get_row, || vec![table.id()])?
             {
                 return Ok((!row.is_tombstone()).then_some(row.value));
             }
@@ -108,16 +165,22 @@ impl Tree {
         let (first, last) = (*range.start(), *range.end());
         let (mut rows, mut start) = (None, Bound::Included(Slice::from(first.as_slice())));
         std::iter::from_fn(move || {
+            self.files.get()?;
             let read_next = || {
-                let open_scan =
-                    || self.tree.range((start.clone(), Bound::Included(last.as_slice().into())), SeqNo::MAX, None);
+                let open_scan = || {
+                    self.get_files().tree.range(
+                        (start.clone(), Bound::Included(last.as_slice().into())),
+                        SeqNo::MAX,
+                        None,
+                    )
+                };
                 let row = rows.get_or_insert_with(open_scan).next().map(Guard::into_inner).transpose();
                 // A retry continues after the last row with a new scan.
                 let row = row.inspect_err(|_| rows = None).map_err(convert_error)?;
                 Ok(row.inspect(|(key, _)| start = Bound::Excluded(key.clone())))
             };
             let overlaps = |keys: &KeyRange| **keys.min() <= *last.as_slice() && *first.as_slice() <= **keys.max();
-            self.repairer.retry_after_repair(read_next, || self.list_table_ids(overlaps)).transpose()
+            self.get_files().repairer.retry_after_repair(read_next, || self.list_table_ids(overlaps)).transpose()
         })
     }
 
@@ -128,8 +191,9 @@ impl Tree {
     /// Adds all rows of `memtables`, atomically and durably. Within each table, their key ranges must ascend.
     pub fn ingest_rows(&self, memtables: &[Arc<Memtable>]) -> Result<(), StorageError> {
         let _write_lock = self.write_lock.read();
-        let mut writeback = Writeback::new(&self.table_directory);
-        let mut ingestion = self.tree.ingestion().map_err(convert_error)?;
+        self.create_files()?;
+        let mut writeback = Writeback::new(&self.get_files().table_directory);
+        let mut ingestion = self.get_files().tree.ingestion().map_err(convert_error)?;
         for table_index in 0..Table::COUNT {
             for memtable in memtables {
                 let mut rows = memtable.list_sorted_rows(table_index).peekable();
@@ -157,7 +221,7 @@ impl Tree {
 
     /// Makes running flushes and merges fail soon. The next start removes their files.
     pub fn start_close(&self) {
-        self.table_directory.is_closing.store(true, Ordering::Relaxed);
+        self.files.get().inspect(|files| files.table_directory.is_closing.store(true, Ordering::Relaxed));
     }
 
     pub fn get_disk_bytes(&self) -> u64 {
@@ -187,34 +251,36 @@ impl Tree {
     /// Removes the tables of failed flushes and merges, which `lsm-tree` keeps until its next start. Does nothing while
     /// another one runs.
     pub fn remove_failed_tables(&self) -> std::io::Result<()> {
-        let Some(_write_lock) = self.write_lock.try_write() else { return Ok(()) };
+        let Some(_write_lock) = self.write_lock.try_write().filter(|_| self.has_files()) else { return Ok(()) };
         self.refresh_levels();
         let (ids, installed_ids) = (self.list_table_files(), self.installed_ids.lock());
         let mut failed_ids = ids.into_iter().filter(|id| !installed_ids.contains(id));
-        failed_ids.try_for_each(|id| ignore_missing(fs::remove_file(self.table_directory.path.join(id.to_string()))))
+        failed_ids.try_for_each(|id| {
+            ignore_missing(fs::remove_file(self.get_files().table_directory.path.join(id.to_string()))).map(drop)
+        })
     }
 
     fn list_table_files(&self) -> HashSet<u64> {
-        self.repairer.list_file_numbers(lsm_tree::file::TABLES_FOLDER, "").into_iter().collect()
+        self.get_files().repairer.list_file_numbers(lsm_tree::file::TABLES_FOLDER, "").into_iter().collect()
     }
 
     pub(super) fn run_strategy(&self, strategy: impl CompactionStrategy + 'static) -> Result<(), StorageError> {
         let _write_lock = self.write_lock.read();
         // No reader uses a snapshot, so every overwritten value may be dropped.
         let strategy: Arc<dyn CompactionStrategy> = Arc::new(strategy);
-        let compact = || self.tree.compact(Arc::clone(&strategy), SeqNo::MAX).map_err(convert_error);
-        self.repairer.retry_after_repair(compact, || self.list_table_ids(|_| true))?;
+        let compact = || self.get_files().tree.compact(Arc::clone(&strategy), SeqNo::MAX).map_err(convert_error);
+        self.get_files().repairer.retry_after_repair(compact, || self.list_table_ids(|_| true))?;
         self.refresh_levels();
         Ok(())
     }
 
     /// Repairs the damage that no read has met, before a second damaged page makes that impossible.
     pub fn scrub_files(&self) {
-        self.repairer.repair_files(self.list_table_ids(|_| true), "scrub");
+        self.files.get().inspect(|files| files.repairer.repair_files(self.list_table_ids(|_| true), "scrub"));
     }
 
     pub fn count_repaired_pages(&self) -> u64 {
-        self.repairer.repaired_page_count.load(Ordering::Relaxed)
+        self.files.get().map_or(0, |files| files.repairer.repaired_page_count.load(Ordering::Relaxed))
     }
 
     fn list_table_ids(&self, is_selected: impl Fn(&KeyRange) -> bool) -> Vec<u64> {
@@ -233,16 +299,19 @@ impl Tree {
     }
 
     fn refresh_levels(&self) {
+        self.load_levels();
+        self.get_files().repairer.update_parity(|| self.list_table_ids(|_| true));
+    }
+
+    fn load_levels(&self) {
         let mut installed_ids = self.installed_ids.lock();
-        let version = self.tree.current_version();
+        let version = self.get_files().tree.current_version();
         let levels = version.iter_levels().map(|level| level.iter().map(|run| run.to_vec()).collect()).collect();
         // Dropping the last reference to a table removes its file, so that happens after `levels` is unlocked.
         let _previous_levels = std::mem::replace(&mut *self.levels.write(), levels);
         let file_ids = self.list_table_files();
         installed_ids.retain(|id| file_ids.contains(id));
         installed_ids.extend(self.list_table_ids(|_| true));
-        drop(installed_ids);
-        self.repairer.update_parity(|| self.list_table_ids(|_| true));
     }
 }
 

@@ -10,7 +10,7 @@ use super::frame::{HEADER_BYTES, Header, Location, RecordKind};
 /// The smallest unit of a write.
 pub(crate) const BLOCK_BYTES: usize = 4096;
 /// The largest sector that Linux supports.
-pub(super) const BUFFER_ALIGNMENT: usize = 64 << 10;
+pub(crate) const BUFFER_ALIGNMENT: usize = 64 << 10;
 const MIN_CAPACITY_BYTES: usize = 64 << 10;
 
 /// A growable buffer whose contents start at a multiple of [`BUFFER_ALIGNMENT`].

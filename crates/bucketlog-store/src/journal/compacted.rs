@@ -3,16 +3,14 @@
 //! Records keep their journal positions, so compaction changes nothing outside this file. The layout, in blocks:
 //! summary, records, table, table again, summary again. A table is pages of extents, then each page's first offset.
 
-use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::encode;
 
 use super::batch::{AlignedBuffer, BLOCK_BYTES};
-use crate::SegmentFile;
+use crate::platform::{FileReader, FileWriter};
 use crate::progress::{is_data_unreadable, is_device_error};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -50,19 +48,19 @@ struct Summary<Offset = u64> {
 pub(crate) struct ExtentTable {
     summary: Summary,
     first_offsets: Vec<u64>,
-    read_extents: fn(&File, [u64; 2]) -> io::Result<Vec<Extent>>,
+    read_extents: fn(&dyn FileReader, [u64; 2]) -> io::Result<Vec<Extent>>,
 }
 
 impl ExtentTable {
-    pub fn load<Offset: BorshDeserialize + Into<u64>>(file: &File) -> io::Result<Self> {
-        let file_length = file.metadata()?.len();
+    pub fn load<Offset: BorshDeserialize + Into<u64>>(file: &dyn FileReader) -> io::Result<Self> {
+        let file_length = file.get_length()?;
         let Summary::<Offset> { length, page_count, table_offsets } =
             read_either_copy(file, [0, file_length.saturating_sub(BLOCK)], BLOCK)?;
         let summary = Summary { length: length.into(), page_count, table_offsets };
         let page_count = u64::from(page_count).min(file_length / BLOCK);
         let first_offsets: Vec<Offset> =
             read_either_copy(file, summary.locate_page(page_count), size_of::<Offset>() as u64 * page_count + 8)?;
-        let read_extents = |file: &File, offsets| {
+        let read_extents = |file: &dyn FileReader, offsets| {
             let widen = |Extent::<Offset> { offset, file_offset, length }| Extent {
                 offset: offset.into(),
                 file_offset,
@@ -79,7 +77,7 @@ impl ExtentTable {
 
     /// Lists the segment's offsets that hold records. A page without an intact copy is listed as one extent, whose
     /// reads fail.
-    pub fn list_extents(&self, file: &File) -> io::Result<Vec<Range<u64>>> {
+    pub fn list_extents(&self, file: &dyn FileReader) -> io::Result<Vec<Range<u64>>> {
         let mut extents = Vec::new();
         for (page_index, &first_offset) in self.first_offsets.iter().enumerate() {
             match self.read_page(file, page_index) {
@@ -97,7 +95,7 @@ impl ExtentTable {
     /// `read_records` reads from `file` at a file offset.
     pub fn read_exact_at(
         &self,
-        file: &File,
+        file: &dyn FileReader,
         bytes: &mut [u8],
         offset: u64,
         read_records: impl FnOnce(&mut [u8], u64) -> io::Result<()>,
@@ -120,14 +118,14 @@ impl ExtentTable {
     }
 
     /// Returns the file offset and the length of the bytes that a read of `range` fetches.
-    pub fn locate_range(&self, file: &File, range: Range<u64>) -> io::Result<Option<(u64, u32)>> {
+    pub fn locate_range(&self, file: &dyn FileReader, range: Range<u64>) -> io::Result<Option<(u64, u32)>> {
         let parts = self.list_parts(file, range)?;
         let length = parts.iter().fold(0u32, |sum, part| sum.saturating_add(part.length));
         Ok(parts.first().map(|part| (part.file_offset.into(), length)))
     }
 
     /// Lists the intersections of the extents with `range`.
-    fn list_parts(&self, file: &File, range: Range<u64>) -> io::Result<Vec<Extent>> {
+    fn list_parts(&self, file: &dyn FileReader, range: Range<u64>) -> io::Result<Vec<Extent>> {
         let count_pages = |end| self.first_offsets.partition_point(|&first_offset| first_offset < end);
         let mut parts = Vec::new();
         for page_index in count_pages(range.start + 1).saturating_sub(1)..count_pages(range.end) {
@@ -142,7 +140,7 @@ impl ExtentTable {
         Ok(parts)
     }
 
-    fn read_page(&self, file: &File, page_index: usize) -> io::Result<Vec<Extent>> {
+    fn read_page(&self, file: &dyn FileReader, page_index: usize) -> io::Result<Vec<Extent>> {
         (self.read_extents)(file, self.summary.locate_page(page_index as u64))
     }
 }
@@ -154,7 +152,7 @@ impl Summary {
 }
 
 /// Reads a value and its CRC-32 from the first of `offsets` at which they agree.
-fn read_either_copy<T: BorshDeserialize>(file: &File, offsets: [u64; 2], length: u64) -> io::Result<T> {
+fn read_either_copy<T: BorshDeserialize>(file: &dyn FileReader, offsets: [u64; 2], length: u64) -> io::Result<T> {
     let (mut bytes, mut device_error) = (vec![0; length as usize], None);
     for offset in offsets {
         match file.read_exact_at(&mut bytes, offset) {
@@ -177,7 +175,7 @@ fn read_either_copy<T: BorshDeserialize>(file: &File, offsets: [u64; 2], length:
 
 /// Writes a compacted file.
 pub(crate) struct CompactedWriter {
-    file: Box<dyn SegmentFile>,
+    file: Box<dyn FileWriter>,
     buffer: AlignedBuffer,
     /// The file offset of `buffer`.
     buffer_offset: u64,
@@ -185,7 +183,7 @@ pub(crate) struct CompactedWriter {
 }
 
 impl CompactedWriter {
-    pub fn new(file: Box<dyn SegmentFile>) -> Self {
+    pub fn new(file: Box<dyn FileWriter>) -> Self {
         Self { file, buffer: AlignedBuffer::default(), buffer_offset: BLOCK, extents: Vec::new() }
     }
 

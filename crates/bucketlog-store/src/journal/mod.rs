@@ -3,12 +3,12 @@
 //! A position is a byte offset into the concatenation of all segments. A record's [`JournalSequence`] is the
 //! position of its end.
 
-mod batch;
+pub(crate) mod batch;
 pub(crate) mod compacted;
 mod correction;
 mod encoded;
-pub(crate) mod file;
 pub(crate) mod frame;
+pub(crate) mod listing;
 mod pacing;
 mod recent;
 pub(crate) mod scan;
@@ -17,7 +17,7 @@ pub(crate) mod sync;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_protocol::StorageError;
@@ -31,8 +31,7 @@ pub(crate) use self::encoded::{EncodedRecords, encode_boxed};
 use self::frame::{Header, Location, RecordKind};
 use self::recent::RecentBatches;
 use self::segments::Segments;
-use crate::StoreConfig;
-use crate::directory::{DiskIdentity, EncodedIdentity};
+use crate::identity::{DiskIdentity, EncodedIdentity};
 use crate::progress::{Progress, is_data_unreadable};
 
 /// A batch of this size is written without a request.
@@ -42,7 +41,9 @@ pub(crate) struct Journal {
     pub progress: Progress,
     pub seed: u64,
     /// Batches start and end at multiples of this power of two within their segment.
-    alignment: usize,
+    alignment: AtomicUsize,
+    /// False while appends stay in memory.
+    pub is_active: AtomicBool,
     pub sync_count: AtomicU64,
     /// The free space of all disks at the last check.
     pub available_bytes: AtomicU64,
@@ -82,19 +83,37 @@ struct Queue {
 }
 
 impl Journal {
-    /// Continues the journal in a new segment at `end`. Everything before `end` must be durable.
-    pub fn new(segments: Segments, identity: DiskIdentity, end: u64, alignment: usize) -> Self {
-        segments.add_segment(end, 0);
-        Self::from_parts(segments.into(), identity.get_frame_seed(), identity.to_bytes(), end, alignment)
+    /// Returns a read-only journal that continues at `end`. Everything before `end` must be durable.
+    pub fn new(segments: Segments, identity: DiskIdentity, end: u64) -> Self {
+        Self::from_parts(segments.into(), identity.get_frame_seed(), identity.to_bytes(), end)
+    }
+
+    /// Drops the torn tail, and starts a segment for the records that were appended so far. The sync thread starts next.
+    pub fn activate(&self, alignment: usize) -> io::Result<()> {
+        let end = self.progress.get_durable_sequence();
+        self.segments.truncate(end)?;
+        self.segments.add_segment(end, 0);
+        self.alignment.store(alignment, Ordering::Relaxed);
+        self.is_active.store(true, Ordering::Release);
+        Ok(())
+    }
+
+    /// Fails if no further record can become durable.
+    pub fn check_active(&self) -> Result<(), StorageError> {
+        self.progress.check_failure()?;
+        match self.is_active.load(Ordering::Acquire) {
+            true => Ok(()),
+            false => Err(io::Error::new(io::ErrorKind::ReadOnlyFilesystem, "the store is not activated").into()),
+        }
     }
 
     /// Returns a journal that reads the records that are durable now. It has no sync thread, so its appends stay in memory.
     pub fn open_view(&self) -> Self {
         let end = self.progress.get_durable_sequence();
-        Self::from_parts(self.segments.clone(), self.seed, self.identity, end, self.alignment)
+        Self::from_parts(self.segments.clone(), self.seed, self.identity, end)
     }
 
-    fn from_parts(segments: Arc<Segments>, seed: u64, identity: EncodedIdentity, end: u64, alignment: usize) -> Self {
+    fn from_parts(segments: Arc<Segments>, seed: u64, identity: EncodedIdentity, end: u64) -> Self {
         let mut open_batch = Batch { start: end, segment_start: end, buffer: AlignedBuffer::default() };
         open_batch.append_record(seed, RecordKind::Identity, &identity);
         let progress = Progress::default();
@@ -102,7 +121,8 @@ impl Journal {
         Self {
             progress,
             seed,
-            alignment,
+            alignment: AtomicUsize::new(0),
+            is_active: AtomicBool::new(false),
             sync_count: AtomicU64::new(0),
             available_bytes: AtomicU64::new(0),
             has_free_space: AtomicBool::new(false),
@@ -143,11 +163,8 @@ impl Journal {
     }
 
     /// Returns the free space of each disk, or 0 where it cannot be read.
-    pub fn list_available_bytes(&self, config: &StoreConfig) -> Vec<u64> {
-        // Every choice of a disk uses this list, so a disabled directory gets no file.
-        let enabled_count = if self.segments.has_disabled_directories() { 1 } else { usize::MAX };
-        let directories = self.segments.directories().iter().take(enabled_count);
-        let results = directories.map(|directory| config.file_layer.get_available_bytes(directory));
+    pub fn list_available_bytes(&self) -> Vec<u64> {
+        let results = self.segments.disks().iter().map(|disk| disk.get_journal().get_available_bytes());
         results
             .map(|result| result.inspect_err(|error| tracing::warn!(%error, "cannot read the free space")).unwrap_or(0))
             .collect()
@@ -167,7 +184,7 @@ impl Journal {
         self.request_sync(sequence);
         let mut queue = self.queue.lock();
         while self.progress.get_durable_sequence() < sequence {
-            self.progress.check_failure()?;
+            self.check_active()?;
             if self.is_disk_full.load(Ordering::Relaxed) {
                 return Err(io::Error::new(io::ErrorKind::StorageFull, "the journal's disk is full").into());
             }

@@ -1,7 +1,6 @@
 //! Reads the journal sequentially, and tells a torn tail from damage.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::io;
 use std::ops::Range;
 
@@ -9,7 +8,6 @@ use bucketlog_protocol::StorageError;
 
 use super::batch::BLOCK_BYTES;
 use super::correction::{MAX_CORRECTED_BYTES, correct_header, correct_record};
-use super::file::sync_and_evict;
 use super::frame::{HEADER_BYTES, Header, Location, RecordKind};
 use super::segments::{SegmentReader, Segments};
 use crate::progress::{is_data_unreadable, is_device_error};
@@ -42,7 +40,10 @@ pub(crate) enum ScanItem<'a> {
 
 /// Makes the last segment's contents durable, and makes later reads return what the disk holds.
 pub(crate) fn sync_tail(segments: &Segments) -> io::Result<()> {
-    segments.list_starts().last().map_or(Ok(()), |&start| sync_and_evict(&File::open(segments.get_path(start))?))
+    let Some(&start) = segments.list_starts().last() else { return Ok(()) };
+    let file = segments.open_file(start)?;
+    file.sync()?;
+    file.evict_pages()
 }
 
 /// Visits `positions`, which start at a record and end after a durable batch or at `u64::MAX`. Returns the position at which

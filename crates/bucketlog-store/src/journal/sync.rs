@@ -12,8 +12,9 @@ use super::Journal;
 use super::batch::{AlignedBuffer, Batch};
 use super::frame::RecordKind;
 use super::pacing::SyncPacer;
+use crate::StoreConfig;
+use crate::platform::FileWriter;
 use crate::progress::is_disk_full;
-use crate::{SegmentFile, StoreConfig};
 
 /// The longest wait of a record whose sync nobody requests, and the interval between checks of the free space.
 const SYNC_INTERVAL: Duration = Duration::from_millis(500);
@@ -35,16 +36,14 @@ pub(crate) struct SyncWorker<'a> {
     /// Called after each check that finds less than `min_free_bytes` on the first disk.
     handle_low_space: &'a dyn Fn(),
     segment_start: u64,
-    file: Option<Box<dyn SegmentFile>>,
+    file: Option<Box<dyn FileWriter>>,
     file_length: u64,
     /// The length at which the current segment ends.
     segment_bytes: u64,
     segment_start_time: Instant,
     /// The disk of the current segment, and the disk with the most free space.
-    directory_index: usize,
-    emptiest_directory_index: usize,
-    /// True if the last check of the free space left out disabled directories.
-    has_unchecked_directories: bool,
+    disk_index: usize,
+    emptiest_disk_index: usize,
     spare_buffer: AlignedBuffer,
     zeros: AlignedBuffer,
     mean_batch_bytes: u64,
@@ -73,9 +72,8 @@ impl<'a> SyncWorker<'a> {
             file_length: 0,
             segment_bytes: config.segment_bytes,
             segment_start_time: Instant::now(),
-            directory_index: 0,
-            emptiest_directory_index: 0,
-            has_unchecked_directories: false,
+            disk_index: 0,
+            emptiest_disk_index: 0,
             spare_buffer: AlignedBuffer::default(),
             zeros: AlignedBuffer::default(),
             mean_batch_bytes: 0,
@@ -84,7 +82,7 @@ impl<'a> SyncWorker<'a> {
             space_check_position: 0,
             is_space_low: false,
         };
-        worker.check_space();
+        worker.check_disks();
         let mut pacer = SyncPacer::new(config.max_sync_delay);
         while let Some(batch) = worker.wait_for_batch() {
             let (start_time, batch_bytes) = (Instant::now(), batch.get_end() - batch.start);
@@ -118,14 +116,14 @@ impl<'a> SyncWorker<'a> {
                 queue.is_idle = true;
                 // Another program may fill or free a disk.
                 if journal.work_available.wait_for(&mut queue, SYNC_INTERVAL).timed_out() {
-                    MutexGuard::unlocked(&mut queue, || self.check_space());
+                    MutexGuard::unlocked(&mut queue, || self.check_disks());
                 }
                 queue.is_idle = false;
             }
         };
         self.needs_trailer = has_records;
         queue.is_sync_requested = false;
-        queue.open_batch.append_commit(journal.seed, journal.alignment);
+        queue.open_batch.append_commit(journal.seed, journal.alignment.load(Ordering::Relaxed));
         let (start, segment_start) = (queue.open_batch.get_end(), queue.open_batch.segment_start);
         let mut next_batch = Batch { start, segment_start, buffer: mem::take(&mut self.spare_buffer) };
         if has_records && (mem::take(&mut queue.is_segment_ending) || self.is_segment_full(start - segment_start)) {
@@ -147,10 +145,7 @@ impl<'a> SyncWorker<'a> {
     fn commit_batch(&mut self, batch: Arc<Batch>) -> io::Result<()> {
         let journal = self.journal;
         if batch.start == batch.segment_start {
-            if self.has_unchecked_directories {
-                self.check_space();
-            }
-            self.start_segment(batch.start, self.emptiest_directory_index);
+            self.start_segment(batch.start, self.emptiest_disk_index);
         }
         self.mean_batch_bytes = (7 * self.mean_batch_bytes + (batch.get_end() - batch.start)) / 8;
         let mut move_count = 0;
@@ -159,7 +154,7 @@ impl<'a> SyncWorker<'a> {
             if !is_disk_full(&error) {
                 return Err(error);
             }
-            if move_count + 1 < journal.segments.directories().len() && self.move_batch(&batch)? {
+            if move_count + 1 < journal.segments.disks().len() && self.move_batch(&batch)? {
                 move_count += 1;
                 continue;
             }
@@ -183,7 +178,7 @@ impl<'a> SyncWorker<'a> {
         if batch.get_end() >= self.space_check_position + SPACE_CHECK_BYTES
             || self.space_check_time.elapsed() >= SYNC_INTERVAL
         {
-            self.check_space();
+            self.check_disks();
         }
         if let Some(batch) = Arc::into_inner(batch) {
             self.spare_buffer = batch.buffer;
@@ -192,10 +187,10 @@ impl<'a> SyncWorker<'a> {
         Ok(())
     }
 
-    fn start_segment(&mut self, start: u64, directory_index: usize) {
+    fn start_segment(&mut self, start: u64, disk_index: usize) {
         (self.file, self.file_length, self.segment_start_time) = (None, 0, Instant::now());
-        (self.segment_start, self.directory_index) = (start, directory_index);
-        self.journal.segments.add_segment(start, directory_index);
+        (self.segment_start, self.disk_index) = (start, disk_index);
+        self.journal.segments.add_segment(start, disk_index);
         let share_bytes = self.journal.segments.count_bytes(start) / SEGMENT_FRACTION;
         self.segment_bytes = share_bytes.max(MIN_SEGMENT_BYTES).min(self.config.segment_bytes);
     }
@@ -205,16 +200,16 @@ impl<'a> SyncWorker<'a> {
     /// Its checksums depend on its position, so that segment may lack an identity record. What the previous file holds of the
     /// batch lies beyond that segment's end, where nothing reads it.
     fn move_batch(&mut self, batch: &Batch) -> io::Result<bool> {
-        let spaces = self.journal.list_available_bytes(self.config);
-        let mut indexes = (1..spaces.len()).map(|offset| (self.directory_index + offset) % spaces.len());
+        let spaces = self.journal.list_available_bytes();
+        let mut indexes = (1..spaces.len()).map(|offset| (self.disk_index + offset) % spaces.len());
         let required_bytes = (batch.get_end() - batch.start).saturating_add(self.config.min_free_bytes / 4);
-        let Some(directory_index) = indexes.find(|&index| spaces[index] >= required_bytes) else { return Ok(false) };
+        let Some(disk_index) = indexes.find(|&index| spaces[index] >= required_bytes) else { return Ok(false) };
         if batch.start == self.segment_start {
             self.journal.segments.remove_file(batch.start)?;
         }
         let open_batch = &mut self.journal.queue.lock().open_batch;
         open_batch.segment_start = open_batch.segment_start.max(batch.start);
-        self.start_segment(batch.start, directory_index);
+        self.start_segment(batch.start, disk_index);
         Ok(true)
     }
 
@@ -222,7 +217,7 @@ impl<'a> SyncWorker<'a> {
         let segments = &self.journal.segments;
         let file = match &mut self.file {
             Some(file) => file,
-            None => self.file.insert(self.config.file_layer.create_segment(&segments.get_path(self.segment_start))?),
+            None => self.file.insert(segments.create_file(self.segment_start)?),
         };
         file.write_at(batch.buffer.as_slice(), batch.start - self.segment_start)?;
         let end_offset = batch.get_end() - self.segment_start;
@@ -232,7 +227,7 @@ impl<'a> SyncWorker<'a> {
         self.file_length = end_offset;
         let remaining_bytes = self.segment_bytes.saturating_sub(end_offset);
         let fill_bytes = end_offset.max(MIN_ZERO_FILL_BYTES).min(self.config.zero_fill_bytes).min(remaining_bytes);
-        let fill_length = (fill_bytes as usize).next_multiple_of(self.journal.alignment);
+        let fill_length = (fill_bytes as usize).next_multiple_of(self.journal.alignment.load(Ordering::Relaxed));
         if fill_length > 0 && self.mean_batch_bytes <= MAX_ZERO_FILL_BATCH_BYTES {
             self.zeros.append_zeros(fill_length.saturating_sub(self.zeros.as_slice().len()));
             match file.write_at(&self.zeros.as_slice()[..fill_length], end_offset) {
@@ -244,25 +239,26 @@ impl<'a> SyncWorker<'a> {
         Ok(())
     }
 
-    fn check_space(&mut self) {
+    /// Updates the flags of the free space, and stops the store if a disk's path has changed.
+    fn check_disks(&mut self) {
+        if let Err(error) = self.journal.segments.check_paths(&*self.config.platform) {
+            self.journal.set_failure(io::Error::other(error).into());
+        }
         (self.space_check_time, self.space_check_position) = (Instant::now(), self.journal.get_end());
         let (journal, min_free_bytes) = (self.journal, self.config.min_free_bytes);
-        let spaces = journal.list_available_bytes(self.config);
-        self.emptiest_directory_index = (0..spaces.len()).max_by_key(|&index| spaces[index]).unwrap_or(0);
+        let spaces = journal.list_available_bytes();
+        self.emptiest_disk_index = (0..spaces.len()).max_by_key(|&index| spaces[index]).unwrap_or(0);
         // The first disk also holds the index, which grows after that disk has stopped taking segments.
-        let has_free_space = spaces[self.emptiest_directory_index] >= min_free_bytes && spaces[0] >= min_free_bytes / 4;
-        if has_free_space && spaces[self.directory_index] < min_free_bytes {
+        let has_free_space = spaces[self.emptiest_disk_index] >= min_free_bytes && spaces[0] >= min_free_bytes / 4;
+        if has_free_space && spaces[self.disk_index] < min_free_bytes {
             journal.queue.lock().is_segment_ending = true;
         }
-        let has_space =
-            |bytes: u64| has_free_space || (spaces[self.directory_index] >= bytes && spaces[0] >= bytes / 4);
+        let has_space = |bytes: u64| has_free_space || (spaces[self.disk_index] >= bytes && spaces[0] >= bytes / 4);
         journal.has_deletion_space.store(has_space(min_free_bytes / 4), Ordering::Relaxed);
         journal.has_rewrite_space.store(has_space(min_free_bytes / 8 * 3), Ordering::Relaxed);
         journal.has_reserved_space.store(has_space(min_free_bytes / 2), Ordering::Relaxed);
         journal.has_free_space.store(has_free_space, Ordering::Relaxed);
-        self.has_unchecked_directories = spaces.len() < journal.segments.directories().len();
-        let is_space_low = !has_free_space && !self.has_unchecked_directories;
-        if !mem::replace(&mut self.is_space_low, is_space_low) && is_space_low {
+        if !mem::replace(&mut self.is_space_low, !has_free_space) && !has_free_space {
             tracing::warn!(
                 available_bytes = ?spaces,
                 min_free_bytes,

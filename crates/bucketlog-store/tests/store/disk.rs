@@ -1,4 +1,4 @@
-//! A data directory with a file layer that injects faults.
+//! A data directory with an interceptor that injects faults.
 
 use std::fs;
 use std::io;
@@ -7,7 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use bucketlog_proof::{NetworkId, PublicKey};
-use bucketlog_store::{DiskLayer, FileLayer, SegmentFile, Store, StoreConfig};
+use bucketlog_store::platform::{FileWriter, Interceptor, intercept_platform};
+use bucketlog_store::{Store, StoreConfig};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
@@ -30,10 +31,9 @@ pub struct Faults {
 #[derive(Clone, Debug, Default)]
 struct FaultLayer(Arc<Mutex<Faults>>);
 
-impl FileLayer for FaultLayer {
-    fn create_segment(&self, path: &Path) -> io::Result<Box<dyn SegmentFile>> {
-        let (file, path) = (DiskLayer.create_segment(path)?, path.to_owned());
-        Ok(Box::new(FaultFile { file, path, faults: self.0.clone(), writes: Vec::new() }))
+impl Interceptor for FaultLayer {
+    fn wrap_segment(&self, path: &Path, file: Box<dyn FileWriter>) -> Box<dyn FileWriter> {
+        Box::new(FaultFile { file, path: path.to_owned(), faults: self.0.clone(), writes: Vec::new() })
     }
 
     fn get_available_bytes(&self, directory: &Path) -> io::Result<u64> {
@@ -44,13 +44,13 @@ impl FileLayer for FaultLayer {
 }
 
 struct FaultFile {
-    file: Box<dyn SegmentFile>,
+    file: Box<dyn FileWriter>,
     path: PathBuf,
     faults: Arc<Mutex<Faults>>,
     writes: Vec<(Vec<u8>, u64)>,
 }
 
-impl SegmentFile for FaultFile {
+impl FileWriter for FaultFile {
     fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
         if let Some(kind) = self.faults.lock().unwrap().write_error {
             return Err(kind.into());
@@ -96,7 +96,7 @@ impl TestDisk {
         let config = StoreConfig {
             segment_bytes: 128 << 10,
             memtable_bytes: 24 << 10,
-            file_layer: Arc::new(layer.clone()),
+            platform: intercept_platform(layer.clone()),
             ..StoreConfig::new(directory.path().join("data"), NetworkId([1; 32]), PublicKey([2; 32]))
         };
         Self { config, layer, _directory: directory }

@@ -1,18 +1,18 @@
 //! A journal on several disks.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::{fs, io};
 
 use bucketlog_proof::PublicKey;
 use bucketlog_protocol::Storage;
-use bucketlog_store::{DiskLayer, FileLayer, OpenError, SegmentFile, Store};
+use bucketlog_store::platform::{FileWriter, Interceptor, intercept_platform};
+use bucketlog_store::{OpenError, Store};
 
-use crate::disk::{Backup, TestDisk, wait_until};
+use crate::disk::{TestDisk, wait_until};
 use crate::model::{ModelBucket, fill_buckets, verify_buckets};
 
 /// Returns a closed store with segments on two disks, the second disk's directory, and the buckets.
-fn fill_two_disks() -> (TestDisk, PathBuf, Vec<ModelBucket>) {
+pub fn fill_two_disks() -> (TestDisk, PathBuf, Vec<ModelBucket>) {
     let mut disk = TestDisk::new();
     let second = disk.add_disk("second");
     let mut store = disk.open_store();
@@ -71,21 +71,21 @@ fn empty_mount_point_is_refused_without_loss() {
 struct LargeSectors<T>(T);
 const SECTOR_BYTES: usize = 16 << 10;
 
-impl FileLayer for LargeSectors<DiskLayer> {
-    fn create_segment(&self, path: &Path) -> io::Result<Box<dyn SegmentFile>> {
-        Ok(Box::new(LargeSectors(self.0.create_segment(path)?)))
+impl Interceptor for LargeSectors<()> {
+    fn wrap_segment(&self, _path: &Path, file: Box<dyn FileWriter>) -> Box<dyn FileWriter> {
+        Box::new(LargeSectors(file))
     }
 
     fn get_available_bytes(&self, _directory: &Path) -> io::Result<u64> {
         Ok(u64::MAX)
     }
 
-    fn get_write_alignment(&self, _directory: &Path) -> io::Result<usize> {
+    fn get_write_alignment(&self, _actual: usize) -> io::Result<usize> {
         Ok(SECTOR_BYTES)
     }
 }
 
-impl SegmentFile for LargeSectors<Box<dyn SegmentFile>> {
+impl FileWriter for LargeSectors<Box<dyn FileWriter>> {
     fn write_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
         match (bytes.as_ptr().addr() | bytes.len() | offset as usize) % SECTOR_BYTES {
             0 => self.0.write_at(bytes, offset),
@@ -102,7 +102,7 @@ impl SegmentFile for LargeSectors<Box<dyn SegmentFile>> {
 fn journal_writes_whole_sectors_of_16_kib() {
     let mut disk = TestDisk::new();
     let mut buckets = fill_buckets(&mut disk.open_store(), 2, 3);
-    disk.config.file_layer = Arc::new(LargeSectors(DiskLayer));
+    disk.config.platform = intercept_platform(LargeSectors(()));
     let mut store = disk.open_store();
     for length in (0..100_000).step_by(9_000) {
         buckets[0].save(&mut store, &[length]);
@@ -186,156 +186,4 @@ fn extra_disk_without_its_journal_directory_is_refused_without_loss() {
     let store = disk.open_store();
     assert!(!store.has_lost_state());
     verify_buckets(&buckets, &store).unwrap();
-}
-
-/// Lists the journal files of `directory` with their contents.
-fn read_segments(disk: &TestDisk, directory: &Path) -> Vec<(Vec<u8>, PathBuf)> {
-    let paths = disk.list_segments().into_iter().filter(|path| path.starts_with(directory));
-    paths.map(|path| (fs::read(&path).unwrap(), path)).collect()
-}
-
-fn open_with_full_disk(disk: &TestDisk, full_disk: &Path) -> Result<Store, OpenError> {
-    disk.lock_faults().full_disk = Some(full_disk.to_owned());
-    Store::open(disk.config.clone())
-}
-
-/// Returns a closed store with one segment and an unused second disk, that disk, a snapshot from the run, and the buckets.
-fn take_snapshot_during_run() -> (TestDisk, PathBuf, Backup, Vec<ModelBucket>) {
-    let mut disk = TestDisk::without_flushes();
-    // Compaction then moves no segment off the fuller disk.
-    disk.config.min_free_bytes = 0;
-    let second = disk.add_disk("second");
-    let mut store = open_with_full_disk(&disk, &second).unwrap();
-    let mut buckets = fill_buckets(&mut store, 1, 1);
-    store.sync_journal().unwrap();
-    let snapshot = disk.back_up("journal");
-    buckets[0].save(&mut store, &[100]);
-    drop(store);
-    (disk, second, snapshot, buckets)
-}
-
-#[test]
-fn old_copy_changes_no_file_of_an_extra_disk() {
-    let (mut disk, second, snapshot, buckets) = take_snapshot_during_run();
-    (disk.config.may_be_old_copy, disk.config.min_garbage_bytes) = (true, 0);
-    let obsolete_path = second.join("journal/0000000000000001.temporary");
-    fs::write(&obsolete_path, b"an interrupted compaction").unwrap();
-    let (volume, expected) = (disk.back_up(""), read_segments(&disk, &second));
-    snapshot.restore();
-    for _ in 0..2 {
-        open_with_full_disk(&disk, &disk.config.directory).unwrap().compact_journal().unwrap();
-    }
-    assert!(read_segments(&disk, &second) == expected, "the old copy changed the extra disk");
-    volume.restore();
-    let store = disk.open_store();
-    store.enable_extra_directories().unwrap();
-    assert!(!store.has_lost_state() && !obsolete_path.exists());
-    verify_buckets(&buckets, &store).unwrap();
-}
-
-#[test]
-fn old_copy_is_refused_if_an_extra_disk_has_later_segments() {
-    let (mut disk, second, snapshot, buckets) = take_snapshot_during_run();
-    drop(open_with_full_disk(&disk, &disk.config.directory).unwrap());
-    assert_eq!(read_segments(&disk, &second).len(), 1);
-    disk.config.may_be_old_copy = true;
-    let volume = disk.back_up("");
-    // The index may be later than the snapshot.
-    fs::remove_dir_all(disk.get_path("index")).unwrap();
-    for has_first_segment in [true, true, false] {
-        snapshot.restore();
-        if !has_first_segment {
-            fs::remove_file(&disk.list_files("journal")[0]).unwrap();
-        }
-        assert!(matches!(Store::open(disk.config.clone()), Err(OpenError::IncompleteJournal { .. })));
-    }
-    disk.config.may_be_old_copy = false;
-    let second_files = read_segments(&disk, &second);
-    assert!(open_with_full_disk(&disk, &second).unwrap().has_lost_state());
-    // A reported gap needs no further consent.
-    disk.config.may_be_old_copy = true;
-    drop(disk.open_store());
-    assert!(read_segments(&disk, &second) == second_files);
-    volume.restore();
-    let store = disk.open_store();
-    assert!(!store.has_lost_state());
-    verify_buckets(&buckets, &store).unwrap();
-}
-
-#[test]
-fn first_segment_moves_to_the_emptiest_disk_once_that_is_enabled() {
-    let (mut disk, second, _, mut buckets) = take_snapshot_during_run();
-    disk.config.may_be_old_copy = true;
-    let volume = disk.back_up("");
-    let mut store = open_with_full_disk(&disk, &disk.config.directory).unwrap();
-    buckets[0].save(&mut store, &[100]);
-    store.sync_journal().unwrap();
-    assert!(read_segments(&disk, &second).is_empty());
-    store.enable_extra_directories().and_then(|()| store.compact_journal()).unwrap();
-    buckets[0].save(&mut store, &[100]);
-    drop(store);
-    volume.restore();
-    let store = disk.open_store();
-    assert!(!store.has_lost_state());
-    verify_buckets(&buckets, &store).unwrap();
-}
-
-#[test]
-fn removal_of_one_of_two_extra_disks_is_not_taken_for_an_old_copy() {
-    let (mut disk, _, _) = fill_two_disks();
-    disk.add_disk("third");
-    drop(disk.open_store());
-    disk.config.extra_directories.remove(0);
-    disk.config.may_be_old_copy = true;
-    (0..2).for_each(|_| assert!(disk.open_store().has_lost_state()));
-}
-
-#[test]
-fn loss_is_not_recorded_on_a_volume_that_replaced_the_open_directory() {
-    let disk = TestDisk::new();
-    let (link, volume) = (&disk.config.directory, disk.config.directory.with_file_name("volume"));
-    let mount_directory = |directory: &Path| {
-        fs::remove_file(link).ok();
-        fs::create_dir_all(directory).and_then(|()| std::os::unix::fs::symlink(directory, link)).unwrap();
-    };
-    mount_directory(&volume);
-    drop(disk.open_store());
-    mount_directory(&link.with_file_name("mount-point"));
-    let store = disk.open_store();
-    mount_directory(&volume);
-    let error = store.report_lost_state().unwrap_err();
-    assert!(error.to_string().contains("was replaced"), "{error}");
-    assert!(!volume.join("lost-state").exists());
-}
-
-#[test]
-fn segment_that_returns_after_a_refused_start_is_no_loss() {
-    let (mut disk, second, buckets) = fill_two_disks();
-    drop(disk.open_store());
-    disk.config.may_be_old_copy = true;
-    let mut paths = disk.list_segments();
-    paths.sort_by_key(|path| path.file_name().map(ToOwned::to_owned));
-    for path in &paths[..paths.len() - 1] {
-        fs::rename(path, second.join("moved")).unwrap();
-        assert!(matches!(Store::open(disk.config.clone()), Err(OpenError::IncompleteJournal { .. })), "{path:?}");
-        fs::rename(second.join("moved"), path).unwrap();
-    }
-    let store = disk.open_store();
-    assert!(!store.has_lost_state());
-    verify_buckets(&buckets, &store).unwrap();
-}
-
-#[test]
-fn full_first_disk_enables_the_extra_disk_only_if_the_journal_ends_there() {
-    for is_end_on_extra_disk in [false, true] {
-        let (mut disk, ..) = take_snapshot_during_run();
-        if is_end_on_extra_disk {
-            drop(open_with_full_disk(&disk, &disk.config.directory).unwrap());
-        }
-        disk.config.may_be_old_copy = true;
-        disk.lock_faults().full_disk = None;
-        disk.lock_faults().available_bytes = Some(0);
-        let store = Store::open(disk.config.clone()).unwrap();
-        assert_eq!(store.has_disabled_directories(), !is_end_on_extra_disk);
-    }
 }

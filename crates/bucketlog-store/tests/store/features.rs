@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bucketlog_proof::mmr::hash_leaf;
 use bucketlog_proof::{Canonical, MerkleTree, NetworkId, NodeId, PublicKey};
 use bucketlog_protocol::LogReader;
-use bucketlog_store::{DiskLayer, OpenError, Store, StoreConfig};
+use bucketlog_store::platform::NativePlatform;
+use bucketlog_store::{OpenError, Store, StoreConfig};
 
 use crate::disk::{TestDisk, wait_until};
 use crate::model::{ModelBucket, fill_buckets, verify_buckets};
@@ -94,7 +95,7 @@ fn anchors_equal_the_tree_over_their_checkpoints_across_restarts() {
 #[test]
 fn concurrent_shards_read_their_writes_during_flushes_and_compactions() {
     let mut disk = TestDisk::new();
-    (disk.config.file_layer, disk.config.min_free_bytes) = (Arc::new(DiskLayer), 0);
+    (disk.config.platform, disk.config.min_free_bytes) = (Arc::new(NativePlatform), 0);
     let store = disk.open_store();
     let run_shard = |shard_index: u32| {
         let mut store = store.clone();

@@ -15,3 +15,4 @@ mod replay;
 mod replay_model;
 mod runs;
 mod space;
+mod startup;

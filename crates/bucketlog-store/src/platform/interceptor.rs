@@ -1,0 +1,90 @@
+//! Lets a test on real files change the free space, and wrap the writes of segments.
+
+use std::fmt::Debug;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use super::{Caching, Directory, FileReader, FileWriter, LockGuard, NativePlatform, Platform};
+
+pub trait Interceptor: Debug + Send + Sync {
+    /// Returns the free space of the file system that holds `directory`.
+    fn get_available_bytes(&self, directory: &Path) -> io::Result<u64>;
+
+    /// Wraps the new segment `file` at `path`.
+    fn wrap_segment(&self, _path: &Path, file: Box<dyn FileWriter>) -> Box<dyn FileWriter> {
+        file
+    }
+
+    /// Replaces the `actual` result of [`Directory::get_write_alignment`].
+    fn get_write_alignment(&self, actual: usize) -> io::Result<usize> {
+        Ok(actual)
+    }
+}
+
+/// Returns the [`NativePlatform`] with the changes of `interceptor`.
+pub fn intercept_platform(interceptor: impl Interceptor + 'static) -> Arc<dyn Platform> {
+    Arc::new(InterceptedPlatform(Arc::new(interceptor)))
+}
+
+#[derive(Debug)]
+struct InterceptedPlatform(Arc<dyn Interceptor>);
+
+impl Platform for InterceptedPlatform {
+    fn open_directory(&self, path: &Path) -> io::Result<Arc<dyn Directory>> {
+        Ok(Arc::new(InterceptedDirectory { inner: NativePlatform.open_directory(path)?, interceptor: self.0.clone() }))
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        NativePlatform.create_directory(path)
+    }
+}
+
+struct InterceptedDirectory {
+    inner: Arc<dyn Directory>,
+    interceptor: Arc<dyn Interceptor>,
+}
+
+macro_rules! forward_methods {
+    ($(fn $method:ident($($parameter:ident: $type:ty),*) -> $result:ty;)*) => {
+        $(fn $method(&self, $($parameter: $type),*) -> $result { self.inner.$method($($parameter),*) })*
+    };
+}
+
+impl Directory for InterceptedDirectory {
+    forward_methods! {
+        fn path() -> &Path;
+        fn id() -> (u64, u64);
+        fn list_names() -> io::Result<Vec<String>>;
+        fn get_file_length(name: &str) -> io::Result<u64>;
+        fn create_directory(name: &str) -> io::Result<()>;
+        fn open_reader(name: &str, caching: Caching) -> io::Result<Box<dyn FileReader>>;
+        fn open_writer(name: &str) -> io::Result<Box<dyn FileWriter>>;
+        fn truncate_file(name: &str, length: u64) -> io::Result<()>;
+        fn rename(name: &str, new_name: &str) -> io::Result<()>;
+        fn remove_file(name: &str) -> io::Result<()>;
+        fn remove_directory(name: &str) -> io::Result<()>;
+        fn sync() -> io::Result<()>;
+        fn try_lock(name: &str) -> io::Result<LockGuard>;
+    }
+
+    fn open_directory(&self, name: &str) -> io::Result<Arc<dyn Directory>> {
+        Ok(Arc::new(Self { inner: self.inner.open_directory(name)?, interceptor: self.interceptor.clone() }))
+    }
+
+    fn create_file(&self, name: &str, caching: Caching) -> io::Result<Box<dyn FileWriter>> {
+        let file = self.inner.create_file(name, caching)?;
+        Ok(match caching {
+            Caching::Direct => self.interceptor.wrap_segment(&self.path().join(name), file),
+            Caching::Buffered => file,
+        })
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        self.interceptor.get_available_bytes(self.path())
+    }
+
+    fn get_write_alignment(&self) -> io::Result<usize> {
+        self.interceptor.get_write_alignment(self.inner.get_write_alignment()?)
+    }
+}
