@@ -60,3 +60,5 @@ cast a second vote for a peer that hid the rollback.
 - *Wait for all peers.* Rejected: one of 60 is usually down.
 - *Wait, per bucket, for both other primaries or for one and the ledger.* Chosen. It is the quorum that a round needs anyway,
   so it costs no progress, and it overlaps the witnesses of every earlier round.
+
+That rule still applies to each bucket. The disk as a whole is [confirmed first](disk-confirmation.md), so three restarted primaries now wait for the ledger.

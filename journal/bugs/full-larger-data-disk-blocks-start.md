@@ -1,6 +1,6 @@
 # A full data disk blocks the start if the journal ends on it
 
-Status: open. Rank 3. Promises: W9.
+Status: fixed. Rank 3. Promises: W9.
 
 **Found by** an independent model-run test of the store.
 
@@ -10,6 +10,7 @@ provider stays unhealthy, and reads exit 4. This is a regression of `44f5a19c`.
 **Cause.** Until the disk is confirmed, `Store::open` enables the extra directories only if the journal ends in one, so the boot
 record has no space.
 
-**Fix.** None was attempted, because no time remained for its independent test. `44f5a19c` stays, because it fixes losses.
+**Fix.** The boot record is written after the disk is [confirmed](../disk-confirmation.md), to the disk with the most free space.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-store/full-larger-data-disk-blocks-start.py).
+**Test.** `provider_starts_on_its_extra_disk_if_the_disk_with_the_end_of_its_journal_is_full`, and
+[a script with a full file system](../../tests/known-bugs/fixed/full-larger-data-disk-blocks-start.py).

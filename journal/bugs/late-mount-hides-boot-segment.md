@@ -1,6 +1,6 @@
 # A late mount of the data volume hides the boot segment and halts the bucket
 
-Status: open. Rank 1. Promises: O8.
+Status: fixed. Rank 1. Promises: O8.
 
 **Found by** an independent model-run test of the store.
 
@@ -13,8 +13,8 @@ Their volumes are mounted over them while they run. After the ledger's return an
 continues on the extra disk without checking that it still holds the lock of `data/`. The journal then has a gap, which is a total
 loss.
 
-**Fix.** None was attempted, because no time remained for its independent test. That function should check the lock, as in
-[late-mount-marks-volume-lost](late-mount-marks-volume-lost.md). `44f5a19c` stays, because its bugs destroyed data after fewer
-faults.
+**Fix.** A start writes no segment until its disk is [confirmed](../disk-confirmation.md). A provider that waits opens a volume that is mounted meanwhile, and
+one that serves exits without writing to it.
 
-**Test.** [An expected failure](../../tests/known-bugs/1-store/late-mount-hides-boot-segment.py).
+**Test.** `volumes_that_are_mounted_during_the_wait_for_the_ledger_are_served`, `serving_provider_exits_without_changing_a_volume_that_is_mounted_over_its_directory`,
+and [a script with real mounts](../../tests/known-bugs/fixed/late-mount-hides-boot-segment.py).

@@ -1,6 +1,6 @@
 # A start without the last segment hides that segment when it returns
 
-Status: open. Rank 1. Promises: O7, O8.
+Status: fixed. Rank 1. Promises: O7, O8.
 
 **Found by** an independent model-run test of the store.
 
@@ -12,8 +12,6 @@ file is deleted, although it is the only copy of its entries. Before `44f5a19c` 
 to `data/journal` before the ledger refuses the disk. The returned file loses to it, and `enable_extra_directories` deletes it as
 obsolete.
 
-**Fix.** None was attempted, because no time remained for its independent test. A start should write no segment before its disk is
-confirmed, or replay should prefer a segment with updates to one that has only a boot record. `44f5a19c` stays, because the losses
-that it fixes needed no consent.
+**Fix.** A start writes no segment until its disk is [confirmed](../disk-confirmation.md), and an overlapping segment is quarantined instead of deleted.
 
-**Test.** [An expected failure](../../tests/known-bugs/1-store/missing-last-segment-halts-bucket.py).
+**Test.** `refused_start_without_the_last_segment_leaves_that_segment_usable`.

@@ -1,6 +1,6 @@
 # A copy that has the latest start count is opened
 
-Status: open. Rank 1. Promises: B3, W2, O8.
+Status: fixed. Rank 1. Promises: B3, W2, O8.
 
 **Found by** the developer of the fixes for [snapshot-after-crash-erases-extra-disk](snapshot-after-crash-erases-extra-disk.md),
 [uncounted-old-directory](uncounted-old-directory.md) and [old-extra-directory-loses-entries](old-extra-directory-loses-entries.md), of which it is the remainder.
@@ -15,9 +15,9 @@ A snapshot of `data_directory` on a [full disk](full-data-disk-blocks-start.md) 
 
 **Cause.** The counts change only at a start and at a clean shutdown.
 
-**Fix.** None exists for the fork. The files and the peers' answers are those of a power loss at the time of the snapshots, after which the providers
-must not wait for the ledger (W5).
+**Fix.** The start counts are deleted. A provider changes no disk and signs nothing until the ledger or two witnesses have [confirmed](../disk-confirmation.md) it.
+If all three primaries roll back past a write that no other node has witnessed, [no fix exists](../disk-confirmation.md#the-limit).
 
 **Failed attempts.** The mount point and the start counts were built, and such a snapshot passes both.
 
-**Test.** [An expected failure](../../tests/known-bugs/1-store/snapshot-has-latest-start-count.py), for the fork.
+**Test.** `snapshots_of_all_primaries_wait_for_the_ledger_and_are_refused_unchanged`.

@@ -28,6 +28,6 @@ A model-run developer examined these. "By reading" means that nothing was run.
 | A refusal by the ledger's fence alone releases a stored receipt | Not run. By reading it does, and the ledger accepts only the log's fence as a defense. |
 | Ledger time and one primary's clock are both over 7 days ahead | Not run. By reading, that primary can set a collapse horizon in the future, and writes are then refused as `Expired`. |
 | Four receipts seemed late, but yielded no evidence | Seen in one model-run test under faults. They were probably anchored in time, which is not confirmed. |
-| A provider that restarts during a ledger outage dates receipts by its own clock | From reading; not run. |
+| A provider that restarts during a ledger outage dates receipts by its own clock | [Reproduced and fixed](../bugs/restart-in-outage-misdates-receipts.md). |
 | In a ledger outage, a follower sends no receipts for a leader whose clock is over 10 s slow | From reading; not run. |
 | Hand-offs between providers of different releases | From reading; the model-run test that named it did not run it. |

@@ -33,9 +33,6 @@ pub struct ProviderConfig {
     /// Rebuilds an empty or old `data_directory` without the operator's consent, even if its volume is only unmounted.
     #[serde(default)]
     pub accept_any_disk: bool,
-    /// A file outside `data_directory` that counts the provider's starts, and so reveals an old directory.
-    #[serde(skip)]
-    pub start_count_file: Option<PathBuf>,
     /// The gRPC address for clients and peers.
     pub listen_address: SocketAddr,
     /// The `host:port` under which the ledger lists `listen_address`.
@@ -93,7 +90,6 @@ impl ProviderConfig {
             data_directory,
             extra_data_directories: Vec::new(),
             accept_any_disk: false,
-            start_count_file: None,
             listen_address,
             advertised_address: listen_address.to_string(),
             http_address,

@@ -4,6 +4,7 @@ use std::io;
 use std::path::PathBuf;
 
 use bucketlog_protocol::StorageError;
+use bucketlog_protocol::startup::Outdated;
 use bucketlog_store::OpenError;
 
 /// A failure that needs the operator.
@@ -14,15 +15,11 @@ pub enum RunError {
     #[error(transparent)]
     Open(#[from] OpenError),
     #[error(
-        "data_directory lacks this provider's latest data; if its volume is not mounted, mount it; if that data is lost or \
-         damaged, create the file {consent_file:?} to recover it from the other providers"
+        "data_directory lacks this provider's latest data: {reason}; if its volume or that of an extra directory is not \
+         mounted, mount it; if that data is lost or damaged, create the file {consent_file:?} to recover it from the other \
+         providers"
     )]
-    UnacceptedDisk { consent_file: PathBuf },
-    #[error(
-        "extra data directory {directory:?} is older than data_directory; if its volume is not mounted, mount it; if its \
-         latest data is lost, create the file {consent_file:?} to recover it from the other providers"
-    )]
-    OldExtraDirectory { directory: PathBuf, consent_file: PathBuf },
+    UnacceptedDisk { reason: Outdated, consent_file: PathBuf },
     /// A write or sync failed, so the state of the disk is unknown.
     #[error(transparent)]
     Storage(StorageError),
@@ -36,13 +33,16 @@ pub enum RunError {
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum SessionError {
-    /// The disk lacks something that this provider signed or wrote. The next session registers a new incarnation.
+    /// The ledger has confirmed the disk, but it lacks a position at which this provider signed. The next session
+    /// registers a new incarnation.
     #[error("{0}")]
-    LostState(String),
-    /// The provider has run with another disk. The next session registers a new incarnation, and recovers its buckets
-    /// only if a peer or the ledger has seen a signature that was made with that disk.
+    RolledBack(String),
+    /// The disk may not be the current one. Nothing more is written to it until the ledger has answered the next startup.
     #[error("{0}")]
-    Superseded(String),
+    Unconfirmed(String),
+    /// The directories changed before the store was activated. The next session opens them again.
+    #[error(transparent)]
+    Changed(OpenError),
     /// The next session's store repairs what it can, and reports what it cannot.
     #[error(transparent)]
     Damaged(StorageError),

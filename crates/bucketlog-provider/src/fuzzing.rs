@@ -6,13 +6,13 @@ use bucketlog_store::Store;
 
 use crate::metadata;
 use crate::peer::audits::{AUDIT_FRAME_TAG, AuditFrame};
-use crate::peer::link::Hello;
 use crate::peer::messages::decode_message;
+use crate::peer::witness::Hello;
 
 /// Decodes `bytes` as a link's handshake, an audit and a message from `peer`. No batch in them may verify as `peer`'s.
 pub fn check_link_frame(bytes: &[u8], network: &NetworkId, peer: ProviderId) {
     let mut last_batch = LastBatch::new(None);
-    if let Ok(hello @ Hello::V1 { last_batch: batch, .. }) = decode(bytes) {
+    if let Ok(hello @ Hello { last_batch: batch, .. }) = decode(bytes) {
         assert_eq!(encode(&hello), bytes);
         last_batch = LastBatch::new(batch);
     }

@@ -22,6 +22,7 @@ mod salvage;
 mod service;
 mod session;
 mod shard;
+mod startup;
 mod stuck;
 
 #[cfg(feature = "test-hooks")]

@@ -14,6 +14,7 @@ pub(crate) const AGE_MARKS_KEY: &str = "1/age-marks";
 const SCRUB_CURSOR_KEY: &str = "1/scrub-cursor";
 pub(crate) const VERSION_2_LOSSES_KEY: &str = "2/losses";
 pub(crate) const LOSSES_KEY: &str = "3/losses";
+/// Release 0.3 moved [`INCARNATION_KEY`] here when another disk had registered an incarnation.
 pub(crate) const LAST_INCARNATION_KEY: &str = "3/last-incarnation";
 pub(crate) const REPLAYED_BUCKETS_KEY: &str = "2/replayed-buckets";
 pub(crate) const UNCLAIMED_KEY: &str = "2/unclaimed-position";
@@ -35,16 +36,6 @@ pub(crate) fn load_losses(store: &Store) -> Result<Losses, StorageError> {
     let (intact_incarnation, buckets) =
         load_value(store, VERSION_2_LOSSES_KEY)?.unwrap_or((load_incarnation(store)?, Default::default()));
     Ok(load_value(store, LOSSES_KEY)?.unwrap_or(Losses { intact_incarnation, buckets, ..Losses::default() }))
-}
-
-/// Makes the next session register an incarnation, because another disk has registered one.
-pub(crate) fn forget_incarnation(store: &Store) -> Result<(), StorageError> {
-    let changes = [
-        (LOSSES_KEY, Some(encode(&load_losses(store)?))),
-        (LAST_INCARNATION_KEY, load_last_incarnation(store)?.map(|incarnation| encode(&incarnation))),
-        (INCARNATION_KEY, None),
-    ];
-    write_changes(store, &changes.map(|(key, value)| (key.to_owned(), value))).map(drop)
 }
 
 /// Records a new incarnation after a loss in any bucket, and rewinds the feed, whose records' effects may be lost too.

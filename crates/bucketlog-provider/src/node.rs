@@ -9,19 +9,18 @@ use bucketlog_protocol::StorageError;
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::{Admission, LedgerClient, TlsIdentity, bind_listener, serve_monitoring, wait_for_termination};
 use bucketlog_store::{OpenError, Store, is_disk_full};
+use futures::TryFutureExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::disk_consent::{
-    check_consent, check_start_count, increment_start_count, initialize_start_counts, save_start_count,
-};
+use crate::disk_consent::save_consent;
 use crate::error::SessionError;
 use crate::hook::HookFactory;
-use crate::ledger::{LedgerRoute, check_empty_directory};
+use crate::ledger::LedgerRoute;
 use crate::metrics::ProviderMonitor;
 use crate::session::run_session;
-use crate::{ProviderConfig, RunError, metadata};
+use crate::{ProviderConfig, RunError};
 
 /// The first restart is immediate. The delay doubles, up to the maximum, while sessions keep ending within it.
 const RESTART_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), MAX_RESTART_DELAY);
@@ -63,12 +62,6 @@ pub async fn run_provider_until(
         never = serve_monitoring(http_listener, node.monitor.clone()) => match never {},
         Err(error) = run_sessions(&node, &mut store) => Err(error),
     };
-    if result.is_ok() && store.is_some() {
-        // Counts the shutdown too, so that a snapshot from this run has a lower count. The store still holds its lock.
-        let config = node.config.clone();
-        run_blocking(move || matches!(check_start_count(&config), Ok(true)).then(|| increment_start_count(&config)))
-            .await;
-    }
     close_store(&mut store).await;
     result
 }
@@ -115,31 +108,29 @@ async fn connect_ledger_nodes(node: Arc<Node>) {
 /// Leaves the current store in `current_store`, so that the caller can close it after dropping this future.
 async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Result<Infallible, RunError> {
     let (mut restart_delay, mut backoff) = (Duration::ZERO, RESTART_BACKOFF);
-    let mut count_before_run = None;
+    let mut requires_ledger = false;
     loop {
-        let (store, previous_count) = open_store(node).await?;
+        let store = open_store(node).await?;
         *current_store = Some(store.clone());
-        count_before_run = count_before_run.or(previous_count);
         let start_time = Instant::now();
-        let Err(error) = run_session(node, &store, previous_count.is_some()).await;
+        let Err(error) = run_session(node, &store, requires_ledger).await;
         tracing::error!(%error, "the provider stopped serving");
-        if let Some(start_count) = count_before_run
-            && matches!(error, SessionError::Fatal(RunError::UnacceptedDisk { .. }))
-        {
-            // The counts of this refused disk would make the provider's last disk look old.
-            let config = node.config.clone();
-            run_blocking(move || save_start_count(&config, start_count)).await;
-        }
+        requires_ledger |= matches!(error, SessionError::Unconfirmed(_));
         // Other errors may be consequences of the store's failure, which is the one that decides.
         let store_failure = store.get_failure().map(SessionError::from);
-        let has_failed_store = store_failure.is_some();
+        let has_failed_store = store_failure.is_some() && store.is_active();
         let result = match (error, store_failure) {
+            (SessionError::Changed(_), _) => Ok(()),
             (SessionError::Damaged(_) | SessionError::Fatal(RunError::Storage(_)), Some(SessionError::Damaged(_))) => {
                 Ok(())
             }
             (SessionError::Fatal(error), _) | (_, Some(SessionError::Fatal(error))) => Err(error),
-            (SessionError::Superseded(_), None) => metadata::forget_incarnation(&store).map_err(RunError::Storage),
-            _ => run_blocking(move || store.report_lost_state()).await.map_err(RunError::Storage),
+            (SessionError::Unconfirmed(_), _) => Ok(()),
+            // The ledger has this start's position, so it would refuse the later disk. An exit would preserve nothing.
+            (SessionError::RolledBack(_), _) => {
+                save_consent(&node.config, &store).and_then(|()| report_lost_state(&store)).await
+            }
+            (SessionError::Damaged(_), _) => report_lost_state(&store).await,
         };
         match result {
             // The next session starts once there is space, and repeats every check as after a crash.
@@ -155,25 +146,17 @@ async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Re
     }
 }
 
-/// Returns the store and the previous start count, if this start is counted. Waits for as long as the disk is full.
-async fn open_store(node: &Node) -> Result<(Store, Option<u64>), RunError> {
+async fn report_lost_state(store: &Store) -> Result<(), RunError> {
+    let store = store.clone();
+    run_blocking(move || store.report_lost_state()).await.map_err(RunError::Storage)
+}
+
+/// Returns a read-only store. Waits for as long as the disk is full.
+async fn open_store(node: &Node) -> Result<Store, OpenError> {
     loop {
-        check_empty_directory(node).await?;
         let config = node.config.to_store_config(node.tls.network(), node.key.public_key());
-        let provider_config = node.config.clone();
-        let open_last_disk = move || {
-            let is_counted = check_start_count(&provider_config)?;
-            initialize_start_counts(&provider_config);
-            let store = Store::open_read_only(config)?;
-            if let Err(error) = store.check_journal() {
-                tracing::error!(%error, "the journal needs consent");
-                check_consent(&provider_config)?;
-            }
-            store.activate(true)?;
-            Ok((store, is_counted.then(|| increment_start_count(&provider_config))))
-        };
-        match run_blocking(open_last_disk).await {
-            Err(RunError::Open(OpenError::Storage(StorageError::Io(error)))) if is_disk_full(&error) => {
+        match run_blocking(move || Store::open_read_only(config)).await {
+            Err(OpenError::Storage(StorageError::Io(error))) if is_disk_full(&error) => {
                 tracing::warn!(%error, "cannot open the store until the disk has free space");
                 sleep(FULL_DISK_RETRY_DELAY).await;
             }

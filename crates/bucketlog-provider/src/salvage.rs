@@ -1,7 +1,8 @@
 //! The salvage service. It needs only the store, so it runs whatever the state of the bucket, the peers and the ledger.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::mmr::{prove_consistency, prove_inclusion};
@@ -26,6 +27,9 @@ use crate::reader::ReadError;
 const THREAD_COUNT: usize = 4;
 /// How long a request waits for the index of a truncated log.
 const INDEX_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a read is repeated while the disk fails, before the request fails.
+const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(1);
+const READ_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_REQUEST_BYTES: usize = 256;
 
 pub(crate) fn create_server(store: &Store) -> SalvageServer<SalvageService> {
@@ -50,7 +54,7 @@ impl Salvage for SalvageService {
 }
 
 impl SalvageService {
-    async fn serve_request<T: BorshDeserialize + Send + 'static, U: BorshSerialize + 'static>(
+    async fn serve_request<T: BorshDeserialize + Copy + Send + 'static, U: BorshSerialize + 'static>(
         &self,
         request: Request<Payload>,
         read: fn(&Store, &PublicKey, T) -> Result<U, ReadError>,
@@ -61,9 +65,22 @@ impl SalvageService {
         let thread_permit = self.threads.clone().acquire_owned().await.expect("the semaphore is never closed");
         let result = run_blocking(move || {
             let _permit = thread_permit;
-            read(&store, &caller, fetch).map(|response| encode_bytes(&response))
+            retry_read(|| read(&store, &caller, fetch)).map(|response| encode_bytes(&response))
         });
         Ok(permits.build_response(Payload { data: result.await.map_err(encode_error)? }))
+    }
+}
+
+/// Repeats `read` after an I/O error, because this copy may be the last one. Blocks.
+fn retry_read<T>(read: impl Fn() -> Result<T, ReadError>) -> Result<T, ReadError> {
+    let start_time = Instant::now();
+    loop {
+        match read() {
+            Err(ReadError::Storage(StorageError::Io(_))) if start_time.elapsed() < READ_RETRY_TIMEOUT => {
+                thread::sleep(READ_RETRY_DELAY);
+            }
+            result => return result,
+        }
     }
 }
 
@@ -102,7 +119,7 @@ fn read_copy(store: &Store, caller: &PublicKey, request: FetchRequest) -> Result
     let FetchRequest { bucket, first_sequence, max_count } = request;
     let store = &open_owned_copy(store, caller, &bucket)?;
     let info = load_owned_bucket(store, caller, &bucket)?.info;
-    let read = || read_range(store, &bucket, first_sequence, max_count);
+    let read = || read_confirmed_range(store, request);
     let result = read().or_else(|error| match error {
         StorageError::DamagedEntry { sequence, .. } if rebuild_policy(store, &info, sequence) == Some(true) => read(),
         error => Err(error),
@@ -124,6 +141,17 @@ fn read_copy(store: &Store, caller: &PublicKey, request: FetchRequest) -> Result
         return Ok(SalvageResponse { checkpoint, content: SalvageContent::None });
     }
     Ok(SalvageResponse { checkpoint, content: prove_loss(store, &bucket, first_sequence, size)? })
+}
+
+/// Returns [`StorageError::DamagedEntry`] only for a lost entry, although the store also returns it after a read error.
+fn read_confirmed_range(store: &Store, request: FetchRequest) -> Result<FetchResponse, StorageError> {
+    let FetchRequest { bucket, first_sequence, max_count } = request;
+    match read_range(store, &bucket, first_sequence, max_count) {
+        Err(StorageError::DamagedEntry { sequence, .. }) if !store.is_entry_lost(&bucket, sequence)? => {
+            Err(io::Error::other(format!("the disk has failed a read of entry {sequence} of bucket {bucket}")).into())
+        }
+        result => result,
+    }
 }
 
 /// Repairs entry `sequence` if it set the current policy, of which `info` has a second copy.

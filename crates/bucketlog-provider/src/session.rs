@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::recovery::BucketClaim;
-use bucketlog_proof::{BatchPosition, BucketId, MigrationStep, ProviderId};
+use bucketlog_proof::{BucketId, MigrationStep, ProviderId};
 use bucketlog_protocol::storage::{BucketState, Role};
 use bucketlog_protocol::{Identity, Input, LogReader, StorageError};
 use bucketlog_rpc::{Routes, bind_listener, serve_callers};
@@ -21,7 +21,6 @@ use tokio_util::sync::CancellationToken;
 
 use crate::audit::{self, Audits};
 use crate::disk_confirmation::LedgerConfirmation;
-use crate::disk_consent::increment_start_count;
 use crate::error::SessionError;
 use crate::ledger::{self, FeedState, OpenDisputes, SubmissionQueue};
 use crate::metrics::Counters;
@@ -30,9 +29,10 @@ use crate::peer::{self, PeerTable};
 use crate::reader::Reader;
 use crate::service::{self, Clients};
 use crate::shard::{self, ShardRouter};
+use crate::startup::activate_store;
 use crate::{RunError, metadata, salvage};
 
-/// How long startup waits for the ledger and for peers that have not yet answered the rollback check.
+/// How long the shards wait for the session's first anchor and for its links.
 const STARTUP_CHECK_TIMEOUT: Duration = Duration::from_millis(800);
 const RESUME_BATCH_LENGTH: usize = 1024;
 
@@ -65,17 +65,16 @@ pub(crate) type StartupCheck = mpsc::Sender<Infallible>;
 
 /// Serves until the session fails. Dropping the future cancels all of its tasks and closes its connections.
 ///
-/// Unless `is_counted`, it waits for the ledger's confirmation of the disk, and then counts the start.
-pub(crate) async fn run_session(node: &Arc<Node>, store: &Store, is_counted: bool) -> Result<Infallible, SessionError> {
+/// `store` is read-only until its disk is confirmed. If `requires_ledger`, only the ledger can confirm it.
+pub(crate) async fn run_session(
+    node: &Arc<Node>,
+    store: &Store,
+    requires_ledger: bool,
+) -> Result<Infallible, SessionError> {
     let listener = bind_listener(node.config.listen_address).map_err(RunError::from)?;
-    // Owners can salvage their buckets for as long as the startup waits for the ledger.
-    let serve_salvage = || bucketlog_rpc::serve(&listener, &node.tls, Routes::new(salvage::create_server(store)));
-    let incarnation = match metadata::load_incarnation(store)? {
-        Some(incarnation) if !store.has_lost_state() => incarnation,
-        _ => tokio::select! {
-            incarnation = ledger::register_incarnation(node, store) => incarnation?,
-            never = serve_salvage() => match never {},
-        },
+    let (incarnation, ledger_confirmation) = tokio::select! {
+        result = activate_store(node, store, requires_ledger) => result?,
+        never = bucketlog_rpc::serve(&listener, &node.tls, Routes::new(salvage::create_server(store))) => match never {},
     };
     let (error_sender, mut error_receiver) = mpsc::channel(1);
     let (submissions, submission_receiver) = SubmissionQueue::new();
@@ -97,7 +96,7 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store, is_counted: boo
         reader: Reader::default(),
         audits: Audits::default(),
         feed: FeedState::default(),
-        ledger_confirmation: LedgerConfirmation::default(),
+        ledger_confirmation,
         position_claim: ledger::PositionClaim::load(store),
         submissions,
         migration_steps,
@@ -116,16 +115,6 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store, is_counted: boo
     // Each timely answer can reveal a rollback. A bucket then waits for the answers that it needs.
     let (startup_check, mut startup_checks) = mpsc::channel(1);
     session.spawn_task("anchors", ledger::post_anchors(session.clone(), startup_check.clone()));
-    if !is_counted {
-        tracing::info!("data_directory has no start count, so the provider waits for the ledger to confirm it");
-        tokio::select! {
-            Some(error) = error_receiver.recv() => return Err(error),
-            () = session.ledger_confirmation.wait_for_confirmation() => {}
-            never = serve_salvage() => match never {},
-        }
-        let config = node.config.clone();
-        run_blocking(move || increment_start_count(&config)).await;
-    }
     for record in metadata::load_providers(store)? {
         peer::register_peer(&session, &record, Some(startup_check.clone()))?;
         session.shards.broadcast_input(Input::Provider(record));
@@ -144,12 +133,15 @@ pub(crate) async fn run_session(node: &Arc<Node>, store: &Store, is_counted: boo
         return Err(error);
     }
 
+    // No receipt is dated by the local clock, even while the ledger is down.
+    let time_ms = session.ledger_confirmation.time.lock().get_time_ms();
+    session.shards.broadcast_input(Input::LedgerTime { time_ms });
     for shard_index in 0..node.config.threads {
         session.spawn_task("shard", shard::run_shard(session.clone(), shard_index));
     }
     let feed_session = session.clone();
     session.spawn_task("feed", async move {
-        feed_session.ledger_confirmation.wait_for_confirmation().await;
+        feed_session.ledger_confirmation.wait_for_registration().await;
         ledger::follow_feed(feed_session).await
     });
     session.spawn_task("ledger route", ledger::maintain_route(session.clone()));
@@ -230,18 +222,6 @@ impl Session {
         })
         .await
     }
-
-    /// Checks that this disk holds everything that it held when the provider signed at `position`.
-    pub fn check_position(&self, position: &BatchPosition, observer: &str) -> Result<(), SessionError> {
-        if !self.identity.losses.must_cover(position) || self.store.covers_position(position) {
-            return Ok(());
-        }
-        // The next registration decides what the disk has lost. `observer` shows the position again afterwards.
-        if position.incarnation > self.identity.incarnation {
-            return Err(SessionError::Superseded(format!("{observer} has seen a later incarnation: {position:?}")));
-        }
-        Err(SessionError::LostState(format!("the disk was rolled back: {observer} has seen {position:?}")))
-    }
 }
 
 struct StopGuard(Arc<Session>);
@@ -280,7 +260,6 @@ mod tests {
     use bucketlog_proof::market::MarketConfig;
     use bucketlog_proof::transaction::OperatorCertificate;
     use bucketlog_proof::{Genesis, LedgerNode, SigningKey};
-    use bucketlog_protocol::Losses;
 
     use super::*;
     use crate::ProviderConfig;
@@ -295,8 +274,7 @@ mod tests {
         let (network, address) = (genesis.network_id(), SocketAddr::from(([127, 0, 0, 2], ledger_address.port())));
         let operator = OperatorCertificate::sign(&key, &network, &key.public_key());
         let config = ProviderConfig::new(directory.path().into(), address, address, operator);
-        let store = Store::open(config.to_store_config(network, key.public_key())).unwrap();
-        metadata::save_total_loss(&store, 1, &Losses::from_total_loss(1)).unwrap();
+        let store = Store::open_read_only(config.to_store_config(network, key.public_key())).unwrap();
         let node = Arc::new(Node::new(config, key, genesis, None));
 
         let mut session = Box::pin(run_session(&node, &store, true));

@@ -1,7 +1,7 @@
 //! Opens a store in two steps, so that its disks stay unchanged until the provider has confirmed that they are current.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -9,7 +9,7 @@ use bucketlog_proof::random::generate_u64;
 use bucketlog_protocol::StorageError;
 
 use crate::directory::{DataDirectory, Marker};
-use crate::disks::{DiskList, ID_FILE_NAME, JOURNAL_NAME};
+use crate::disks::DiskList;
 use crate::identity::DiskIdentity;
 use crate::journal::Journal;
 use crate::journal::frame::RecordKind;
@@ -61,16 +61,6 @@ pub(crate) struct Activation {
 }
 
 impl Store {
-    /// Returns true if no store has been created in `directory`, which need not exist.
-    pub fn is_absent(directory: &Path) -> bool {
-        matches!(directory.join(JOURNAL_NAME).try_exists(), Ok(false))
-    }
-
-    /// Returns true if a store has taken `directory` into use as an extra directory.
-    pub fn is_extra_directory(directory: &Path) -> bool {
-        directory.join(ID_FILE_NAME).exists()
-    }
-
     /// Opens or creates the store, and activates it with consent. Blocks.
     pub fn open(config: StoreConfig) -> Result<Self, OpenError> {
         let store = Self::open_read_only(config)?;

@@ -1,6 +1,6 @@
 """Providers whose data was copied to a volume start without it, on the old copy, while the ledger is down.
 
-It is their first start after d96856e. No sequence number may be saved twice. CONTROL=1 keeps the volumes mounted.
+No sequence number may be saved twice. CONTROL=1 keeps the volumes mounted.
 """
 
 import json
@@ -31,23 +31,17 @@ def restart_nodes(nodes):
     return [node.is_running() for node in nodes]
 
 
-def start_released_nodes(network, nodes):
-    network.executable = "bucketlog-d96856e"
-    network.start_nodes(nodes)
-    network.executable = "bucketlog"
-
-
 def run_test(network):
     network.create_nodes(ledger_count=1)
     providers = network.providers
     network.start_nodes(network.ledger_nodes)
-    start_released_nodes(network, providers)
+    network.start_nodes(providers)
     network.run_json("init", "--recover", input=network.run_json("init")["recovery_phrase"], profile="phone")
     network.run_json("append", "-", input="first entry", profile="phone")
     stop_nodes(providers)
     run_shell(providers, "mkdir volume; mount -t tmpfs none volume; cp -a data/. volume; mount --bind volume data")
     network.cleanups.append(lambda: (stop_nodes(providers), run_shell(providers, "umount -q data volume || true")))
-    start_released_nodes(network, providers)
+    network.start_nodes(providers)
     saved = {"laptop entry": network.run_json("append", "-", input="laptop entry")["sequence"]}
     time.sleep(3)
     stop_nodes(providers + network.ledger_nodes)

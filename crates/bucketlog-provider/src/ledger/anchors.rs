@@ -16,8 +16,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::registration::check_registration;
 use super::submit_operation;
 use crate::audit;
+use crate::disk_confirmation::LedgerTime;
 use crate::error::SessionError;
-use crate::node::run_blocking;
+use crate::node::{Node, run_blocking};
 use crate::session::{Session, StartupCheck};
 
 const ANCHOR_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,8 +31,8 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
         return Ok(());
     }
     session.spawn_task("ledger clock", follow_ledger_clock(session.clone()));
-    session.ledger_confirmation.record_confirmation();
-    drop(startup_check);
+    session.ledger_confirmation.record_registration();
+    let mut startup_check = Some(startup_check);
     let store = &session.store;
     let mut is_failing = false;
     loop {
@@ -49,6 +50,8 @@ pub(crate) async fn post_anchors(session: Arc<Session>, startup_check: StartupCh
             root: anchor.as_ref().map_or_else(get_empty_root, |anchor| anchor.root),
         };
         let result = submit_operation(&session.node, Operation::PostAnchor(record)).await;
+        // The ledger now refuses each copy of the disk from before this start.
+        drop(startup_check.take());
         if let Err(error) = &result
             && !is_failing
         {
@@ -91,12 +94,16 @@ async fn follow_ledger_clock(session: Arc<Session>) -> Result<(), SessionError> 
 
 /// Passes the ledger's time to the shards, which date their receipts by it. Returns false if the query fails.
 async fn read_ledger_clock(session: &Session) -> bool {
-    let Ok(MarketAnswer::Time(time_ms)) = session.node.ledger.query_market(&MarketQuery::Time).await else {
-        return false;
-    };
+    let Some(time_ms) = fetch_ledger_time(&session.node).await else { return false };
+    *session.ledger_confirmation.time.lock() = LedgerTime::new(time_ms);
     session.node.ledger_route.record_answer();
     session.shards.broadcast_input(Input::LedgerTime { time_ms });
     true
+}
+
+pub(crate) async fn fetch_ledger_time(node: &Node) -> Option<u64> {
+    let Ok(MarketAnswer::Time(time_ms)) = node.ledger.query_market(&MarketQuery::Time).await else { return None };
+    Some(time_ms)
 }
 
 /// Returns the oldest anchor that the ledger has not confirmed, or else a new one. It is durable on return.

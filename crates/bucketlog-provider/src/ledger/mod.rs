@@ -18,14 +18,14 @@ use bucketlog_proof::{Operation, Transaction};
 use bucketlog_rpc::LedgerError;
 use bucketlog_rpc::ledger::Outcome;
 
-pub(crate) use self::anchors::post_anchors;
+pub(crate) use self::anchors::{fetch_ledger_time, post_anchors};
 pub(crate) use self::claims::{MAX_QUEUED_CLAIMS, post_claims};
 pub(crate) use self::disputes::{OpenDisputes, answer_disputes};
 pub(crate) use self::feed::{FeedState, follow_feed};
 pub(crate) use self::lookups::{StoredLookups, load_lookup, store_lookups, track_address_change};
 pub(crate) use self::migrations::{MAX_QUEUED_STEPS, locate_bucket, post_migration_steps};
 pub(crate) use self::position_claim::PositionClaim;
-pub(crate) use self::registration::{check_empty_directory, register_incarnation};
+pub(crate) use self::registration::{get_own_entry, register_incarnation};
 pub(crate) use self::route::{LedgerRoute, maintain_route};
 pub(crate) use self::submissions::{SubmissionQueue, post_submissions};
 use crate::node::Node;

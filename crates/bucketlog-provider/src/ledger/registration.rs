@@ -12,7 +12,7 @@ use bucketlog_rpc::ledger::ProviderEntry;
 use bucketlog_store::{Loss, Store};
 
 use super::submit_operation;
-use crate::disk_consent::{check_consent, remove_consent, save_consent};
+use crate::disk_consent::{remove_consent, save_consent};
 use crate::error::SessionError;
 use crate::node::{Node, run_blocking};
 use crate::session::Session;
@@ -20,46 +20,18 @@ use crate::{RunError, metadata};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// Refuses an unaccepted data directory without a store if the provider has run before. Waits for the ledger in that case only.
-///
-/// It runs before the store is created, since a volume may be mounted over the directory during the wait.
-pub(crate) async fn check_empty_directory(node: &Node) -> Result<(), RunError> {
-    let mut is_registered = false;
-    while Store::is_absent(&node.config.data_directory)
-        && let Err(refusal) = check_consent(&node.config)
-    {
-        if is_registered {
-            return Err(refusal);
-        }
-        match node.ledger.get_provider(node.key.public_key()).await {
-            Ok(None) => break,
-            Ok(Some(_)) => is_registered = true,
-            Err(error) => {
-                tracing::warn!(%error, "data_directory is empty, and the ledger does not say whether the provider is new");
-                tokio::time::sleep(RETRY_DELAY).await;
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Registers the next incarnation for a disk that is new, has lost state or was superseded.
+/// Registers the incarnation after that of `entry`, for a disk that is new, has lost state or was superseded.
 /// Waits for as long as the ledger is down.
-pub(crate) async fn register_incarnation(node: &Node, store: &Store) -> Result<u32, SessionError> {
-    let entry = get_own_entry(node).await;
+pub(crate) async fn register_incarnation(
+    node: &Node,
+    store: &Store,
+    entry: Option<ProviderEntry>,
+) -> Result<u32, SessionError> {
     let incarnation = entry.as_ref().map_or(0, |entry| entry.record.incarnation).saturating_add(1);
-    // The new incarnation's anchors replace this position, so it is checked first.
     let position = entry.as_ref().and_then(|entry| entry.position);
     let (losses, last_incarnation) = (metadata::load_losses(store)?, metadata::load_last_incarnation(store)?);
-    let is_superseded = last_incarnation < entry.as_ref().map(|entry| entry.record.incarnation);
-    let is_old = position.is_some_and(|position| losses.must_cover(&position) && !store.covers_position(&position));
-    // Only damage leaves a store that has lost state without an incarnation.
-    let is_damaged = last_incarnation.is_none() && store.has_lost_state();
-    if (is_superseded || is_old) && !is_damaged {
-        check_consent(&node.config)?;
-    }
     // After a crash before the disk has stored the registration, the disk looks superseded.
-    save_consent(&node.config).await?;
+    save_consent(&node.config, store).await?;
     register_provider(node, incarnation, entry).await?;
     let mut later = Vec::new();
     for last_incarnation in losses.list_last_incarnations(last_incarnation) {
@@ -68,11 +40,11 @@ pub(crate) async fn register_incarnation(node: &Node, store: &Store) -> Result<u
     let covers_position = |position: &_| store.covers_position(position);
     match (store.get_loss(), losses.to_successor(incarnation, position, later, covers_position)) {
         (Loss::Buckets(buckets), Some(losses)) => {
-            let losses = declare_incarnation(node, incarnation, losses).await;
+            let losses = declare_incarnation(node, incarnation, losses).await?;
             metadata::save_bucket_loss(store, incarnation, losses, buckets)?;
         }
         _ => {
-            let losses = declare_incarnation(node, incarnation, Losses::from_total_loss(incarnation)).await;
+            let losses = declare_incarnation(node, incarnation, Losses::from_total_loss(incarnation)).await?;
             metadata::save_total_loss(store, incarnation, &losses)?;
         }
     }
@@ -97,19 +69,20 @@ pub(super) async fn check_registration(session: &Session) -> Result<(), SessionE
     };
     if entry.record.incarnation > incarnation {
         let reason = format!("the disk has incarnation {incarnation}, the ledger {}", entry.record.incarnation);
-        return Err(SessionError::Superseded(reason));
+        return Err(SessionError::Unconfirmed(reason));
     }
     if let Some(position) = &entry.position {
-        session.check_position(position, "the ledger")?;
+        session.check_position(position, "the ledger").map_err(|error| SessionError::Unconfirmed(error.to_string()))?;
     }
-    remove_consent(&node.config).await?;
+    remove_consent(&node.config, &session.store).await?;
     if entry.record.address != node.config.advertised_address {
         register_provider(node, incarnation, Some(entry)).await?;
     }
     Ok(())
 }
 
-async fn get_own_entry(node: &Node) -> Option<ProviderEntry> {
+/// Waits for as long as the ledger is down.
+pub(crate) async fn get_own_entry(node: &Node) -> Option<ProviderEntry> {
     loop {
         match node.ledger.get_provider(node.key.public_key()).await {
             Ok(entry) => return entry,
@@ -146,12 +119,13 @@ async fn fetch_later_incarnations(node: &Node, last_incarnation: u32) -> LaterIn
     }
 }
 
-/// Returns `losses` with `is_declared` set, which is false if a ledger of an earlier release refuses the declaration.
-async fn declare_incarnation(node: &Node, incarnation: u32, losses: Losses) -> Losses {
+/// Returns `losses` with `is_declared` set.
+async fn declare_incarnation(node: &Node, incarnation: u32, losses: Losses) -> Result<Losses, RunError> {
     let intact_incarnation = losses.intact_incarnation.unwrap_or(incarnation);
     let operation = Operation::Recovery(RecoveryOperation::DeclareIncarnation { incarnation, intact_incarnation });
     let result = repeat_until_answered(|| submit_operation(node, operation.clone())).await;
-    Losses { is_declared: result.is_ok(), ..losses }
+    result.map_err(|error| RunError::Registration(error.to_string()))?;
+    Ok(Losses { is_declared: true, ..losses })
 }
 
 /// Returns the first result that is a success or a rejection.

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{DirectVerifier, SignatureVerifier, SignedBatch, encode};
+use bucketlog_proof::encode;
 use bucketlog_protocol::Input;
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::{FrameReader, LinkStream};
@@ -16,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::audits::{self, AUDIT_FRAME_TAG};
 use super::messages::ReceivedFrame;
+use super::witness::{Hello, POSITION_FRAME_TAG, announce_position};
 use super::{Outbox, Peer};
 use crate::error::SessionError;
 use crate::session::{Session, StartupCheck};
@@ -23,7 +23,6 @@ use crate::session::{Session, StartupCheck};
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 /// The limit per peer. The listener's limits do not count a link.
 pub(super) const MAX_INBOUND_HANDSHAKES: usize = 4;
-const MAX_HELLO_BYTES: usize = 1024;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(1500);
 /// A link closes after this many intervals without a received byte.
 const MAX_SILENT_TICKS: u32 = 5;
@@ -35,16 +34,6 @@ pub(super) struct Link {
     peer_boot_id: u32,
     /// True if the provider with the lower ID dialed. Of two links that were dialed at once, both sides keep this one.
     is_preferred: bool,
-}
-
-/// The first frame in each direction.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Hello {
-    V1 {
-        boot_id: u32,
-        /// The latest batch that the recipient has sent to the sender.
-        last_batch: Option<SignedBatch>,
-    },
 }
 
 /// Dials `peer` whenever no link is up.
@@ -107,17 +96,20 @@ async fn start_link(
     mut stream: LinkStream,
     is_preferred: bool,
 ) -> io::Result<()> {
-    let hello = Hello::V1 { boot_id: session.identity.boot_id, last_batch: peer.start_handshake() };
-    stream.writer.write_frame(&encode(&hello)).await?;
-    let Hello::V1 { boot_id, last_batch } =
-        borsh::from_slice(&stream.reader.read_limited_frame(MAX_HELLO_BYTES).await?)?;
-    if let Some(batch) = last_batch
-        && let Err(error) = session.check_position(&batch.position, &format!("provider {}", peer.id))
-        && DirectVerifier.verify_signature(&batch.to_signed_digest(&session.identity.network, session.id())).is_ok()
+    let own_hello = Hello::new(session, peer);
+    stream.writer.write_frame(&encode(&own_hello)).await?;
+    let hello = Hello::read_frame(&mut stream.reader).await?;
+    if let Some(position) = hello.verify_signed_position(&session.node)
+        && let Err(error) = session.check_position(&position, &format!("provider {}", peer.id))
     {
         session.report_error(error);
         return Err(io::Error::other("this provider lost disk state and is restarting"));
     }
+    if !own_hello.witness.permits_link(&hello.witness) {
+        return Err(io::Error::other("the ledger must first confirm the disk of one of the two providers"));
+    }
+    let boot_id = hello.position.boot_id;
+    *peer.announced_position.lock() = Some(hello.position);
     peer.has_confirmed_disk.store(true, Ordering::Release);
     let outbox = Arc::new(Outbox::default());
     let is_installed = peer.link.send_if_modified(|current| {
@@ -149,7 +141,7 @@ async fn run_link(
         biased;
         result = outbox.send_frames(stream.writer) => result,
         result = receive_frames(&session, &peer, &outbox, stream.reader) => result,
-        error = keep_alive(&outbox, &has_received_bytes) => Err(error),
+        error = keep_alive(&session, &outbox, &has_received_bytes) => Err(error),
     };
     outbox.close();
     peer.link.send_if_modified(|current| {
@@ -175,6 +167,10 @@ async fn receive_frames(
             audits::handle_frame(session, peer, bytes)?;
             continue;
         }
+        if let Some((&POSITION_FRAME_TAG, bytes)) = frame.split_first() {
+            *peer.announced_position.lock() = Some(borsh::from_slice(bytes)?);
+            continue;
+        }
         let (byte_count, hello_count) = (frame.len(), peer.hello_count.load(Ordering::Relaxed));
         let frame = ReceivedFrame { bytes: frame, peer: peer.clone(), outbox: outbox.clone(), hello_count };
         let parts = frame.split_by_shard(session.node.config.threads)?;
@@ -187,12 +183,13 @@ async fn receive_frames(
 /// Sends a frame in every interval, and returns once the peer has sent no byte for several.
 ///
 /// It also ends a replaced link whose peer does not read, which blocks `send_frames` before that sees the closed outbox.
-async fn keep_alive(outbox: &Outbox, has_received_bytes: &AtomicBool) -> io::Error {
-    let mut silent_tick_count = 0;
+async fn keep_alive(session: &Session, outbox: &Outbox, has_received_bytes: &AtomicBool) -> io::Error {
+    let (mut silent_tick_count, mut last_position) = (0, None);
     while !outbox.is_closed() && silent_tick_count < MAX_SILENT_TICKS {
         let flush_count = outbox.get_flush_count();
         sleep(KEEPALIVE_INTERVAL).await;
         silent_tick_count = if has_received_bytes.swap(false, Ordering::Relaxed) { 0 } else { silent_tick_count + 1 };
+        announce_position(session, outbox, &mut last_position);
         if outbox.get_flush_count() == flush_count {
             outbox.send_keepalive();
         }

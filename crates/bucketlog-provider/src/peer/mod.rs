@@ -9,13 +9,14 @@ mod outbox;
 mod server;
 mod tunnels;
 mod votes;
+pub(crate) mod witness;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::audit::SignedVote;
-use bucketlog_proof::{ProviderId, ProviderRecord, SignedBatch};
+use bucketlog_proof::{BatchPosition, ProviderId, ProviderRecord, SignedBatch};
 use bucketlog_protocol::StorageError;
 use bucketlog_protocol::rollback::LastBatch;
 use bucketlog_store::Store;
@@ -64,6 +65,8 @@ struct Peer {
     hello_count: AtomicU32,
     /// True once a handshake has passed the rollback check in this session.
     has_confirmed_disk: AtomicBool,
+    /// The position that the peer last announced in this session.
+    announced_position: Mutex<Option<BatchPosition>>,
     bulk: BulkClient,
     fetches: PeerFetches,
     audits: PeerAudits,
@@ -158,6 +161,7 @@ impl Peer {
             last_batch: Mutex::new(LastBatch::new(last_batch)),
             hello_count: AtomicU32::new(0),
             has_confirmed_disk: AtomicBool::new(false),
+            announced_position: Mutex::default(),
             bulk: BulkClient::default(),
             fetches: PeerFetches::default(),
             audits: PeerAudits::default(),

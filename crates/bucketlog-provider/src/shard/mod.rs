@@ -88,6 +88,9 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
 }
 
 fn read_clocks(uptime: Duration) -> Now {
-    let unix_time = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    Now { monotonic_us: uptime.as_micros() as u64, unix_ms: unix_time.as_millis() as u64 }
+    Now { monotonic_us: uptime.as_micros() as u64, unix_ms: get_unix_ms() }
+}
+
+pub(crate) fn get_unix_ms() -> u64 {
+    SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }

@@ -139,7 +139,7 @@ impl Cluster {
     }
 
     /// Starts a fourth provider, which runs until its thread is dropped.
-    pub async fn start_spare_provider(&self, blob_hook: Arc<dyn BlobHook>) -> (ProviderId, NodeThread) {
+    pub async fn start_spare_provider(&self, blob_hook: Option<Arc<dyn BlobHook>>) -> (ProviderId, NodeThread) {
         let (key, genesis) = (SigningKey::generate(), self.genesis.clone());
         let provider = key.public_key();
         let operator = OperatorCertificate::sign(&SigningKey::generate(), &self.identity.network(), &provider);
@@ -149,7 +149,7 @@ impl Cluster {
         let config = ProviderConfig {
             threads: 1,
             min_free_bytes: Some(0),
-            blob_hook: Some(blob_hook),
+            blob_hook,
             audit_samples_per_second: self.configs[0].audit_samples_per_second,
             scrub_interval: self.configs[0].scrub_interval,
             ..config
@@ -203,6 +203,12 @@ impl Cluster {
     /// Returns a client with a new connection.
     pub fn connect_provider(&self, index: usize) -> ProviderClient {
         ProviderClient::new(self.open_channel(index, &self.identity))
+    }
+
+    /// Waits until provider `index` has opened its store, which may still be read-only.
+    pub async fn wait_for_port(&self, index: usize) {
+        wait_until("the port is open", async || TcpStream::connect(self.configs[index].listen_address).await.ok())
+            .await;
     }
 
     pub async fn is_ready(&self, index: usize) -> bool {

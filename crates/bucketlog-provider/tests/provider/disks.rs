@@ -6,22 +6,26 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::{fs, io};
 
-use bucketlog_proof::{Deletion, EntryKind};
+use bucketlog_client::ExportOptions;
+use bucketlog_proof::{Deletion, EntryKind, SigningKey};
 use bucketlog_provider::{RunError, run_provider_until};
 use bucketlog_store::platform::{FileWriter, Interceptor, intercept_platform};
 use bucketlog_vault::files::Vault;
 use bucketlog_vault::{Keys, RecoveryPhrase};
-use tokio::net::TcpStream;
 
 use crate::bucket::Bucket;
 use crate::cluster::{Cluster, TIMEOUT, copy_directory, wait_until};
 use crate::sdk::create_client;
+use crate::startup::{
+    append_anchored_blob, assert_refusal, create_snapshot, read_files, spawn_failing_provider, swap_snapshot,
+};
 
 const DISK_BYTES: u64 = 1 << 40;
 
 #[derive(Debug, Default)]
 struct DiskState {
     is_quota_exceeded: AtomicBool,
+    exceeds_quota_after_sync: AtomicBool,
     failed_write_count: AtomicU64,
     used_bytes: AtomicU64,
 }
@@ -62,6 +66,7 @@ impl FileWriter for LimitedFile {
     }
 
     fn sync(&mut self) -> io::Result<()> {
+        self.1.is_quota_exceeded.fetch_or(self.1.exceeds_quota_after_sync.swap(false, Relaxed), Relaxed);
         self.0.sync()
     }
 }
@@ -72,14 +77,9 @@ async fn provider_waits_for_disk_space_during_its_start_and_its_registration() {
         let (mut cluster, disk) = (Cluster::new(), LimitedDisk::default());
         cluster.configs[0].platform = Some(intercept_platform(disk.clone()));
         disk.0.is_quota_exceeded.store(!is_store_open, Relaxed);
-        // Without consent, a new store is created only after the ledger has answered.
-        cluster.waive_disk_consent(0);
+        // The first sync ends the activation, which precedes the registration.
+        disk.0.exceeds_quota_after_sync.store(is_store_open, Relaxed);
         cluster.spawn_provider(0);
-        if is_store_open {
-            wait_until("the store is open", async || TcpStream::connect(cluster.configs[0].listen_address).await.ok())
-                .await;
-            disk.0.is_quota_exceeded.store(true, Relaxed);
-        }
         cluster.start_ledger();
         wait_until("the provider is registered", async || {
             let entry = cluster.ledger.get_provider(cluster.keys[0].public_key()).await.unwrap();
@@ -173,7 +173,7 @@ fn add_extra_directory(cluster: &mut Cluster) -> (PathBuf, PathBuf) {
 }
 
 #[tokio::test]
-async fn refused_snapshot_with_the_latest_start_count_leaves_the_volume_usable() {
+async fn refused_snapshot_leaves_the_volume_usable() {
     let mut cluster = Cluster::new();
     let (directory, extra_directory) = add_extra_directory(&mut cluster);
     let snapshot = directory.with_extension("snapshot");
@@ -183,17 +183,8 @@ async fn refused_snapshot_with_the_latest_start_count_leaves_the_volume_usable()
     cluster.stop_provider(0);
     copy_directory(&directory, &snapshot);
     cluster.start_provider(0).await;
-    // The snapshot ends before this position, even with its zero fill.
-    let blob = vec![1; 500_000];
-    bucket.append_blob(&cluster.connect_provider(0), blob.clone()).await;
-    wait_until("the ledger has a position after the blob", async || {
-        let position = cluster.ledger.get_provider(cluster.keys[0].public_key()).await.ok()??.position?;
-        (position.journal_sequence > blob.len() as u64).then_some(())
-    })
-    .await;
+    let blob = append_anchored_blob(&cluster, &bucket).await;
     cluster.stop_provider(0);
-    // After a crash, a snapshot from that run has the latest count.
-    fs::copy(directory.join("start-count"), snapshot.join("start-count")).unwrap();
 
     let mut config = cluster.configs[0].clone();
     config.platform = Some(intercept_platform(SmallerDisk(snapshot.clone())));
@@ -207,6 +198,47 @@ async fn refused_snapshot_with_the_latest_start_count_leaves_the_volume_usable()
     assert_eq!(cluster.get_metric(0, "incarnation").await, Some(1));
     cluster.wait_for_metric(0, "disk_available_bytes", DISK_BYTES / 2 * 3).await;
     assert_eq!(bucket.read_blobs(&cluster.connect_provider(0), 1).await, [blob]);
+}
+
+#[tokio::test]
+async fn old_extra_directory_is_refused_unchanged_and_its_volume_stays_usable() {
+    let mut cluster = Cluster::new();
+    let (directory, extra_directory) = add_extra_directory(&mut cluster);
+    let (snapshot, volume) = (directory.with_extension("snapshot"), directory.with_extension("volume"));
+    cluster.configs[0].platform = Some(intercept_platform(SmallerDisk(directory.clone())));
+    cluster.start_all().await;
+    let bucket = Bucket::create(&cluster).await;
+    copy_directory(&extra_directory, &snapshot);
+    let blob = append_anchored_blob(&cluster, &bucket).await;
+    cluster.stop_provider(0);
+    fs::rename(&extra_directory, &volume).and_then(|()| fs::rename(&snapshot, &extra_directory)).unwrap();
+    let read_all_files = || [read_files(&directory), read_files(&extra_directory)];
+    let expected_files = read_all_files();
+    assert_refusal(spawn_failing_provider(&cluster, 0)).await;
+    assert!(read_all_files() == expected_files, "a refused start changed a file");
+    fs::rename(&extra_directory, &snapshot).and_then(|()| fs::rename(&volume, &extra_directory)).unwrap();
+    cluster.start_provider(0).await;
+    assert_eq!(cluster.get_metric(0, "incarnation").await, Some(1));
+    assert_eq!(bucket.read_blobs(&cluster.connect_provider(0), 1).await, [blob]);
+}
+
+#[tokio::test]
+async fn old_data_directory_is_current_if_the_extra_directory_has_every_later_segment() {
+    let mut cluster = Cluster::new();
+    let (directory, _) = add_extra_directory(&mut cluster);
+    cluster.configs[0].platform = Some(intercept_platform(SmallerDisk(directory)));
+    cluster.start_all().await;
+    let bucket = Bucket::create(&cluster).await;
+    create_snapshot(&cluster, 0, 0).await;
+    let blob = append_anchored_blob(&cluster, &bucket).await;
+    (0..3).for_each(|index| cluster.stop_provider(index));
+    for _ in 0..2 {
+        swap_snapshot(&cluster, 0);
+        cluster.start_provider(0).await;
+        assert_eq!(cluster.get_metric(0, "incarnation").await, Some(1));
+        assert!(bucket.read_blobs(&cluster.connect_provider(0), 1).await == [&blob[..]]);
+        cluster.stop_provider(0);
+    }
 }
 
 #[tokio::test]
@@ -227,4 +259,79 @@ async fn provider_with_a_full_first_disk_uses_its_extra_disk_after_a_restart_wit
     cluster.start_provider(0).await;
     cluster.wait_for_metric(0, "disk_available_bytes", DISK_BYTES / 2 * 3).await;
     assert_eq!(bucket.append_blob(&cluster.connect_provider(0), "after").await, 1);
+}
+
+/// Has no space below `directory` while `state` is over its quota, and less space elsewhere than it otherwise has there.
+#[derive(Debug)]
+struct LargerDisk {
+    directory: PathBuf,
+    state: Arc<DiskState>,
+}
+
+impl Interceptor for LargerDisk {
+    fn wrap_segment(&self, path: &Path, file: Box<dyn FileWriter>) -> Box<dyn FileWriter> {
+        if path.starts_with(&self.directory) { Box::new(LimitedFile(file, self.state.clone())) } else { file }
+    }
+
+    fn get_available_bytes(&self, directory: &Path) -> io::Result<u64> {
+        Ok(match directory.starts_with(&self.directory) {
+            true if self.state.is_quota_exceeded.load(Relaxed) => 0,
+            true => DISK_BYTES,
+            false => DISK_BYTES / 2,
+        })
+    }
+}
+
+#[tokio::test]
+async fn provider_starts_on_its_extra_disk_if_the_disk_with_the_end_of_its_journal_is_full() {
+    let mut cluster = Cluster::new();
+    let ((directory, extra_directory), state) = (add_extra_directory(&mut cluster), Arc::new(DiskState::default()));
+    cluster.configs[0].platform = Some(intercept_platform(LargerDisk { directory, state: state.clone() }));
+    cluster.start_all().await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket.append_blob(&cluster.connect_provider(0), "before").await;
+    cluster.stop_provider(0);
+    assert_eq!(fs::read_dir(extra_directory.join("journal")).unwrap().count(), 0);
+    state.is_quota_exceeded.store(true, Relaxed);
+    cluster.start_provider(0).await;
+    assert_eq!(bucket.read_blobs(&cluster.connect_provider(0), 1).await, ["before"]);
+}
+
+/// Fails as many reads with `EIO` as its value says.
+#[derive(Debug)]
+struct FailingDisk(Arc<AtomicU64>);
+
+impl Interceptor for FailingDisk {
+    fn get_available_bytes(&self, _directory: &Path) -> io::Result<u64> {
+        Ok(DISK_BYTES)
+    }
+
+    fn check_read(&self) -> io::Result<()> {
+        const EIO: i32 = 5;
+        let result = self.0.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+        result.map_or(Ok(()), |_| Err(io::Error::from_raw_os_error(EIO)))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_calls_no_entry_lost_after_read_errors() {
+    let (mut cluster, error_count) = (Cluster::new(), Arc::new(AtomicU64::new(0)));
+    cluster.configs[0].platform = Some(intercept_platform(FailingDisk(error_count.clone())));
+    cluster.start_all().await;
+    let (client, primaries) = (create_client(&cluster), cluster.get_primaries());
+    let bucket = client.create_bucket(&SigningKey::generate(), 0, Some(primaries)).await.unwrap();
+    bucket.append(vec![1; 20_000]).await.unwrap();
+    cluster.wait_for_metric(0, "entries", 1).await;
+    (0..3).for_each(|index| cluster.stop_provider(index));
+    // The restart empties the store's caches.
+    cluster.start_provider(0).await;
+    let options = ExportOptions { is_salvage: true, allows_lost_entries: true, ..Default::default() };
+    for count in (0..8).chain([u64::MAX]) {
+        let path = cluster.configs[0].data_directory.with_file_name(format!("archive-{count}"));
+        error_count.store(count, Relaxed);
+        match bucket.export_archive(&path, options, |_| ()).await {
+            Ok(summary) => assert_eq!((summary.checkpoint.size, summary.lost_count), (1, 0), "{count} read errors"),
+            Err(error) => assert_eq!(count, u64::MAX, "{error}"),
+        }
+    }
 }

@@ -9,11 +9,13 @@ use bucketlog_proof::{Checkpoint, Digest, RoundValue};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::{Input, LogReader, Output};
 use bucketlog_provider::ShardHook;
+use bucketlog_rpc::ProviderError;
 use bucketlog_rpc::provider::{EntryKey, ProveRequest, ReadRequest};
 use futures::future::join_all;
 
 use crate::bucket::Bucket;
 use crate::cluster::{Cluster, copy_directory, wait_until};
+use crate::startup::{OBSERVATION_TIME, create_snapshot, swap_snapshot};
 
 /// Checks that provider `index` votes, by saving a write while another provider is down.
 async fn assert_provider_votes(cluster: &mut Cluster, index: usize, bucket: &Bucket, expected_sequence: u64) {
@@ -75,7 +77,7 @@ async fn writes_need_two_primaries_and_a_restarted_one_catches_up() {
 }
 
 #[tokio::test]
-async fn providers_restart_and_save_without_the_ledger_and_anchor_afterwards() {
+async fn provider_with_two_witnesses_restarts_and_saves_without_the_ledger_and_anchors_afterwards() {
     let mut cluster = Cluster::start().await;
     let bucket = Bucket::create(&cluster).await;
     bucket.append_blob(&cluster.connect_provider(0), "before").await;
@@ -84,10 +86,8 @@ async fn providers_restart_and_save_without_the_ledger_and_anchor_afterwards() {
     }
     cluster.stop_ledger();
     for blob in ["first restart", "second restart"] {
-        (0..3).for_each(|index| cluster.stop_provider(index));
-        for index in 0..3 {
-            cluster.start_provider(index).await;
-        }
+        cluster.stop_provider(0);
+        cluster.start_provider(0).await;
         bucket.append_blob(&cluster.connect_provider(0), blob).await;
     }
     let client = cluster.connect_provider(0);
@@ -148,16 +148,21 @@ async fn ledger_reveals_a_rollback_while_peers_are_down() {
 }
 
 #[tokio::test]
-async fn restarted_peers_reveal_a_rollback_while_the_ledger_is_down() {
+async fn restarted_peers_reveal_a_rollback_that_the_ledger_has_not_seen() {
     let mut cluster = Cluster::start().await;
-    let bucket = roll_back_disk(&mut cluster).await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket.append_blob(&cluster.connect_provider(0), "old").await;
+    join_all((0..3).map(|index| cluster.wait_for_metric(index, "entries", 1))).await;
     cluster.stop_ledger();
-    (1..3).for_each(|index| cluster.stop_provider(index));
-    cluster.start_provider(0).await;
-    (1..3).for_each(|index| cluster.spawn_provider(index));
-    wait_until("the provider stops serving", async || (!cluster.is_ready(0).await).then_some(())).await;
-
+    create_snapshot(&cluster, 0, 1).await;
+    bucket.append_blob(&cluster.connect_provider(0), "new").await;
+    (0..3).for_each(|index| cluster.stop_provider(index));
+    swap_snapshot(&cluster, 0);
     cluster.start_ledger();
+    cluster.start_provider(0).await;
+    assert_eq!(cluster.get_metric(0, "incarnation").await, Some(1));
+
+    (1..3).for_each(|index| cluster.spawn_provider(index));
     cluster.wait_for_metric(0, "incarnation", 2).await;
     assert_eq!(bucket.read_blobs(&cluster.connect_provider(0), 2).await, ["old", "new"]);
     assert_provider_votes(&mut cluster, 0, &bucket, 2).await;
@@ -169,10 +174,12 @@ async fn provider_without_witnesses_answers_no_read() {
     let bucket = roll_back_disk(&mut cluster).await;
     cluster.stop_ledger();
     (1..3).for_each(|index| cluster.stop_provider(index));
-    cluster.start_provider(0).await;
+    cluster.spawn_provider(0);
+    cluster.wait_for_port(0).await;
+    tokio::time::sleep(OBSERVATION_TIME).await;
     let client = cluster.connect_provider(0);
-    assert_eq!(client.read(bucket.build_read(0)).await, Err(Refusal::CatchingUp.into()));
-    assert_eq!(bucket.try_append(&client, &bucket.sign_blob("alone")).await, Err(Refusal::NoQuorum.into()));
+    assert!(matches!(client.read(bucket.build_read(0)).await, Err(ProviderError::Unavailable(_))));
+    assert!(matches!(bucket.try_append(&client, &bucket.sign_blob("alone")).await, Err(ProviderError::Unavailable(_))));
 }
 
 /// Counts the messages and submissions that the shard sends.
@@ -203,9 +210,12 @@ async fn restarted_provider_votes_only_once_both_peers_have_confirmed_its_disk()
     let mut cluster = Cluster::new();
     cluster.hooks[1] = Some(Arc::new(|_| Box::new(FalseLedgerLink)));
     cluster.start_all().await;
+    // It is the second witness of the restart, but no primary.
+    let _spare = cluster.start_spare_provider(None).await;
     let bucket = Bucket::create(&cluster).await;
     bucket.append_blob(&cluster.connect_provider(1), "first").await;
     for index in 0..3 {
+        cluster.wait_for_metric(index, "connected_peers", 3).await;
         cluster.wait_for_metric(index, "entries", 1).await;
     }
     cluster.stop_ledger();
@@ -221,9 +231,18 @@ async fn restarted_provider_votes_only_once_both_peers_have_confirmed_its_disk()
     wait_until("the proposal has arrived three times", count_frames).await;
     assert_eq!(message_count.load(Ordering::Relaxed), 0);
     assert_eq!(cluster.get_metric(0, "signed_batches_total").await, Some(0));
+    assert_eq!(cluster.connect_provider(0).read(bucket.build_read(0)).await, Err(Refusal::CatchingUp.into()));
 
+    // Two primaries that the ledger has not confirmed do not confirm each other.
     cluster.start_provider(2).await;
+    cluster.wait_for_metric(2, "connected_peers", 2).await;
+    tokio::time::sleep(OBSERVATION_TIME).await;
+    assert_eq!(cluster.get_metric(0, "connected_peers").await, Some(2));
+    assert_eq!(cluster.get_metric(0, "signed_batches_total").await, Some(0));
+
+    cluster.start_ledger();
     assert_eq!(write.await.unwrap(), 1);
+    assert_provider_votes(&mut cluster, 0, &bucket, 2).await;
     assert!(message_count.load(Ordering::Relaxed) > 0);
 }
 

@@ -18,3 +18,4 @@ mod salvage;
 mod sdk;
 mod service;
 mod slow_copies;
+mod startup;

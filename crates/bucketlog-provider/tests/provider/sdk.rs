@@ -118,7 +118,7 @@ async fn audit_right_after_a_migration_passes_no_primary_that_fetches_on_demand(
         Arc::new(Adversary { repair_mode: RepairMode::FetchOnly, is_armed: false.into(), repair_count: 0.into() })
     });
     let cluster = start_without_audits(|cluster| cluster.configs[0].blob_hook = Some(adversaries[0].clone())).await;
-    let (joining, _thread) = cluster.start_spare_provider(adversaries[1].clone()).await;
+    let (joining, _thread) = cluster.start_spare_provider(Some(adversaries[1].clone())).await;
     let (client, owner, mut primaries) = (create_client(&cluster), SigningKey::generate(), cluster.get_primaries());
     let bucket = client.create_bucket(&owner, 0, Some(primaries)).await.unwrap();
     let append_to_all = async |primaries: Primaries, length: usize| {

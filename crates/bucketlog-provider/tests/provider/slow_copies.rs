@@ -125,7 +125,7 @@ async fn link_stays_open_while_a_frame_arrives() {
     let identity = TlsIdentity::new(&cluster.keys[1], cluster.identity.network());
     let (address, provider) = (&cluster.configs[0].advertised_address, cluster.keys[0].public_key());
     let LinkStream { mut reader, mut writer, .. } = LinkStream::connect(&identity, address, provider).await.unwrap();
-    let hello = encode(&(0u8, 7u32, None::<u8>));
+    let hello = encode(&((1u32, 7u32, 0u64), None::<u8>, true, None::<u8>, 0u64));
     writer.write_frame(&hello).await.unwrap();
     tokio::spawn(async move { writer.write_frame(&vec![0; 100 * BYTES_PER_SECOND]).await });
     // A provider sends its `Hello` and at most 6 keepalives on a link that it finds silent.

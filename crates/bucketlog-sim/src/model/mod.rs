@@ -6,6 +6,7 @@
 
 mod epochs;
 mod locks;
+mod startup;
 mod state;
 mod steps;
 
@@ -15,6 +16,7 @@ use std::hash::Hash;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 pub use self::epochs::{EpochModel, Flaw};
+pub use self::startup::StartupModel;
 use self::state::{MAX_ROUND_COUNT, State, VALUE_COUNT};
 use self::steps::Step;
 

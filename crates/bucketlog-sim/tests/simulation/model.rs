@@ -1,6 +1,6 @@
 //! The model checks that are small enough to run with the other tests.
 
-use bucketlog_sim::model::{EpochModel, Flaw, RoundModel};
+use bucketlog_sim::model::{EpochModel, Flaw, RoundModel, StartupModel};
 
 fn check_model(model: RoundModel) {
     if let Err(violation) = model.check_states(2) {
@@ -85,5 +85,42 @@ fn migration_needs_each_of_its_rules() {
         };
         let violation = model.check_states(2).expect_err("the model has no violation");
         assert!(violation.contains("after:"), "{flaw:?} {violation}");
+    }
+}
+
+const ALL_DISKS_ROLL_BACK: StartupModel = StartupModel {
+    has_byzantine_primary: false,
+    max_stop_count: 3,
+    max_rollback_count: 3,
+    protects_unanchored_writes: false,
+    ignores_link_rule: false,
+};
+
+#[test]
+fn restarts_on_old_disks_replace_no_write_that_was_anchored_or_that_an_honest_primary_holds() {
+    for model in [
+        ALL_DISKS_ROLL_BACK,
+        StartupModel { has_byzantine_primary: true, ..ALL_DISKS_ROLL_BACK },
+        StartupModel { max_rollback_count: 2, protects_unanchored_writes: true, ..ALL_DISKS_ROLL_BACK },
+        StartupModel {
+            has_byzantine_primary: true,
+            max_rollback_count: 1,
+            protects_unanchored_writes: true,
+            ..ALL_DISKS_ROLL_BACK
+        },
+    ] {
+        let state_count = model.check_states(2).unwrap_or_else(|violation| panic!("{model:?} {violation}"));
+        println!("{model:?} has {state_count} states");
+    }
+}
+
+#[test]
+fn restarts_on_old_disks_replace_a_write_without_the_link_rule_or_without_any_witness() {
+    for (model, expected) in [
+        (StartupModel { ignores_link_rule: true, ..ALL_DISKS_ROLL_BACK }, "has anchored it\" after:"),
+        (StartupModel { protects_unanchored_writes: true, ..ALL_DISKS_ROLL_BACK }, "is replaced\" after:"),
+    ] {
+        let violation = model.check_states(2).expect_err("the model has no violation");
+        assert!(violation.contains(expected), "{model:?} {violation}");
     }
 }

@@ -5,6 +5,8 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
+
 use super::{Caching, Directory, FileReader, FileWriter, LockGuard, NativePlatform, Platform};
 
 pub trait Interceptor: Debug + Send + Sync {
@@ -14,6 +16,11 @@ pub trait Interceptor: Debug + Send + Sync {
     /// Wraps the new segment `file` at `path`.
     fn wrap_segment(&self, _path: &Path, file: Box<dyn FileWriter>) -> Box<dyn FileWriter> {
         file
+    }
+
+    /// Precedes each read of a segment, which fails with its error.
+    fn check_read(&self) -> io::Result<()> {
+        Ok(())
     }
 
     /// Replaces the `actual` result of [`Directory::get_write_alignment`].
@@ -58,7 +65,6 @@ impl Directory for InterceptedDirectory {
         fn list_names() -> io::Result<Vec<String>>;
         fn get_file_length(name: &str) -> io::Result<u64>;
         fn create_directory(name: &str) -> io::Result<()>;
-        fn open_reader(name: &str, caching: Caching) -> io::Result<Box<dyn FileReader>>;
         fn open_writer(name: &str) -> io::Result<Box<dyn FileWriter>>;
         fn truncate_file(name: &str, length: u64) -> io::Result<()>;
         fn rename(name: &str, new_name: &str) -> io::Result<()>;
@@ -70,6 +76,14 @@ impl Directory for InterceptedDirectory {
 
     fn open_directory(&self, name: &str) -> io::Result<Arc<dyn Directory>> {
         Ok(Arc::new(Self { inner: self.inner.open_directory(name)?, interceptor: self.interceptor.clone() }))
+    }
+
+    fn open_reader(&self, name: &str, caching: Caching) -> io::Result<Box<dyn FileReader>> {
+        let inner = self.inner.open_reader(name, caching)?;
+        Ok(match caching {
+            Caching::Direct => Box::new(InterceptedReader { inner, interceptor: self.interceptor.clone() }),
+            Caching::Buffered => inner,
+        })
     }
 
     fn create_file(&self, name: &str, caching: Caching) -> io::Result<Box<dyn FileWriter>> {
@@ -86,5 +100,27 @@ impl Directory for InterceptedDirectory {
 
     fn get_write_alignment(&self) -> io::Result<usize> {
         self.interceptor.get_write_alignment(self.inner.get_write_alignment()?)
+    }
+}
+
+struct InterceptedReader {
+    inner: Box<dyn FileReader>,
+    interceptor: Arc<dyn Interceptor>,
+}
+
+impl FileReader for InterceptedReader {
+    forward_methods! {
+        fn get_length() -> io::Result<u64>;
+        fn prefetch_bytes(offset: u64, length: u32) -> io::Result<()>;
+        fn sync() -> io::Result<()>;
+        fn evict_pages() -> io::Result<()>;
+    }
+
+    fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        self.interceptor.check_read().and_then(|()| self.inner.read_exact_at(bytes, offset))
+    }
+
+    fn read_uncached(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.interceptor.check_read().and_then(|()| self.inner.read_uncached(offset, length))
     }
 }

@@ -51,8 +51,7 @@ pub fn run_provider_node_with<F: Future<Output = Result<()>>>(
     run_provider: impl FnOnce(ProviderConfig, SigningKey, Genesis) -> F,
 ) -> Result<()> {
     prepare_process()?;
-    let NodeSetup { mut config, key, genesis } = NodeSetup::<ProviderConfig>::load(config_file)?;
-    config.start_count_file = Some(config_file.with_extension("start-count"));
+    let NodeSetup { config, key, genesis } = NodeSetup::<ProviderConfig>::load(config_file)?;
     check_public_address(&config.advertised_address)
         .with_context(|| format!("invalid advertised_address in {}", config_file.display()))?;
     let certificate = config.operator.to_signed_digest(&genesis.network_id(), &key.public_key());

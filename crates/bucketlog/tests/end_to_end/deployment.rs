@@ -99,6 +99,8 @@ fn invalid_configuration_is_rejected_with_its_cause() {
     }
 }
 
+const WAIT_MESSAGE: &str = "waiting until the ledger or two peers confirm data_directory";
+
 /// A cluster whose `provider-0` has the default settings for its disk. Renamed directories stand for volumes.
 struct DiskFixture {
     cluster: TestCluster,
@@ -116,8 +118,10 @@ impl DiskFixture {
         cluster.start_all();
         let user = cluster.create_owner().user;
         cluster.kill_node("provider-0");
-        let mut copy = Command::new("cp");
-        assert!(copy.args(["-a", "data", "old"]).current_dir(&node.directory).status().unwrap().success());
+        for names in [["data", "old"], ["extra", "old-extra"]] {
+            let mut copy = Command::new("cp");
+            assert!(copy.arg("-a").args(names).current_dir(&node.directory).status().unwrap().success());
+        }
         Self { cluster, user, node }
     }
 
@@ -139,12 +143,29 @@ impl DiskFixture {
         fs::read_to_string(self.get_path("stderr")).unwrap()
     }
 
-    /// Asserts that the provider asks for consent before it logs `forbidden_message`.
-    fn assert_refusal(&self, forbidden_message: &str) {
+    fn read_files(&self) -> BTreeSet<(Vec<u8>, PathBuf)> {
+        let paths = ["data", "extra"].into_iter().flat_map(|name| list_files(&self.get_path(name)));
+        paths.map(|path| (fs::read(&path).unwrap(), path)).collect()
+    }
+
+    /// Starts all nodes and saves a write. Returns once the ledger has a position of the provider's new run.
+    fn run_until_anchored(&self) {
+        let get_entry = || block_on(async { create_client(&self.cluster).ledger().get_provider(self.node.id).await });
+        let get_boot_id = || get_entry().unwrap()?.position.map(|position| position.boot_id);
+        let previous_boot_id = get_boot_id();
+        self.cluster.start_all();
+        self.user.append_blob(&generate_bytes(8));
+        wait_until("the ledger has a position of this start", || (get_boot_id() != previous_boot_id).then_some(()));
+    }
+
+    /// Asserts that the provider asks for consent before it registers or serves.
+    fn assert_refusal(&self) {
         let mut process = self.spawn_provider();
         let status = wait_until("the provider exits", || {
             let status = process.0.try_wait().unwrap();
-            assert!(!self.read_stderr().contains(forbidden_message), "the provider accepted the disk");
+            let stderr = self.read_stderr();
+            let is_accepted = stderr.contains("registered on the ledger") || stderr.contains("serving provider=");
+            assert!(!is_accepted, "the provider accepted the disk");
             status
         });
         assert!(status.code() == Some(1) && self.read_stderr().contains("data/accept-disk"), "{}", self.read_stderr());
@@ -152,121 +173,44 @@ impl DiskFixture {
 }
 
 #[test]
-fn old_directory_is_refused_without_the_ledger_before_it_is_opened() {
-    for settings in ["", "extra_data_directories = ['extra']"] {
+fn old_directories_wait_for_the_ledger_and_are_refused_unchanged() {
+    let extra_settings = "extra_data_directories = ['extra']";
+    for (settings, is_shutdown_clean) in [("", false), ("", true), (extra_settings, false)] {
         let fixture = DiskFixture::start(settings);
-        fixture.cluster.start_all();
-        fixture.cluster.kill_all();
-        if !settings.is_empty() {
-            fs::remove_file(fixture.get_path("provider.start-count")).unwrap();
+        fixture.run_until_anchored();
+        if is_shutdown_clean {
+            block_on(fixture.cluster.cluster.stop_all()).unwrap();
         }
+        fixture.cluster.kill_all();
         fixture.move_disk("data", "volume");
         fixture.move_disk("old", "data");
-        let read_files = || {
-            let paths = ["data", "extra"].into_iter().flat_map(|name| list_files(&fixture.get_path(name)));
-            BTreeSet::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)))
-        };
-        let expected = read_files();
-        fixture.assert_refusal("serving");
-        assert!(read_files() == expected, "the refused start changed a file");
-        fixture.move_disk("data", "old");
-        fixture.move_disk("volume", "data");
-        fixture.cluster.start_all();
-    }
-}
-
-#[test]
-fn volume_is_accepted_after_the_ledger_refuses_an_uncounted_copy() {
-    let fixture = DiskFixture::start("");
-    // A replacement disk registers the next incarnation, which supersedes the copy.
-    fixture.move_disk("data", "replaced");
-    fs::create_dir(fixture.get_path("data")).unwrap();
-    fs::write(fixture.get_path("data/accept-disk"), "").unwrap();
-    fixture.cluster.start_all();
-    fixture.cluster.kill_node("provider-0");
-    // Earlier releases wrote no start counts.
-    for name in ["data/start-count", "old/start-count", "provider.start-count"] {
-        fs::remove_file(fixture.get_path(name)).unwrap();
-    }
-    // The second refusal comes from the start count of the volume's run.
-    for forbidden_message in ["registered on the ledger", "serving"] {
-        fixture.move_disk("data", "volume");
-        fixture.move_disk("old", "data");
-        fixture.assert_refusal(forbidden_message);
-        fixture.move_disk("data", "old");
-        fixture.move_disk("volume", "data");
-        fixture.cluster.start_all();
-        fixture.cluster.kill_all();
-    }
-}
-
-#[test]
-fn snapshot_of_the_last_run_is_refused_after_a_clean_shutdown() {
-    let fixture = DiskFixture::start("");
-    fixture.cluster.start_all();
-    // A snapshot of a running provider has the count of that start.
-    fs::copy(fixture.get_path("data/start-count"), fixture.get_path("old/start-count")).unwrap();
-    block_on(fixture.cluster.cluster.stop_all()).unwrap();
-    fixture.move_disk("data", "volume");
-    fixture.move_disk("old", "data");
-    fixture.assert_refusal("serving");
-    fixture.move_disk("data", "old");
-    fixture.move_disk("volume", "data");
-    fixture.cluster.start_all();
-}
-
-#[test]
-fn directory_without_a_valid_start_count_serves_only_after_the_ledger_confirms_it() {
-    let fixture = DiskFixture::start("");
-    let count_files = ["data/start-count", "provider.start-count"].map(|name| fixture.get_path(name));
-    let wait_for_message = |message: &str| {
-        wait_until(message, || {
-            let stderr = fixture.read_stderr();
-            assert!(!stderr.contains("accept-disk"), "{stderr}");
-            (stderr.contains(message) || stderr.contains("serving")).then_some(stderr)
-        })
-    };
-    for is_damaged in [false, true] {
-        fixture.cluster.kill_all();
-        match is_damaged {
-            true => fs::write(&count_files[0], "q").unwrap(),
-            false => count_files.iter().for_each(|path| fs::remove_file(path).unwrap()),
-        }
-        // An unconfirmed start is not counted.
-        let process = fixture.spawn_provider();
-        assert!(!wait_for_message("has no start count").contains("serving"));
+        fixture.move_disk("extra", "extra-volume");
+        fixture.move_disk("old-extra", "extra");
+        let expected = fixture.read_files();
+        let mut process = fixture.spawn_provider();
+        wait_until("the provider waits or exits", || {
+            (fixture.read_stderr().contains(WAIT_MESSAGE) || process.0.try_wait().unwrap().is_some()).then_some(())
+        });
         drop(process);
-        let process = fixture.spawn_provider();
-        assert!(!wait_for_message("cannot read the provider's record").contains("serving"));
         block_on(fixture.cluster.cluster.start_node("ledger-0")).unwrap();
-        wait_for_message("serving");
-        drop(process);
-        fixture.cluster.kill_all();
-        let _process = fixture.spawn_provider();
-        wait_for_message("serving");
+        fixture.assert_refusal();
+        assert!(fixture.read_files() == expected, "the refused start changed a file");
+        fixture.move_disk("data", "old");
+        fixture.move_disk("volume", "data");
+        fixture.move_disk("extra", "old-extra");
+        fixture.move_disk("extra-volume", "extra");
+        fixture.cluster.start_all();
     }
 }
 
 #[test]
-fn old_extra_directory_is_refused_but_an_interrupted_count_is_not() {
+fn start_counts_of_release_0_3_have_no_effect() {
     let fixture = DiskFixture::start("extra_data_directories = ['extra']");
-    let count_file = fixture.get_path("extra/start-count");
-    let read_count = || fs::read_to_string(&count_file).unwrap().parse::<u64>().unwrap();
-    let old_count = read_count();
+    for (name, count) in [("data/start-count", "0"), ("extra/start-count", "q"), ("provider.start-count", "8")] {
+        fs::write(fixture.get_path(name), count).unwrap();
+    }
     fixture.cluster.start_all();
-    fixture.cluster.kill_all();
-    let latest_count = read_count();
-    fs::write(&count_file, old_count.to_string()).unwrap();
-    fixture.assert_refusal("serving");
-    assert!(fixture.read_stderr().contains("extra\" is older"));
-    // A copy from an earlier release may have neither a count nor a segment.
-    fixture.move_disk("extra/journal", "journal");
-    fs::remove_file(&count_file).and_then(|()| fs::create_dir(fixture.get_path("extra/journal"))).unwrap();
-    fixture.assert_refusal("serving");
-    assert!(fixture.read_stderr().contains("extra\" is older"));
-    fixture.move_disk("journal", "extra/journal");
-    fs::write(&count_file, (latest_count - 1).to_string()).unwrap();
-    fixture.cluster.start_all();
+    assert!(fixture.cluster.fetch_page("provider-0", "/metrics").contains("bucketlog_incarnation 1"));
 }
 
 #[test]
@@ -287,24 +231,16 @@ fn provider_repairs_a_damaged_registration_without_consent() {
 #[test]
 fn provider_changes_its_disk_only_with_consent() {
     let fixture = DiskFixture::start("");
-    let DiskFixture { cluster, user, node } = &fixture;
-    let assert_refusal = || {
-        fs::write(fixture.get_path("provider.start-count"), "0").unwrap();
-        fixture.assert_refusal("registered on the ledger");
-    };
-    let get_entry = || block_on(async { create_client(cluster).ledger().get_provider(node.id).await }).unwrap();
-    let get_boot_id = || get_entry()?.position.map(|position| position.boot_id);
+    let DiskFixture { cluster, user, .. } = &fixture;
+    let assert_refusal = || fixture.assert_refusal();
     let run_until_anchored = || {
-        let previous_boot_id = get_boot_id();
-        cluster.start_all();
-        user.append_blob(&generate_bytes(8));
-        wait_until("the ledger has a position of this start", || (get_boot_id() != previous_boot_id).then_some(()));
+        fixture.run_until_anchored();
         cluster.kill_node("provider-0");
     };
 
     fixture.move_disk("data", "volume");
     assert_refusal();
-    fs::create_dir(fixture.get_path("data")).unwrap();
+    // The first refusal has left an empty directory.
     assert_refusal();
     fs::remove_dir(fixture.get_path("data")).unwrap();
     fixture.move_disk("volume", "data");
@@ -330,11 +266,15 @@ fn provider_changes_its_disk_only_with_consent() {
     }
 
     cluster.kill_node("ledger-0");
+    // A peer's answer would refuse the empty directory at once.
+    (1..3).for_each(|index| cluster.kill_node(&format!("provider-{index}")));
     let _process = fixture.spawn_provider();
-    wait_until("the provider waits", || fixture.read_stderr().contains("data_directory is empty").then_some(()));
+    wait_until("the provider waits", || fixture.read_stderr().contains(WAIT_MESSAGE).then_some(()));
     fixture.move_disk("replacement", "data");
-    wait_until("the provider serves without the ledger", || fixture.read_stderr().contains("serving").then_some(()));
-    block_on(cluster.cluster.start_node("ledger-0")).unwrap();
+    for name in ["ledger-0", "provider-1", "provider-2"] {
+        block_on(cluster.cluster.start_node(name)).unwrap();
+    }
+    wait_until("the provider serves", || fixture.read_stderr().contains("serving provider=").then_some(()));
     assert_eq!(user.append_blob(b"last"), 3);
 }
 

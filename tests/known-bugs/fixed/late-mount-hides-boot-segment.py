@@ -1,6 +1,6 @@
-"""The providers start on a copy of their extra disks that lacks only the last segment, and refuse it.
+"""Providers start during a ledger outage on old copies of data_directory, and the volumes are then mounted over them.
 
-Once every file is present, the bucket must work. CONTROL=1 omits the refused start.
+After a restart with the volumes, the bucket must work. CONTROL=1 mounts the volumes before the start.
 """
 
 import os
@@ -37,33 +37,35 @@ def run_test(network):
     run_shell(
         providers, "mkdir -p data extra; mount -t tmpfs -o size=4G none data; mount -t tmpfs -o size=8G none extra"
     )
-    network.cleanups.append(lambda: (stop_nodes(providers), run_shell(providers, "umount -q data extra || true")))
+    network.cleanups.append(lambda: (stop_nodes(providers), run_shell(providers, "umount -q data data extra || true")))
     network.start_nodes(network.ledger_nodes)
     network.start_nodes(providers)
     network.run_json("init")
     network.run_json("append", "-", input="first entry")
-    restart_nodes(providers)
-    network.run_json("append", "-", input="second entry")
+    stop_nodes(providers)
+    run_shell(
+        providers, "mkdir volume; mount -t tmpfs -o size=4G none volume; cp -a data/. volume; mount --bind volume data"
+    )
+    network.cleanups.append(lambda: run_shell(providers, "umount -l volume"))
+    network.start_nodes(providers)
     sequence = network.run_json("append", "-", input="last entry")["sequence"]
     time.sleep(3)
-    stop_nodes(providers)
-    run_shell(providers, "mkdir uncopied; mv extra/journal/$(ls extra/journal | tail -1) uncopied")
+    stop_nodes(providers + network.ledger_nodes)
     if not IS_CONTROL:
-        restart_nodes(providers)
-        print("exit codes without the segment:", [node.process.poll() for node in providers])
-        stop_nodes(providers)
-    run_shell(providers, "mv uncopied/* extra/journal")
+        run_shell(providers, "umount data")
+    restart_nodes(providers)
+    if not IS_CONTROL:
+        run_shell(providers, "mount --bind volume data")
+    network.start_nodes(network.ledger_nodes)
+    time.sleep(6)
     states = restart_nodes(providers)
     if not any(states):
         run_shell(providers, "touch data/accept-disk")
         restart_nodes(providers)
-    read = network.run_command("read", sequence, "--timeout", "15s")
-    append = network.run_command("append", "-", "--timeout", "20s", input="later entry")
+    read = network.run_command("read", sequence, "--timeout", "8s")
+    append = network.run_command("append", "-", "--timeout", "8s", input="later entry")
     is_correct = read.stdout == "last entry" and append.returncode == 0
-    return (
-        is_correct,
-        f"with intact journals, healthy: {states}, read exits {read.returncode}, append {append.returncode}",
-    )
+    return is_correct, f"with the volumes, healthy: {states}, read exits {read.returncode}, append {append.returncode}"
 
 
 if sys.argv[1:] != ["--in-namespace"]:

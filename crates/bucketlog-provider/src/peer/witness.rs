@@ -1,0 +1,81 @@
+//! What providers tell each other about their disks, so that two peers can confirm a start while the ledger is down.
+
+use std::io;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{BatchPosition, DirectVerifier, ProviderRecord, SignatureVerifier, SignedBatch, encode};
+use bucketlog_protocol::startup::{PeerAnswer, WitnessState};
+use bucketlog_rpc::{FrameReader, LinkStream};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use super::{Outbox, Peer};
+use crate::node::Node;
+use crate::session::Session;
+use crate::startup::get_clock_offset;
+
+/// The first byte of a frame that holds the sender's [`BatchPosition`]. No protocol message starts with it.
+pub(super) const POSITION_FRAME_TAG: u8 = u8::MAX - 1;
+const MAX_HELLO_BYTES: usize = 1024;
+const POLL_TIMEOUT: Duration = Duration::from_millis(800);
+
+/// The first frame of a link in each direction. Neither side waits for the other's before it sends its own.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Hello {
+    /// The sender's own position.
+    pub position: BatchPosition,
+    /// The latest batch that the recipient has sent to the sender.
+    pub last_batch: Option<SignedBatch>,
+    pub witness: WitnessState,
+    /// The sender's estimate of ledger time.
+    pub ledger_time_ms: u64,
+}
+
+impl Hello {
+    /// Starts a handshake with `peer`.
+    pub(super) fn new(session: &Session, peer: &Peer) -> Self {
+        let confirmation = &session.ledger_confirmation;
+        let announced_position = *peer.announced_position.lock();
+        Self {
+            position: session.get_position(),
+            last_batch: peer.start_handshake(),
+            witness: WitnessState { is_ledger_confirmed: confirmation.is_confirmed(), announced_position },
+            ledger_time_ms: confirmation.time.lock().get_time_ms(),
+        }
+    }
+
+    pub(super) async fn read_frame(reader: &mut FrameReader) -> io::Result<Self> {
+        borsh::from_slice(&reader.read_limited_frame(MAX_HELLO_BYTES).await?)
+    }
+
+    /// Returns the position of `last_batch`, if the provider of `node` has signed that batch.
+    pub(super) fn verify_signed_position(&self, node: &Node) -> Option<BatchPosition> {
+        let batch = self.last_batch?;
+        let signed = batch.to_signed_digest(&node.tls.network(), node.key.public_key());
+        DirectVerifier.verify_signature(&signed).is_ok().then_some(batch.position)
+    }
+}
+
+/// Sends the provider's position, unless it equals `last_position`.
+pub(super) fn announce_position(session: &Session, outbox: &Outbox, last_position: &mut Option<BatchPosition>) {
+    let position = session.get_position();
+    if last_position.replace(position) != Some(position) {
+        outbox.send_frame(encode(&(POSITION_FRAME_TAG, position)));
+    }
+}
+
+/// Reads the [`Hello`] of each of `providers` that answers in time. It sends none, so no link opens.
+pub(crate) async fn poll_peers(node: &Node, providers: &[ProviderRecord]) -> Vec<PeerAnswer> {
+    let peers = providers.iter().filter(|record| record.provider != node.key.public_key());
+    let results = join_all(peers.map(|record| timeout(POLL_TIMEOUT, poll_peer(node, record)))).await;
+    results.into_iter().flatten().flatten().collect()
+}
+
+async fn poll_peer(node: &Node, record: &ProviderRecord) -> io::Result<PeerAnswer> {
+    let mut stream = LinkStream::connect(&node.tls, &record.address, record.provider).await?;
+    let hello = Hello::read_frame(&mut stream.reader).await?;
+    let (signed_position, clock_offset_ms) =
+        (hello.verify_signed_position(node), get_clock_offset(hello.ledger_time_ms));
+    Ok(PeerAnswer { state: hello.witness, signed_position, clock_offset_ms })
+}

@@ -1,0 +1,21 @@
+# Changed tests of the provider's startup
+
+The start counts are gone, and a provider [waits until its disk is confirmed](../disk-confirmation.md). Tests that restarted providers without the ledger, or that
+edited start counts, had to change.
+
+| Former test | Replacement | Strictness |
+|---|---|---|
+| `providers_restart_and_save_without_the_ledger_and_anchor_afterwards` | `provider_with_two_witnesses_restarts_and_saves_without_the_ledger_and_anchors_afterwards` restarts one primary twice, not all three. | **Weaker**, as is the guarantee. `snapshots_of_all_primaries_wait_for_the_ledger_and_are_refused_unchanged` requires that three restarted primaries save nothing. |
+| `restarted_peers_reveal_a_rollback_while_the_ledger_is_down` | `restarted_peers_reveal_a_rollback_that_the_ledger_has_not_seen`. The provider no longer serves alone without the ledger, so the ledger runs but has missed the write. `peer_reveals_a_rollback_that_the_ledger_has_not_seen_before_the_disk_changes` has the ledger down. | As strict. Only the restarted peers' stored signatures can reveal it. |
+| `provider_without_witnesses_answers_no_read` | The same name. The provider is now unavailable, instead of refusing with `CatchingUp` and `NoQuorum`. | As strict. The next test has the `CatchingUp` of an unconfirmed bucket. |
+| `restarted_provider_votes_only_once_both_peers_have_confirmed_its_disk` | The same name, with a fourth provider as the second witness. The third primary's restart no longer suffices, which the test now asserts. The write ends with the ledger. | Stricter about votes, and **weaker** about progress. |
+| `provider_waits_for_disk_space_during_its_start_and_its_registration` | The second case fills the disk after the activation's sync, since an open port no longer means a writable store. It needs no consent. | As strict |
+| `refused_snapshot_with_the_latest_start_count_leaves_the_volume_usable` | `refused_snapshot_leaves_the_volume_usable` copies no count. | As strict |
+| `old_directory_is_refused_without_the_ledger_before_it_is_opened`, `snapshot_of_the_last_run_is_refused_after_a_clean_shutdown` | `old_directories_wait_for_the_ledger_and_are_refused_unchanged` compares every file after the wait and the refusal. Its case with an extra directory rolls back both directories. | The refusal now needs the ledger. A first version rolled back only `data_directory`, and the provider accepted it; `old_data_directory_is_current_if_the_extra_directory_has_every_later_segment` shows when that is correct, and the test above when it is not. |
+| `volume_is_accepted_after_the_ledger_refuses_an_uncounted_copy` | Deleted. `provider_changes_its_disk_only_with_consent` has a superseded copy, and then the volume. | No count exists that a refusal could change. |
+| `directory_without_a_valid_start_count_serves_only_after_the_ledger_confirms_it` | Every directory now waits. `start_counts_of_release_0_3_have_no_effect` has damaged counts. | As strict |
+| `old_extra_directory_is_refused_but_an_interrupted_count_is_not` | `old_extra_directory_is_refused_unchanged_and_its_volume_stays_usable` uses a real old copy. | Stricter |
+| `provider_changes_its_disk_only_with_consent` | Its last part mounts the volume while the provider waits, and now starts the ledger and the peers before it expects service. Each refusal also forbids serving. | **Weaker** about progress in that part |
+| `link_stays_open_while_a_frame_arrives` | Sends the new `Hello`. | Unchanged |
+| The scripts of `snapshot-has-latest-start-count`, `missing-last-segment-halts-bucket` and `damaged-start-count-stops-provider` | Replaced by the tests that their journal files name. Each passed unchanged before it was deleted. | |
+| The scripts of `late-mount-hides-boot-segment` and `uncounted-old-directory` | They run the current program throughout, since nodes refuse release 0.2. | The first start after an upgrade is no longer a special case. |
