@@ -14,7 +14,6 @@ pub fn check_stored_state(
     let initial = Checkpoint::initial(record.bucket);
     let mut body = StoredBucket::new(record, record_proof).encode_value().split_off(blake3::OUT_LEN);
     edit_body(&mut body);
-    _ = crate::state::disk::decode_version(&body);
     let value = [blake3::hash(&body).as_bytes(), &body[..]].concat();
     if let Ok(addresses) = Addresses::decode_value("providers", &value) {
         assert_eq!(Addresses::decode_value("providers", &addresses.encode_value()).unwrap().0, addresses.0);

@@ -60,13 +60,18 @@ pub use bucket::{Bucket, generate_write_id};
 pub use bucketlog_client_core::{Failure, KnownCheckpoint, LogEntry, Peaks, ProviderFailures, Saved, VerifiedHead};
 pub use bucketlog_protocol::api::Refusal;
 pub use bucketlog_rpc::{Connector, DeviceConnector};
+#[cfg(not(target_family = "wasm"))]
+pub use bucketlog_state::DiskStore;
+#[cfg(target_family = "wasm")]
+pub use bucketlog_state::IndexedDbStore;
+pub use bucketlog_state::{MemoryStore, Source, StateError, StateStore};
 pub use client::{Client, ClientStatistics};
 pub use config::ClientConfig;
 pub use directory::ProviderInfo;
 pub use disputes::ReceiptOutcome;
 pub use error::{
-    DestinationConflict, Error, ErrorKind, ImportConflict, InputError, MigrationStall, Source, StoreError,
-    UnavailableCause, VerificationCause,
+    DestinationConflict, Error, ErrorKind, ImportConflict, InputError, MigrationStall, StoreError, UnavailableCause,
+    VerificationCause,
 };
 pub use import_detection::is_import_of_granted_entry;
 pub use market::*;
@@ -75,4 +80,4 @@ pub use policy::POLICY_LEASE;
 pub use progress::CopyProgress;
 pub use read::EntryStream;
 pub use replacement::Switched;
-pub use state::{DiskStore, KeptReceipt, MemoryStore, StateStore, UpdateFunction};
+pub use state::KeptReceipt;

@@ -49,7 +49,7 @@ impl Account {
         Vault::open(bucket, &self.keys, &access, self.options.clone()).await
     }
 
-    /// A new bucket's cache is empty and lists no note, so the app keeps using the replaced one until this returns.
+    /// A new bucket's notes need the network, so the app keeps using the replaced one until this returns.
     async fn open_successor(&self, mut bucket_index: u32) -> (u32, Vault) {
         println!("An import has replaced the bucket. Continuing in bucket {bucket_index}.");
         loop {

@@ -1,12 +1,11 @@
 //! The causes that an [`crate::Error`] carries.
 #![allow(missing_docs, reason = "the messages describe the variants and their fields")]
 
-use std::fmt;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::{BucketId, Credits, Digest, NetworkId, Primaries, ProviderId, VerifyError};
+use bucketlog_state::{Source, StateError};
 
 use crate::{Error, ProviderFailures};
 
@@ -214,43 +213,7 @@ pub enum StoreError {
     /// The append succeeded, but its result is not stored.
     #[error("{cause} (the entry is saved at sequence {sequence})")]
     AfterSave { sequence: u64, cause: Box<Self> },
-    /// A failure of a store that the application implements.
+    /// Any other failure of the store, such as [`StateError::Full`].
     #[error(transparent)]
-    Application(Source),
+    State(StateError),
 }
-
-/// An error of another library, such as an [`std::io::Error`]. Clones share it, and equal messages compare equal.
-#[derive(Clone, Debug)]
-pub struct Source(Arc<dyn std::error::Error + Send + Sync>);
-
-impl Source {
-    /// Wraps an error or a message.
-    pub fn new(error: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> Self {
-        Self(error.into().into())
-    }
-
-    /// Returns the wrapped error if it has the type `E`.
-    pub fn downcast_ref<E: std::error::Error + 'static>(&self) -> Option<&E> {
-        self.0.downcast_ref()
-    }
-}
-
-impl fmt::Display for Source {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(formatter)
-    }
-}
-
-impl std::error::Error for Source {
-    fn source(&self) -> Option<&(dyn std::error::Error + 'static)> {
-        self.0.source()
-    }
-}
-
-impl PartialEq for Source {
-    fn eq(&self, other: &Self) -> bool {
-        self.to_string() == other.to_string()
-    }
-}
-
-impl Eq for Source {}

@@ -9,6 +9,7 @@ use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BucketId, Checkpoint, VerifyError};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_rpc::LedgerError;
+use bucketlog_state::{Source, StateError};
 
 pub use self::causes::*;
 
@@ -176,5 +177,16 @@ impl From<InputError> for Error {
 impl From<StoreError> for Error {
     fn from(cause: StoreError) -> Self {
         Self::Store(cause)
+    }
+}
+
+impl From<StateError> for Error {
+    fn from(error: StateError) -> Self {
+        match error {
+            StateError::Locked { path, timeout } => UnavailableCause::StoreLocked { path, timeout }.into(),
+            StateError::File { action, path, error } => StoreError::File { action, path, error }.into(),
+            StateError::Damaged { location } => StoreError::Checksum { key: location }.into(),
+            error => StoreError::State(error).into(),
+        }
     }
 }

@@ -1,8 +1,6 @@
 //! What a client remembers about a bucket, in memory and in its store.
 
-pub(crate) mod disk;
 mod persistence;
-mod store;
 pub(crate) mod stored;
 mod unwritten;
 
@@ -12,9 +10,7 @@ use bucketlog_client_core::CheckpointUpdate;
 use bucketlog_proof::{BucketId, SignedCheckpoint, SigningKey};
 use parking_lot::Mutex;
 
-pub use self::disk::DiskStore;
 pub(crate) use self::persistence::Persistence;
-pub use self::store::{MemoryStore, StateStore, UpdateFunction};
 pub use self::stored::KeptReceipt;
 pub(crate) use self::stored::{Address, Addresses, Change};
 use crate::Error;

@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bucketlog_proof::{BucketId, BucketRecord, NetworkId, RecordProof};
+use bucketlog_state::{Durability, StateError};
+use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -11,15 +14,17 @@ use super::stored::{Addresses, Change, StoredBucket, StoredValue};
 use super::unwritten::UnwrittenChanges;
 use crate::{Error, StateStore, StoreError};
 
-/// Typed, non-blocking access to the state of one network in a [`StateStore`]. It has no task while it is idle.
+/// Typed access to the state of one network in a [`StateStore`]. It has no task while it is idle.
 pub(crate) struct Persistence {
     store: Arc<dyn StateStore>,
     network: NetworkId,
-    /// `None` while no thread is writing. Each update belongs to a pending operation, which bounds the queue.
+    /// `None` while no task is writing. Each update belongs to a pending operation, which bounds the queue.
     queue: Mutex<Option<BTreeMap<BucketId, Vec<Update>>>>,
     /// No update of such a bucket succeeds until these changes are durable.
     unwritten: Mutex<BTreeMap<BucketId, UnwrittenChanges>>,
 }
+
+type StoredBytes = Result<Option<Bytes>, StateError>;
 
 struct Update {
     changes: Vec<Change>,
@@ -31,30 +36,21 @@ impl Persistence {
         Arc::new(Self { store, network, queue: Mutex::default(), unwritten: Mutex::default() })
     }
 
-    pub async fn load_bucket(self: &Arc<Self>, bucket: BucketId) -> Result<Option<StoredBucket>, Error> {
-        self.run_blocking(move |this| this.load_value(&this.get_bucket_key(&bucket))).await
+    pub async fn load_bucket(&self, bucket: BucketId) -> Result<Option<StoredBucket>, Error> {
+        self.load_value(&self.get_bucket_key(&bucket)).await
     }
 
-    pub async fn load_addresses(self: &Arc<Self>) -> Result<Addresses, Error> {
-        self.run_blocking(|this| Ok(this.load_value(&this.get_addresses_key())?.unwrap_or_default())).await
+    pub async fn load_addresses(&self) -> Result<Addresses, Error> {
+        Ok(self.load_value(&self.get_addresses_key()).await?.unwrap_or_default())
     }
 
     /// Stores a bucket unless another process already has, and returns the stored state.
-    pub async fn insert_bucket(
-        self: &Arc<Self>,
-        record: BucketRecord,
-        proof: RecordProof,
-    ) -> Result<StoredBucket, Error> {
-        let mut value = StoredBucket::new(record, proof).encode_value();
-        let insert_value = move |this: &Self| {
-            let key = this.get_bucket_key(&record.bucket);
-            this.store.update_value(&key, &mut |current| {
-                value = current.unwrap_or(&value).to_vec();
-                Ok(value.clone())
-            })?;
-            StoredBucket::decode_value(&key, &value)
-        };
-        self.run_blocking(insert_value).await
+    pub async fn insert_bucket(&self, record: BucketRecord, proof: RecordProof) -> Result<StoredBucket, Error> {
+        let key = self.get_bucket_key(&record.bucket);
+        let initial = Bytes::from(StoredBucket::new(record, proof).encode_value());
+        let keep_current = |current: StoredBytes| current.map(|current| current.or_else(|| Some(initial.clone())));
+        let value = self.store.update_value(&key, Durability::Strict, keep_current).await?;
+        StoredBucket::decode_value(&key, &value.unwrap_or(initial))
     }
 
     /// Queues `changes`, and calls `handle_result` once they are durable. Updates of one bucket keep their order.
@@ -73,11 +69,12 @@ impl Persistence {
         let update = Update { changes, handle_result: Box::new(handle_result) };
         queue.get_or_insert_default().entry(bucket).or_default().push(update);
         drop(queue);
-        if !is_writing && self.store.is_blocking() {
-            let this = self.clone();
-            bucketlog_runtime::spawn_blocking(move || this.write_queued_updates());
-        } else if !is_writing {
-            self.write_queued_updates();
+        if !is_writing {
+            let mut writer = Box::pin(self.clone().write_queued_updates());
+            // A store in memory needs no task.
+            if (&mut writer).now_or_never().is_none() {
+                bucketlog_runtime::spawn(writer);
+            }
         }
     }
 
@@ -88,78 +85,77 @@ impl Persistence {
         receiver.await.map_err(|_| Error::from_shutdown())?
     }
 
-    fn write_queued_updates(&self) {
-        loop {
-            let mut queue = self.queue.lock();
-            let Some(groups) = queue.take().filter(|groups| !groups.is_empty()) else { return };
-            *queue = Some(BTreeMap::new());
-            drop(queue);
-            groups.into_iter().for_each(|(bucket, updates)| self.write_updates(&bucket, updates));
+    async fn write_queued_updates(self: Arc<Self>) {
+        while let Some(groups) = self.take_queued_updates() {
+            for (bucket, updates) in groups {
+                self.write_updates(&bucket, updates).await;
+            }
         }
     }
 
-    /// Applies `updates` with one write of the bucket, and reports each one's result.
-    fn write_updates(&self, bucket: &BucketId, mut updates: Vec<Update>) {
+    /// Returns `None` if the queue is empty, and then the caller must stop writing.
+    fn take_queued_updates(&self) -> Option<BTreeMap<BucketId, Vec<Update>>> {
+        let mut queue = self.queue.lock();
+        queue.take().filter(|groups| !groups.is_empty()).inspect(|_| *queue = Some(BTreeMap::new()))
+    }
+
+    /// Applies `updates` with one write of the bucket, and reports each one's result after that is durable.
+    async fn write_updates(&self, bucket: &BucketId, updates: Vec<Update>) {
         let earlier = self.unwritten.lock().remove(bucket).unwrap_or_default().into_changes();
+        let (updates, handlers): (Vec<_>, Vec<_>) =
+            updates.into_iter().map(|update| (update.changes, update.handle_result)).unzip();
         let mut results = vec![Ok(()); updates.len()];
         let (mut write_result, mut is_bucket_changed) = (Ok(()), false);
-        for change in earlier.iter().chain(updates.iter().flat_map(|update| &update.changes)) {
-            match change {
-                // The addresses come first, so that a stored epoch is always usable without the ledger.
-                Change::InsertAddresses(addresses) => write_result = write_result.and(self.write_addresses(addresses)),
-                _ => is_bucket_changed = true,
+        for changes in std::iter::once(&earlier).chain(&updates) {
+            for change in changes {
+                match change {
+                    // The addresses come first, so that a stored epoch is always usable without the ledger.
+                    Change::InsertAddresses(addresses) => {
+                        write_result = write_result.and(self.write_addresses(addresses).await)
+                    }
+                    _ => is_bucket_changed = true,
+                }
             }
         }
         if is_bucket_changed {
             let key = self.get_bucket_key(bucket);
-            write_result = write_result.and(self.store.update_value(&key, &mut |value| {
-                let value = value.ok_or_else(|| StoreError::Missing { key: key.clone() })?;
-                let mut stored = StoredBucket::decode_value(&key, value)?;
+            let apply_changes = |value: StoredBytes| -> Result<_, Error> {
+                let value = value?.ok_or_else(|| StoreError::Missing { key: key.clone() })?;
+                let mut stored = StoredBucket::decode_value(&key, &value)?;
                 let earlier_result = earlier.iter().try_for_each(|change| stored.apply_change(change));
-                for (update, result) in updates.iter().zip(&mut results) {
-                    *result = update
-                        .changes
-                        .iter()
-                        .try_for_each(|change| stored.apply_change(change))
-                        .and(earlier_result.clone());
+                for (changes, result) in updates.iter().zip(&mut results) {
+                    *result =
+                        changes.iter().try_for_each(|change| stored.apply_change(change)).and(earlier_result.clone());
                 }
-                Ok(stored.encode_value())
-            }));
+                Ok(Some(stored.encode_value().into()))
+            };
+            write_result =
+                write_result.and(self.store.update_value(&key, Durability::Strict, apply_changes).await.map(drop));
         }
         if write_result.is_err() {
             let mut unwritten = UnwrittenChanges::default();
-            let changes = updates.iter_mut().flat_map(|update| std::mem::take(&mut update.changes));
-            earlier.into_iter().chain(changes).for_each(|change| unwritten.insert_change(change));
+            earlier.into_iter().chain(updates.into_iter().flatten()).for_each(|change| unwritten.insert_change(change));
             self.unwritten.lock().insert(*bucket, unwritten);
         }
-        for (update, result) in updates.into_iter().zip(results) {
-            (update.handle_result)(write_result.clone().and(result));
+        for (handle_result, result) in handlers.into_iter().zip(results) {
+            handle_result(write_result.clone().and(result));
         }
     }
 
-    fn write_addresses(&self, addresses: &Addresses) -> Result<(), Error> {
+    async fn write_addresses(&self, addresses: &Addresses) -> Result<(), Error> {
         let key = self.get_addresses_key();
-        self.store.update_value(&key, &mut |value| {
+        let merge_addresses = |value: StoredBytes| {
             // Damaged addresses are replaced, because the network supplies them again.
-            let mut stored = value.and_then(|value| Addresses::decode_value(&key, value).ok()).unwrap_or_default();
+            let stored = value.ok().flatten().and_then(|value| Addresses::decode_value(&key, &value).ok());
+            let mut stored = stored.unwrap_or_default();
             stored.merge_addresses(addresses);
-            Ok(stored.encode_value())
-        })
+            Ok(Some(stored.encode_value().into()))
+        };
+        self.store.update_value(&key, Durability::Strict, merge_addresses).await.map(drop)
     }
 
-    fn load_value<T: StoredValue>(&self, key: &str) -> Result<Option<T>, Error> {
-        self.store.read_value(key)?.map(|value| T::decode_value(key, &value)).transpose()
-    }
-
-    async fn run_blocking<T: Send + 'static>(
-        self: &Arc<Self>,
-        function: impl FnOnce(&Self) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, Error> {
-        if !self.store.is_blocking() {
-            return function(self);
-        }
-        let this = self.clone();
-        bucketlog_runtime::spawn_blocking(move || function(&this)).await.map_err(|_| Error::from_shutdown())?
+    async fn load_value<T: StoredValue>(&self, key: &str) -> Result<Option<T>, Error> {
+        self.store.read_value(key).await?.map(|value| T::decode_value(key, &value)).transpose()
     }
 
     fn get_bucket_key(&self, bucket: &BucketId) -> String {

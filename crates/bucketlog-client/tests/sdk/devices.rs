@@ -1,30 +1,14 @@
 //! What one device costs the network: connections, ledger calls and writes to its store.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 
 use bucketlog_client::*;
+use bucketlog_state::faults::FaultyStore;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 
 use crate::mock::*;
-
-#[derive(Default)]
-struct CountingStore {
-    values: MemoryStore,
-    update_count: AtomicUsize,
-}
-
-impl StateStore for CountingStore {
-    fn read_value(&self, key: &str) -> Result<Option<Vec<u8>>, Error> {
-        self.values.read_value(key)
-    }
-
-    fn update_value(&self, key: &str, update: &mut UpdateFunction<'_>) -> Result<(), Error> {
-        self.update_count.fetch_add(1, Ordering::SeqCst);
-        self.values.update_value(key, update)
-    }
-}
 
 #[tokio::test]
 async fn session_uses_one_connection_and_calls_the_ledger_once_without_state_and_never_with_it() {
@@ -47,14 +31,15 @@ async fn session_uses_one_connection_and_calls_the_ledger_once_without_state_and
 
 #[tokio::test]
 async fn append_updates_the_store_at_most_twice_and_an_unchanged_head_never() {
-    let (world, store) = (World::start(), Arc::new(CountingStore::default()));
+    let (world, store) = (World::start(), Arc::new(FaultyStore::default()));
     let client = world.create_client(build_config_without_timeouts(), store.clone());
     let bucket = client.create_bucket(&world.owner, 0, Some(world.primaries)).await.unwrap();
-    store.update_count.store(0, Ordering::SeqCst);
+    let take_write_count = || std::mem::take(&mut store.control.lock().write_count);
+    take_write_count();
     bucket.append(build_blob(0)).await.unwrap();
-    assert!((1..=2).contains(&store.update_count.swap(0, Ordering::SeqCst)));
+    assert!((1..=2).contains(&take_write_count()));
     bucket.head().await.unwrap();
-    assert_eq!(store.update_count.load(Ordering::SeqCst), 0);
+    assert_eq!(take_write_count(), 0);
 }
 
 #[tokio::test]

@@ -2,10 +2,11 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bucketlog_client::*;
+use bucketlog_state::faults::FaultyStore;
 
 use crate::mock::*;
 
@@ -110,36 +111,17 @@ async fn damaged_state_is_reported() {
     assert!(error.to_string().contains("checksum"), "{error}");
 }
 
-#[derive(Default)]
-struct FailingStore {
-    values: MemoryStore,
-    is_failing: AtomicBool,
-}
-
-impl StateStore for FailingStore {
-    fn read_value(&self, key: &str) -> Result<Option<Vec<u8>>, Error> {
-        self.values.read_value(key)
-    }
-
-    fn update_value(&self, key: &str, update: &mut UpdateFunction<'_>) -> Result<(), Error> {
-        if self.is_failing.load(Ordering::SeqCst) {
-            return Err(StoreError::Application(Source::new("the disk is full")).into());
-        }
-        self.values.update_value(key, update)
-    }
-}
-
 #[tokio::test]
 async fn checkpoint_of_a_failed_store_update_is_stored_before_any_later_result() {
     for is_append_repeated in [true, false] {
-        let (world, store) = (World::start(), Arc::new(FailingStore::default()));
+        let (world, store) = (World::start(), Arc::new(FaultyStore::default()));
         let create_client = || world.create_client(build_config(LONG_TIMEOUT), store.clone());
         let bucket = create_client().create_bucket(&world.owner, 0, Some(world.primaries)).await.unwrap();
         let entry = bucket.sign_blob(generate_write_id(), build_blob(0)).unwrap();
-        store.is_failing.store(true, Ordering::SeqCst);
+        store.set_full(true);
         assert!(matches!(bucket.submit(entry.clone()).await.unwrap().await, Err(Error::Store(_))));
         assert!(matches!(bucket.head().await, Err(Error::Store(_))));
-        store.is_failing.store(false, Ordering::SeqCst);
+        store.set_full(false);
         match is_append_repeated {
             true => drop(bucket.submit(entry).await.unwrap().await.unwrap()),
             false => drop(bucket.read(0).await.unwrap()),
@@ -149,71 +131,8 @@ async fn checkpoint_of_a_failed_store_update_is_stored_before_any_later_result()
     }
 }
 
-#[cfg(unix)]
 #[test]
-fn unreadable_copy_loses_nothing_and_is_replaced() {
-    for index in 0..2 {
-        let directory = tempfile::tempdir().unwrap();
-        let store = DiskStore::open(directory.path()).unwrap();
-        store.update_value("key", &mut |_| Ok(vec![1])).unwrap();
-        // A link to itself cannot be read or overwritten.
-        let break_copy = |index: usize| {
-            let path = directory.path().join(format!("key.{index}"));
-            std::fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink(&path, &path)).unwrap();
-        };
-        break_copy(index);
-        assert_eq!(store.read_value("key"), Ok(Some(vec![1])));
-        store.update_value("key", &mut |value| Ok([value.unwrap(), &[2]].concat())).unwrap();
-        break_copy(1 - index);
-        assert_eq!(store.read_value("key"), Ok(Some(vec![1, 2])));
-        break_copy(index);
-        assert!(matches!(store.read_value("key"), Err(Error::Store(StoreError::File { .. }))));
-        assert!(store.update_value("key", &mut |_| Ok(vec![3])).is_err());
-    }
-}
-
-#[test]
-fn lock_of_a_suspended_process_is_neither_awaited_forever_nor_broken() {
-    let directory = tempfile::tempdir().unwrap();
-    let store = Arc::new(DiskStore::open(directory.path()).unwrap());
-    store.update_value("key", &mut |_| Ok(vec![1])).unwrap();
-    let lock = std::fs::File::open(directory.path().join("key.lock")).unwrap();
-    lock.lock().unwrap();
-    let (sender, receiver) = std::sync::mpsc::channel();
-    for is_update in [false, true] {
-        let (store, sender) = (store.clone(), sender.clone());
-        std::thread::spawn(move || match is_update {
-            true => sender.send(store.update_value("key", &mut |_| Ok(vec![2]))),
-            false => sender.send(store.read_value("key").map(drop)),
-        });
-    }
-    for _ in 0..2 {
-        let error = receiver.recv_timeout(LONG_TIMEOUT).unwrap().unwrap_err();
-        assert!(error.exit_code() == 4 && error.to_string().contains("key.lock"), "{error}");
-    }
-    drop(lock);
-    assert_eq!(store.read_value("key"), Ok(Some(vec![1])));
-}
-
-#[tokio::test]
-async fn first_release_finds_a_value_of_a_later_format() {
-    let world = World::start();
-    let profile = create_profile(&world).await;
-    let key = format!(
-        "{:.16}-bucket-{}",
-        world.genesis.network_id(),
-        bucketlog_proof::BucketId::derive(&world.owner.public_key(), 0)
-    );
-    // It reads the file `key`: a checksum, and then a body that starts with the version.
-    let check_version = || {
-        let contents = std::fs::read(profile.path().join(&key)).unwrap();
-        assert!(blake3::hash(&contents[32..]) == contents[..32] && contents[32] > 1);
-    };
-    check_version();
-    // The second release left no such file.
-    std::fs::remove_file(profile.path().join(&key)).unwrap();
-    open_profile(&world, profile.path(), LONG_TIMEOUT).await.unwrap().append(build_blob(0)).await.unwrap();
-    check_version();
-    (0..2).for_each(|index| std::fs::remove_file(profile.path().join(format!("{key}.{index}"))).unwrap());
-    assert_eq!(open_profile(&world, profile.path(), LONG_TIMEOUT).await.unwrap().get_known_checkpoint().size, 0);
+fn lock_of_a_suspended_process_is_worth_a_retry() {
+    let error = Error::from(StateError::Locked { path: "key.lock".into(), timeout: Duration::from_secs(10) });
+    assert!(error.exit_code() == 4 && error.to_string().contains("key.lock"), "{error}");
 }

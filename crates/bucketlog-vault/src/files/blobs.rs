@@ -103,7 +103,7 @@ impl Vault {
             && keyring.open_header(&entry.blob).is_some_and(|header| header.key == key)
         {
             self.0.has_owner_key.store(true, Ordering::Relaxed);
-            self.run_blocking(|shared| shared.cache.mark_owner_key()).await;
+            self.0.cache.mark_owner_key().await;
         }
         self.0.has_owner_key.load(Ordering::Relaxed)
     }

@@ -1,38 +1,39 @@
 //! A local copy of entries, still encrypted, so that a device starts and reads without the network.
 //!
-//! Each entry is one file, named by its sequence number. The directory belongs to one bucket on one network, and
-//! processes share it. An entry is not synced, and a damaged or missing one is downloaded again. The index never moves
-//! backwards, so a read that it does not satisfy fails instead of returning an old state.
+//! Each entry is one cached item of the store, named by its sequence number, and a damaged or missing one is downloaded
+//! again. The keys belong to one bucket on one network, and processes share them. The index never moves backwards, so a
+//! read that it does not satisfy fails instead of returning an old state.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::{BucketId, NetworkId, decode, encode};
+use bucketlog_state::{Durability, Source, StateError, StateStore};
+use bytes::Bytes;
 
 use super::StoredEntry;
 use super::envelope::Link;
-use super::error::{IoContext, Result};
+use super::error::Result;
 use super::losses::ImportedPacks;
-use super::queue::list_names;
-use crate::BucketAccess;
-use crate::atomic_file::{PRIVATE_MODE, create_private_directory, sync_directory};
 
 /// The size to which an eviction reduces the entries that are not needed for a start.
 const MAX_CACHE_BYTES: u64 = 256 << 20;
-/// A cache of version 2 is recognized as the same owner's up to this many bucket indexes from the opened one.
-const MAX_INDEX_DISTANCE: u32 = 256;
-const INDEX_NAME: &str = "index";
+/// The most entries of one read of the store, which bounds the memory of a check.
+const READ_BATCH_LENGTH: usize = 64;
+const INDEX_NAME: &str = "replay-index";
+/// Releases 0.2 and 0.3 kept the index as a cached item.
+const EARLIER_INDEX_NAME: &str = "index";
 const IMPORTED_PACKS_NAME: &str = "imported-packs";
 const OWNER_KEY_MARKER_NAME: &str = "has-owner-key";
 
-/// Without a directory, it stores nothing.
-#[derive(Clone, Default)]
-pub(super) struct Cache(pub Option<PathBuf>);
+/// Without a store, it keeps nothing.
+#[derive(Clone)]
+pub(super) struct Cache {
+    store: Option<Arc<dyn StateStore>>,
+    prefix: Arc<str>,
+}
 
 /// What a start loads.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -53,165 +54,154 @@ pub(super) enum Retention {
 }
 
 impl Cache {
-    pub fn new(state_directory: Option<&Path>, network: Option<NetworkId>, bucket: &BucketId) -> Self {
-        let name = format!("cache-{:.32}", hash_tagged("bucketlog/cache/3", &(network, bucket)));
-        Self(state_directory.map(|directory| directory.join(name)))
+    pub fn new(store: Option<Arc<dyn StateStore>>, network: Option<NetworkId>, bucket: &BucketId) -> Self {
+        Self { store, prefix: format!("cache-{:.32}/", hash_tagged("bucketlog/cache/3", &(network, bucket))).into() }
     }
 
     /// Returns the cache of version 2, which may have entries of an archive or of another network.
-    pub fn new_version_2(state_directory: Option<&Path>, bucket: &BucketId) -> Self {
-        Self(state_directory.map(|directory| directory.join(get_version_2_name(bucket))))
+    pub fn new_version_2(store: Option<Arc<dyn StateStore>>, bucket: &BucketId) -> Self {
+        Self { store, prefix: format!("{}/", get_version_2_name(bucket)).into() }
+    }
+
+    pub fn is_enabled(&self) -> bool {
+        self.store.is_some()
     }
 
     /// Returns `None` if there is no index, and an error if it is damaged.
-    pub fn load_index(&self) -> Result<Option<CacheIndex>> {
-        let Some(path) = self.get_path(INDEX_NAME) else { return Ok(None) };
-        let read_index = || {
-            let file = File::open(&path)?;
-            file.lock_shared()?;
-            read_value(&file)
-        };
-        match read_index() {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            result => result.map(Some).with_path(&path),
+    pub async fn load_index(&self) -> Result<Option<CacheIndex>> {
+        let (Some(store), key) = (&self.store, self.get_key(INDEX_NAME)) else { return Ok(None) };
+        match store.read_value(&key).await? {
+            Some(value) => Ok(Some(decode(&value).map_err(|_| StateError::Damaged { location: key })?)),
+            None => Ok(self.load_item(EARLIER_INDEX_NAME).await),
         }
     }
 
-    /// Stores `index`, unless another process has stored a later one.
-    pub fn store_index(&self, index: &CacheIndex) -> Result<()> {
-        let Some(path) = self.get_path(INDEX_NAME) else { return Ok(()) };
-        let write_index = || {
-            // The user or the system may delete a cache at any time.
-            self.0
-                .iter()
-                .filter(|directory| !directory.exists())
-                .try_for_each(|path| create_private_directory(path))?;
-            let file = open_for_writing(&path)?;
-            file.lock()?;
-            let is_later = |stored: CacheIndex| stored.link.range.end > index.link.range.end;
-            if read_value(&file).is_ok_and(is_later) { Ok(()) } else { write_value(&file, index) }
+    /// Stores `index`, unless another process has stored a later one. `durability` applies in either case.
+    pub async fn store_index(&self, index: &CacheIndex, durability: Durability) -> Result<()> {
+        let Some(store) = &self.store else { return Ok(()) };
+        let is_later =
+            |value: &Bytes| decode(value).is_ok_and(|stored: CacheIndex| stored.link.range.end > index.link.range.end);
+        let select_later = |stored: Result<Option<Bytes>, _>| {
+            Ok(Some(stored.ok().flatten().filter(is_later).unwrap_or_else(|| encode(index).into())))
         };
-        write_index().with_path(&path)
+        store.update_value(&self.get_key(INDEX_NAME), durability, select_later).await.map(drop)
     }
 
-    pub fn sync_index(&self) -> Result<()> {
-        let Some(directory) = &self.0 else { return Ok(()) };
-        let result = File::open(directory.join(INDEX_NAME)).and_then(|file| file.sync_data());
-        result.and_then(|()| sync_directory(directory)).with_path(directory)
-    }
-
-    /// Removes the index and all entries. The directory stays for [`has_version_2_cache_of_other_owner`].
-    pub fn remove_files(&self) {
-        if self.get_path(INDEX_NAME).is_some_and(|path| fs::remove_file(path).is_ok()) {
-            self.evict_entries(|_| Retention::Obsolete);
-        }
+    /// Removes the index of an earlier release, which [`Self::store_index`] has replaced.
+    pub async fn remove_earlier_index(&self) {
+        self.write_items(vec![(self.get_key(EARLIER_INDEX_NAME), None)]).await;
     }
 
     /// Records that a metadata entry of the log has the owner key.
-    pub fn mark_owner_key(&self) {
-        self.store_value(OWNER_KEY_MARKER_NAME, &true);
+    pub async fn mark_owner_key(&self) {
+        self.store_item(OWNER_KEY_MARKER_NAME, &true).await;
     }
 
-    pub fn has_owner_key(&self) -> bool {
-        self.load_value(OWNER_KEY_MARKER_NAME) == Some(true)
+    pub async fn has_owner_key(&self) -> bool {
+        self.load_item(OWNER_KEY_MARKER_NAME).await == Some(true)
     }
 
-    pub fn load_imported_packs(&self) -> Option<ImportedPacks> {
-        self.load_value(IMPORTED_PACKS_NAME)
+    pub async fn load_imported_packs(&self) -> Option<ImportedPacks> {
+        self.load_item(IMPORTED_PACKS_NAME).await
     }
 
-    pub fn store_imported_packs(&self, packs: &ImportedPacks) {
-        self.store_value(IMPORTED_PACKS_NAME, packs);
+    pub async fn store_imported_packs(&self, packs: &ImportedPacks) {
+        self.store_item(IMPORTED_PACKS_NAME, packs).await;
     }
 
-    pub fn load_entry(&self, sequence: u64) -> Option<StoredEntry> {
-        self.load_value(&sequence.to_string()).filter(|entry: &StoredEntry| entry.sequence == sequence)
+    pub async fn load_entry(&self, sequence: u64) -> Option<StoredEntry> {
+        self.load_entries(&[sequence]).await.pop()?.ok()
     }
 
-    pub fn contains_entry(&self, sequence: u64) -> bool {
-        self.load_entry(sequence).is_some()
+    /// Returns the entry of each of `sequences`, or else its sequence number.
+    pub async fn load_entries(&self, sequences: &[u64]) -> Vec<Result<StoredEntry, u64>> {
+        let mut items = self.read_items(sequences.iter().map(|sequence| self.get_key(sequence)).collect()).await;
+        let decode_entry = |&sequence| {
+            let entry = items.next().flatten().and_then(|item| decode::<StoredEntry>(&item).ok());
+            entry.filter(|entry| entry.sequence == sequence).ok_or(sequence)
+        };
+        sequences.iter().map(decode_entry).collect()
     }
 
-    /// Fails if there is a directory, and it lacks an intact entry `sequence`.
-    pub fn check_entry(&self, sequence: u64) -> Result<()> {
-        let Some(path) = self.get_path(&sequence.to_string()) else { return Ok(()) };
-        File::open(&path).and_then(|file| read_value::<StoredEntry>(&file)).map(drop).with_path(&path)
+    /// Returns those of `sequences` that have no intact entry.
+    pub async fn select_missing_entries(&self, sequences: Vec<u64>) -> Vec<u64> {
+        let mut missing = Vec::new();
+        for batch in sequences.chunks(READ_BATCH_LENGTH) {
+            missing.extend(self.load_entries(batch).await.into_iter().filter_map(Result::err));
+        }
+        missing
     }
 
-    pub fn store_entry(&self, entry: &StoredEntry) {
-        self.store_value(&entry.sequence.to_string(), entry);
+    /// Fails if there is a store, and it lacks an intact entry for one of `sequences`.
+    pub async fn check_entries(&self, sequences: Vec<u64>) -> Result<()> {
+        match self.select_missing_entries(sequences).await.first().filter(|_| self.is_enabled()) {
+            Some(sequence) => {
+                let message =
+                    format!("cannot cache {}; check that the local storage has space", self.get_key(sequence));
+                Err(StateError::Other(Source::new(message)).into())
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// A full local disk must not stop a read or a write, so an error is only logged.
+    pub async fn store_entries(&self, entries: &[StoredEntry]) {
+        if self.is_enabled() && !entries.is_empty() {
+            let items = entries.iter().map(|entry| (self.get_key(entry.sequence), Some(encode(entry).into())));
+            self.write_items(items.collect()).await;
+        }
     }
 
     /// Removes the obsolete entries, and the oldest optional ones beyond [`MAX_CACHE_BYTES`].
-    pub fn evict_entries(&self, get_retention: impl Fn(u64) -> Retention) {
-        let mut optional_files = Vec::new();
-        for file in self.0.iter().flat_map(fs::read_dir).flatten().flatten() {
-            match file.file_name().to_str().and_then(|name| name.parse().ok()).map(&get_retention) {
-                Some(Retention::Obsolete) => drop(fs::remove_file(file.path())),
+    pub async fn evict_entries(&self, get_retention: impl Fn(u64) -> Retention) {
+        let Some(store) = &self.store else { return };
+        let (mut evicted_keys, mut optional_items) = (Vec::new(), Vec::new());
+        for item in store.list_cache(&self.prefix).await.unwrap_or_default() {
+            match item.key[self.prefix.len()..].parse().ok().map(&get_retention) {
+                Some(Retention::Obsolete) => evicted_keys.push(item.key),
                 Some(Retention::Optional { is_current }) => {
-                    optional_files.extend(
-                        file.metadata().map(|data| ((is_current, data.modified().ok()), data.len(), file.path())),
-                    );
+                    optional_items.push(((is_current, item.write_time), item.byte_count, item.key));
                 }
                 Some(Retention::Required) | None => {}
             }
         }
-        optional_files.sort_unstable();
+        optional_items.sort_unstable();
         let mut byte_count = 0;
-        for (_, length, path) in optional_files.into_iter().rev() {
+        for (_, length, key) in optional_items.into_iter().rev() {
             byte_count += length;
-            if byte_count > MAX_CACHE_BYTES {
-                fs::remove_file(path).ok();
-            }
+            evicted_keys.extend((byte_count > MAX_CACHE_BYTES).then_some(key));
         }
+        self.write_items(evicted_keys.into_iter().map(|key| (key, None)).collect()).await;
     }
 
-    fn get_path(&self, name: &str) -> Option<PathBuf> {
-        self.0.as_ref().map(|directory| directory.join(name))
+    fn get_key(&self, name: impl std::fmt::Display) -> String {
+        format!("{}{name}", self.prefix)
     }
 
-    fn load_value<T: BorshDeserialize>(&self, name: &str) -> Option<T> {
-        read_value(&File::open(self.get_path(name)?).ok()?).ok()
+    async fn load_item<T: BorshDeserialize>(&self, name: &str) -> Option<T> {
+        decode(&self.read_items(vec![self.get_key(name)]).await.next()??).ok()
     }
 
-    fn store_value(&self, name: &str, value: &impl BorshSerialize) {
-        let Some(path) = self.get_path(name) else { return };
-        if let Err(error) = open_for_writing(&path).and_then(|file| write_value(&file, value)) {
-            tracing::warn!(%error, path = %path.display(), "cannot cache an entry");
+    async fn store_item(&self, name: &str, value: &impl BorshSerialize) {
+        self.write_items(vec![(self.get_key(name), Some(encode(value).into()))]).await;
+    }
+
+    /// After an error, it returns no items.
+    async fn read_items(&self, keys: Vec<String>) -> std::vec::IntoIter<Option<Bytes>> {
+        let Some(store) = &self.store else { return Default::default() };
+        let result = store.read_cache(keys).await;
+        result.inspect_err(|error| tracing::warn!(%error, "cannot read the cache")).unwrap_or_default().into_iter()
+    }
+
+    async fn write_items(&self, items: Vec<(String, Option<Bytes>)>) {
+        if let Some(store) = self.store.as_ref().filter(|_| !items.is_empty())
+            && let Err(error) = store.write_cache(items).await
+        {
+            tracing::warn!(%error, "cannot write to the cache");
         }
     }
 }
 
-/// Returns true if a program of version 2 has used `state_directory` for a bucket of another owner than that of `access`.
-pub(super) fn has_version_2_cache_of_other_owner(state_directory: &Path, access: &BucketAccess) -> io::Result<bool> {
-    let BucketAccess { owner, bucket_index, .. } = access;
-    let mut names = list_names(state_directory, "cache-")?;
-    names.retain(|name| name.len() == get_version_2_name(&access.bucket()).len());
-    for index in bucket_index.saturating_sub(MAX_INDEX_DISTANCE)..=bucket_index.saturating_add(MAX_INDEX_DISTANCE) {
-        names.remove(&get_version_2_name(&BucketId::derive(owner, index)));
-    }
-    Ok(!names.is_empty())
-}
-
-fn get_version_2_name(bucket: &BucketId) -> String {
+pub(super) fn get_version_2_name(bucket: &BucketId) -> String {
     format!("cache-{bucket:.16}")
-}
-
-fn open_for_writing(path: &Path) -> io::Result<File> {
-    File::options().read(true).write(true).create(true).truncate(false).mode(PRIVATE_MODE).open(path)
-}
-
-fn read_value<T: BorshDeserialize>(mut file: &File) -> io::Result<T> {
-    let mut bytes = Vec::new();
-    file.read_to_end(&mut bytes)?;
-    match <([u8; 32], Vec<u8>)>::deserialize(&mut &bytes[..]) {
-        Ok((hash, payload)) if blake3::hash(&payload) == hash => decode(&payload).map_err(io::Error::other),
-        _ => Err(io::Error::other("the file is damaged, or could not be written")),
-    }
-}
-
-/// Overwrites the start of the file. After a truncation or a rename, ext4 would write it to disk at once.
-fn write_value(file: &File, value: &impl BorshSerialize) -> io::Result<()> {
-    let payload = encode(value);
-    file.write_all_at(&encode(&(blake3::hash(&payload).as_bytes(), &payload)), 0)
 }

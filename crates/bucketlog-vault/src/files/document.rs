@@ -62,9 +62,8 @@ impl Document {
         self.edit.id.index += 1;
         let origin = self.edit.origin.or(Some((self.vault.0.bucket, self.vault.0.get_verified_size())));
         let removed = contents.is_none().then(|| self.get_content_id().or(self.edit.removed)).flatten();
-        let mut edit = QueuedEdit { contents, modified: Timestamp::now(), origin, removed, ..self.edit.clone() };
-        self.edit =
-            self.vault.run_blocking(move |shared| shared.get_queue()?.store_edit(&mut edit).map(|()| edit)).await?;
+        let edit = QueuedEdit { contents, modified: Timestamp::now(), origin, removed, ..self.edit.clone() };
+        self.edit = self.vault.0.get_queue()?.store_edit(edit).await?;
         Ok(())
     }
 }
@@ -72,10 +71,9 @@ impl Document {
 impl Vault {
     /// Opens the regular file `path`, which need not exist, as of the last [`Self::refresh`] and the queued edits.
     ///
-    /// It sends a request only if the contents are not cached, or the cache is damaged.
+    /// It sends a request only if the contents are not cached, or the cache is new or damaged.
     pub async fn open_document(&self, path: &VaultPath) -> Result<Document> {
-        let own_path = path.clone();
-        let queued = self.run_blocking(move |shared| shared.load_edits(Some(&own_path))).await?;
+        let queued = self.0.load_edits(Some(path)).await?;
         let contents = match queued.into_iter().collect::<Result<Vec<_>>>()?.pop() {
             Some(edit) => edit.contents,
             None => retry_after_collection(|| self.read_cached_file(path)).await?,
@@ -89,8 +87,18 @@ impl Vault {
     /// Starts a file that the user believes to be new. If `path` exists when it is saved, that is a conflict.
     pub fn create_document(&self, path: &VaultPath) -> Document {
         let (id, modified) = (EditId { editor: generate_u64(), index: 0 }, Timestamp::now());
-        let (base, depth, contents, origin, removed) = Default::default();
-        let edit = QueuedEdit { id, path: path.clone(), base, depth, modified, contents, origin, removed };
+        let (base, depth, contents, origin, removed, has_version_2_attempt) = Default::default();
+        let edit = QueuedEdit {
+            id,
+            path: path.clone(),
+            base,
+            depth,
+            modified,
+            contents,
+            origin,
+            removed,
+            has_version_2_attempt,
+        };
         Document { vault: self.clone(), edit }
     }
 
@@ -106,21 +114,24 @@ impl Vault {
         self.update_catalog().await?;
         self.cache_metadata().await?;
         let packs = self.0.state.read().catalog.list_small_file_packs(root);
-        let select_missing =
-            |shared: &Shared| Vec::from_iter(packs.into_iter().filter(|pack| !shared.cache.contains_entry(*pack)));
+        let missing = self.0.cache.select_missing_entries(packs.into_iter().collect()).await;
         let cache_pack = |sequence| {
             let vault = self.clone();
-            async move { vault.load_pack(sequence, true, move |shared, _| shared.cache.check_entry(sequence)).await }
+            async move {
+                vault.load_pack(sequence, true, |_, _| Ok(())).await?;
+                vault.0.cache.check_entries(vec![sequence]).await
+            }
         };
-        let results: Vec<_> =
-            run_transfers(self.run_blocking(select_missing).await.into_iter().map(cache_pack)).collect().await;
+        let results: Vec<_> = run_transfers(missing.into_iter().map(cache_pack)).collect().await;
         results.into_iter().collect()
     }
 
-    /// Lists the regular files in the tree `root` as of the last [`Self::refresh`] and the queued edits, offline.
+    /// Lists the regular files in the tree `root` as of the last [`Self::refresh`] and the queued edits.
+    ///
+    /// It sends a request only if the cache is new or damaged.
     pub async fn list_documents(&self, root: &VaultPath) -> Result<BTreeMap<VaultPath, ContentId>> {
         // An edit leaves the queue after it has reached the cache, so this order misses none.
-        let queued = self.run_blocking(|shared| shared.load_edits(None)).await?;
+        let queued = self.0.load_edits(None).await?;
         self.update_catalog().await?;
         let mut documents = BTreeMap::new();
         for (path, versions) in self.0.state.read().catalog.walk_tree(root) {
@@ -141,14 +152,14 @@ impl Vault {
     /// An edit that fails stops no other path. If the bucket cannot be reached at all, the result is an error.
     pub async fn flush_queue(&self) -> Result<Vec<FlushedEdit>> {
         let (mut edits_by_path, mut results) = (BTreeMap::<VaultPath, Vec<QueuedEdit>>::new(), Vec::new());
-        for result in self.run_blocking(|shared| shared.load_edits(None)).await? {
+        for result in self.0.load_edits(None).await? {
             match result {
                 Ok(edit) => edits_by_path.entry(edit.path.clone()).or_default().push(edit),
                 Err(error) => results.push(FlushedEdit { path: VaultPath::default(), result: Err(error) }),
             }
         }
-        if let Some(Err(error)) =
-            self.run_blocking(|shared| shared.queue.as_ref().map(Queue::check_version_2_edits)).await
+        if let Some(queue) = &self.0.queue
+            && let Err(error) = queue.check_earlier_edits().await
         {
             results.push(FlushedEdit { path: VaultPath::default(), result: Err(error) });
         }
@@ -164,8 +175,7 @@ impl Vault {
     ///
     /// An edit that a flush has already begun to send may still be saved.
     pub async fn discard_queued_edits(&self, path: &VaultPath) -> Result<()> {
-        let path = path.clone();
-        self.run_blocking(move |shared| shared.get_queue()?.remove_edits(&path)).await
+        self.0.get_queue()?.remove_edits(path).await
     }
 
     /// Stops at the first failure, so that no edit overtakes the one that it is based on.
@@ -173,7 +183,7 @@ impl Vault {
         let (mut edits, mut flushed) = (VecDeque::from(edits), Vec::new());
         while let Some(path) = edits.front().map(|edit| edit.path.clone()) {
             let pending = std::mem::take(&mut edits);
-            let result = match self.run_blocking(move |shared| shared.reload_outdated_edits(pending)).await {
+            let result = match self.0.reload_outdated_edits(pending).await {
                 Ok(mut pending) => {
                     let Some(edit) = pending.pop_front() else { break };
                     self.flush_edit(edit).await.inspect(|_| edits = pending)
@@ -209,7 +219,7 @@ impl Vault {
         self.update_catalog().await?;
         let conflicts = retry_after_collection(|| self.apply_edit(&edit)).await?;
         self.persist_cache().await?;
-        self.run_blocking(move |shared| shared.get_queue()?.remove_edit(&edit)).await.map(|()| conflicts)
+        self.0.get_queue()?.remove_edit(&edit).await.map(|()| conflicts)
     }
 
     /// Makes one attempt to apply `edit`, unless it or a later edit of its editor is applied.
@@ -261,7 +271,7 @@ impl Vault {
 
     /// Looks for `edit` among the versions that the catalog's edit table does not cover.
     async fn is_in_history(&self, edit: &QueuedEdit) -> Result<bool> {
-        let numbers = self.0.select_untracked_range(edit)?;
+        let numbers = self.0.select_untracked_range(edit);
         if numbers.is_empty() {
             return Ok(false);
         }
@@ -283,33 +293,34 @@ impl Vault {
 
 impl Shared {
     fn get_queue(&self) -> Result<&Queue> {
-        let message = "queued edits need a bucket and VaultOptions::state_directory";
+        let message = "queued edits need a bucket, and VaultOptions::store or state_directory";
         self.queue.as_ref().ok_or_else(|| FileError::InvalidInput(message.to_owned()))
     }
 
-    fn load_edits(&self, path: Option<&VaultPath>) -> Result<Vec<Result<QueuedEdit>>> {
-        self.queue.as_ref().map_or(Ok(Vec::new()), |queue| queue.load_edits(path))
+    async fn load_edits(&self, path: Option<&VaultPath>) -> Result<Vec<Result<QueuedEdit>>> {
+        let Some(queue) = &self.queue else { return Ok(Vec::new()) };
+        queue.load_edits(path).await
     }
 
     /// If the first of one path's `edits` was saved, replaced or discarded meanwhile, loads those of their editors again.
-    fn reload_outdated_edits(&self, edits: VecDeque<QueuedEdit>) -> Result<VecDeque<QueuedEdit>> {
-        if self.get_queue()?.contains_edit(&edits[0])? {
+    async fn reload_outdated_edits(&self, edits: VecDeque<QueuedEdit>) -> Result<VecDeque<QueuedEdit>> {
+        if self.get_queue()?.contains_edit(&edits[0]).await? {
             return Ok(edits);
         }
         let editors: BTreeSet<u64> = edits.iter().map(|edit| edit.id.editor).collect();
-        let queued = self.load_edits(Some(&edits[0].path))?.into_iter();
+        let queued = self.load_edits(Some(&edits[0].path)).await?.into_iter();
         queued.filter(|edit| !edit.as_ref().is_ok_and(|edit| !editors.contains(&edit.id.editor))).collect()
     }
 
     /// Returns the sequence numbers at which `edit` may be applied although the edit table does not show it.
-    fn select_untracked_range(&self, edit: &QueuedEdit) -> Result<Range<u64>> {
+    fn select_untracked_range(&self, edit: &QueuedEdit) -> Range<u64> {
         let table_start = self.state.read().catalog.edits.start();
-        Ok(match edit.origin {
+        match edit.origin {
             _ if self.find_last_edit(edit.id).is_some() => 0..0,
             Some((bucket, log_size)) if bucket == self.bucket => log_size..table_start,
-            None if edit.contents.is_some() || self.get_queue()?.has_version_2_attempt(edit) => 0..u64::MAX,
+            None if edit.contents.is_some() || edit.has_version_2_attempt => 0..u64::MAX,
             _ => 0..table_start,
-        })
+        }
     }
 
     /// Returns the current version's number, if the editor has written it, is removing its contents, or has opened

@@ -16,6 +16,9 @@ pub enum FileError {
     /// A local file or directory could not be accessed.
     #[error("cannot access {}", path.display())]
     Io { path: PathBuf, source: io::Error },
+    /// The store of the queued edits and the cache has failed.
+    #[error(transparent)]
+    Store(#[from] bucketlog_state::StateError),
     /// A path, or a combination of arguments, is invalid.
     #[error("{0}")]
     InvalidInput(String),
@@ -66,6 +69,7 @@ impl Clone for FileError {
             Self::Io { ref path, ref source } => {
                 Self::Io { path: path.clone(), source: io::Error::new(source.kind(), source.to_string()) }
             }
+            Self::Store(ref error) => Self::Store(error.clone()),
             Self::InvalidInput(ref message) => Self::InvalidInput(message.clone()),
             Self::NotFound { ref path } => Self::NotFound { path: path.clone() },
             Self::ContentDeleted { ref path, version } => Self::ContentDeleted { path: path.clone(), version },

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use super::catalog::RecordOutcome;
 use super::envelope::PADDING_BLOB;
 use super::error::{FileError, Result};
-use super::queue::list_names;
+use super::queue::migration::list_names;
 use super::record::Operation;
 use super::vault::Shared;
 use super::{EditId, Vault};

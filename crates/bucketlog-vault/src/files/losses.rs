@@ -52,13 +52,13 @@ impl Vault {
     pub(super) async fn may_be_import(&self) -> Result<bool> {
         let mut known = self.0.imported_packs.lock().await;
         if known.is_none() {
-            *known = self.run_blocking(|shared| shared.cache.load_imported_packs()).await;
+            *known = self.0.cache.load_imported_packs().await;
         }
         // An import can still use an empty bucket.
         if known.is_none() && self.0.get_verified_size() > 0 {
             let unchecked_ranges = Vec::from_iter(self.0.log.fetch_imported_range().await?);
             let initial = known.insert(ImportedPacks { unchecked_ranges, ..ImportedPacks::default() }).clone();
-            self.run_blocking(move |shared| shared.cache.store_imported_packs(&initial)).await;
+            self.0.cache.store_imported_packs(&initial).await;
         }
         Ok(known.as_ref().is_some_and(|known| !known.unchecked_ranges.is_empty()))
     }
@@ -68,8 +68,7 @@ impl Vault {
         self.may_be_import().await?;
         let (log, mut known) = (&self.0.log, self.0.imported_packs.lock().await);
         let Some(known) = &mut *known else { return Ok(()) };
-        let store_result =
-            |result: ImportedPacks| self.run_blocking(move |shared| shared.cache.store_imported_packs(&result));
+        let store_result = |result: ImportedPacks| async move { self.0.cache.store_imported_packs(&result).await };
         let mut unchecked = RangeSet::from_iter(known.unchecked_ranges.iter().cloned());
         let packs = {
             let chunks = &self.0.state.read().catalog.chunks;

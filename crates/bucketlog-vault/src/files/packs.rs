@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bucketlog_proof::{Digest, Policy};
+use bucketlog_runtime::join_task;
 use bucketlog_runtime::time::Instant;
 use futures::FutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt};
@@ -20,7 +21,7 @@ use super::log::read_entry;
 use super::record::Operation;
 pub(super) use super::record::hash_chunk;
 use super::replica::decode_pack;
-use super::vault::{Shared, join_task};
+use super::vault::Shared;
 use super::window::MAX_WINDOW;
 use super::{StoredEntry, Vault};
 
@@ -118,7 +119,7 @@ impl Vault {
         let load = async {
             let mut entry = None;
             if uses_cache {
-                entry = self.run_blocking(move |shared| shared.load_cached_pack(sequence)).await;
+                entry = self.0.load_cached_pack(sequence).await;
             }
             let (entry, is_new) = match entry {
                 Some(entry) => (entry, false),
@@ -133,28 +134,41 @@ impl Vault {
             for part in header.map(|header| header.body_kind.list_parts(sequence)).unwrap_or_default() {
                 parts.push(read_entry(&*self.0.log, part).await?.blob);
             }
-            self.run_blocking(move |shared| {
+            let new_entry = (uses_cache && is_new).then(|| entry.clone());
+            let decode_and_consume = move |shared: &Shared| -> Result<_> {
                 let keyring = shared.state.read().keyring.clone();
                 let pack = Pack(decode_pack(&keyring, &entry, parts)?);
-                if uses_cache && is_new {
-                    shared.cache_entry(&entry);
-                }
                 drop(entry);
                 if shared.remove_false_locations(sequence, &pack) {
                     // Callers handle this error by locating their chunks again.
-                    return Err(FileError::ConcurrentCollection);
+                    return Ok(Err(FileError::ConcurrentCollection));
                 }
-                consume(shared, pack)
-            })
-            .await
+                Ok(consume(shared, pack))
+            };
+            // Only an entry that decodes is cached.
+            let result = self.run_blocking(decode_and_consume).await?;
+            if let Some(entry) = new_entry {
+                self.cache_entry(entry).await;
+            }
+            result
         };
         let result = load.await;
         let is_unreadable =
             matches!(result, Err(FileError::Client(_) | FileError::Malformed { .. } | FileError::MissingKey { .. }));
         if self.0.state.read().catalog.chunks.unreadable_packs.contains(&sequence) != is_unreadable {
-            self.run_blocking(move |shared| shared.set_unreadable(sequence, is_unreadable)).await;
+            self.0.set_unreadable(sequence, is_unreadable);
+            self.update_cache(false).await;
         }
         result
+    }
+
+    pub(super) async fn cache_entry(&self, entry: StoredEntry) {
+        // About once per 16 MiB, also across short-lived processes.
+        let evicts = rand::random_range(0..16 << 20) < entry.blob.len();
+        self.0.cache.store_entries(&[entry]).await;
+        if evicts {
+            self.update_cache(true).await;
+        }
     }
 
     /// Runs `jobs` in parallel and appends the pack of each. A job also returns the file bytes that it covers.
@@ -262,14 +276,6 @@ impl Vault {
 }
 
 impl Shared {
-    pub fn cache_entry(&self, entry: &StoredEntry) {
-        self.cache.store_entry(entry);
-        // About once per 16 MiB, also across short-lived processes.
-        if rand::random_range(0..16 << 20) < entry.blob.len() {
-            self.update_cache(true);
-        }
-    }
-
     /// Removes the false locations in `pack` that could precede a true one. Returns false if there are none.
     fn remove_false_locations(&self, sequence: u64, pack: &Pack) -> bool {
         let mut locations = self.state.read().catalog.chunks.list_redundant_locations(sequence);
@@ -284,8 +290,6 @@ impl Shared {
         let mut state = self.state.write();
         let packs = &mut state.catalog.chunks.unreadable_packs;
         _ = if is_unreadable { packs.insert(sequence) } else { packs.remove(&sequence) };
-        drop(state);
-        self.update_cache(false);
     }
 }
 

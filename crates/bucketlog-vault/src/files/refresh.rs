@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
+use bucketlog_runtime::{spawn, unwrap_task};
+use bucketlog_state::Durability;
 use rangemap::RangeSet;
 
 use super::cache::{CacheIndex, Retention};
@@ -52,15 +54,17 @@ impl Vault {
 
     /// Brings the replica up to the last replay of any process. Fails if a part of that is missing from the cache.
     pub(super) async fn load_cache(&self) -> Result<()> {
-        let (mut index, mut is_version_2) = (self.run_blocking(|shared| shared.cache.load_index()).await?, false);
+        let (mut index, mut is_version_2) = (self.0.cache.load_index().await?, false);
         if index.is_none() && self.0.state.read().log_size == 0 {
-            (index, is_version_2) = (self.run_blocking(|shared| shared.version_2_cache.load_index()).await?, true);
+            (index, is_version_2) = (self.0.version_2_cache.load_index().await?, true);
         }
-        let Some(index) = index.filter(|index| index.link.range.end > self.0.get_verified_size()) else {
+        let Some(index) = index else { return Ok(()) };
+        if index.link.range.end <= self.0.get_verified_size() {
+            self.0.has_catalog.store(true, Ordering::Relaxed);
             return Ok(());
-        };
+        }
         let (vault, CacheIndex { link, unreadable_packs, replayed_byte_count }) = (self.clone(), index);
-        let replay = bucketlog_runtime::spawn(async move {
+        let replay = spawn(async move {
             let (_guard, mut source) = (vault.0.replay_lock.lock().await, EntrySource::new(&vault, true));
             if is_version_2 && vault.0.state.read().log_size > 0 {
                 return Ok(());
@@ -71,47 +75,67 @@ impl Vault {
             vault.0.state.write().catalog.chunks.unreadable_packs.extend(unreadable_packs);
             vault.replay_from(source, link.range.end, Some(link)).await?;
             vault.0.is_unverified.store(is_version_2, Ordering::Relaxed);
+            vault.0.has_catalog.store(true, Ordering::Relaxed);
             Ok(())
         });
-        super::vault::unwrap_task(replay).await
+        unwrap_task(replay).await
     }
 
     /// Makes the catalog include each write that a process of this device saw saved. It sends a request only if the
-    /// cache is damaged.
+    /// cache is new or damaged.
     pub(super) async fn update_catalog(&self) -> Result<()> {
-        if let Err(error) = self.load_cache().await {
-            tracing::warn!(%error, "cannot load the cache");
+        let result = self.load_cache().await.inspect_err(|error| tracing::warn!(%error, "cannot load the cache"));
+        if result.is_err() || !self.0.has_catalog.load(Ordering::Relaxed) {
             self.refresh().await?;
-            self.run_blocking(|shared| shared.update_cache(false)).await;
+            self.update_cache(false).await;
         }
         Ok(())
     }
 
     /// On return, no process reads an earlier state than the current one from the cache, even after a power loss.
     pub(super) async fn persist_cache(&self) -> Result<()> {
-        self.run_blocking(|shared| shared.store_cache_index().and_then(|()| shared.cache.sync_index())).await
+        self.store_cache_index(Durability::Strict).await
+    }
+
+    /// Writes the index. With `evicts`, it also removes the entries that are deleted or exceed the cache's size.
+    pub(super) async fn update_cache(&self, evicts: bool) {
+        if let Err(error) = self.store_cache_index(Durability::Relaxed).await {
+            tracing::warn!(%error, "cannot store the cache's index");
+        }
+        if evicts && self.0.cache.is_enabled() {
+            self.0.cache.evict_entries(self.run_blocking(Shared::build_retention_policy).await).await;
+        }
+    }
+
+    async fn store_cache_index(&self, durability: Durability) -> Result<()> {
+        let Shared { cache, version_2_cache, is_cache_migrated, .. } = &*self.0;
+        let Some(index) = self.0.build_cache_index() else { return Ok(()) };
+        cache.store_index(&index, durability).await?;
+        if !is_cache_migrated.swap(true, Ordering::Relaxed) {
+            cache.remove_earlier_index().await;
+            version_2_cache.remove_earlier_index().await;
+            version_2_cache.evict_entries(|_| Retention::Obsolete).await;
+        }
+        Ok(())
     }
 
     /// Returns once the cache has everything that a start without the network loads.
     pub(super) async fn cache_metadata(&self) -> Result<()> {
-        if self.0.cache.0.is_none() {
+        if !self.0.cache.is_enabled() {
             return Ok(());
         }
         let _guard = self.0.replay_lock.lock().await;
         let sequences = list_required_entries(&self.0.state.read());
         EntrySource::new(self, false).load_entries(sequences.clone()).await?;
-        self.run_blocking(|shared| {
-            sequences.into_iter().flatten().try_for_each(|sequence| shared.cache.check_entry(sequence))?;
-            shared.store_cache_index()
-        })
-        .await
+        self.0.cache.check_entries(sequences.into_iter().flatten().collect()).await?;
+        self.store_cache_index(Durability::Relaxed).await
     }
 
     /// Downloads the latest snapshot if replay has skipped its pages, because the next start loads it from the cache.
     async fn cache_snapshot(&self) -> Result<()> {
         let (record, entries) = {
             let state = self.0.state.read();
-            let Some(pointer) = state.snapshot.as_ref().filter(|_| self.0.cache.0.is_some()) else { return Ok(()) };
+            let Some(pointer) = state.snapshot.as_ref().filter(|_| self.0.cache.is_enabled()) else { return Ok(()) };
             (pointer.record, collect_ranges(pointer.key_entries.iter().chain(&state.snapshot_pages).copied()))
         };
         if *self.0.cached_snapshot.lock() != Some(record) {
@@ -125,7 +149,7 @@ impl Vault {
     pub(super) async fn replay_log(&self, log_size: u64) -> Result<u64> {
         // A task finishes the replay even if the caller is cancelled, so no stale result ever replaces the state.
         let vault = self.clone();
-        let replay = bucketlog_runtime::spawn(async move {
+        let replay = spawn(async move {
             let _guard = vault.0.replay_lock.lock().await;
             let mut source = EntrySource::new(&vault, false);
             source.entries = vault.0.own_entries.lock().metadata.clone();
@@ -140,15 +164,14 @@ impl Vault {
             {
                 vault.0.replayed_byte_count.store(byte_count, Ordering::Relaxed);
             }
-            if after != before {
+            // The index of an empty log shows the next start that the cache is not new.
+            if !vault.0.has_catalog.swap(true, Ordering::Relaxed) || after != before {
                 vault.0.own_entries.lock().remove_below(after.log_size);
-                vault
-                    .run_blocking(move |shared| shared.update_cache(after.eviction_epoch != before.eviction_epoch))
-                    .await;
+                vault.update_cache(after.eviction_epoch != before.eviction_epoch).await;
             }
             Ok(after.log_size)
         });
-        super::vault::unwrap_task(replay).await
+        unwrap_task(replay).await
     }
 
     async fn replay_from(
@@ -286,34 +309,26 @@ impl Shared {
         if self.is_unverified.load(Ordering::Relaxed) { 0 } else { state.log_size }
     }
 
-    fn store_cache_index(&self) -> Result<()> {
-        if self.is_unverified.load(Ordering::Relaxed) {
-            return Ok(());
-        }
+    /// Returns `None` if there is no store, or the replica is not known to reflect the log.
+    fn build_cache_index(&self) -> Option<CacheIndex> {
         let state = self.state.read();
-        let index = CacheIndex {
+        let is_verified = self.has_catalog.load(Ordering::Relaxed) && !self.is_unverified.load(Ordering::Relaxed);
+        (is_verified && self.cache.is_enabled()).then(|| CacheIndex {
             link: state.to_link(state.snapshot.as_ref().map_or(0, |pointer| pointer.log_size)),
             unreadable_packs: state.catalog.chunks.unreadable_packs.clone(),
             replayed_byte_count: self.replayed_byte_count.load(Ordering::Relaxed),
-        };
-        drop(state);
-        self.cache.store_index(&index).map(|()| self.version_2_cache.remove_files())
+        })
     }
 
-    /// Writes the index. With `evicts`, it also removes the entries that are deleted or exceed the cache's size.
-    pub fn update_cache(&self, evicts: bool) {
-        if let Err(error) = self.store_cache_index() {
-            tracing::warn!(%error, "cannot store the cache's index");
-        }
-        if evicts {
-            let state = self.state.read();
-            let (chunks, required) = (&state.catalog.chunks, list_required_entries(&state));
-            let current_packs = state.catalog.list_small_file_packs(&VaultPath::default());
-            self.cache.evict_entries(|sequence| match sequence {
-                _ if required.contains(&sequence) => Retention::Required,
-                _ if chunks.deleted.contains(&sequence) => Retention::Obsolete,
-                _ => Retention::Optional { is_current: current_packs.contains(&sequence) },
-            });
+    /// Returns the retention of each entry, as of now.
+    fn build_retention_policy(&self) -> impl Fn(u64) -> Retention + use<> {
+        let state = self.state.read();
+        let (deleted, required) = (state.catalog.chunks.deleted.clone(), list_required_entries(&state));
+        let current_packs = state.catalog.list_small_file_packs(&VaultPath::default());
+        move |sequence| match sequence {
+            _ if required.contains(&sequence) => Retention::Required,
+            _ if deleted.contains(&sequence) => Retention::Obsolete,
+            _ => Retention::Optional { is_current: current_packs.contains(&sequence) },
         }
     }
 

@@ -90,10 +90,11 @@ impl<'a> EntrySource<'a> {
         let replayed_bytes = shared.replayed_byte_count.load(Ordering::Relaxed);
         let new_bytes = shared.log.get_known_byte_count().map_or(u64::MAX, |count| count.abs_diff(replayed_bytes));
         let may_be_pack = |sequence: &u64| {
-            new_bytes >= MIN_SKIPPED_BYTES as u64
-                && !(self.is_offline || self.entries.contains_key(sequence) || shared.cache.contains_entry(*sequence))
+            new_bytes >= MIN_SKIPPED_BYTES as u64 && !self.is_offline && !self.entries.contains_key(sequence)
         };
-        let checks = sequences.iter().copied().filter(may_be_pack).map(|sequence| self.check_large_pack(sequence));
+        let unknown =
+            shared.cache.select_missing_entries(sequences.iter().copied().filter(may_be_pack).collect()).await;
+        let checks = unknown.into_iter().map(|sequence| self.check_large_pack(sequence));
         let packs = collect_ranges(join_all(checks).await.into_iter().flatten());
         self.load_entries(collect_ranges(sequences.into_iter().filter(|sequence| !packs.contains(sequence)))).await?;
         Ok(packs)
@@ -117,9 +118,11 @@ impl<'a> EntrySource<'a> {
         let checks = stream::iter(sequences).filter(|_| ready(!self.is_offline)).map(check_entry);
         let results: Vec<_> = checks.buffered(READ_CONCURRENCY).boxed().try_collect().await?;
         let lost: Vec<u64> = results.into_iter().flatten().collect();
-        for entry in lost.iter().map(|sequence| self.entries[sequence].clone()) {
-            self.vault.run_blocking(move |shared| shared.cache.store_entry(&entry)).await;
-        }
+        self.vault
+            .0
+            .cache
+            .store_entries(&Vec::from_iter(lost.iter().map(|sequence| self.entries[sequence].clone())))
+            .await;
         Ok(lost)
     }
 
@@ -134,12 +137,8 @@ impl<'a> EntrySource<'a> {
         if missing.is_empty() {
             return Ok(Vec::new());
         }
-        let cache = self.cache.clone();
-        let load_cached = move |_: &super::vault::Shared| -> Vec<_> {
-            missing.into_iter().map(|sequence| cache.load_entry(sequence).ok_or(sequence)).collect()
-        };
         let mut uncached = RangeSet::new();
-        for result in self.vault.run_blocking(load_cached).await {
+        for result in self.cache.load_entries(&missing).await {
             match result {
                 Ok(entry) => self.insert_entry(entry),
                 Err(sequence) if self.is_offline => {
@@ -172,9 +171,7 @@ impl<'a> EntrySource<'a> {
                 headers.push(entry);
             }
         }
-        self.vault
-            .run_blocking(move |shared| downloaded.iter().for_each(|entry| shared.cache.store_entry(entry)))
-            .await;
+        self.vault.0.cache.store_entries(&downloaded).await;
         Ok(headers)
     }
 

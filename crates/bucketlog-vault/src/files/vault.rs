@@ -1,60 +1,41 @@
 //! The handle of a vault, and the state that its clones share.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::random::generate_u64;
-use bucketlog_proof::{BucketId, SigningKey};
+use bucketlog_proof::{BucketId, SigningKey, decode, encode};
 use bucketlog_runtime::time::{Instant, sleep_until};
-use bucketlog_runtime::{AbortOnDropHandle, JoinError};
+use bucketlog_state::{Durability, StateError, StateStore};
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
-use super::cache::Cache;
+use super::cache::{Cache, get_version_2_name};
 use super::catalog::RecordOutcome;
 use super::discovery::ReplayDepth;
-use super::error::{FileError, IoContext, Result};
+use super::error::{FileError, Result};
 use super::expiry::PendingRecords;
 use super::keyring::Keyring;
 use super::losses::ImportedPacks;
 use super::queue::Queue;
 use super::replica::Replica;
 use super::request::SharedRequest;
-use super::tree::StateStore;
 use super::writer::{KeyConfirmation, OwnEntries};
-use super::{EditId, EntryLog, Item, StoredEntry, VaultPath, Version, VersionState};
-use crate::atomic_file::create_private_directory;
+use super::{EditId, EntryLog, Item, StoredEntry, VaultOptions, VaultPath, Version, VersionState};
 use crate::{BlobCipher, BucketAccess, Keys};
 
 /// A successor on the ledger adds no entry to the log, so an idle device asks for a fresh head this often.
 const SUCCESSOR_CHECK_INTERVAL: Duration = Duration::from_secs(300);
+const DEVICE_KEY: &str = "device";
 
-/// The files of one bucket. Clones share their state. It needs a tokio runtime.
+/// The files of one bucket. Clones share their state. Natively it needs a tokio runtime.
 ///
 /// A read starts from a fresh checkpoint, so it reflects all changes that any device saw saved. The exceptions are
 /// [`Self::open_document`] and [`Self::list_documents`], which use the cache.
 #[derive(Clone)]
 pub struct Vault(pub(super) Arc<Shared>);
-
-/// Where a [`Vault`] keeps local state.
-#[derive(Clone, Debug, Default)]
-pub struct VaultOptions {
-    /// The directory for the cache, the queued edits and the state of `put` and `sync`. Without it, `sync` and the queue
-    /// are unavailable, and each [`Vault`] starts as a new device.
-    pub state_directory: Option<PathBuf>,
-    /// A directory that `put` and `sync` skip, such as the profile with its recovery phrase.
-    pub excluded_directory: Option<PathBuf>,
-    /// The directory for the queued edits and the state of `put`, `get` and `sync`, by default in `state_directory`. A
-    /// bucket and its imports should share it, so that local directories continue without conflicts.
-    pub tree_state_directory: Option<PathBuf>,
-    /// Reads a bucket that an import has replaced, which otherwise fails with [`FileError::BucketReplaced`].
-    pub allows_replaced_bucket: bool,
-    /// A result of [`Vault::seal_file_keys`], for a granted key to which the log has not given the file keys yet.
-    pub file_keys: Option<Vec<u8>>,
-}
 
 /// The file bytes that a [`Vault`] has processed and planned since it was opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +49,7 @@ pub struct Progress {
 pub(super) struct Shared {
     pub log: Box<dyn EntryLog>,
     pub options: VaultOptions,
-    pub tree_states: StateStore,
+    pub tree_states: super::tree::StateStore,
     pub signing_key: SigningKey,
     /// This profile's [`Version::device`].
     pub device: u64,
@@ -85,6 +66,10 @@ pub(super) struct Shared {
     pub has_owner_key: AtomicBool,
     pub cache: Cache,
     pub version_2_cache: Cache,
+    /// True once `state` is from a replay or from the cache. Until then, its empty catalog says nothing about the bucket.
+    pub has_catalog: AtomicBool,
+    /// True once this handle has removed what earlier releases cached and the index has replaced.
+    pub is_cache_migrated: AtomicBool,
     /// It outlasts a call of [`Vault::wait_for_change`], so that restarts do not delay the check.
     successor_check_time: Mutex<Instant>,
     /// True while `state` is from `version_2_cache`. It serves offline reads, and the next replay starts anew.
@@ -129,19 +114,16 @@ impl Vault {
             keyring.add_shared_keys(blob.into());
         }
         let state_directory = options.state_directory.as_deref().filter(|_| !log.is_archive());
-        let cache = Cache::new(state_directory, log.get_network_id(), &bucket);
+        let store = if log.is_archive() { None } else { options.open_cache_store().await? };
+        let cache = Cache::new(store.clone(), log.get_network_id(), &bucket);
         let pending_records = PendingRecords::new(state_directory, log.get_network_id(), &bucket);
-        let version_2_cache = Cache::new_version_2(state_directory, &bucket);
-        let queue = Queue::open(&options, keys, access, log.get_network_id()).filter(|_| !log.is_archive());
-        let mut device = generate_u64().max(1);
-        if let Some((directory, cache_directory)) = options.state_directory.clone().zip(cache.0.clone()) {
-            let prepare = move || prepare_directory(&directory, &cache_directory, device).with_path(&directory);
-            device = run_blocking(prepare).await?;
-        }
+        let version_2_cache = Cache::new_version_2(store.clone(), &bucket);
+        let queue = Queue::new(&options, keys, access, log.get_network_id()).filter(|_| !log.is_archive());
+        let (device, has_owner_key) = tokio::join!(load_device(store.as_deref()), cache.has_owner_key());
         let may_have_version_2_state = access.owner == keys.signing_key().public_key()
-            || version_2_cache.0.as_ref().is_some_and(|directory| directory.exists());
+            || state_directory.is_some_and(|directory| directory.join(get_version_2_name(&bucket)).exists());
         let vault = Self(Arc::new(Shared {
-            tree_states: StateStore::new(&options, &log, &access.owner, may_have_version_2_state),
+            tree_states: super::tree::StateStore::new(&options, &log, &access.owner, may_have_version_2_state),
             log: Box::new(log),
             bucket,
             queue,
@@ -153,9 +135,11 @@ impl Vault {
             data_cipher: BlobCipher::new(access),
             state: RwLock::new(Replica::new(keyring.clone())),
             initial_keyring: keyring,
-            has_owner_key: cache.has_owner_key().into(),
+            has_owner_key: has_owner_key.into(),
             cache,
             version_2_cache,
+            has_catalog: AtomicBool::new(false),
+            is_cache_migrated: AtomicBool::new(false),
             successor_check_time: Mutex::new(Instant::now() + SUCCESSOR_CHECK_INTERVAL),
             is_unverified: AtomicBool::new(false),
             cached_snapshot: Mutex::default(),
@@ -176,12 +160,6 @@ impl Vault {
             collection_lock: tokio::sync::Mutex::default(),
             deletion_token: Arc::default(),
         }));
-        let access = access.clone();
-        let adopt_edits = move |shared: &Shared| {
-            let state_directory = shared.options.state_directory.as_deref();
-            shared.queue.iter().try_for_each(|queue| queue.adopt_version_2_edits(state_directory, &access))
-        };
-        vault.run_blocking(adopt_edits).await?;
         // The next refresh repairs a damaged cache. Until then, the reads that depend on it fail.
         vault.load_cache().await.ok();
         Ok(vault)
@@ -248,7 +226,7 @@ impl Vault {
             entry = wait_for_successor => entry,
         };
         if let Some(entry) = entry {
-            self.run_blocking(move |shared| shared.cache_entry(&entry)).await;
+            self.cache_entry(entry).await;
         }
         Ok(())
     }
@@ -279,33 +257,16 @@ impl Vault {
 
     pub(super) async fn run_blocking<T: Send + 'static>(&self, task: impl FnOnce(&Shared) -> T + Send + 'static) -> T {
         let shared = self.0.clone();
-        run_blocking(move || task(&shared)).await
-    }
-}
-
-async fn run_blocking<T: Send + 'static>(task: impl FnOnce() -> T + Send + 'static) -> T {
-    // The simulation of `sync` needs a deterministic order, and reaches its hooks through thread-local state.
-    if cfg!(test) { task() } else { join_task(bucketlog_runtime::spawn_blocking(task)).await }
-}
-
-/// Returns the task's output. Dropping the future aborts the task.
-pub(super) fn join_task<T>(task: bucketlog_runtime::JoinHandle<T>) -> impl Future<Output = T> {
-    unwrap_task(AbortOnDropHandle::new(task))
-}
-
-pub(super) async fn unwrap_task<T>(task: impl Future<Output = Result<T, JoinError>>) -> T {
-    match task.await.map_err(JoinError::try_into_panic) {
-        Ok(output) => output,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down, and drops the caller next.
-        Err(Err(_)) => std::future::pending().await,
+        bucketlog_runtime::run_blocking(move || task(&shared)).await
     }
 }
 
 impl Shared {
-    pub fn load_cached_pack(&self, sequence: u64) -> Option<StoredEntry> {
-        let version_2_cache = self.is_unverified.load(Ordering::Relaxed).then_some(&self.version_2_cache);
-        self.cache.load_entry(sequence).or_else(|| version_2_cache?.load_entry(sequence))
+    pub async fn load_cached_pack(&self, sequence: u64) -> Option<StoredEntry> {
+        match self.cache.load_entry(sequence).await {
+            None if self.is_unverified.load(Ordering::Relaxed) => self.version_2_cache.load_entry(sequence).await,
+            entry => entry,
+        }
     }
 
     pub fn may_delete(&self) -> bool {
@@ -313,15 +274,15 @@ impl Shared {
     }
 }
 
-/// Returns the stored device ID, or else stores `new_device`. The ID is for display only, so it is not synced.
-fn prepare_directory(directory: &Path, cache_directory: &Path, new_device: u64) -> io::Result<u64> {
-    create_private_directory(cache_directory)?;
-    let path = directory.join("device");
-    let stored_device = std::fs::read(&path).ok().and_then(|bytes| bucketlog_proof::decode(&bytes).ok());
-    if stored_device.is_none() {
-        // The cache of version 1 would keep the names that a compaction deletes.
-        std::fs::remove_file(directory.join("metadata")).ok();
-        std::fs::write(path, new_device.to_le_bytes()).ok();
+/// Returns the stored device ID, or else a new one. The ID is for display only, so it is not synced, and an error of the
+/// store is ignored.
+async fn load_device(store: Option<&dyn StateStore>) -> u64 {
+    let decode_device = |value: Result<Option<Bytes>, StateError>| decode(&value.ok()??).ok();
+    let new_device = generate_u64().max(1);
+    let Some(store) = store else { return new_device };
+    if let Some(device) = decode_device(store.read_value(DEVICE_KEY).await) {
+        return device;
     }
-    Ok(stored_device.unwrap_or(new_device))
+    let keep_stored = |value| Ok(Some(encode(&decode_device(value).unwrap_or(new_device)).into()));
+    decode_device(store.update_value(DEVICE_KEY, Durability::Relaxed, keep_stored).await).unwrap_or(new_device)
 }

@@ -4,10 +4,9 @@
 
 use std::time::Duration;
 
+use bucketlog_runtime::join_task;
 use bucketlog_runtime::time::Instant;
 use futures::stream::{self, FuturesOrdered, Stream, StreamExt};
-
-use super::vault::join_task;
 
 /// The most packs in flight, which bounds the memory of a transfer.
 pub(super) const MAX_WINDOW: usize = 24;

@@ -234,7 +234,7 @@ impl Vault {
     pub(super) async fn append_cached_entry(&self, body_kind: BodyKind, body: &[u8]) -> Result<u64> {
         let blob = self.encrypt_entry(body_kind, body).await?;
         let sequence = self.append_blob(blob.clone(), false).await?;
-        self.run_blocking(move |shared| shared.cache.store_entry(&shared.to_own_entry(sequence, blob))).await;
+        self.0.cache.store_entries(&[self.0.to_own_entry(sequence, blob)]).await;
         Ok(sequence)
     }
 
@@ -267,7 +267,7 @@ impl Vault {
         if is_metadata {
             let entry = self.0.to_own_entry(sequence, blob);
             self.0.own_entries.lock().metadata.insert(sequence, entry.clone());
-            self.run_blocking(move |shared| shared.cache.store_entry(&entry)).await;
+            self.0.cache.store_entries(&[entry]).await;
             // Every entry that was saved before the request precedes this one.
             self.replay_log(sequence + 1).await?;
             self.record_confirmation(confirmation)?;

@@ -15,6 +15,7 @@ mod overlap;
 mod queue;
 mod snapshots;
 mod sources;
+mod stores;
 mod support;
 mod switches;
 mod sync;

@@ -396,7 +396,7 @@ async fn read_of_a_path_with_a_damaged_edit_fails_until_that_is_discarded() {
     let (device, path) = (TestBucket::new().open_device().await, parse_path("damaged"));
     device.vault.write_file(&path, "old", None).await.unwrap();
     device.vault.open_document(&path).await.unwrap().queue_contents("latest").await.unwrap();
-    device.run_script("truncate -s -1 profile/queue/*/*.edit");
+    device.run_script("truncate -s -1 profile/queue/*/*.[01]");
     assert!(device.vault.open_document(&path).await.is_err());
     device.vault.list_documents(&VaultPath::default()).await.unwrap_err();
     device.vault.open_document(&parse_path("other")).await.unwrap();

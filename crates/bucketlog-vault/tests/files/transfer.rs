@@ -159,6 +159,7 @@ async fn damaged_local_state_is_rebuilt() {
         for file in bucket.get_cache_directory(&device).read_dir().unwrap().step_by(step) {
             let path = file.unwrap().path();
             let mut bytes = fs::read(&path).unwrap();
+            bytes.resize(bytes.len().max(1), 0);
             let index = bytes.len() / divisor;
             bytes[index] ^= 1;
             fs::write(path, bytes).unwrap();

@@ -207,6 +207,7 @@ pub async fn open_vault(session: &Session) -> Result<Vault> {
         excluded_directory: Some(session.profile.directory().into()),
         file_keys: session.profile.load_file_keys(&session.network)?,
         tree_state_directory: Some(session.profile.directory().join("trees")),
+        store: None,
     };
     Vault::open(session.bucket.clone(), &session.keys, &session.access, options).await.map_err(convert_error)
 }
@@ -222,6 +223,7 @@ pub async fn open_archived_vault(context: &Context, session: ArchiveSession) -> 
 pub fn convert_error(error: FileError) -> anyhow::Error {
     match error {
         FileError::Client(error) => error.into(),
+        FileError::Store(error) => bucketlog_client::Error::from(error).into(),
         FileError::Cipher(error) => error.into(),
         FileError::ConcurrentCollection => {
             bucketlog_client::Error::Unavailable(UnavailableCause::Application(Source::new(error))).into()

@@ -87,7 +87,7 @@ fn is_transient(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(|error: &ClientError| error.kind() == ErrorKind::Unavailable)
         || matches!(
             error.downcast_ref(),
-            Some(ClientError::Store(StoreError::File { .. } | StoreError::AfterSave { .. }))
+            Some(ClientError::Store(StoreError::File { .. } | StoreError::State(_) | StoreError::AfterSave { .. }))
         )
         || matches!(error.downcast_ref(), Some(FileError::Io { .. }))
 }

@@ -100,6 +100,7 @@ impl Machine {
     }
 
     pub fn run_process<T>(self: &Rc<Self>, run: impl FnOnce() -> T) -> T {
+        bucketlog_runtime::disable_blocking_pool();
         CURRENT_MACHINE.set(Some(self.clone()));
         let output = run();
         CURRENT_MACHINE.set(None);

@@ -152,7 +152,7 @@ impl WriteCache {
                     file.write_all(if has_partial_frames { &[0; 50] } else { &[] }).unwrap();
                 }
                 name if name.ends_with(".lock") => file.set_len(durable_length).unwrap(),
-                "index" | "device" if cache_period == 1 => file.set_len(0).unwrap(),
+                "replay-index.0" | "replay-index.1" | "device.0" if cache_period == 1 => file.set_len(0).unwrap(),
                 name if name.parse().is_ok_and(|sequence: u64| sequence.is_multiple_of(cache_period)) => {
                     file.set_len(0).unwrap()
                 }

@@ -1,0 +1,159 @@
+// The IndexedDB calls of `IndexedDbStore`. Each method is one transaction, and resolves after that has completed.
+
+// `cacheItems` has the length and the write time of each item of `cache`, so that a listing loads no contents.
+const OBJECT_STORES = ["identity", "values", "cache", "cacheItems"];
+
+/** Runs `sendRequests` in a transaction, and returns its result once the transaction has committed. */
+function runTransaction(transaction, sendRequests) {
+  return new Promise((resolve, reject) => {
+    let result;
+    transaction.oncomplete = () => resolve(result);
+    transaction.onabort = () => reject(transaction.error ?? new DOMException("the transaction was aborted", "AbortError"));
+    try {
+      result = sendRequests(transaction);
+    } catch (error) {
+      reject(error);
+      transaction.abort();
+    }
+  });
+}
+
+function isEqual(left, right) {
+  if (left === undefined || right === undefined || left.length !== right.length) {
+    return left === right;
+  }
+  for (let index = 0; index < left.length; index++) {
+    if (left[index] !== right[index]) {
+      return false;
+    }
+  }
+  return true;
+}
+
+/** Returns the range of the ASCII keys that start with `prefix`. */
+function toKeyRange(prefix) {
+  return IDBKeyRange.bound(prefix, `${prefix}\x7f`);
+}
+
+function isSelected(key, prefix) {
+  return !key.includes("/", prefix.length);
+}
+
+export class Database {
+  #name;
+  // A random value from the creation of the database. It differs after the browser has deleted the database.
+  #identity;
+  // The promise of the open connection, or undefined.
+  #connection;
+
+  constructor(name) {
+    this.#name = name;
+  }
+
+  connect() {
+    this.#connection ??= this.#openConnection().catch((error) => {
+      this.#connection = undefined;
+      throw error;
+    });
+    return this.#connection;
+  }
+
+  close() {
+    this.#connection?.then((connection) => connection.close(), () => {});
+    this.#connection = undefined;
+  }
+
+  async readValue(key) {
+    const request = await this.#run(["values"], "readonly", (values) => values.get(key));
+    return request.result;
+  }
+
+  async listKeys(prefix) {
+    const request = await this.#run(["values"], "readonly", (values) => values.getAllKeys(toKeyRange(prefix)));
+    return request.result.filter((key) => isSelected(key, prefix));
+  }
+
+  async commitTransaction(key, expected, value, isStrict) {
+    let isApplicable = false;
+    const sendRequests = (values) => {
+      const request = values.get(key);
+      request.onsuccess = () => {
+        isApplicable = isEqual(request.result, expected);
+        if (isApplicable && value === undefined) {
+          values.delete(key);
+        } else if (isApplicable) {
+          values.put(value, key);
+        }
+      };
+    };
+    await this.#run(["values"], "readwrite", sendRequests, isStrict ? "strict" : "relaxed");
+    return isApplicable;
+  }
+
+  async readCache(keys) {
+    const sendRequest = (cache, key) => {
+      const request = cache.get(key);
+      // An item whose file is lost must not abort the reads of the others.
+      request.onerror = (event) => event.preventDefault();
+      return request;
+    };
+    const requests = await this.#run(["cache"], "readonly", (cache) => keys.map((key) => sendRequest(cache, key)));
+    return requests.map((request) => request.result);
+  }
+
+  async listCache(prefix) {
+    const request = await this.#run(["cacheItems"], "readonly", (items) => items.getAll(toKeyRange(prefix)));
+    return request.result.filter((item) => isSelected(item.key, prefix));
+  }
+
+  writeCache(keys, values) {
+    const sendRequests = (cache, items) => {
+      keys.forEach((key, index) => {
+        const value = values[index];
+        if (value === undefined) {
+          cache.delete(key);
+          items.delete(key);
+        } else {
+          cache.put(value, key);
+          items.put({ key, byteCount: value.length, writeTime: Date.now() }, key);
+        }
+      });
+    };
+    return this.#run(["cache", "cacheItems"], "readwrite", sendRequests);
+  }
+
+  async #run(names, mode, sendRequests, durability = "relaxed") {
+    const startTransaction = async () => (await this.connect()).transaction(names, mode, { durability });
+    // The browser can close a connection before it reports that.
+    const transaction = await startTransaction().catch((error) => {
+      if (error.name !== "InvalidStateError") {
+        throw error;
+      }
+      this.close();
+      return startTransaction();
+    });
+    return runTransaction(transaction, () => sendRequests(...names.map((name) => transaction.objectStore(name))));
+  }
+
+  async #openConnection() {
+    const request = indexedDB.open(this.#name, 1);
+    request.onupgradeneeded = () => {
+      const [identity] = OBJECT_STORES.map((name) => request.result.createObjectStore(name));
+      identity.put(crypto.getRandomValues(new Uint32Array(4)).join("-"), "identity");
+    };
+    const connection = await new Promise((resolve, reject) => {
+      request.onsuccess = () => resolve(request.result);
+      request.onerror = () => reject(request.error);
+    });
+    // Another tab is deleting or upgrading the database. The next transaction connects again.
+    connection.onversionchange = () => connection.close();
+    const readIdentity = (transaction) => transaction.objectStore("identity").get("identity");
+    const { result: identity } = await runTransaction(connection.transaction("identity"), readIdentity);
+    this.#identity ??= identity;
+    if (identity !== this.#identity) {
+      connection.close();
+      throw new DOMException("the database was deleted", "DatabaseDeletedError");
+    }
+    return connection;
+  }
+}

@@ -1,0 +1,147 @@
+//! A [`StateStore`] in IndexedDB. `indexed_db.js` has the transactions.
+
+use async_trait::async_trait;
+use bucketlog_runtime::{spawn, unwrap_task};
+use bytes::Bytes;
+use js_sys::{Array, Promise, Uint8Array};
+use wasm_bindgen::prelude::*;
+use wasm_bindgen_futures::JsFuture;
+
+use crate::{
+    CacheItem, Condition, Durability, Source, StateError, StateStore, Transaction, check_key, check_prefix, check_write,
+};
+
+#[wasm_bindgen(module = "/src/indexed_db.js")]
+extern "C" {
+    #[derive(Debug)]
+    type Database;
+    #[wasm_bindgen(constructor)]
+    fn new(name: &str) -> Database;
+    #[wasm_bindgen(method)]
+    fn connect(this: &Database) -> Promise;
+    #[wasm_bindgen(method)]
+    fn close(this: &Database);
+    #[wasm_bindgen(method, js_name = readValue)]
+    fn read_value(this: &Database, key: &str) -> Promise;
+    #[wasm_bindgen(method, js_name = listKeys)]
+    fn list_keys(this: &Database, prefix: &str) -> Promise;
+    #[wasm_bindgen(method, js_name = commitTransaction)]
+    fn commit_transaction(this: &Database, key: &str, expected: JsValue, value: JsValue, is_strict: bool) -> Promise;
+    #[wasm_bindgen(method, js_name = readCache)]
+    fn read_cache(this: &Database, keys: Vec<String>) -> Promise;
+    #[wasm_bindgen(method, js_name = listCache)]
+    fn list_cache(this: &Database, prefix: &str) -> Promise;
+    #[wasm_bindgen(method, js_name = writeCache)]
+    fn write_cache(this: &Database, keys: Vec<String>, values: Array) -> Promise;
+}
+
+#[wasm_bindgen]
+extern "C" {
+    type StoredItem;
+    #[wasm_bindgen(method, getter, js_name = key)]
+    fn get_key(this: &StoredItem) -> String;
+    #[wasm_bindgen(method, getter, js_name = byteCount)]
+    fn get_byte_count(this: &StoredItem) -> f64;
+    #[wasm_bindgen(method, getter, js_name = writeTime)]
+    fn get_write_time(this: &StoredItem) -> f64;
+}
+
+/// Keeps the state in an IndexedDB database, which the tabs and workers of an origin share.
+///
+/// A full quota is [`StateError::Full`]. After the browser has deleted the database, every call of a store that was
+/// open fails with [`StateError::Deleted`], so that no caller mistakes the empty database for its state.
+#[derive(Debug)]
+pub struct IndexedDbStore {
+    name: String,
+    database: Database,
+}
+
+impl IndexedDbStore {
+    /// Opens the database `name`, and creates it if it is missing.
+    pub async fn open(name: &str) -> Result<Self, StateError> {
+        let store = Self { name: name.to_owned(), database: Database::new(name) };
+        store.wait_for_result(store.database.connect()).await?;
+        Ok(store)
+    }
+
+    async fn wait_for_result(&self, promise: Promise) -> Result<JsValue, StateError> {
+        // Unlike the future of a promise, the handle of a task is `Send`.
+        let task = spawn(JsFuture::from(promise));
+        unwrap_task(task).await.map_err(|error| self.convert_error(error.unchecked_into()))
+    }
+
+    fn convert_error(&self, error: js_sys::Error) -> StateError {
+        let (location, description) = (format!("IndexedDB database {:?}", self.name), String::from(error.to_string()));
+        match error.name().as_string().as_deref() {
+            Some("QuotaExceededError") => StateError::Full { location, error: Source::new(description) },
+            Some("DatabaseDeletedError") => StateError::Deleted { location },
+            _ => StateError::Other(Source::new(format!("cannot access {location}: {description}"))),
+        }
+    }
+}
+
+#[async_trait]
+impl StateStore for IndexedDbStore {
+    async fn read_value(&self, key: &str) -> Result<Option<Bytes>, StateError> {
+        check_key(key)?;
+        self.wait_for_result(self.database.read_value(key)).await.map(to_bytes)
+    }
+
+    async fn list_keys(&self, prefix: &str) -> Result<Vec<String>, StateError> {
+        check_prefix(prefix)?;
+        let keys = self.wait_for_result(self.database.list_keys(prefix)).await?;
+        Ok(keys.unchecked_into::<Array>().iter().filter_map(|key| key.as_string()).collect())
+    }
+
+    async fn commit_transaction(&self, transaction: Transaction) -> Result<bool, StateError> {
+        let Transaction { key, condition, value, durability } = transaction;
+        check_write(&key, value.as_ref())?;
+        let expected = match condition {
+            Condition::Missing => None,
+            Condition::Equals(value) => Some(value),
+            Condition::Damaged => return Ok(false),
+        };
+        let is_strict = durability == Durability::Strict;
+        let promise = self.database.commit_transaction(&key, from_bytes(expected), from_bytes(value), is_strict);
+        Ok(self.wait_for_result(promise).await?.is_truthy())
+    }
+
+    async fn read_cache(&self, keys: Vec<String>) -> Result<Vec<Option<Bytes>>, StateError> {
+        keys.iter().try_for_each(|key| check_key(key))?;
+        let items = self.wait_for_result(self.database.read_cache(keys)).await?;
+        Ok(items.unchecked_into::<Array>().iter().map(to_bytes).collect())
+    }
+
+    async fn list_cache(&self, prefix: &str) -> Result<Vec<CacheItem>, StateError> {
+        check_prefix(prefix)?;
+        let items = self.wait_for_result(self.database.list_cache(prefix)).await?;
+        let convert_item = |item: StoredItem| CacheItem {
+            key: item.get_key(),
+            byte_count: item.get_byte_count() as u64,
+            write_time: item.get_write_time() as u64,
+        };
+        Ok(items.unchecked_into::<Array>().iter().map(JsCast::unchecked_into).map(convert_item).collect())
+    }
+
+    async fn write_cache(&self, items: Vec<(String, Option<Bytes>)>) -> Result<(), StateError> {
+        items.iter().try_for_each(|(key, value)| check_write(key, value.as_ref()))?;
+        let (keys, values): (Vec<_>, Vec<_>) = items.into_iter().unzip();
+        let promise = self.database.write_cache(keys, values.into_iter().map(from_bytes).collect());
+        self.wait_for_result(promise).await.map(drop)
+    }
+}
+
+impl Drop for IndexedDbStore {
+    fn drop(&mut self) {
+        self.database.close();
+    }
+}
+
+/// Copies `bytes`. A view of the module's memory would change, and IndexedDB would store all of that memory.
+fn from_bytes(bytes: Option<Bytes>) -> JsValue {
+    bytes.map_or(JsValue::UNDEFINED, |bytes| Uint8Array::from(&bytes[..]).into())
+}
+
+fn to_bytes(value: JsValue) -> Option<Bytes> {
+    value.dyn_into::<Uint8Array>().ok().map(|array| array.to_vec().into())
+}
