@@ -1,6 +1,6 @@
 # A device does not leave an import that d96856e has undone and deleted
 
-Status: open. Rank 4. Promises: X10. A remaining trigger of [device-stranded-by-earlier-import](device-stranded-by-earlier-import.md).
+Status: closed, no fix exists. Rank 4. Promises: X10. A remaining trigger of [device-stranded-by-earlier-import](device-stranded-by-earlier-import.md).
 
 **Found by** reading the code, and reproduced with that release's program.
 
@@ -8,7 +8,7 @@ Status: open. Rank 4. Promises: X10. A remaining trigger of [device-stranded-by-
 
 **Cause.** Only the deleted log named bucket 0 as the successor.
 
-**Fix.** None. The error now names `switch`.
+**Fix.** None. The lineage is ambiguous, so it needs an explicit `switch`, which the error and docs/export.md name. No new case can arise.
 
 **Failed attempts.** Rejected in design: continuing in the current bucket whenever a deleted one has no successor. The ledger and the
 profile are then in the same state as after the deletion of an application's independent bucket. `sync` would upload that bucket's files to
@@ -16,4 +16,4 @@ one with other members.
 
 **Cost.** None.
 
-**Test.** [An expected failure](../../tests/known-bugs/4-import/device-on-undone-import-needs-switch.py).
+**Test.** `each_stored_lineage_has_the_same_current_bucket_before_and_after_it_is_recorded` checks the error and the `switch`.

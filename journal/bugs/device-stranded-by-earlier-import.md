@@ -23,3 +23,5 @@ links that to bucket 0, and its devices [need `switch`](device-on-undone-import-
 
 **Test.** `deleted_bucket_leads_to_the_current_one_after_successors_are_recorded` failed in both cases without the fix. The script that
 showed it passes.
+
+**Fixture.** The script needed a released program. `each_stored_lineage_has_the_same_current_bucket_before_and_after_it_is_recorded` replaces it.

@@ -18,3 +18,5 @@ complete. The first step that records the lineage removes the mark.
 
 **Test.** `empty_target_that_an_earlier_release_has_filled_is_the_current_bucket` and
 `unavailable_bucket_of_an_unfinished_first_import_is_replaced_only_by_a_rollback` failed without the fix. The finder's script passes.
+
+**Fixture.** The script needed a released program. `each_stored_lineage_has_the_same_current_bucket_before_and_after_it_is_recorded` replaces it.

@@ -26,3 +26,5 @@ the archive's first common blob.
 
 **Test.** `import_keeps_recovery_on_the_lineage_of_the_first_release` failed in both cases without the fix. The script that showed it
 passes.
+
+**Fixture.** The script needed a released program. `import_continues_a_stored_lineage_that_is_not_recorded` replaces it.

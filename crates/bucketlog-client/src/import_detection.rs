@@ -20,8 +20,8 @@ pub fn is_import_of_granted_entry(sequence: u64, header: &EntryHeader) -> bool {
     header.write_id == WriteId::from_time(sequence, WriteId::IMPORTED_GRANT_SUFFIX)
 }
 
-/// Returns true if an import has stopped before its second entry in `bucket`, which has `state` on the ledger. If it was
-/// empty, a program of format version 2 may have imported into it since, without telling the ledger.
+/// Returns true if an import of release 0.3 has stopped before its second entry in `bucket`, which has `state` on the
+/// ledger. If it was empty, release 0.2 may have imported into it since, without telling the ledger.
 pub(crate) fn may_be_reused_target(bucket: &Bucket, state: &ReplacementState) -> bool {
     // An import into bucket 0 has no source.
     state.is_unfinished_import
@@ -32,7 +32,7 @@ pub(crate) fn may_be_reused_target(bucket: &Bucket, state: &ReplacementState) ->
 /// Returns true if `bucket`, which has `state` on the ledger, holds an import that no device may select.
 pub(crate) async fn is_unfinished_import(bucket: &Bucket, state: &ReplacementState) -> Result<bool, Error> {
     let size = bucket.head().await?.checkpoint.size;
-    // A program of format version 2 can finish an import without the ledger.
+    // Release 0.2 could finish an import without the ledger.
     let is_uncommitted = state.is_unfinished_import && !may_be_reused_target(bucket, state);
     if size == 0 || is_uncommitted && !ends_with_device_write(bucket, size).await? {
         return Ok(state.is_unfinished_import);

@@ -42,6 +42,7 @@ mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod import_detection;
+mod lineage;
 mod market;
 mod migration;
 mod open;

@@ -78,17 +78,8 @@ impl Client {
                 Some(primaries) => primaries,
                 None => self.select_primaries().await?,
             };
-            let submit_request = || async {
-                let request = BucketRequest::sign(owner, self.network_id(), bucket_index, primaries);
-                Ok::<_, Error>(self.create_buckets(owner, vec![request]).await?.into_iter().find_map(Result::err))
-            };
-            let mut rejection = submit_request().await?;
-            if rejection.is_some()
-                && bucket_index > 0
-                && Box::pin(self.finish_replacement(owner, bucket_index)).await.is_ok()
-            {
-                rejection = submit_request().await?;
-            }
+            let request = BucketRequest::sign(owner, self.network_id(), bucket_index, primaries);
+            let rejection = self.create_buckets(owner, vec![request]).await?.into_iter().find_map(Result::err);
             // Another device may have created the bucket meanwhile, with its own selection of primaries.
             if let Some(rejection) = rejection
                 && self.ledger().get_bucket(id).await?.is_none()

@@ -8,21 +8,22 @@
 //! A fence is a policy that names its own bucket as the successor, and holds the grants with inverted keys. Any device of
 //! the owner removes one that has expired. It increments the generation first, so a paused replacement cannot commit.
 
-use std::collections::BTreeSet;
-
-use bucketlog_proof::market::{Agreement, Delegation, MarketAction, Replacement, ReplacementState, ReplacementStep};
+use bucketlog_proof::market::{
+    Agreement, Delegation, LineageRecord, MarketAction, Replacement, ReplacementState, ReplacementStep,
+};
 use bucketlog_proof::policy::Successor;
 use bucketlog_proof::{BucketId, Policy, PublicKey, SigningKey};
 
-use crate::import_detection::{ends_with_device_write, is_unfinished_import, may_be_reused_target};
+use crate::import_detection::{is_unfinished_import, may_be_reused_target};
+use crate::lineage::Lineage;
 use crate::policy::MAX_CHANGE_ATTEMPTS;
-use crate::successor::{Lineage, REPLACEMENT_TIMEOUT, try_within};
-use crate::{Bucket, Client, Error, InputError, POLICY_LEASE, UnavailableCause};
+use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
+use crate::{Bucket, Client, Error, ErrorKind, InputError, POLICY_LEASE, UnavailableCause};
 
 /// The result of [`Client::switch_bucket`].
 #[derive(Clone, Copy, Debug)]
 pub struct Switched {
-    /// False if the previous bucket's grants could not be read, so that no other key has access.
+    /// False if the previous bucket's grants could not be read or may be outdated, so that no other key has access.
     pub has_grants: bool,
 }
 
@@ -48,28 +49,38 @@ pub(crate) struct Replacer {
 pub(crate) struct FencedSource {
     /// The number of entries before the fence.
     pub size: u64,
-    /// `None` if a candidate may have replaced the source, whose grants are then outdated.
+    /// `None` if the source has [`ReplacementState::has_outdated_grants`].
     pub grants: Option<Policy>,
 }
 
 impl Client {
     /// Makes `owner`'s bucket `bucket_index` the current one for all devices, which undoes an import.
     ///
-    /// That bucket takes the current one's grants and manager, but none of its entries.
+    /// That bucket takes the current one's grants and manager, but none of its entries. After
+    /// [`UnavailableCause::AmbiguousSuccessor`] it has no grants and no manager, and may be one without a majority.
     pub async fn switch_bucket(&self, owner: &SigningKey, bucket_index: u32) -> Result<Switched, Error> {
         let target = self.open_owned_bucket(owner, bucket_index).await?;
         let (state, agreement) = self.get_replacement_state(target.id()).await?;
         if agreement.is_closed {
             return Err(InputError::DeletedTarget { bucket: target.id() }.into());
         }
-        if is_unfinished_import(&target, &state).await? {
-            return Err(InputError::UnfinishedImport { bucket: target.id() }.into());
+        let mut lineage = self.resolve_owner_lineage(owner).await?;
+        let is_candidate = lineage.select_candidate(bucket_index);
+        match is_unfinished_import(&target, &state).await {
+            Ok(true) => return Err(InputError::UnfinishedImport { bucket: target.id() }.into()),
+            // A restore needs the choice even if every candidate is lost.
+            Err(error) if !(is_candidate && error.kind() == ErrorKind::Unavailable) => return Err(error),
+            _ => {}
         }
-        let mut replacer = Replacer::open(self, owner, self.resolve_owner_lineage(owner).await?).await?;
-        // A candidate may have revoked the target's keys.
-        if replacer.source_index == bucket_index && replacer.has_certain_source() {
+        let mut replacer = Replacer::open(self, owner, lineage).await?;
+        if replacer.source_index == bucket_index && (is_candidate || !replacer.is_in_cycle()) {
             replacer.record_lineage().await?;
-            return target.get_successor_index().await.map(|_| Switched { has_grants: true });
+            if !replacer.state.has_outdated_grants {
+                return target.get_successor_index().await.map(|_| Switched { has_grants: true });
+            }
+            // If this fails, the bucket stays fenced until a later command of the owner succeeds.
+            try_within(REPLACEMENT_TIMEOUT, target.remove_expired_fence()).await;
+            return Ok(Switched { has_grants: false });
         }
         replacer.begin_replacement(ReplacementStep::BeginSwitch { target_index: bucket_index }).await?;
         let switch = async {
@@ -86,12 +97,12 @@ impl Client {
         result
     }
 
-    /// Records on the ledger which buckets the imports of earlier releases have replaced, so that they refuse writes.
+    /// Records on the ledger which buckets the imports of earlier releases have replaced, so that they refuse writes, and
+    /// so that no successor of `owner` is inferred again. After an error, [`Self::switch_bucket`] does that.
     pub async fn record_successors(&self, owner: &SigningKey) -> Result<(), Error> {
         let lineage = self.resolve_owner_lineage(owner).await?;
         lineage.get_unambiguous_index()?;
-        let mut replacer = Replacer::open(self, owner, lineage).await?;
-        if replacer.has_certain_source() { replacer.record_lineage().await } else { Ok(()) }
+        Replacer::open(self, owner, lineage).await?.record_certain_lineage().await
     }
 
     /// Records on the ledger a successor that only the log of `owner`'s `bucket` names, unless that log cannot be read.
@@ -106,8 +117,7 @@ impl Client {
             return Ok(());
         };
         let lineage = self.resolve_lineage(&owner.public_key(), index, owner).await?;
-        let mut replacer = Replacer::open(self, owner, lineage).await?;
-        if replacer.has_certain_source() { replacer.record_lineage().await } else { Ok(()) }
+        Replacer::open(self, owner, lineage).await?.record_certain_lineage().await
     }
 
     /// Like [`Self::delete_bucket`], but fails if `bucket` has taken part in an import or a switch since it had the
@@ -122,28 +132,6 @@ impl Client {
             Some(index) => self.execute_step(owner, index, generation, ReplacementStep::Delete).await,
             None => self.delete_bucket(owner, bucket).await,
         }
-    }
-
-    /// Finishes a replacement that was interrupted after its commit or abort, and so keeps the ledger from creating
-    /// `owner`'s bucket `new_index`.
-    pub async fn finish_replacement(&self, owner: &SigningKey, new_index: u32) -> Result<(), Error> {
-        let (mut next_index, mut visited_indexes) = (new_index.checked_sub(1), BTreeSet::new());
-        while let Some(index) = next_index.filter(|index| visited_indexes.insert(*index)) {
-            let id = BucketId::derive(&owner.public_key(), index);
-            let (state, agreement) = match self.get_replacement_state(id).await {
-                Err(Error::BucketNotFound { .. }) => break,
-                result => result?,
-            };
-            next_index = agreement.successor_index.or(state.source_index).filter(|next_index| *next_index != index);
-            if next_index.is_none() && state.fence_expiry_ms == Some(0) && !agreement.is_closed {
-                let bucket = self.open_bucket(id, owner).await?;
-                if try_within(REPLACEMENT_TIMEOUT, bucket.remove_expired_fence()).await.is_none() {
-                    // The loss of the bucket must not prevent its restore.
-                    self.execute_step(owner, index, state.generation, ReplacementStep::Finish).await?;
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Executes `step` for `owner`'s bucket `bucket_index`, if that still has `generation`.
@@ -196,40 +184,10 @@ impl Replacer {
     /// Invalidates every earlier attempt, and removes its fence.
     pub async fn begin_replacement(&mut self, step: ReplacementStep) -> Result<(), Error> {
         self.record_lineage().await?;
-        self.abort_earlier_attempt().await;
-        self.execute_step(step).await?;
-        self.stop_unrecorded_import().await
-    }
-
-    /// Makes the source the successor of a bucket to which an import of format version 2 may still be copying. That import
-    /// would take the source's fence for a successor, and succeed without replacing it.
-    async fn stop_unrecorded_import(&mut self) -> Result<(), Error> {
-        let Bucket { client, key, .. } = self.source.clone();
-        let bucket_count = client.find_unused_bucket_index(&key.public_key()).await?;
-        // Its bucket was the owner's last one before this attempt.
-        for target_index in bucket_count.saturating_sub(2).max(self.source_index.saturating_add(1))..bucket_count {
-            let id = BucketId::derive(&key.public_key(), target_index);
-            let (state, agreement) = client.get_replacement_state(id).await?;
-            if state.generation > 0 || agreement.is_closed || agreement.successor_index.is_some() {
-                continue;
-            }
-            let is_copying = async {
-                let bucket = client.open_bucket(id, &key).await?;
-                let size = bucket.head().await?.checkpoint.size;
-                Ok(is_unfinished_import(&bucket, &state).await? && !ends_with_device_write(&bucket, size).await?)
-            };
-            if try_within(REPLACEMENT_TIMEOUT, is_copying).await == Some(true) {
-                self.execute_step(ReplacementStep::BeginSwitch { target_index }).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Removes the fence of an earlier attempt, during which the ledger creates no further bucket for the owner.
-    pub async fn abort_earlier_attempt(&mut self) {
         if self.state.fence_expiry_ms.take().is_some() {
             self.abort_replacement().await;
         }
+        self.execute_step(step).await
     }
 
     /// Fails if another device has begun or aborted a replacement since this attempt's latest step.
@@ -290,8 +248,8 @@ impl Replacer {
         {
             return Ok(());
         }
-        // The owner may have revoked that manager in a candidate that has replaced the source.
-        let delegation = source_status.delegation.as_deref().filter(|_| !self.may_have_outdated_grants());
+        // The owner may have revoked that manager in a bucket that an ambiguous lineage has discarded.
+        let delegation = source_status.delegation.as_deref().filter(|_| !self.state.has_outdated_grants);
         // In this order, the change cannot follow a revocation in a target that another device has committed.
         self.check_generation().await?;
         client
@@ -303,7 +261,7 @@ impl Replacer {
     pub async fn commit_target(&mut self, target: &Bucket, target_index: u32) -> Result<(), Error> {
         self.execute_step(ReplacementStep::Commit { target_index }).await?;
         target.remove_expired_fence().await?;
-        // This refers the owner's devices to the target without the ledger, and those of format version 2 at all.
+        // This refers the owner's devices to the target without the ledger.
         if let Some(version) = self.fence_version.filter(|_| target_index != self.source_index) {
             let successor = Successor { replaced_bucket: self.source.id(), bucket_index: target_index };
             let policy = Policy { successor: Some(successor.into()), ..Policy::default() };
@@ -314,7 +272,8 @@ impl Replacer {
 
     /// Removes the source's fence, unless the commit or another replacement has happened. If that fails, it expires.
     pub async fn abort_replacement(&mut self) {
-        if self.state.is_unfinished_import || self.agreement.is_closed {
+        // Outdated grants stay behind the fence, whose removal after its expiry deletes them.
+        if self.state.is_unfinished_import || self.agreement.is_closed || self.state.has_outdated_grants {
             return;
         }
         let result = self.execute_step(ReplacementStep::Commit { target_index: self.source_index }).await;
@@ -346,67 +305,66 @@ impl Replacer {
     }
 
     fn build_fenced_source(&self, size: u64, grants: Policy) -> FencedSource {
-        FencedSource { size, grants: (!self.may_have_outdated_grants()).then_some(grants) }
+        FencedSource { size, grants: (!self.state.has_outdated_grants).then_some(grants) }
     }
 
     fn is_in_cycle(&self) -> bool {
         self.lineage.unrecorded_indexes.contains(&self.source_index)
     }
 
-    fn has_certain_source(&self) -> bool {
-        !self.may_have_outdated_grants() && !self.is_in_cycle()
+    /// Records the lineage, unless that needs the owner's choice.
+    async fn record_certain_lineage(mut self) -> Result<(), Error> {
+        let is_certain = self.lineage.candidate_indexes.is_empty() && !self.is_in_cycle();
+        if is_certain { self.record_lineage().await } else { Ok(()) }
     }
 
-    fn may_have_outdated_grants(&self) -> bool {
-        !self.lineage.candidate_indexes.is_empty() || self.state.has_outdated_grants
-    }
-
-    /// Removes the source's manager and grants. Returns false if its primaries do not save the policy.
-    async fn remove_access(&self) -> Result<bool, Error> {
-        let source @ Bucket { client, key, .. } = &self.source;
-        if self.agreement.is_closed {
-            return Ok(false);
-        }
-        let status = client.get_bucket_status(source.id()).await?;
-        if status.delegation.is_some() {
-            self.check_generation().await?;
-            client.replace_delegation(key, source.id(), status.summary.delegation_version, None).await?;
-        }
-        let remove_grants = async {
-            let (policy, version) = source.fetch_policy().await?;
-            self.check_generation().await?;
-            let empty = Policy { successor: policy.successor.clone(), ..Policy::default() };
-            Ok(policy == empty || source.append_policy(&empty, version).await?.is_some())
-        };
-        Ok(try_within(REPLACEMENT_TIMEOUT, remove_grants).await == Some(true))
-    }
-
-    /// Makes the source the successor, on the ledger, of the buckets that earlier releases have left.
+    /// Makes the source the successor, on the ledger, of the buckets that only logs or inference show it to replace.
     async fn record_lineage(&mut self) -> Result<(), Error> {
-        // A candidate may have revoked the source's keys, which nothing shows once it is recorded.
-        let has_outdated_grants = self.may_have_outdated_grants() && !self.remove_access().await?;
-        if std::mem::take(&mut self.is_reused_target) {
+        let Bucket { client, key, .. } = self.source.clone();
+        let (owner, bucket_index) = (key.public_key(), self.source_index);
+        let is_ambiguous = !self.lineage.candidate_indexes.is_empty();
+        if std::mem::take(&mut self.is_reused_target) && !is_ambiguous {
             self.execute_step(ReplacementStep::MarkUnrecordedImport).await?;
         }
-        // Buckets that the lineage lacks may lead to the source only because it counts as an unrecorded import.
-        if self.state.generation == 0 && self.source_index > 0 {
-            let Bucket { client, key, .. } = &self.source;
-            let may_be_import = match self.may_be_import {
-                Some(may_be_import) => may_be_import,
-                None => client.may_be_unrecorded_import(&key.public_key(), self.source_index, key).await?,
-            };
-            if may_be_import {
+        let mut replaced_indexes = [&self.lineage.unrecorded_indexes[..], &self.lineage.candidate_indexes].concat();
+        replaced_indexes.retain(|index| *index != bucket_index);
+        if !self.lineage.ends_inference {
+            // The lineage of bucket 0 may lead to the source only because that counts as an unrecorded import.
+            if self.state.generation == 0
+                && bucket_index > 0
+                && !client.has_recorded_lineage(&owner).await?
+                && self.may_be_import().await?
+            {
                 self.execute_step(ReplacementStep::MarkUnrecordedImport).await?;
             }
+            for target_index in replaced_indexes {
+                self.execute_step(ReplacementStep::BeginSwitch { target_index }).await?;
+            }
+            return Ok(());
         }
-        if has_outdated_grants != self.state.has_outdated_grants {
-            self.execute_step(ReplacementStep::MarkGrants { is_outdated: has_outdated_grants }).await?;
+        let mut deleted_indexes = client.list_deleted_sources(&owner, bucket_index).await?;
+        deleted_indexes.retain(|index| !replaced_indexes.contains(index));
+        if !deleted_indexes.is_empty() && self.may_be_import().await? {
+            replaced_indexes.extend(deleted_indexes);
         }
-        let indexes = self.lineage.unrecorded_indexes.iter().chain(&self.lineage.candidate_indexes);
-        for target_index in Vec::from_iter(indexes.copied().filter(|index| *index != self.source_index)) {
-            self.execute_step(ReplacementStep::BeginSwitch { target_index }).await?;
+        let (bucket, generation) = (self.source.id(), self.state.generation);
+        let record = LineageRecord { bucket, bucket_index, generation, replaced_indexes, is_ambiguous };
+        if let Err(error) = client.execute_action(&key, MarketAction::RecordLineage(record)).await {
+            let is_conflict = matches!(error, Error::LedgerRejected(_)) && client.has_recorded_lineage(&owner).await?;
+            return Err(if is_conflict { self.report_conflict() } else { error });
         }
+        self.state.generation += u64::from(is_ambiguous);
+        self.state.has_outdated_grants |= is_ambiguous;
         Ok(())
+    }
+
+    /// Returns true if the source may be, or continues, an import by an earlier release.
+    async fn may_be_import(&self) -> Result<bool, Error> {
+        let Bucket { client, key, .. } = &self.source;
+        match self.may_be_import {
+            Some(may_be_import) => Ok(may_be_import || self.state.continues_unrecorded_import),
+            None => client.may_be_unrecorded_import(&key.public_key(), self.source_index, key).await,
+        }
     }
 
     pub async fn execute_step(&mut self, step: ReplacementStep) -> Result<(), Error> {
@@ -461,6 +419,10 @@ impl Bucket {
         let Some(index) = own_index.filter(|_| is_expired && !state.is_unfinished_import) else { return Ok(()) };
         let removal = async {
             let mut generation = state.generation;
+            if state.has_outdated_grants {
+                self.remove_outdated_access(index, generation, version).await?;
+                return Box::pin(self.remove_fence(None)).await;
+            }
             // No attempt has announced a fence since the last commit or abort, so none can commit with this one.
             let is_abandoned = state.fence_expiry_ms == Some(0) && agreement.successor_index.is_none();
             if fence_index.is_some() && !is_abandoned && aborted_generation != Some(generation) {
@@ -477,6 +439,20 @@ impl Bucket {
             Err(Error::Unavailable(UnavailableCause::ReplacementConflict { .. })) => Ok(()),
             result => result,
         }
+    }
+
+    /// Removes the manager, and replaces the policy `version` with a fence that has no grants.
+    async fn remove_outdated_access(&self, index: u32, generation: u64, version: u64) -> Result<(), Error> {
+        let Self { client, key, .. } = self;
+        let status = client.get_bucket_status(self.id()).await?;
+        // In this order, the removal cannot follow a later `manager set`.
+        client.check_generation(self.id(), generation).await?;
+        if status.delegation.is_some() {
+            client.replace_delegation(key, self.id(), status.summary.delegation_version, None).await?;
+        }
+        let saved = self.append_policy(&build_fence(&Policy::default(), self.id(), index), version).await?;
+        saved.ok_or(UnavailableCause::ReplacementConflict { bucket: self.id() })?;
+        client.execute_step(key, index, generation, ReplacementStep::MarkGrants { is_outdated: false }).await
     }
 }
 

@@ -6,14 +6,12 @@ use bucketlog_proof::limits::{ENTRY_CHARGE_BYTES, MAX_ENTRIES_PER_SIGNATURE};
 use bucketlog_proof::market::{Agreement, Delegation, MONTH_MS, Plan, Purchase, ReplacementStep};
 use bucketlog_proof::{BucketId, Credits, EntryKind, Policy, Primaries, PublicKey, SigningKey};
 
-use super::import_check::{
-    Relation, check_unavailable_bucket, compare_bucket, compare_origin, find_write, refuse_import,
-};
+use super::import_check::{Relation, check_unavailable_bucket, compare_bucket, find_write, refuse_import};
 use super::import_copy::{Copier, ImportSource, ImportedLog, find_device_write, has_only_policies};
 use super::{Archive, CopyProgress};
 use crate::import_detection::may_begin_import;
 use crate::replacement::{FencedSource, Replacer};
-use crate::successor::{Lineage, REPLACEMENT_TIMEOUT, try_within};
+use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
 use crate::{Bucket, Client, Error, ErrorKind, ImportConflict, InputError, UnavailableCause};
 
 /// The number of unused indexes at which an import looks for the archive's bucket.
@@ -183,7 +181,7 @@ impl Client {
                 result => result?,
             };
         }
-        let mut predecessor = self.inspect_predecessor(archive, owner, &options).await?;
+        let predecessor = self.inspect_predecessor(archive, owner, &options).await?;
         let plan = self.build_plan(archive, predecessor.as_ref(), &options).await?;
         let extension = predecessor.as_ref().filter(|predecessor| predecessor.extends_archive());
         log.select_source(
@@ -211,13 +209,7 @@ impl Client {
                     Some(primaries) => primaries,
                     None => self.select_primaries_with_quota(plan.get_min_plan().quota_bytes).await?,
                 };
-                if let Some(predecessor) = &mut predecessor {
-                    predecessor.replacer.abort_earlier_attempt().await;
-                }
                 let result = self.create_bucket(owner, bucket_count, Some(primaries)).await;
-                if let (Err(Error::LedgerRejected(_)), Some(predecessor)) = (&result, &predecessor) {
-                    predecessor.replacer.check_generation().await?;
-                }
                 let bucket = result.map_err(|error| match error {
                     Error::InvalidInput(InputError::BucketExists { bucket, .. }) => {
                         UnavailableCause::ReplacementConflict { bucket }.into()
@@ -251,9 +243,6 @@ impl Client {
             copier.copy_entries(end, max_group_length, report_size).await
         };
         predecessor.replacer.check_generation().await?;
-        // A program of format version 2 imports into an empty bucket, and selects one that has the archive's last entry.
-        copy_entries(&mut copier, u64::from(archive_size > 1)).await?;
-        predecessor.replacer.execute_step(ReplacementStep::ReferToSource { target_index }).await?;
         copy_entries(&mut copier, plan.entry_count).await?;
         for _ in 0..if predecessor.extends_archive() { CATCH_UP_COUNT } else { 0 } {
             let size = predecessor.replacer.source.head().await?.checkpoint.size;
@@ -337,53 +326,13 @@ impl Client {
         owner: &SigningKey,
         options: &ImportOptions,
     ) -> Result<Option<Predecessor>, Error> {
-        let first_index = match options.replaced_index {
-            Some(index) => index,
-            None => self.find_bucket_index(&owner.public_key(), archive.id()).await?.unwrap_or(0),
-        };
-        let result = match options.replaced_index {
-            Some(0) => self.resolve_owner_lineage(owner).await,
-            _ => self.resolve_lineage(&owner.public_key(), first_index, owner).await,
-        };
-        let mut lineage = match result {
+        let lineage = match self.resolve_replaced_lineage(archive, owner, options.replaced_index).await {
             Err(Error::BucketNotFound { bucket }) if bucket == BucketId::derive(&owner.public_key(), 0) => {
                 return Ok(None);
             }
             result => result?,
         };
-        // Only its contents tell an unrecorded import from an application's independent bucket.
-        let is_related = async |index| compare_origin(archive, &self.open_owned_bucket(owner, index).await?).await;
-        if options.replaced_index.is_none()
-            && BucketId::derive(&owner.public_key(), first_index) == archive.id()
-            && archive.summary().network == *self.network_id()
-        {
-            if lineage.unreadable_index == Some(first_index)
-                && try_within(REPLACEMENT_TIMEOUT, is_related(lineage.current_index)).await == Some(Some(false))
-            {
-                lineage = Lineage { current_index: first_index, ..Lineage::default() };
-            }
-            for index in std::mem::take(&mut lineage.candidate_indexes) {
-                let is_independent = try_within(REPLACEMENT_TIMEOUT, is_related(index)).await == Some(Some(false));
-                lineage.candidate_indexes.extend((!is_independent).then_some(index));
-            }
-        }
-        if first_index > 0 {
-            // The import records the chain on the ledger, which must include the part that recovery starts with.
-            let whole = self.resolve_lineage(&owner.public_key(), 0, owner).await?;
-            lineage = if whole.current_index == lineage.current_index { whole } else { lineage };
-        }
-        let last_bucket = BucketId::derive(&owner.public_key(), lineage.current_index);
-        if options.replaced_index.is_none() && self.get_replacement_state(last_bucket).await?.0.generation == 0 {
-            let whole = self.resolve_owner_lineage(owner).await?;
-            if whole.unrecorded_indexes.contains(&lineage.current_index)
-                && is_related(whole.current_index).await? == Some(true)
-            {
-                lineage = whole;
-            }
-        }
-        if !options.is_rollback {
-            lineage.get_unambiguous_index()?;
-        }
+        lineage.get_unambiguous_index()?;
         let mut replacer = Replacer::open(self, owner, lineage).await?;
         if (replacer.source.id(), self.network_id()) == (archive.id(), &archive.summary().network) {
             replacer.may_be_import = archive.read(0).await.ok().map(|entry| may_begin_import(&entry.header));
@@ -495,7 +444,7 @@ impl Predecessor {
         if bucket_index == self.replacer.source_index && self.replacer.is_reused_target {
             return Ok(None);
         }
-        // A program of format version 2 can select the bucket by its index before the commit.
+        // A device on release 0.2 could select the bucket by its index before the commit.
         if state.is_unfinished_import
             && !agreement.is_closed
             && !options.is_rollback

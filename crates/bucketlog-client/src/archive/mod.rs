@@ -4,6 +4,7 @@ mod export;
 mod import;
 mod import_check;
 mod import_copy;
+mod import_lineage;
 mod partial;
 mod reader;
 mod repaired_file;

@@ -61,7 +61,7 @@ pub enum UnavailableCause {
     BucketFenced { bucket: BucketId },
     #[error(
         "an import by an earlier release may have replaced bucket {bucket_index} with one of the \
-         buckets {candidate_indexes:?}; select one with --bucket-index"
+         buckets {candidate_indexes:?}; select one with `bucketlog switch --bucket-index`"
     )]
     AmbiguousSuccessor { bucket_index: u32, candidate_indexes: Vec<u32> },
     #[error("entry {sequence}: {cause}")]

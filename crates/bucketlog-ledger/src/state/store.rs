@@ -129,6 +129,7 @@ pub(crate) enum TableId {
     DelayedRepairs = 117,
     ReplacedBuckets = 120,
     Replacements = 121,
+    RecordedLineages = 122,
     MarketConfig = 200,
     Accounts = 201,
     Supply = 202,

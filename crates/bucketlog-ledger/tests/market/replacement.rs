@@ -108,3 +108,53 @@ fn first_import_does_not_commit_its_deleted_bucket() {
     assert!(harness.try_step(OWNER, 0, 1, Delete));
     assert!(!harness.try_step(OWNER, 0, 1, Commit { target_index: 0 }));
 }
+
+impl Harness {
+    /// Bucket 1 precedes bucket 0, so the owner has no recorded lineage, like one of an earlier release.
+    fn with_unrecorded_lineage() -> Self {
+        let mut harness = Self::with_offers();
+        [1..3, 0..1].into_iter().for_each(|indexes| _ = harness.create_buckets(PAYER, indexes, [0, 1, 2]));
+        harness
+    }
+
+    fn try_record(&mut self, sender: PublicKey, bucket_index: u32, replaced: &[u32], is_ambiguous: bool) -> bool {
+        let (bucket, replaced_indexes) = (get_bucket_id(bucket_index), replaced.to_vec());
+        let record = LineageRecord { bucket, bucket_index, generation: 0, replaced_indexes, is_ambiguous };
+        self.apply_command(&self.build_command(sender, MarketAction::RecordLineage(record))).is_ok()
+    }
+}
+
+#[test]
+fn lineage_of_a_new_owner_needs_no_record() {
+    let mut harness = Harness::with_offers();
+    for indexes in [0..1, 1..2] {
+        harness.create_buckets(PAYER, indexes, [0, 1, 2]);
+        assert!(harness.view().has_recorded_lineage(&OWNER).unwrap());
+    }
+    assert!(!harness.try_record(OWNER, 1, &[0], false));
+}
+
+#[test]
+fn lineage_is_recorded_once_and_atomically() {
+    let mut harness = Harness::with_unrecorded_lineage();
+    assert!(!harness.try_record(PAYER, 2, &[0, 1], false));
+    for replaced_indexes in [&[0, 3][..], &[0, 2], &[0; LineageRecord::MAX_REPLACED_COUNT + 1]] {
+        assert!(!harness.try_record(OWNER, 2, replaced_indexes, false));
+    }
+    assert_eq!((harness.list_successors(), harness.view().has_recorded_lineage(&OWNER).unwrap()), ([None; 3], false));
+    assert!(harness.try_record(OWNER, 2, &[0], false));
+    assert!(!harness.try_record(OWNER, 2, &[1], false));
+    assert_eq!(harness.list_successors(), [Some(2), None, None]);
+    assert!(harness.view().has_recorded_lineage(&OWNER).unwrap());
+}
+
+#[test]
+fn lineage_record_fences_an_ambiguous_choice_and_changes_no_existing_successor() {
+    let mut harness = Harness::with_unrecorded_lineage();
+    assert!(harness.try_step(OWNER, 1, 0, BeginSwitch { target_index: 2 }));
+    assert!(!harness.try_record(OWNER, 0, &[1, 2], true));
+    assert!(!harness.try_record(OWNER, 1, &[0], true));
+    assert!(harness.try_record(OWNER, 0, &[1], true));
+    assert_eq!(harness.list_successors(), [Some(0), Some(0), Some(1)]);
+    assert!(harness.get_replacement_state(0).has_outdated_grants);
+}

@@ -21,7 +21,7 @@ pub use self::query::{
     Ineligibility, Listing, MAX_SUMMARIES_PER_QUERY, MarketAnswer, MarketQuery, MissedRecords, RenewalQuote,
     TrackRecord,
 };
-pub use self::replacement::{Replacement, ReplacementState, ReplacementStep};
+pub use self::replacement::{LineageRecord, Replacement, ReplacementState, ReplacementStep};
 use crate::{BucketId, Credits, ProviderId, PublicKey, VerifyError};
 
 pub const GIB: u64 = 1 << 30;
@@ -255,7 +255,7 @@ pub enum MarketAction {
     Renew(Renewal),
     /// Names the sender's bucket that replaces its `bucket`, which then turns read-only. `None` undoes that.
     ///
-    /// Programs of format version 2 send it. [`Self::Replace`] supersedes it.
+    /// Logs of release 0.2 have it. [`Self::Replace`] supersedes it.
     SetSuccessor {
         bucket: BucketId,
         successor_index: Option<u32>,
@@ -269,6 +269,7 @@ pub enum MarketAction {
         predecessor: PublicKey,
     },
     Replace(Replacement),
+    RecordLineage(LineageRecord),
 }
 
 impl MarketAction {
@@ -276,6 +277,7 @@ impl MarketAction {
         match self {
             Self::Purchase(Purchase { buckets, .. }) | Self::Close { buckets, .. } => buckets,
             Self::Renew(renewal) => &renewal.purchase.buckets,
+            Self::RecordLineage(record) => std::slice::from_ref(&record.bucket),
             Self::SetSuccessor { bucket, .. } | Self::Replace(Replacement { bucket, .. }) => {
                 std::slice::from_ref(bucket)
             }
@@ -286,7 +288,7 @@ impl MarketAction {
     pub fn provider(&self) -> Option<&ProviderId> {
         match self {
             Self::Transfer { .. } | Self::Purchase(_) | Self::Renew(_) | Self::SetSuccessor { .. } => None,
-            Self::NameSuccessor { .. } | Self::TakeOver { .. } | Self::Replace(_) => None,
+            Self::NameSuccessor { .. } | Self::TakeOver { .. } | Self::Replace(_) | Self::RecordLineage(_) => None,
             Self::Stake { provider, .. }
             | Self::Exit { provider }
             | Self::Unstake { provider }

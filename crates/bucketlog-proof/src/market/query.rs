@@ -44,6 +44,8 @@ pub enum MarketQuery {
     LaterIncarnations(ProviderId, u32),
     /// The ledger time since which the provider has had no recovery period. The answer is [`MarketAnswer::Time`].
     RecoveryEnd(ProviderId),
+    /// Whether no successor of this owner's buckets has to be inferred. See [`super::LineageRecord`].
+    HasRecordedLineage(PublicKey),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -64,6 +66,7 @@ pub enum MarketAnswer {
     PostedCheckpoint(Option<crate::Checkpoint>),
     Replacement(Option<Box<(ReplacementState, Agreement)>>),
     LaterIncarnations(crate::recovery::LaterIncarnations),
+    HasRecordedLineage(bool),
 }
 
 /// Records that have no effect on a provider that has missed nothing.

@@ -5,7 +5,7 @@
 //! of the fence when such a round ends. One that knows of it therefore lets only the ledger decide, and the ledger
 //! reports that decision in the feeds alone, after the fence.
 
-use bucketlog_proof::{BucketId, Entry, EntryKind, Policy};
+use bucketlog_proof::{Entry, EntryKind};
 
 use super::Bucket;
 use crate::api::{AppendReply, Refusal};
@@ -17,7 +17,7 @@ impl Bucket {
     }
 
     /// Returns true if a client may not submit the entry because of either fence, or of an import into the bucket.
-    pub(super) fn is_blocked_by_fence(&self, entry @ Entry { header, .. }: &Entry) -> bool {
+    pub(super) fn is_blocked_by_fence(&self, Entry { header, .. }: &Entry) -> bool {
         let owner = &self.info.record.owner;
         let is_blocked = match header.kind {
             EntryKind::Collapse => false,
@@ -27,7 +27,7 @@ impl Bucket {
             }
             _ if header.writer != *owner && self.info.policy.has_inverted_keys(owner) => true,
             EntryKind::Blob | EntryKind::Delete => self.is_fenced_by_policy() || self.is_fenced_by_ledger(),
-            EntryKind::Policy => self.is_uncommitted_reopening(entry),
+            EntryKind::Policy => false,
         };
         // A final refusal would be false for an entry that the open round may still append.
         let candidates = self.phase.round().into_iter().flat_map(|round| &round.candidates);
@@ -44,15 +44,6 @@ impl Bucket {
         // The owner may still append a delete entry after the log's fence, and the successor then keeps the blobs.
         let is_fenced = self.is_replaced() || (kind == EntryKind::Delete && self.is_fenced_by_policy());
         if is_fenced && !is_exempt { AppendReply::Refused(Refusal::NoQuorum) } else { reply }
-    }
-
-    /// Returns true for the policy with which a program of format version 2 reopens a bucket, unless only the log names a
-    /// successor. That program skips one version. It would keep the fence's inverted keys, and not prevent the commit.
-    fn is_uncommitted_reopening(&self, entry: &Entry) -> bool {
-        let is_own_index = |index| BucketId::derive(&self.info.record.owner, index) == self.id();
-        (self.is_replaced() || self.info.policy.get_successor_index(&self.id()).is_some_and(is_own_index))
-            && entry.header.get_policy_version().checked_sub(self.info.policy_version) == Some(2)
-            && Policy::from_blob(&entry.blob).is_ok_and(|policy| policy.successor.is_none())
     }
 
     fn is_replaced(&self) -> bool {

@@ -17,7 +17,7 @@ use super::init::describe_bucket;
 use crate::context::{Context, Session};
 use crate::output::print_diagnostic;
 
-/// The most successors that one command follows. Programs of format version 2 can make two buckets name each other.
+/// The most successors that one command follows. Release 0.2 could make two buckets name each other.
 const MAX_SUCCESSOR_COUNT: usize = 64;
 /// How long a command that can continue without the ledger, or without a majority, waits for that.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -161,8 +161,8 @@ pub async fn switch_bucket(context: &Context, bucket_index: Option<u32>) -> Resu
         client.record_successors(key).await?;
     } else if !client.switch_bucket(key, selected_index).await?.has_grants {
         print_diagnostic(
-            "warning: no other key has access, because the previous bucket's grants cannot be read; repeat each \
-             `bucketlog grant`",
+            "warning: no other key has access, because the previous bucket's grants cannot be read or may be \
+             outdated; repeat each `bucketlog grant`",
         );
     }
     let (json, text) = adopt_bucket(&Session { network, profile, keys, access, bucket }, is_replacement).await?;

@@ -12,32 +12,32 @@ use serde_json::{Value, json};
 
 use crate::harness::{EXECUTABLE, User, block_on};
 
-const DATA_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
+pub const DATA_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
 /// The stored data contains the nodes' addresses. No other cluster uses this loopback address, so its ports are free.
 const NODE_IP: &str = "127.66.76.1";
 const TERM_MS: u64 = 3000 * 24 * 60 * 60 * 1000;
 const BLOB: &[u8] = b"stored blob";
 const FILE_CONTENTS: &[u8] = b"stored file";
 
-fn run_tar(directory: &Path, arguments: &[&str]) {
+pub fn run_tar(directory: &Path, arguments: &[&str]) {
     assert!(Command::new("tar").current_dir(directory).args(arguments).status().unwrap().success());
 }
 
-fn create_user() -> User {
+pub fn create_user() -> User {
     let mut user = User::new(None);
     user.network_file = Some(user.get_path("cluster/network.json"));
     user
 }
 
 /// The cluster in a user's home directory.
-struct RunningCluster {
+pub struct RunningCluster {
     cluster: Cluster,
     /// Keeps concurrent test runs off the same addresses.
     _lock: File,
 }
 
 impl RunningCluster {
-    fn start(user: &User) -> Self {
+    pub fn start(user: &User) -> Self {
         let lock =
             File::create(format!("/tmp/bucketlog-fixture-{}.lock", rustix::process::geteuid().as_raw())).unwrap();
         lock.lock().unwrap();

@@ -5,6 +5,7 @@
 mod accounts;
 mod agreements;
 mod escrow;
+mod lineage;
 mod listings;
 mod manager_terms;
 mod purchases;
@@ -232,6 +233,7 @@ impl<S: Store> Ledger<S> {
                 self.set_successor(sender, bucket, successor_index)?
             }
             MarketAction::Replace(replacement) => self.advance_replacement(sender, replacement)?,
+            MarketAction::RecordLineage(record) => self.record_lineage(sender, record)?,
             MarketAction::NameSuccessor { successor } => self.name_successor(sender, successor)?,
             MarketAction::TakeOver { predecessor } => self.take_over_account(sender, predecessor)?,
         }
@@ -255,9 +257,7 @@ impl<S: Store> View<'_, S> {
                 let (successor, is_retired) = (self.get_successor(key)?, self.get_current_key(key)? != *key);
                 MarketAnswer::Account(Account { balance: row.balance, nonce: row.nonce, successor, is_retired })
             }
-            MarketQuery::Agreement(bucket) => {
-                MarketAnswer::Agreement(self.get_referring_agreement(bucket)?.map(Box::new))
-            }
+            MarketQuery::Agreement(bucket) => MarketAnswer::Agreement(self.get_agreement(bucket)?.map(Box::new)),
             MarketQuery::AccountBuckets(filter, first_bucket) => {
                 MarketAnswer::AccountBuckets(self.list_account_buckets(filter, first_bucket)?)
             }
@@ -278,6 +278,9 @@ impl<S: Store> View<'_, S> {
             MarketQuery::Replacement(bucket) => {
                 let state = self.get_replacement_state(bucket)?;
                 MarketAnswer::Replacement(self.get_agreement(bucket)?.map(|agreement| Box::new((state, agreement))))
+            }
+            MarketQuery::HasRecordedLineage(owner) => {
+                MarketAnswer::HasRecordedLineage(self.has_recorded_lineage(owner)?)
             }
             MarketQuery::Time => MarketAnswer::Time(self.summary.clock.time_ms),
             MarketQuery::Listings => MarketAnswer::Listings(self.list_listings()?),

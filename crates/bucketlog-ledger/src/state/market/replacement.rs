@@ -1,7 +1,7 @@
 //! The commit point of an import or a switch: one transaction selects the bucket that replaces another.
 
 use bucketlog_proof::error::check_field;
-use bucketlog_proof::market::{Agreement, Replacement, ReplacementState, ReplacementStep};
+use bucketlog_proof::market::{Replacement, ReplacementState, ReplacementStep};
 use bucketlog_proof::{BucketId, PublicKey};
 
 use super::MarketRejection;
@@ -9,7 +9,7 @@ use super::successors::REPLACED_BUCKETS;
 use crate::state::store::{Table, TableId};
 use crate::state::{ApplyError, Ledger, Rejection, RulesVersion, Store, StoreError, View};
 
-const REPLACEMENTS: Table<BucketId, ReplacementState> = Table::new(TableId::Replacements);
+pub(super) const REPLACEMENTS: Table<BucketId, ReplacementState> = Table::new(TableId::Replacements);
 
 /// The most successors of one bucket that a query follows.
 const MAX_SUCCESSOR_DEPTH: usize = 16;
@@ -49,7 +49,12 @@ impl<S: Store> Ledger<S> {
             target_state.generation += 1;
         }
         match step {
-            ReplacementStep::BeginImport { .. } => target_state.is_unfinished_import = true,
+            ReplacementStep::BeginImport { .. } => {
+                target_state.is_unfinished_import = true;
+                if self.summary.rules >= RulesVersion::V4 {
+                    target_state.source_index = (target != bucket).then_some(bucket_index);
+                }
+            }
             ReplacementStep::BeginSwitch { .. } => self.store_successor(target, Some(bucket_index))?,
             ReplacementStep::Fence { is_enforced } => {
                 target_state.fence_expiry_ms = Some(self.summary.clock.time_ms + ReplacementState::FENCE_TIMEOUT_MS);
@@ -87,14 +92,16 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
-    /// Rejects `owner`'s new bucket `bucket_index` while the previous one leads to a bucket that may be fenced. An
-    /// import of format version 2 takes the fence for a successor, and would succeed without replacing that bucket.
+    /// Before [`RulesVersion::V4`], rejects `owner`'s new bucket `bucket_index` while the previous one leads to a bucket
+    /// that may be fenced. An import of release 0.2 took the fence for a successor.
     pub(in crate::state) fn check_no_pending_commit(
         &self,
         owner: &PublicKey,
         bucket_index: u32,
     ) -> Result<(), ApplyError> {
-        let Some(mut index) = bucket_index.checked_sub(1) else { return Ok(()) };
+        let Some(mut index) = bucket_index.checked_sub(1).filter(|_| self.summary.rules < RulesVersion::V4) else {
+            return Ok(());
+        };
         for _ in 0..MAX_SUCCESSOR_DEPTH {
             let bucket = BucketId::derive(owner, index);
             let state = self.view().get_replacement_state(&bucket)?;
@@ -111,7 +118,7 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
-    fn store_successor(&mut self, bucket: BucketId, successor_index: Option<u32>) -> Result<(), StoreError> {
+    pub(super) fn store_successor(&mut self, bucket: BucketId, successor_index: Option<u32>) -> Result<(), StoreError> {
         let agreement = self.view().get_agreement(&bucket)?;
         match successor_index {
             Some(index) => _ = REPLACED_BUCKETS.put(&mut self.store, &bucket, &index),
@@ -130,13 +137,6 @@ impl<S: Store> Ledger<S> {
 impl<S: Store> View<'_, S> {
     pub fn get_replacement_state(&self, bucket: &BucketId) -> Result<ReplacementState, StoreError> {
         Ok(REPLACEMENTS.get(self.store, bucket)?.unwrap_or_default())
-    }
-
-    /// Returns the agreement of `bucket`, with the source of an unfinished import as its successor.
-    pub(super) fn get_referring_agreement(&self, bucket: &BucketId) -> Result<Option<Agreement>, StoreError> {
-        let Some(agreement) = self.get_agreement(bucket)? else { return Ok(None) };
-        let successor_index = agreement.successor_index.or(self.get_replacement_state(bucket)?.source_index);
-        Ok(Some(Agreement { successor_index, ..agreement }))
     }
 
     /// Returns true if another bucket has replaced `bucket`, and the current one of its successors is not deleted.

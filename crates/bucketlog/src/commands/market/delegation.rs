@@ -98,7 +98,6 @@ pub async fn print_import_request(
     let quota_bytes = plan.get_request_quota_bytes();
     let (primaries, delegation) = resolve_options(&client, import_options.primaries, quota_bytes, options).await?;
     let bucket_index = client.find_unused_bucket_index(&owner.public_key()).await?;
-    client.finish_replacement(owner, bucket_index).await?;
     let request =
         SignUpRequest::sign(owner, client.network_id(), bucket_index, primaries, delegation.or(plan.delegation));
     print_request(context, &SignUpRequest { quota_bytes, ..request }, "import")

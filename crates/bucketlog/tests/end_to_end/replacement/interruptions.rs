@@ -3,10 +3,9 @@
 use std::pin::{Pin, pin};
 use std::process::Child;
 
-use bucketlog_client::{Archive, Bucket, Client, CopyProgress, Error, ImportOptions, Refusal};
-use bucketlog_proof::market::MarketAction;
+use bucketlog_client::{Archive, Bucket, Client, CopyProgress, Error, ImportOptions, InputError, Refusal};
 use bucketlog_proof::policy::Successor;
-use bucketlog_proof::{BucketId, Entry, EntryKind, Policy, SignedEntry, SigningKey, WriteId, encode};
+use bucketlog_proof::{BucketId, Policy, SigningKey};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{derive_key, invite_guest};
@@ -24,13 +23,13 @@ pub async fn is_fenced(bucket: &Bucket) -> bool {
     bucket.get_policy().await.unwrap().get_successor_index(&bucket.id()).is_some()
 }
 
-/// Returns the successor that a program of format version 2 follows from `owner`'s bucket `index`.
+/// Returns the successor that the ledger names for `owner`'s bucket `index`.
 pub async fn get_stated_successor(client: &Client, owner: &SigningKey, index: u32) -> Option<u32> {
     client.get_agreement(BucketId::derive(&owner.public_key(), index)).await.unwrap().successor_index
 }
 
 #[test]
-fn earlier_release_is_referred_from_an_uncommitted_import_to_its_source() {
+fn complete_import_is_not_selected_before_its_commit() {
     let cluster = TestCluster::start_minimal();
     for entry_count in [1, 3] {
         let Owner { user, phrase, .. } = cluster.create_owner();
@@ -45,18 +44,20 @@ fn earlier_release_is_referred_from_an_uncommitted_import_to_its_source() {
                 Err(_) => false,
             };
             poll_until(import.as_mut(), is_copied).await;
-            assert_eq!(get_stated_successor(&client, &owner, 1).await, Some(0));
+            assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(0)));
             let bucket = BucketId::derive(&owner.public_key(), 1);
-            let selection = client.execute_action(&owner, MarketAction::SetSuccessor { bucket, successor_index: None });
-            assert!(matches!(selection.await, Err(Error::LedgerRejected(_))));
+            assert_eq!(
+                client.switch_bucket(&owner, 1).await.err(),
+                Some(InputError::UnfinishedImport { bucket }.into())
+            );
             import.await.unwrap();
-            assert_eq!(get_stated_successor(&client, &owner, 1).await, None);
+            assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(1)));
         });
     }
 }
 
 #[test]
-fn earlier_release_can_neither_remove_a_fence_nor_import_beside_it() {
+fn rollback_supersedes_an_import_that_has_fenced_the_bucket() {
     let cluster = TestCluster::start_minimal();
     let Owner { user, phrase, .. } = cluster.create_owner();
     invite_guest(&cluster, &user);
@@ -67,19 +68,6 @@ fn earlier_release_can_neither_remove_a_fence_nor_import_beside_it() {
         let source = create_client(&cluster).open_owned_bucket(&owner, 0).await.unwrap();
         let mut import = Box::pin(client.import_archive(&archive, &owner, ImportOptions::default(), |_| ()));
         poll_until(import.as_mut(), async || is_fenced(&source).await).await;
-
-        // Its `switch` keeps the keys as they are, and skips one version.
-        let fence = source.read(source.head().await.unwrap().checkpoint.size - 1).await.unwrap();
-        let blob = encode(&Policy { successor: None, ..Policy::from_blob(&fence.blob).unwrap() });
-        let write_id = WriteId::from_time(fence.header.get_policy_version() + 2, [0; _]);
-        let entry = Entry::new(source.id(), EntryKind::Policy, write_id, owner.public_key(), blob.into()).unwrap();
-        for provider in source.record().primaries.0 {
-            source.pin_provider(provider).unwrap().read(fence.sequence).await.unwrap();
-        }
-        let result = source.submit_batch(SignedEntry::sign_entries(vec![entry], &owner, client.network_id())).await;
-        assert_eq!(result.err(), Some(Error::Refused { bucket: source.id(), refusal: Refusal::Unauthorized }));
-        // Its `import` would take the fence for a successor.
-        assert!(matches!(client.create_bucket(&owner, 2, None).await, Err(Error::LedgerRejected(_))));
         let options = ImportOptions { is_rollback: true, ..Default::default() };
         assert_eq!(
             create_client(&cluster).import_archive(&archive, &owner, options, |_| ()).await.unwrap().bucket_index,

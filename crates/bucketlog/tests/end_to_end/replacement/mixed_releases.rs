@@ -1,15 +1,16 @@
-//! Buckets that one release continues after another one was interrupted.
+//! Buckets that one earlier release has continued after another one was interrupted. The SDK writes what they stored.
 
 use bucketlog_client::{Archive, Bucket, Client, Error, ImportOptions, InputError, UnavailableCause};
-use bucketlog_proof::BucketRequest;
+use bucketlog_proof::market::{MarketAction, Replacement, ReplacementStep};
 use bucketlog_proof::policy::Successor;
-use bucketlog_proof::{Policy, Primaries, SigningKey, WriteId};
+use bucketlog_proof::{BucketId, Policy, Primaries, SigningKey};
 use serde_json::json;
 
 use super::interruptions::{get_stated_successor, poll_until};
-use super::version_2::append_imported_entry;
+use super::version_2::{append_imported_entry, create_unrecorded_owner};
 use super::{derive_key, get_file, invite_guest, put_file, start_large_cluster};
 use crate::harness::{Owner, TestCluster, block_on};
+use crate::migration::list_other_providers;
 use crate::migration_sdk::create_client;
 
 #[test]
@@ -32,33 +33,29 @@ fn keys_that_are_granted_after_an_inactive_policy_have_access() {
     assert_eq!(get_file(&guest, "note"), "text");
 }
 
-#[test]
-fn earlier_release_gets_no_bucket_until_the_fence_of_a_committed_import_is_removed() {
-    let cluster = TestCluster::start_minimal();
-    let Owner { user, phrase, .. } = cluster.create_owner();
-    user.append_blob(b"archived");
-    user.get_json(&["export", "archive"]);
+/// Returns an owner whose import by release 0.3 has stopped before it copied an entry to bucket 1.
+fn create_owner_with_empty_target(cluster: &TestCluster) -> Owner {
+    let owner = create_unrecorded_owner(cluster);
+    owner.user.append_blob(b"archived");
+    owner.user.get_json(&["export", "archive"]);
+    // These steps leave the state of that release's first step, which named no source.
+    let steps = [ReplacementStep::MarkGrants { is_outdated: false }, ReplacementStep::BeginImport { target_index: 1 }];
     block_on(async {
-        let (client, importer, owner) = (create_client(&cluster), create_client(&cluster), derive_key(&phrase));
-        let archive = Archive::open(&user.get_path("archive")).unwrap();
-        let mut import = Box::pin(importer.import_archive(&archive, &owner, ImportOptions::default(), |_| ()));
-        poll_until(import.as_mut(), async || get_stated_successor(&client, &owner, 0).await == Some(1)).await;
-        let request = BucketRequest::sign(&owner, client.network_id(), 2, archive.summary().primaries);
-        let results = client.create_buckets(&owner, vec![request]).await.unwrap();
-        assert!(matches!(results[..], [Err(Error::LedgerRejected(_))]), "{results:?}");
-        client.create_bucket(&owner, 2, None).await.unwrap();
-        client.open_owned_bucket(&owner, 1).await.unwrap().append("later").await.unwrap();
+        let (client, key) = (create_client(cluster), derive_key(&owner.phrase));
+        for (bucket_index, step) in (0..).zip(steps) {
+            let bucket = BucketId::derive(&key.public_key(), bucket_index);
+            let action = MarketAction::Replace(Replacement { bucket, bucket_index, generation: 0, step });
+            client.execute_action(&key, action).await.unwrap();
+        }
     });
+    owner
 }
 
 #[test]
 fn empty_target_that_an_earlier_release_has_filled_is_the_current_bucket() {
     let cluster = TestCluster::start_minimal();
     for is_source_deleted in [false, true] {
-        let Owner { user, phrase, .. } = cluster.create_owner();
-        user.append_blob(b"archived");
-        user.get_json(&["export", "archive"]);
-        user.assert_failure(&["import", "archive", "--term", "300d", "--max-cost", "0"], b"", 1, "cost");
+        let Owner { user, phrase, .. } = create_owner_with_empty_target(&cluster);
         let bucket = block_on(async {
             let (client, owner) = (create_client(&cluster), derive_key(&phrase));
             let (source, target) =
@@ -84,12 +81,7 @@ fn empty_target_that_an_earlier_release_has_filled_is_the_current_bucket() {
 #[test]
 fn target_of_a_failed_import_is_a_candidate_without_a_majority_only_if_it_has_entries() {
     let cluster = TestCluster::start_minimal();
-    let owners = [(); 2].map(|()| cluster.create_owner());
-    for Owner { user, .. } in &owners {
-        user.append_blob(b"archived");
-        user.get_json(&["export", "archive"]);
-        user.assert_failure(&["import", "archive", "--term", "300d", "--max-cost", "0"], b"", 1, "cost");
-    }
+    let owners = [(); 2].map(|()| create_owner_with_empty_target(&cluster));
     let ([empty_key, filled_key], primaries) =
         (owners.each_ref().map(|owner| derive_key(&owner.phrase)), &owners[0].primaries);
     block_on(async {
@@ -154,7 +146,7 @@ fn repeated_choice_of_a_candidate_takes_no_grant_from_a_bucket_that_has_returned
 
 fn check_repeated_choice(bucket_index: u32, is_source_stopped: bool) {
     let cluster = start_large_cluster();
-    let Owner { user, phrase, primaries } = cluster.create_owner();
+    let Owner { user, phrase, primaries } = create_unrecorded_owner(&cluster);
     invite_guest(&cluster, &user);
     user.append_blob(b"later");
     user.get_json(&["manager", "set", &SigningKey::generate().public_key().to_string()]);
@@ -163,10 +155,10 @@ fn check_repeated_choice(bucket_index: u32, is_source_stopped: bool) {
     }
     block_on(async {
         let (client, device, owner) = (create_client(&cluster), create_client(&cluster), derive_key(&phrase));
-        let others = select_other_primaries(&client, &client.open_owned_bucket(&owner, 0).await.unwrap()).await;
-        append_imported_entry(&client.create_bucket(&owner, 1, Some(others)).await.unwrap(), &owner).await;
+        append_imported_entry(&client.open_owned_bucket(&owner, 1).await.unwrap(), &owner).await;
         let mut switch = Box::pin(device.switch_bucket(&owner, bucket_index));
-        poll_until(switch.as_mut(), async || get_stated_successor(&client, &owner, 1).await == Some(0)).await;
+        let is_recorded = async || get_stated_successor(&client, &owner, 1 - bucket_index).await == Some(bucket_index);
+        poll_until(switch.as_mut(), is_recorded).await;
     });
     cluster.start_all();
     user.get_json(&["head"]);
@@ -180,24 +172,37 @@ fn check_repeated_choice(bucket_index: u32, is_source_stopped: bool) {
 }
 
 #[test]
-fn import_stops_a_running_import_of_an_earlier_release_unless_a_device_has_written_to_it() {
-    let cluster = TestCluster::start_minimal();
-    for (has_device_write, expected_index) in [(false, Some(0)), (true, None)] {
-        let Owner { user, phrase, .. } = cluster.create_owner();
-        (0..2).for_each(|_| _ = user.append_blob(b"archived"));
-        user.get_json(&["export", "archive"]);
-        block_on(async {
-            let (client, owner) = (create_client(&cluster), derive_key(&phrase));
-            let target = client.create_bucket(&owner, 1, None).await.unwrap();
-            // The ID states that two entries follow.
-            let entry = target.sign_blob(WriteId(*b"impt\0\0\0\0\0\0\x02\0\0\0\0\0"), "imported".into()).unwrap();
-            target.submit_batch(vec![entry]).await.unwrap();
-            if has_device_write {
-                target.append("saved").await.unwrap();
-            }
-            let archive = Archive::open(&user.get_path("archive")).unwrap();
-            client.import_archive(&archive, &owner, ImportOptions::default(), |_| ()).await.unwrap();
-            assert_eq!(get_stated_successor(&client, &owner, 1).await, expected_index);
-        });
-    }
+fn choice_of_a_bucket_without_a_majority_removes_its_grants_before_the_next_write() {
+    let cluster = start_large_cluster();
+    let Owner { user, phrase, primaries } = create_unrecorded_owner(&cluster);
+    let (guest, _) = invite_guest(&cluster, &user);
+    user.get_json(&["manager", "set", &SigningKey::generate().public_key().to_string()]);
+    let owner = derive_key(&phrase);
+    block_on(async {
+        let client = create_client(&cluster);
+        append_imported_entry(&client.open_owned_bucket(&owner, 1).await.unwrap(), &owner).await;
+        for primary in &primaries {
+            cluster.cluster.stop_node(primary).await.unwrap();
+        }
+        assert!(!client.switch_bucket(&owner, 0).await.unwrap().has_grants);
+        assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(0)));
+    });
+    cluster.start_all();
+    put_file(&user, "secret", "text");
+    guest.assert_failure(&["get", "secret", "-"], b"", 1, "not authorized");
+    assert!(user.get_json(&["manager"])["delegation"].is_null());
+}
+
+#[test]
+fn owner_whose_candidates_are_all_lost_restores_an_archive_after_choosing_one() {
+    let cluster = start_large_cluster();
+    let Owner { user, primaries, .. } = create_owner_with_empty_target(&cluster);
+    let others = list_other_providers(&user, &primaries);
+    primaries[1..].iter().chain(&others).for_each(|provider| cluster.kill_node(provider));
+    let arguments = ["import", "archive", "--roll-back"];
+    user.assert_failure(&arguments, b"", 4, "switch --bucket-index");
+    user.get_json(&["switch", "--bucket-index", "0", "--timeout", "2s"]);
+    others.iter().for_each(|provider| block_on(cluster.cluster.start_node(provider)).unwrap());
+    user.get_json(&["import", "archive", "--roll-back", "--providers", &others.join(",")]);
+    assert_eq!(user.read_blob(0), b"archived");
 }

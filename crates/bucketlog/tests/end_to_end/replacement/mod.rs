@@ -10,6 +10,7 @@ mod model;
 mod outages;
 mod races;
 mod saved_writes;
+mod stored_lineages;
 mod version_2;
 
 use bucketlog::cluster::ClusterOptions;

@@ -160,3 +160,26 @@ fn import_of_a_bucket_whose_creation_the_ledger_lost_does_not_reuse_its_id() {
     assert_ne!(device.get_json(&["status"])["bucket"], bucket);
     assert_eq!([0, 1].map(|sequence| device.read_blob(sequence)), [b"saved", b"later"]);
 }
+
+#[test]
+fn failed_rollback_keeps_access_although_the_target_of_an_earlier_failure_is_unreachable() {
+    let cluster = start_large_cluster();
+    let Owner { user, primaries, .. } = cluster.create_owner();
+    let (_, key) = invite_guest(&cluster, &user);
+    user.get_json(&["manager", "set", &key]);
+    user.get_json(&["export", "archive"]);
+    let others = list_other_providers(&user, &primaries);
+    let fail_import = |providers: [&str; 3], options: &[&str]| {
+        let arguments = ["import", "archive", "--term", "900d", "--max-cost", "0", "--providers", &providers.join(",")];
+        user.assert_failure(&[&arguments, options].concat(), b"", 1, "above the maximum");
+    };
+    let stopped = [&primaries[0], &primaries[1], &others[0]].map(String::as_str);
+    fail_import(stopped, &[]);
+    stopped.iter().for_each(|provider| block_on(cluster.cluster.stop_node(provider)).unwrap());
+    let running = [&primaries[2], &others[1], &others[2]].map(String::as_str);
+    fail_import(running, &["--roll-back"]);
+    cluster.start_all();
+    assert!(!user.get_json(&["manager"])["delegation"].is_null());
+    user.get_json(&["import", "archive", "--providers", &running.join(",")]);
+    assert_eq!(user.get_json(&["grants"])["writers"], serde_json::json!([key]));
+}

@@ -1,11 +1,11 @@
-//! Buckets that a program of format version 2 has replaced, which names the successor only in the old log.
+//! Buckets that release 0.1 or 0.2 has replaced, without a successor on the ledger. The SDK writes what they stored.
 
 use bucketlog_client::{Archive, Bucket, Client, Error, ExportOptions, ImportOptions, UnavailableCause};
 use bucketlog_proof::policy::Successor;
 use bucketlog_proof::{Entry, EntryKind, Policy, Primaries, SignedEntry, SigningKey, WriteId};
+use bucketlog_vault::RecoveryPhrase;
 
 use crate::harness::{Owner, TestCluster, User, block_on};
-use crate::migration::list_other_providers;
 use crate::migration_sdk::create_client;
 
 /// Appends the first and last entry of an import by an earlier release, which left no trace on the ledger.
@@ -15,9 +15,34 @@ pub async fn append_imported_entry(bucket: &Bucket, owner: &SigningKey) {
     bucket.submit_batch(SignedEntry::sign_entries(vec![entry], owner, bucket.client().network_id())).await.unwrap();
 }
 
+/// Creates the first two buckets of `owner` as an earlier release did, with no recorded lineage. The ledger records one
+/// if bucket 1 is created after bucket 0.
+async fn create_unrecorded_buckets(
+    client: &Client,
+    owner: &SigningKey,
+    primaries: [Option<Primaries>; 2],
+) -> Vec<Bucket> {
+    let second = client.create_bucket(owner, 1, primaries[1]).await.unwrap();
+    vec![client.create_bucket(owner, 0, primaries[0]).await.unwrap(), second]
+}
+
+/// Returns an owner with no recorded lineage, and an empty bucket 1 on the last three providers. Bucket 0 has the first three.
+pub fn create_unrecorded_owner(cluster: &TestCluster) -> Owner {
+    let phrase = RecoveryPhrase::generate().expose_words().to_string();
+    let primaries = block_on(async {
+        let client = create_client(cluster);
+        let providers =
+            Vec::from_iter(client.list_providers().await.unwrap().iter().map(|entry| entry.record.provider));
+        let primaries = [providers.first_chunk(), providers.last_chunk()].map(|chunk| chunk.copied().map(Primaries));
+        create_unrecorded_buckets(&client, &super::derive_key(&phrase), primaries).await[0].record().primaries
+    });
+    Owner { user: cluster.recover_user(&phrase), phrase, primaries: primaries.0.map(|provider| provider.to_string()) }
+}
+
 /// Returns a new owner with one bucket for each of `successor_indexes`.
 async fn create_buckets(client: &Client, successor_indexes: &[Option<u32>]) -> (SigningKey, Vec<Bucket>) {
     let (owner, mut buckets) = (SigningKey::generate(), Vec::new());
+    create_unrecorded_buckets(client, &owner, [None; 2]).await;
     for (index, successor_index) in (0..).zip(successor_indexes) {
         let bucket = client.create_bucket(&owner, index, None).await.unwrap();
         append_imported_entry(&bucket, &owner).await;
@@ -65,15 +90,13 @@ fn successors_that_only_logs_name_are_followed_past_deleted_buckets_and_cycles()
 #[test]
 fn import_that_devices_use_is_current_although_the_replaced_bucket_is_lost() {
     let cluster = super::start_large_cluster();
-    let Owner { user, phrase, primaries } = cluster.create_owner();
+    let Owner { user, phrase, primaries } = create_unrecorded_owner(&cluster);
     let (owner, manager) = (super::derive_key(&phrase), SigningKey::generate().public_key());
     user.get_json(&["manager", "set", &manager.to_string()]);
-    let others = list_other_providers(&user, &primaries);
-    let others = Primaries(std::array::from_fn(|index| others[index].parse().unwrap()));
     primaries.iter().for_each(|primary| cluster.kill_node(primary));
     block_on(async {
         let client = create_client(&cluster);
-        let bucket = client.create_bucket(&owner, 1, Some(others)).await.unwrap();
+        let bucket = client.open_owned_bucket(&owner, 1).await.unwrap();
         append_imported_entry(&bucket, &owner).await;
         bucket.append("later").await.unwrap();
         assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(1)));
@@ -85,7 +108,7 @@ fn import_that_devices_use_is_current_although_the_replaced_bucket_is_lost() {
 #[test]
 fn last_import_of_the_first_release_is_current_although_no_log_names_it() {
     let cluster = TestCluster::start_minimal();
-    let Owner { user, phrase, .. } = cluster.create_owner();
+    let Owner { user, phrase, .. } = create_unrecorded_owner(&cluster);
     user.append_blob(b"archived");
     let owner = super::derive_key(&phrase);
     let bucket = block_on(async {
@@ -111,6 +134,7 @@ fn restore_of_a_deleted_bucket_leaves_an_independent_one_alone() {
     let (cluster, directory) = (TestCluster::start_minimal(), tempfile::tempdir().unwrap());
     block_on(async {
         let (client, path, owner) = (create_client(&cluster), directory.path().join("archive"), SigningKey::generate());
+        create_unrecorded_buckets(&client, &owner, [None; 2]).await;
         let mut buckets = Vec::new();
         for index in [0, 1] {
             buckets.push_mut(client.create_bucket(&owner, index, None).await.unwrap()).append("blob").await.unwrap();
@@ -126,7 +150,7 @@ fn restore_of_a_deleted_bucket_leaves_an_independent_one_alone() {
 
 /// Returns the owner of a bucket with a guest, and the ID of an unused import that is shorter than that bucket.
 fn create_ambiguous_import(cluster: &TestCluster) -> (User, String) {
-    let Owner { user, phrase, .. } = cluster.create_owner();
+    let Owner { user, phrase, .. } = create_unrecorded_owner(cluster);
     super::invite_guest(cluster, &user);
     user.append_blob(b"later");
     let owner = super::derive_key(&phrase);
@@ -143,6 +167,9 @@ fn rollback_takes_no_grants_from_a_bucket_that_may_be_replaced() {
     let cluster = TestCluster::start_minimal();
     let (user, _) = create_ambiguous_import(&cluster);
     user.get_json(&["export", "archive"]);
+    user.assert_failure(&["import", "archive", "--roll-back"], b"", 4, "switch --bucket-index");
+    assert_ne!(user.get_json(&["grants"])["writers"], serde_json::json!([]));
+    user.get_json(&["switch", "--bucket-index", "0"]);
     user.get_json(&["import", "archive", "--roll-back"]);
     assert_eq!(user.get_json(&["grants"])["writers"], serde_json::json!([]));
 }
@@ -161,7 +188,7 @@ fn unused_import_that_is_shorter_than_its_source_needs_a_choice_and_is_then_prot
 #[test]
 fn current_bucket_that_an_earlier_release_imported_is_protected() {
     let cluster = TestCluster::start_minimal();
-    let Owner { user, phrase, .. } = cluster.create_owner();
+    let Owner { user, phrase, .. } = create_unrecorded_owner(&cluster);
     let owner = super::derive_key(&phrase);
     let [replaced, current] = block_on(async {
         let client = create_client(&cluster);
@@ -249,13 +276,13 @@ fn deleted_bucket_leads_to_the_current_one_after_successors_are_recorded() {
         // No log names the successor of a bucket that an earlier release has deleted. The second owner undid its import.
         for successor_indexes in [&[Some(2), None, None][..], &[None, Some(0)]] {
             let (owner, buckets) = create_buckets(&client, successor_indexes).await;
+            client.delete_unchanged_bucket(&owner, buckets[1].id(), 0).await.unwrap();
             client.record_successors(&owner).await.unwrap();
             if successor_indexes[0].is_none() {
                 let empty = client.create_bucket(&owner, 2, None).await.unwrap();
                 client.switch_bucket(&owner, 2).await.unwrap();
                 empty.append("later").await.unwrap();
             }
-            client.delete_bucket(&owner, buckets[1].id()).await.unwrap();
             indexes.push(client.follow_successors(&owner.public_key(), 1, &owner).await);
         }
         assert_eq!(indexes, [Ok(2), Ok(2)]);
@@ -294,6 +321,7 @@ fn restore_of_a_deleted_bucket_leaves_an_import_of_other_contents_alone() {
     let (cluster, directory) = (TestCluster::start_minimal(), tempfile::tempdir().unwrap());
     block_on(async {
         let (client, path, owner) = (create_client(&cluster), directory.path().join("archive"), SigningKey::generate());
+        create_unrecorded_buckets(&client, &owner, [None; 2]).await;
         let deleted = client.create_bucket(&owner, 0, None).await.unwrap();
         deleted.append("archived").await.unwrap();
         deleted.export_archive(&path, ExportOptions::default(), |_| ()).await.unwrap();
@@ -305,4 +333,50 @@ fn restore_of_a_deleted_bucket_leaves_an_import_of_other_contents_alone() {
         assert_eq!(client.import_archive(&archive, &owner, options, |_| ()).await.unwrap().replaced_index, Some(0));
         independent.append("later").await.unwrap();
     });
+}
+
+#[test]
+fn nothing_is_inferred_from_the_contents_of_a_bucket_once_the_lineage_is_recorded() {
+    let cluster = TestCluster::start_minimal();
+    block_on(async {
+        let (client, mut indexes) = (create_client(&cluster), Vec::new());
+        for is_earlier_owner in [false, true] {
+            let owner = SigningKey::generate();
+            if is_earlier_owner {
+                create_unrecorded_buckets(&client, &owner, [None; 2]).await;
+                client.record_successors(&owner).await.unwrap();
+            }
+            let first = client.create_bucket(&owner, 0, None).await.unwrap();
+            // An application's independent bucket looks like this once its first entry is collapsed.
+            append_imported_entry(&client.create_bucket(&owner, 1, None).await.unwrap(), &owner).await;
+            indexes.push(client.find_current_bucket_index(&owner).await.map(Option::unwrap));
+            client.delete_bucket(&owner, first.id()).await.unwrap();
+            indexes.push(client.follow_successors(&owner.public_key(), 0, &owner).await);
+        }
+        assert_eq!(indexes, [Ok(0), Ok(0), Ok(0), Ok(0)]);
+    });
+}
+
+#[test]
+fn successor_whose_commit_the_ledger_has_lost_stays_current() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    user.append_blob(b"archived");
+    user.get_json(&["export", "archive"]);
+    user.assert_failure(&["import", "archive", "--term", "300d", "--max-cost", "0"], b"", 1, "cost");
+    let owner = super::derive_key(&phrase);
+    block_on(async {
+        let client = create_client(&cluster);
+        let (source, target) =
+            futures::try_join!(client.open_owned_bucket(&owner, 0), client.open_owned_bucket(&owner, 1)).unwrap();
+        append_imported_entry(&target, &owner).await;
+        let successor = Some(Successor { replaced_bucket: source.id(), bucket_index: 1 }.into());
+        source.set_policy(&Policy { successor, ..Policy::default() }).await.unwrap();
+    });
+    let sequence = user.append_blob(b"saved");
+    let device = cluster.recover_user(&phrase);
+    assert_eq!(device.get_json(&["switch"])["bucket_index"], 1);
+    device.get_json(&["export", "archive"]);
+    assert_eq!(device.get_json(&["import", "archive"])["replaced_bucket_index"], 1);
+    assert_eq!(user.read_blob(sequence), b"saved");
 }
