@@ -57,6 +57,8 @@ pub enum ProviderStatus {
     Evicted,
     /// Leader ranking skips the provider for speed. That is no penalty, and implies no fault of its own.
     Deprioritized,
+    /// The provider runs, and reports that no peer can connect to its address. It does not lead and gets no new bucket.
+    Unreachable,
 }
 
 impl ProviderStatus {

@@ -29,6 +29,11 @@ pub enum Operation {
     Recovery(crate::recovery::RecoveryOperation),
     /// Like [`Self::CreateBuckets`], but rejects each new bucket that would cost more than the given credits per month.
     CreateBucketsWithLimit(Vec<BucketRequest>, crate::Credits),
+    /// Sets or clears the sender's status `Unreachable`, if its latest record has this history index.
+    ReportReachability {
+        is_reachable: bool,
+        previous_record_index: u64,
+    },
 }
 
 impl Canonical for Operation {

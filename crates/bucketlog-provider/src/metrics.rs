@@ -7,6 +7,7 @@ use bucketlog_protocol::ShardStatistics;
 use bucketlog_rpc::{Admission, Metrics, Monitor};
 use parking_lot::Mutex;
 
+use crate::peer::describe_unreachability;
 use crate::session::Session;
 use crate::stuck::describe_stuck_buckets;
 
@@ -61,7 +62,9 @@ impl Monitor for ProviderMonitor {
     }
 
     fn get_degradation(&self) -> Option<String> {
-        describe_stuck_buckets(&self.session.lock().upgrade()?.stuck_buckets.lock())
+        let session = self.session.lock().upgrade()?;
+        let causes = [describe_stuck_buckets(&session.stuck_buckets.lock()), describe_unreachability(&session)];
+        causes.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
     }
 
     fn get_admission(&self) -> Option<&Admission> {

@@ -1,16 +1,21 @@
 //! Choosing a bucket's providers from the ledger's listings.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use bucketlog_proof::market::{Listing, Plan};
 use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId};
+use bucketlog_runtime::time::timeout;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 
 use crate::{Client, Error, UnavailableCause};
 
 const MAX_CONCURRENT_PROBES: usize = 64;
+/// A selection stops probing after this many providers, which suggests that the client's own network is at fault.
+const MAX_SELECTION_PROBES: usize = 12;
+const SELECTION_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A latency is the lowest of this many round trips, which removes most queueing delay.
 const PROBE_COUNT: usize = 3;
 /// A new bucket avoids providers that cost more than this multiple of the median.
@@ -57,8 +62,8 @@ struct Candidate<'a> {
 impl Client {
     /// Selects at random 3 providers of distinct operators that can take a new bucket.
     ///
-    /// It prefers providers that are not avoided for their track record, then healthy ones, then those
-    /// that cost at most twice the median.
+    /// It prefers providers that are not avoided for their track record, then those that answer this client
+    /// within 2 s, then healthy ones, then those that cost at most twice the median.
     pub async fn select_primaries(&self) -> Result<Primaries, Error> {
         self.select_primaries_with_quota(0).await
     }
@@ -75,12 +80,25 @@ impl Client {
         let median_cost = candidates.get(candidates.len() / 2).map_or(Credits::ZERO, |median| median.monthly_cost);
         let health = self.get_provider_health().await;
         candidates.shuffle(&mut rand::rng());
-        candidates.sort_by_cached_key(|candidate| {
-            let is_unhealthy = health.get(&candidate.listing.id()).is_some_and(|health| health.is_avoided);
-            let is_expensive = candidate.monthly_cost > median_cost * MAX_PRICE_FACTOR;
-            (candidate.listing.faults.is_avoided(), is_unhealthy, is_expensive)
-        });
-        Ok(select_set(&candidates)?.primaries)
+        // Whether each probed provider has answered.
+        let mut answers = HashMap::new();
+        loop {
+            candidates.sort_by_cached_key(|candidate| {
+                let is_silent = answers.get(&candidate.listing.id()) == Some(&false);
+                let is_unhealthy = health.get(&candidate.listing.id()).is_some_and(|health| health.is_avoided);
+                let is_expensive = candidate.monthly_cost > median_cost * MAX_PRICE_FACTOR;
+                (candidate.listing.faults.is_avoided(), is_silent, is_unhealthy, is_expensive)
+            });
+            let primaries = select_set(&candidates)?.primaries;
+            let unprobed = Vec::from_iter(primaries.0.into_iter().filter(|provider| !answers.contains_key(provider)));
+            if unprobed.is_empty() || answers.len() >= MAX_SELECTION_PROBES {
+                return Ok(primaries);
+            }
+            let probe_provider = async |provider: ProviderId| {
+                (provider, matches!(timeout(SELECTION_PROBE_TIMEOUT, self.measure_latency(&provider)).await, Ok(Ok(_))))
+            };
+            answers.extend(join_all(unprobed.into_iter().map(probe_provider)).await);
+        }
     }
 
     /// Measures the round-trip time to each of `providers`. It is `None` for one that does not answer.

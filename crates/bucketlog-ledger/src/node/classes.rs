@@ -70,7 +70,10 @@ impl TransactionClass {
             Operation::Recovery(RecoveryOperation::ClaimBuckets { claims, .. }) => (Self::MigrationSteps, claims.len()),
             Operation::Recovery(RecoveryOperation::DeclareIncarnation { .. }) => (Self::Liveness, 1),
             Operation::PostCheckpoint(_) => (Self::Client, 1),
-            Operation::RegisterProvider(_) | Operation::PostAnchor(_) | Operation::Audit(_) => (Self::Liveness, 1),
+            Operation::ReportReachability { .. }
+            | Operation::RegisterProvider(_)
+            | Operation::PostAnchor(_)
+            | Operation::Audit(_) => (Self::Liveness, 1),
         }
     }
 

@@ -32,6 +32,8 @@ pub(super) enum Allowance {
     OwnerSamples = 11,
     OwnerDisputes = 12,
     GuestDisputes = 13,
+    /// Per provider.
+    UnreachablePeriods = 14,
 }
 
 /// One unit of an allowance, which [`Ledger::spend_allowance`] takes once its operation has succeeded.
@@ -48,6 +50,7 @@ impl Allowance {
             Self::Migrations => ("migrations of this bucket", 256, 6 * HOUR_MS),
             Self::PostedCheckpoints => ("posted checkpoints of this bucket", 256, HOUR_MS / 60),
             Self::Registrations => ("registrations of this provider", 1024, HOUR_MS / 60),
+            Self::UnreachablePeriods => ("unreachable periods of this provider", 256, HOUR_MS / 60),
             Self::RollbackVerdicts => ("rollback verdicts on this provider", 64, HOUR_MS),
             Self::Anchors => ("anchors of this provider", 4096, 500),
             Self::UnstakedAnchors => ("anchors of a provider without a stake or a bucket", 256, HOUR_MS),

@@ -193,6 +193,9 @@ impl<S: Store> Ledger<S> {
             Command::SetRetention { retention_ms } => Ok(self.set_retention(*retention_ms)),
             Command::LimitRecovery { max_recovery_ms } => Ok(self.limit_recovery(*max_recovery_ms)),
             Command::RegisterProvider(registration) => self.register_provider(registration),
+            &Command::ReportReachability { provider, is_reachable, previous_record_index } => {
+                self.report_reachability(&provider, is_reachable, previous_record_index)
+            }
             Command::CreateBuckets { payer, requests } => Ok(self.create_buckets(payer, requests, None)?),
             Command::CreateBucketsWithLimit { payer, requests, max_monthly_cost } => {
                 Ok(self.create_buckets(payer, requests, Some(*max_monthly_cost))?)

@@ -65,6 +65,8 @@ impl ProviderRow {
             _ if self.is_offline => ProviderStatus::Offline,
             _ if self.standing.is_demoted(Demotion::Suspension) => ProviderStatus::Suspended,
             _ if self.is_exiting => ProviderStatus::Exiting,
+            // The statuses above end it, and so does a registration. The provider then reports again.
+            _ if self.record.status == ProviderStatus::Unreachable => ProviderStatus::Unreachable,
             _ if self.standing.is_demoted(Demotion::Deprioritization) => ProviderStatus::Deprioritized,
             _ => ProviderStatus::Active,
         }
@@ -151,6 +153,28 @@ impl<S: Store> Ledger<S> {
             row.mark_online(&clock);
         });
         Ok(())
+    }
+
+    pub(super) fn report_reachability(
+        &mut self,
+        provider: &ProviderId,
+        is_reachable: bool,
+        previous_record_index: u64,
+    ) -> Result<Outcome, ApplyError> {
+        let mut row = self.get_provider_row(provider)?.clone();
+        check_field("previous record index", row.record_index, previous_record_index)?;
+        let previous_status = row.record.status;
+        row.record.status = if is_reachable { ProviderStatus::Active } else { ProviderStatus::Unreachable };
+        row.record.status = row.derive_status();
+        if row.record.status != previous_status {
+            if !is_reachable {
+                let unit = self.check_allowance(Allowance::UnreachablePeriods, provider.0)??;
+                self.spend_allowance(unit);
+            }
+            row.record_index = self.append_provider_record(&row.record);
+            self.save_provider_row(row);
+        }
+        Ok(Outcome::Applied)
     }
 
     pub(super) fn mark_exiting(&mut self, provider: &ProviderId) -> Result<(), Rejection> {

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use bucketlog_ledger::state::{Command, Ledger, MemoryStore, RowVisitor, Store, StoreError, VerifiedRegistration};
 use bucketlog_proof::market::MarketAction;
-use bucketlog_proof::{MigrationStep, PublicKey};
+use bucketlog_proof::{MigrationStep, ProviderStatus, PublicKey};
 
 use crate::harness::*;
 use crate::management::create_delegation;
@@ -87,4 +87,50 @@ fn repair_prefers_the_operators_that_the_delegation_lists() {
     harness.apply_command(&build_exit(&harness)).unwrap();
     let is_listed = |index| harness.get_entry(index).migration.target.unwrap().primaries.0[0] == get_provider(4);
     assert_eq!([0, 1, 2, 3, 4, 5].map(is_listed), [true, true, true, true, true, false]);
+}
+
+fn build_report(harness: &Harness, index: u8, is_reachable: bool) -> Command {
+    let provider = get_provider(index);
+    let previous_record_index = harness.view().get_provider(&provider).unwrap().unwrap().record_index;
+    Command::ReportReachability { provider, is_reachable, previous_record_index }
+}
+
+#[test]
+fn unreachable_providers_get_no_new_or_repaired_bucket() {
+    let mut harness = Harness::with_offers();
+    harness.create_buckets(PAYER, 0..6, [0, 1, 2]);
+    for index in [1, 3, 5] {
+        harness.apply_command(&build_report(&harness, index, false)).unwrap();
+    }
+    harness.run_heartbeats(6_000, &[]);
+    let rejection = harness.create_buckets(PAYER, 6..7, [2, 3, 4]).remove(0).unwrap();
+    assert!(rejection.contains("its status is unreachable"), "{rejection}");
+    harness.apply_command(&build_exit(&harness)).unwrap();
+    for bucket_index in 0..6 {
+        assert_eq!(harness.get_entry(bucket_index).migration.target.unwrap().primaries, get_primaries([4, 1, 2]));
+    }
+    harness.apply_command(&build_report(&harness, 3, true)).unwrap();
+    assert_eq!(harness.create_buckets(PAYER, 6..7, [2, 3, 4]), [None]);
+}
+
+#[test]
+fn reachability_reports_are_limited_and_neither_replay_nor_hide_another_status() {
+    let mut harness = Harness::with_offers();
+    let first_report = build_report(&harness, 1, false);
+    for is_reachable in [false, true].repeat(256) {
+        harness.apply_command(&build_report(&harness, 1, is_reachable)).unwrap();
+    }
+    for (report, expected) in
+        [(first_report, "previous record index"), (build_report(&harness, 1, false), "unreachable periods")]
+    {
+        let rejection = harness.apply_command(&report).unwrap_err().to_string();
+        assert!(rejection.contains(expected), "{rejection}");
+    }
+    assert_eq!(harness.get_listing(1).record.status, ProviderStatus::Active);
+
+    harness.apply_command(&build_exit(&harness)).unwrap();
+    for is_reachable in [false, true] {
+        harness.apply_command(&build_report(&harness, 0, is_reachable)).unwrap();
+        assert_eq!(harness.get_listing(0).record.status, ProviderStatus::Exiting);
+    }
 }

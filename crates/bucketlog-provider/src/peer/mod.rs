@@ -6,6 +6,7 @@ mod fetch;
 pub(crate) mod link;
 pub(crate) mod messages;
 mod outbox;
+mod reachability;
 mod server;
 mod tunnels;
 mod votes;
@@ -32,6 +33,7 @@ pub(crate) use self::fetch::{cancel_fetch, fetch_checkpoint, fetch_entry, start_
 use self::link::Link;
 pub(crate) use self::link::accept_link;
 pub(crate) use self::outbox::{Outbox, QueueResult};
+pub(crate) use self::reachability::describe_unreachability;
 pub(crate) use self::server::create_server;
 pub(crate) use self::tunnels::accept_tunnel;
 use self::votes::{MAX_SAMPLED_VOTES, VoteSample};
@@ -47,6 +49,7 @@ pub(crate) struct PeerTable {
     peers: RwLock<HashMap<ProviderId, Arc<Peer>>>,
     /// This provider's incarnation at the feed's position.
     own_incarnation: AtomicU32,
+    reachability: reachability::Reachability,
     fetch_slots: FetchSlots,
     tunnel_slots: tunnels::TunnelSlots,
     /// Each peer's share of [`MAX_SAMPLED_VOTES`].
@@ -60,6 +63,8 @@ struct Peer {
     /// One permit for each handshake of a link that the peer has dialed.
     handshake_slots: Arc<Semaphore>,
     tunnel_slots: Arc<Semaphore>,
+    /// Held during a probe that the peer has requested.
+    probe_lock: tokio::sync::Mutex<()>,
     last_batch: Mutex<LastBatch>,
     /// The number of handshakes that have read `last_batch`. It changes only under that lock.
     hello_count: AtomicU32,
@@ -82,6 +87,7 @@ pub(crate) fn register_peer(
     let table = &session.peers;
     if record.provider == session.id() {
         table.own_incarnation.fetch_max(record.incarnation, Ordering::Relaxed);
+        reachability::apply_own_record(session, record);
     } else if let Some(peer) = table.get_peer(&record.provider) {
         if *peer.address.borrow() != record.address {
             peer.address.send_replace(record.address.clone());
@@ -158,6 +164,7 @@ impl Peer {
             link: watch::Sender::new(None),
             handshake_slots: Arc::new(Semaphore::new(link::MAX_INBOUND_HANDSHAKES)),
             tunnel_slots: Arc::new(Semaphore::new(tunnels::MAX_TUNNELS_PER_PEER)),
+            probe_lock: Default::default(),
             last_batch: Mutex::new(LastBatch::new(last_batch)),
             hello_count: AtomicU32::new(0),
             has_confirmed_disk: AtomicBool::new(false),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bucketlog_proof::{PackedRange, PublicKey, decode};
 use bucketlog_protocol::api::{FetchRequest, Refusal, authorize_fetch, read_range};
 use bucketlog_protocol::fetch_queue::{FULL_BATCH_BYTES, MAX_BATCH_LENGTH};
-use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::replication_server::{Replication, ReplicationServer};
+use bucketlog_rpc::proto::{Payload, ProbeRequest, ProbeResponse};
 use bucketlog_rpc::provider::encode_refusal;
 use bucketlog_rpc::{ConnectionBudget, MAX_MESSAGE_BYTES, ResponsePermits, encode_bytes, get_caller};
 use bytes::Bytes;
@@ -16,6 +16,7 @@ use tonic::{Request, Response, Status};
 
 use super::PeerTable;
 use super::fetch::FetchCall;
+use super::reachability::serve_probe;
 use crate::audit;
 use crate::reader::ReadError;
 use crate::session::Session;
@@ -49,6 +50,10 @@ impl Interceptor for PeerService {
 
 #[tonic::async_trait]
 impl Replication for PeerService {
+    async fn probe(&self, request: Request<ProbeRequest>) -> Result<Response<ProbeResponse>, Status> {
+        serve_probe(&self.0, get_caller(&request)?, request.into_inner()).await.map(Response::new)
+    }
+
     async fn fetch(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
         let call = decode(&request.get_ref().data).map_err(|error| Status::invalid_argument(error.to_string()))?;
         let (session, caller, permits) = (&self.0, get_caller(&request)?, ResponsePermits::default());

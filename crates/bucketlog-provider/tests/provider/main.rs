@@ -14,6 +14,7 @@ mod limits;
 mod losses;
 mod migrations;
 mod ordering;
+mod reachability;
 mod salvage;
 mod sdk;
 mod service;

@@ -325,8 +325,10 @@ impl<S: Store> Ledger<S> {
     /// Returns the prices at which `provider` takes a further bucket with `plan`.
     fn quote_prices(&self, batch: &mut EscrowBatch, provider: &ProviderId, plan: &Plan) -> Result<Prices, ApplyError> {
         let reject = |reason| MarketRejection::Ineligible { provider: *provider, reason };
-        if self.get_provider_row(provider)?.is_exiting {
-            return Err(reject(Ineligibility::Status(ProviderStatus::Exiting)).into());
+        let provider_row = self.get_provider_row(provider)?;
+        let status = if provider_row.is_exiting { ProviderStatus::Exiting } else { provider_row.record.status };
+        if matches!(status, ProviderStatus::Exiting | ProviderStatus::Unreachable) {
+            return Err(reject(Ineligibility::Status(status)).into());
         }
         let row = batch.load_listing(&self.view(), provider)?;
         let config = &self.summary.market.config;

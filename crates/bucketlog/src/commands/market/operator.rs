@@ -162,6 +162,12 @@ fn get_next_step(listing: &Listing, config: &MarketConfig, provider_balance: Cre
     } else if listing.record.status == ProviderStatus::Offline {
         "start it with `bucketlog provider run`; if it is running, check its log and its connection to the ledger"
             .to_owned()
+    } else if listing.record.status == ProviderStatus::Unreachable {
+        format!(
+            "no peer can connect to {}, so the provider gets no new buckets; check advertised_address, listen_address, \
+             the firewall and any port forwarding",
+            listing.record.address
+        )
     } else if listing.faults.is_avoided() {
         "customers avoid this provider by default until the date above; check its disks and its log, and keep it online"
             .to_owned()

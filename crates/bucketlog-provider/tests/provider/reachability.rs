@@ -1,0 +1,93 @@
+//! Providers that can open connections and accept none.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bucketlog_client::{Client, ClientConfig, Connector, MemoryStore};
+use bucketlog_proof::{ProviderStatus, SigningKey};
+use bucketlog_rpc::bind_listener;
+use futures::future::BoxFuture;
+use tokio::io::copy_bidirectional;
+use tokio::net::TcpStream;
+use tokio::task::JoinHandle;
+
+use crate::cluster::{Cluster, wait_until};
+use crate::sdk::create_client;
+
+fn forward_port(address: SocketAddr, target: SocketAddr) -> JoinHandle<()> {
+    let listener = bind_listener(address).unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            tokio::spawn(async move { copy_bidirectional(&mut socket, &mut TcpStream::connect(target).await?).await });
+        }
+    })
+}
+
+async fn wait_for_state(cluster: &Cluster, index: usize, status: ProviderStatus, health_text: &str) {
+    let check = async || {
+        let entry = cluster.ledger.get_provider(cluster.keys[index].public_key()).await.unwrap()?;
+        let health = cluster.get_http(index, "/health").await?;
+        (entry.record.status == status && health.contains(health_text)).then_some(())
+    };
+    wait_until(&format!("provider {index} is {status}"), check).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn provider_gets_new_buckets_only_while_its_port_is_forwarded() {
+    let mut cluster = Cluster::new();
+    let listen_address = cluster.configs[0].listen_address;
+    let public_address = SocketAddr::new(listen_address.ip(), 11_030);
+    cluster.configs[0].advertised_address = public_address.to_string();
+    // This address accepts connections, but for another node.
+    cluster.configs[1].advertised_address = cluster.genesis.ledger_nodes[0].address.clone();
+    cluster.start_ledger();
+    (0..3).for_each(|index| cluster.spawn_provider(index));
+    let (client, owner, primaries) = (create_client(&cluster), SigningKey::generate(), cluster.get_primaries());
+    let cause = format!("degraded: no peer can connect to advertised_address {public_address}");
+    wait_for_state(&cluster, 0, ProviderStatus::Unreachable, &cause).await;
+    wait_for_state(&cluster, 1, ProviderStatus::Unreachable, "no peer can connect").await;
+    wait_for_state(&cluster, 2, ProviderStatus::Active, "200 OK").await;
+    let error = client.create_bucket(&owner, 0, Some(primaries)).await.err().unwrap();
+    assert!(error.to_string().contains("its status is unreachable"), "{error}");
+
+    let forwarder = forward_port(public_address, listen_address);
+    cluster.stop_provider(1);
+    cluster.configs[1].advertised_address = cluster.configs[1].listen_address.to_string();
+    cluster.start_provider(1).await;
+    for index in 0..3 {
+        wait_for_state(&cluster, index, ProviderStatus::Active, "200 OK").await;
+    }
+    let bucket = client.create_bucket(&owner, 0, None).await.unwrap();
+
+    // The provider's links survive, so only a new connection shows the change.
+    forwarder.abort();
+    wait_for_state(&cluster, 0, ProviderStatus::Unreachable, &cause).await;
+    assert!(client.select_primaries().await.is_err());
+    bucket.append("blob").await.unwrap();
+}
+
+/// A device's network that cannot reach one address.
+#[derive(Debug)]
+struct BlockedAddress(String);
+
+impl Connector for BlockedAddress {
+    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<TcpStream>> {
+        if address == self.0 { Box::pin(std::future::pending()) } else { Box::pin(TcpStream::connect(address)) }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn device_selects_the_providers_that_it_can_reach() {
+    let cluster = Cluster::start().await;
+    let _spare = cluster.start_spare_provider(None).await;
+    let connector = Arc::new(BlockedAddress(cluster.configs[0].advertised_address.clone()));
+    let select_primaries = async |_| {
+        let config = ClientConfig { connector: connector.clone(), ..ClientConfig::default() };
+        let client = Client::new(cluster.genesis.clone(), config, Arc::new(MemoryStore::default())).unwrap();
+        client.select_primaries().await.unwrap()
+    };
+    for primaries in futures::future::join_all((0..8).map(select_primaries)).await {
+        assert!(!primaries.0.contains(&cluster.keys[0].public_key()));
+    }
+}
