@@ -16,4 +16,6 @@ needs the previous one in every directory. So a crash or a full disk leaves a di
 
 **Cost.** One more synced file per directory at each start and shutdown. While an extra disk is too full for its count, no further start is counted.
 
-**Test.** `old_extra_directory_is_refused_but_an_interrupted_count_is_not`.
+**Test.** `old_extra_directory_is_refused_unchanged_and_its_volume_stays_usable`.
+
+The start counts have since been [replaced](../disk-confirmation.md).

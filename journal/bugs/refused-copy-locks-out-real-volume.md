@@ -13,4 +13,6 @@ If that run ends before the ledger answers, the counts stay: see [uncounted-old-
 
 **Failed attempts.** None. Counting only after the ledger's check was rejected: a run during a ledger outage would be uncounted.
 
-**Test.** `volume_is_accepted_after_the_ledger_refuses_an_uncounted_copy`.
+**Test.** `provider_changes_its_disk_only_with_consent`.
+
+The start counts have since been [replaced](../disk-confirmation.md).

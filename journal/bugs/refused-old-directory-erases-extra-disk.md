@@ -15,4 +15,6 @@ needs consent before the store opens. [uncounted-old-directory](uncounted-old-di
 
 **Cost.** One synced file per directory at each start.
 
-**Test.** `old_directory_is_refused_without_the_ledger_before_it_is_opened`.
+**Test.** `old_directories_wait_for_the_ledger_and_are_refused_unchanged`.
+
+The start counts have since been [replaced](../disk-confirmation.md).

@@ -12,4 +12,6 @@ Status: fixed. Rank 1. Promises: O7, W2.
 
 **Cost.** One synced file per directory at each shutdown.
 
-**Test.** `snapshot_of_the_last_run_is_refused_after_a_clean_shutdown`.
+**Test.** `old_directories_wait_for_the_ledger_and_are_refused_unchanged`.
+
+The start counts have since been [replaced](../disk-confirmation.md).

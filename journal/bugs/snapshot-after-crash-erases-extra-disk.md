@@ -20,5 +20,7 @@ read-only replay before the ledger's check, which protects nothing during a ledg
 `min_free_bytes` and two peers have confirmed the disk; writes are refused for up to 1.5 s at that point. A start needs space for its first
 batch in `data_directory`, and can compact one more segment. A missing segment file needs `accept-disk`.
 
-**Test.** `refused_snapshot_with_the_latest_start_count_leaves_the_volume_usable`, `old_copy_changes_no_file_of_an_extra_disk` and
+**Test.** `refused_snapshot_leaves_the_volume_usable`, `read_only_store_serves_reads_and_changes_no_file` and
 `old_copy_is_refused_if_an_extra_disk_has_later_segments`.
+
+The start counts have since been [replaced](../disk-confirmation.md).

@@ -17,4 +17,6 @@ Status: fixed. Rank 1. Promises: B3, W2, O7, O8.
 
 **Cost.** The first start after an upgrade needs a direct connection to the ledger, or `accept-disk`.
 
-**Test.** `directory_without_a_valid_start_count_serves_only_after_the_ledger_confirms_it`.
+**Test.** `snapshots_of_all_primaries_wait_for_the_ledger_and_are_refused_unchanged`.
+
+The start counts have since been [replaced](../disk-confirmation.md).

@@ -14,4 +14,6 @@ Status: fixed. Rank 1. Promises: O7, O8.
 
 **Cost.** A refused start can leave a `start-count` in an empty mount point.
 
-**Test.** `old_extra_directory_is_refused_but_an_interrupted_count_is_not`.
+**Test.** `old_extra_directory_is_refused_unchanged_and_its_volume_stays_usable`.
+
+The start counts have since been [replaced](../disk-confirmation.md).

@@ -17,11 +17,11 @@
 | The scrub skips the rest of a bucket after `EIO` | [Reproduced and fixed](../bugs/scrub-skips-bucket-after-read-error.md). |
 | `restore_runs` skips a collapse entry after `EIO` | [Fixed](../bugs/start-skips-unreadable-collapse-entry.md). |
 | A damaged update cuts later entries from a salvage | [Reproduced, and fixed](../bugs/damaged-update-truncates-salvage.md). |
-| A salvage calls an entry lost after `EIO` | Fixed. A salvage calls an entry lost only if it stays unreadable while its disk answers other reads. It repeats a failed read for 1 s, and then fails the request. `salvage_calls_no_entry_lost_after_read_errors` tests that. |
+| A salvage calls an entry lost after `EIO` | Reproduced with two failed reads in a row, and fixed. A salvage calls an entry lost only if it stays unreadable while its disk answers other reads. It repeats a failed read for 1 s, and then fails the request. `salvage_calls_no_entry_lost_after_read_errors` tests that. |
 | Merges of the later tiers, tables over 64 MB, restarts with very many buckets | Not tested. |
 | A salvage skips a copy that answers `CatchingUp` | [Fixed](../bugs/salvage-skips-copy-being-indexed.md). |
 | Retirement drops the target of a partial catch-up | Not run. By reading, `enter_epoch` does, so a salvage no longer learns the size from that provider. With the ledger it gets the size from the activation. Without it, it says only that later entries may be missing. |
-| A volume is mounted over the directory of a running provider | Reproduced and fixed, for a provider that [waits for the ledger](../bugs/late-mount-marks-volume-lost.md) and for one that [serves](../bugs/late-mount-hides-boot-segment.md). The files of `lookups/`, which hold only the ledger's proofs, are still written by path, so the volume can receive some in the half second before the provider exits. |
+| A volume is mounted over the directory of a running provider | Reproduced and fixed, for a provider that [waits for the ledger](../bugs/late-mount-marks-volume-lost.md) and for one that [serves](../bugs/late-mount-hides-boot-segment.md). The files of `lookups/` and `accept-disk` are written by path, just after a check of the directory. |
 | SIGTERM waits for an index rebuild | Not run. By reading it still does. |
 | One zeroed sector makes a lone survivor's salvage return nothing | Seen once by a model-run test. Not reproduced with the 4 KiB at offsets 0, 4,096 and 16,384 of a journal of 14 entries: the salvages got 14, 14 and 13. |
 | Damage at the end of a data segment needs `accept-disk` | Seen once by a model-run test. An earlier build repaired itself. |

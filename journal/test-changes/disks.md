@@ -18,4 +18,5 @@ edited start counts, had to change.
 | `provider_changes_its_disk_only_with_consent` | Its last part mounts the volume while the provider waits, and now starts the ledger and the peers before it expects service. Each refusal also forbids serving. | **Weaker** about progress in that part |
 | `link_stays_open_while_a_frame_arrives` | Sends the new `Hello`. | Unchanged |
 | The scripts of `snapshot-has-latest-start-count`, `missing-last-segment-halts-bucket` and `damaged-start-count-stops-provider` | Replaced by the tests that their journal files name. Each passed unchanged before it was deleted. | |
-| The scripts of `late-mount-hides-boot-segment` and `uncounted-old-directory` | They run the current program throughout, since nodes refuse release 0.2. | The first start after an upgrade is no longer a special case. |
+| The script of `late-mount-hides-boot-segment` | It runs the current program throughout, since nodes refuse release 0.2. | On 0.3 it now passes, because the copies have start counts. It shows the bug there if the counts are deleted, as 0.2 had none. |
+| The script of `uncounted-old-directory` | Deleted, since nodes refuse release 0.2. `snapshots_of_all_primaries_wait_for_the_ledger_and_are_refused_unchanged` has the same schedule. | The first start after an upgrade is no longer a special case. |

@@ -115,7 +115,7 @@ async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Re
         let start_time = Instant::now();
         let Err(error) = run_session(node, &store, requires_ledger).await;
         tracing::error!(%error, "the provider stopped serving");
-        requires_ledger |= matches!(error, SessionError::Unconfirmed(_));
+        requires_ledger = matches!(error, SessionError::Unconfirmed(_)) || (requires_ledger && !store.is_active());
         // Other errors may be consequences of the store's failure, which is the one that decides.
         let store_failure = store.get_failure().map(SessionError::from);
         let has_failed_store = store_failure.is_some() && store.is_active();

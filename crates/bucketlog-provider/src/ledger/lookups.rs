@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -47,6 +47,12 @@ pub(super) struct LookupFile {
 
 pub(super) fn get_directory(session: &Session) -> PathBuf {
     session.node.config.data_directory.join("lookups")
+}
+
+/// Creates `directory`, which is in [`get_directory`], unless a volume has been mounted over the data directory. Blocks.
+pub(super) fn prepare_directory(session: &Session, directory: &Path) -> io::Result<()> {
+    session.store.check_directories().map_err(io::Error::other)?;
+    create_directory(directory)
 }
 
 /// This file exists while no lookup is outdated. Without it, the next start scans the buckets.
@@ -137,7 +143,9 @@ pub(crate) async fn store_lookups(session: Arc<Session>) -> Result<(), SessionEr
 async fn write_marker(session: &Arc<Session>) {
     let session = session.clone();
     run_blocking(move || {
-        create_directory(&get_directory(&session)).ok();
+        if prepare_directory(&session, &get_directory(&session)).is_err() {
+            return;
+        }
         let outdated = session.lookups.outdated.lock();
         let is_current = outdated.is_empty() && !session.lookups.has_new_address.load(Ordering::Relaxed);
         is_current.then(|| std::fs::File::create(get_marker_path(&session)));
@@ -148,7 +156,8 @@ async fn write_marker(session: &Arc<Session>) {
 async fn update_file(session: &Arc<Session>, bucket: BucketId, closure_index: Option<u64>) -> io::Result<()> {
     let path = get_lookup_path(session, &bucket);
     if let Some(closure_index) = closure_index {
-        run_blocking(move || std::fs::remove_file(path).ok()).await;
+        let store = session.store.clone();
+        run_blocking(move || store.check_directories().is_ok() && std::fs::remove_file(path).is_ok()).await;
         return store_closure(session, bucket, closure_index).await;
     }
     let Some(lookup) = session.node.ledger.lookup_bucket(bucket).await.map_err(io::Error::other)? else {
@@ -163,7 +172,7 @@ async fn update_file(session: &Arc<Session>, bucket: BucketId, closure_index: Op
         {
             return Ok(());
         }
-        create_directory(path.parent().expect("the file is in a directory"))?;
+        prepare_directory(&session, path.parent().expect("the file is in a directory"))?;
         replace_locked_file(&path, |mut file| file.write_all(&encode(&LookupFile { lookup, activations }))).map(drop)
     })
     .await

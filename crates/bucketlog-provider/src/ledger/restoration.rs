@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_fs::{create_directory, replace_locked_file};
+use bucketlog_fs::replace_locked_file;
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{BucketId, MigrationOperation, MigrationRecord, Operation, Record, RecordProof, decode, encode};
 use bucketlog_protocol::LogReader;
@@ -15,7 +15,7 @@ use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::LedgerError;
 use tokio::time::{sleep, timeout};
 
-use super::lookups::{STEP_INTERVAL, get_directory, list_stored_buckets, load_file};
+use super::lookups::{STEP_INTERVAL, get_directory, list_stored_buckets, load_file, prepare_directory};
 use super::submit_operation;
 use crate::error::SessionError;
 use crate::node::run_blocking;
@@ -62,7 +62,7 @@ fn get_closure_path(session: &Session, bucket: &BucketId) -> PathBuf {
 }
 
 /// Stores the proofs of the last activations of `bucket`, followed by that of its closure at `record_index`.
-pub(super) async fn store_closure(session: &Session, bucket: BucketId, record_index: u64) -> io::Result<()> {
+pub(super) async fn store_closure(session: &Arc<Session>, bucket: BucketId, record_index: u64) -> io::Result<()> {
     let ledger = &session.node.ledger;
     let closure = ledger.prove_record(record_index).await.map_err(io::Error::other)?;
     let closure = closure.filter(|proof| proof.record == Record::Migration(MigrationRecord::Closed { bucket }));
@@ -71,9 +71,9 @@ pub(super) async fn store_closure(session: &Session, bucket: BucketId, record_in
     };
     let mut proofs = fetch_activations(session, bucket, entry.record_index).await.map_err(io::Error::other)?;
     proofs.push(closure);
-    let path = get_closure_path(session, &bucket);
+    let (path, session) = (get_closure_path(session, &bucket), session.clone());
     run_blocking(move || {
-        create_directory(path.parent().expect("the file is in a directory"))?;
+        prepare_directory(&session, path.parent().expect("the file is in a directory"))?;
         replace_locked_file(&path, |mut file| file.write_all(&encode(&proofs))).map(drop)
     })
     .await

@@ -297,7 +297,7 @@ async fn provider_starts_on_its_extra_disk_if_the_disk_with_the_end_of_its_journ
     assert_eq!(bucket.read_blobs(&cluster.connect_provider(0), 1).await, ["before"]);
 }
 
-/// Fails as many reads with `EIO` as its value says.
+/// Fails a read with `EIO` for each set bit, starting with the lowest bit and the next read.
 #[derive(Debug)]
 struct FailingDisk(Arc<AtomicU64>);
 
@@ -308,15 +308,15 @@ impl Interceptor for FailingDisk {
 
     fn check_read(&self) -> io::Result<()> {
         const EIO: i32 = 5;
-        let result = self.0.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
-        result.map_or(Ok(()), |_| Err(io::Error::from_raw_os_error(EIO)))
+        let mask = self.0.fetch_update(Relaxed, Relaxed, |mask| Some(mask >> 1)).unwrap();
+        if mask & 1 == 1 { Err(io::Error::from_raw_os_error(EIO)) } else { Ok(()) }
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn salvage_calls_no_entry_lost_after_read_errors() {
-    let (mut cluster, error_count) = (Cluster::new(), Arc::new(AtomicU64::new(0)));
-    cluster.configs[0].platform = Some(intercept_platform(FailingDisk(error_count.clone())));
+    let (mut cluster, failure_mask) = (Cluster::new(), Arc::new(AtomicU64::new(0)));
+    cluster.configs[0].platform = Some(intercept_platform(FailingDisk(failure_mask.clone())));
     cluster.start_all().await;
     let (client, primaries) = (create_client(&cluster), cluster.get_primaries());
     let bucket = client.create_bucket(&SigningKey::generate(), 0, Some(primaries)).await.unwrap();
@@ -326,12 +326,10 @@ async fn salvage_calls_no_entry_lost_after_read_errors() {
     // The restart empties the store's caches.
     cluster.start_provider(0).await;
     let options = ExportOptions { is_salvage: true, allows_lost_entries: true, ..Default::default() };
-    for count in (0..8).chain([u64::MAX]) {
-        let path = cluster.configs[0].data_directory.with_file_name(format!("archive-{count}"));
-        error_count.store(count, Relaxed);
-        match bucket.export_archive(&path, options, |_| ()).await {
-            Ok(summary) => assert_eq!((summary.checkpoint.size, summary.lost_count), (1, 0), "{count} read errors"),
-            Err(error) => assert_eq!(count, u64::MAX, "{error}"),
-        }
+    for mask in 0..128 {
+        let path = cluster.configs[0].data_directory.with_file_name(format!("archive-{mask}"));
+        failure_mask.store(mask, Relaxed);
+        let summary = bucket.export_archive(&path, options, |_| ()).await.unwrap();
+        assert_eq!((summary.checkpoint.size, summary.lost_count), (1, 0), "failure_mask is {mask:#b}");
     }
 }
