@@ -78,6 +78,7 @@ impl Client {
             if !replacer.state.has_outdated_grants {
                 return target.get_successor_index().await.map(|_| Switched { has_grants: true });
             }
+            target.remove_manager(replacer.state.generation).await?;
             // If this fails, the bucket stays fenced until a later command of the owner succeeds.
             try_within(REPLACEMENT_TIMEOUT, target.remove_expired_fence()).await;
             return Ok(Switched { has_grants: false });
@@ -345,14 +346,20 @@ impl Replacer {
         let mut deleted_indexes = client.list_deleted_sources(&owner, bucket_index).await?;
         deleted_indexes.retain(|index| !replaced_indexes.contains(index));
         if !deleted_indexes.is_empty() && self.may_be_import().await? {
+            // A device on an omitted bucket needs a switch.
             replaced_indexes.extend(deleted_indexes);
+            replaced_indexes.truncate(LineageRecord::MAX_REPLACED_COUNT);
         }
         let (bucket, generation) = (self.source.id(), self.state.generation);
         let record = LineageRecord { bucket, bucket_index, generation, replaced_indexes, is_ambiguous };
-        if let Err(error) = client.execute_action(&key, MarketAction::RecordLineage(record)).await {
-            let is_conflict = matches!(error, Error::LedgerRejected(_)) && client.has_recorded_lineage(&owner).await?;
-            return Err(if is_conflict { self.report_conflict() } else { error });
+        let result = client.execute_action(&key, MarketAction::RecordLineage(record)).await;
+        if let Err(Error::LedgerRejected(_)) = result {
+            self.check_generation().await?;
+            if client.has_recorded_lineage(&owner).await? {
+                return Err(self.report_conflict());
+            }
         }
+        result?;
         self.state.generation += u64::from(is_ambiguous);
         self.state.has_outdated_grants |= is_ambiguous;
         Ok(())
@@ -443,16 +450,21 @@ impl Bucket {
 
     /// Removes the manager, and replaces the policy `version` with a fence that has no grants.
     async fn remove_outdated_access(&self, index: u32, generation: u64, version: u64) -> Result<(), Error> {
-        let Self { client, key, .. } = self;
-        let status = client.get_bucket_status(self.id()).await?;
-        // In this order, the removal cannot follow a later `manager set`.
-        client.check_generation(self.id(), generation).await?;
-        if status.delegation.is_some() {
-            client.replace_delegation(key, self.id(), status.summary.delegation_version, None).await?;
-        }
+        self.remove_manager(generation).await?;
         let saved = self.append_policy(&build_fence(&Policy::default(), self.id(), index), version).await?;
         saved.ok_or(UnavailableCause::ReplacementConflict { bucket: self.id() })?;
-        client.execute_step(key, index, generation, ReplacementStep::MarkGrants { is_outdated: false }).await
+        self.client.execute_step(&self.key, index, generation, ReplacementStep::MarkGrants { is_outdated: false }).await
+    }
+
+    /// Removes the manager if the bucket still has `generation`. It needs no primary.
+    async fn remove_manager(&self, generation: u64) -> Result<(), Error> {
+        let status = self.client.get_bucket_status(self.id()).await?;
+        // In this order, the removal cannot follow a later `manager set`.
+        self.client.check_generation(self.id(), generation).await?;
+        if status.delegation.is_some() {
+            self.client.replace_delegation(&self.key, self.id(), status.summary.delegation_version, None).await?;
+        }
+        Ok(())
     }
 }
 

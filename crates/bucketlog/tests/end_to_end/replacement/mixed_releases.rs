@@ -185,6 +185,7 @@ fn choice_of_a_bucket_without_a_majority_removes_its_grants_before_the_next_writ
             cluster.cluster.stop_node(primary).await.unwrap();
         }
         assert!(!client.switch_bucket(&owner, 0).await.unwrap().has_grants);
+        assert_eq!(client.get_bucket_status(BucketId::derive(&owner.public_key(), 0)).await.unwrap().delegation, None);
         assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(0)));
     });
     cluster.start_all();

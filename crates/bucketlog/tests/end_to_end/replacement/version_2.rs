@@ -380,3 +380,41 @@ fn successor_whose_commit_the_ledger_has_lost_stays_current() {
     assert_eq!(device.get_json(&["import", "archive"])["replaced_bucket_index"], 1);
     assert_eq!(user.read_blob(sequence), b"saved");
 }
+
+#[test]
+fn choice_of_a_bucket_that_is_no_candidate_replaces_all_candidates_and_takes_no_access() {
+    let cluster = TestCluster::start_minimal();
+    block_on(async {
+        let (client, guest) = (create_client(&cluster), SigningKey::generate().public_key());
+        let (owner, buckets) = create_buckets(&client, &[None, None]).await;
+        buckets[0].grant_writer(guest).await.unwrap();
+        let target = client.create_bucket(&owner, 2, None).await.unwrap();
+        assert!(client.record_successors(&owner).await.is_err());
+        assert!(!client.switch_bucket(&owner, 2).await.unwrap().has_grants);
+        for index in 0..3 {
+            assert_eq!(client.follow_successors(&owner.public_key(), index, &owner).await, Ok(2));
+        }
+        assert_eq!(target.get_grants().await.unwrap(), Policy::default());
+        target.append("later").await.unwrap();
+    });
+}
+
+#[test]
+fn concurrent_choices_leave_one_writable_bucket() {
+    let cluster = TestCluster::start_minimal();
+    block_on(async {
+        let clients = [(); 2].map(|()| create_client(&cluster));
+        let (owner, buckets) = create_buckets(&clients[0], &[None, None]).await;
+        buckets[0].append("later").await.unwrap();
+        let results = futures::join!(clients[0].switch_bucket(&owner, 0), clients[1].switch_bucket(&owner, 1));
+        let is_conflict = |result: &Result<_, Error>| matches!(result, Err(Error::Unavailable(_)));
+        assert!(
+            matches!(&results, (Ok(_), other) | (other, Ok(_)) if other.is_ok() || is_conflict(other)),
+            "{results:?}"
+        );
+        let index = clients[0].find_current_bucket_index(&owner).await.unwrap().unwrap();
+        assert_eq!(clients[0].follow_successors(&owner.public_key(), 1 - index, &owner).await, Ok(index));
+        assert_eq!(buckets[index as usize].get_successor_index().await, Ok(None));
+        buckets[index as usize].append("current").await.unwrap();
+    });
+}
