@@ -14,3 +14,5 @@
 | `rollback_takes_no_grants_from_a_bucket_that_may_be_replaced` | Also expects exit 4 with the grants kept, and a `switch` before the import | An ambiguous lineage needs an explicit choice. |
 | `deleted_bucket_leads_to_the_current_one_after_successors_are_recorded` | Deletes the bucket before the record | It stands for a deletion by an earlier release, which cannot follow the record. |
 | `check_repeated_choice` | Interrupts the switch when the other bucket has its successor | The chosen bucket is now recorded directly, and not through bucket 0. |
+| `provider_without_read_pending_yields_its_log` | Deleted | It simulated a provider of release 0.2. |
+| `copy_that_is_being_indexed_is_skipped_only_if_entries_may_be_lost` | Its stub answers `read_pending` with no proposal | It used the stub of that provider. The assertions are the same. |

@@ -1,7 +1,7 @@
 //! A salvage from providers that refuse some of its requests.
 
 use bucketlog_client::{Error, ExportOptions};
-use bucketlog_proof::salvage::{SalvageContent, SalvageResponse};
+use bucketlog_proof::salvage::{PendingResponse, SalvageContent, SalvageResponse};
 use bucketlog_proof::{SigningKey, decode};
 use bucketlog_protocol::api::{FetchRequest, FetchResponse, Refusal, read_range};
 use bucketlog_rpc::proto::Payload;
@@ -14,11 +14,11 @@ use tonic::{Request, Response, Status};
 use crate::cluster::Cluster;
 use crate::sdk::create_client;
 
-/// Has no `ReadPending`.
-struct ReleasedService(Store);
+/// Serves a stored log, and no proposal.
+struct StoredCopyService(Store);
 
 #[tonic::async_trait]
-impl Salvage for ReleasedService {
+impl Salvage for StoredCopyService {
     async fn read(&self, request: Request<Payload>) -> Result<Response<Payload>, Status> {
         let FetchRequest { bucket, first_sequence, max_count } = decode(&request.get_ref().data).unwrap();
         let FetchResponse { checkpoint, range } = read_range(&self.0, &bucket, first_sequence, max_count).unwrap();
@@ -27,30 +27,16 @@ impl Salvage for ReleasedService {
     }
 
     async fn read_pending(&self, _: Request<Payload>) -> Result<Response<Payload>, Status> {
-        Err(Status::unimplemented(""))
+        Ok(Response::new(Payload { data: encode_bytes(&PendingResponse::default()) }))
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn provider_without_read_pending_yields_its_log() {
-    let mut cluster = Cluster::start().await;
-    let (client, primaries) = (create_client(&cluster), cluster.get_primaries());
-    let bucket = client.create_bucket(&SigningKey::generate(), 0, Some(primaries)).await.unwrap();
-    bucket.append("saved").await.unwrap();
-    cluster.wait_for_metric(0, "entries", 1).await;
-    (0..3).for_each(|index| cluster.stop_provider(index));
-    spawn_released_service(&cluster, 0);
-    let path = cluster.configs[0].data_directory.with_file_name("archive");
-    let options = ExportOptions { is_salvage: true, ..Default::default() };
-    assert_eq!(bucket.export_archive(&path, options, |_| ()).await.unwrap().checkpoint.size, 1);
-}
-
 /// Serves the copy of the stopped provider `index`, but no ordinary reads.
-fn spawn_released_service(cluster: &Cluster, index: usize) {
+fn spawn_stored_copy_service(cluster: &Cluster, index: usize) {
     let (config, key, network) = (&cluster.configs[index], &cluster.keys[index], cluster.genesis.network_id());
     let store = Store::open(StoreConfig::new(&config.data_directory, network, key.public_key())).unwrap();
     let (listener, identity) = (bind_listener(config.listen_address).unwrap(), TlsIdentity::new(key, network));
-    let routes = Routes::new(SalvageServer::new(ReleasedService(store)));
+    let routes = Routes::new(SalvageServer::new(StoredCopyService(store)));
     tokio::spawn(async move { serve(&listener, &identity, routes).await });
 }
 
@@ -85,7 +71,7 @@ async fn copy_that_is_being_indexed_is_skipped_only_if_entries_may_be_lost() {
     assert_eq!(bucket.export_archive(&path, options, |_| ()).await.unwrap().checkpoint.size, 1);
     std::fs::remove_file(&path).unwrap();
     (1..3).for_each(|index| cluster.stop_provider(index));
-    spawn_released_service(&cluster, 1);
+    spawn_stored_copy_service(&cluster, 1);
     let result = bucket.export_archive(&path, options, |_| ()).await;
     assert!(matches!(result, Err(Error::Unavailable(_))) && !path.exists(), "{result:?}");
     let options = ExportOptions { allows_lost_entries: true, ..options };
