@@ -12,4 +12,4 @@ backup with the last copy of a discarded version. Moving that state to the new b
 
 **Fix.** That of [import-drops-first-release-sync-state](import-drops-first-release-sync-state.md).
 
-**Test.** [A script with the released program](../../tests/known-bugs/fixed/first-release-gc-yields-conflict-copy.py).
+**Test.** `state_migration::idle_device_uploads_no_version_that_release_0_1_has_collected`, on a fixture of that release.

@@ -1,6 +1,6 @@
 # `get` writes through a restored link after a writer has replaced the stored link
 
-Status: open. Rank 4. Promises: F17. A variant of [repeated-get-writes-through-restored-link](repeated-get-writes-through-restored-link.md), and no regression.
+Status: fixed. Rank 4. Promises: F17. A variant of [repeated-get-writes-through-restored-link](repeated-get-writes-through-restored-link.md), and no regression.
 
 **Found by** an independent model-run test of that fix.
 
@@ -9,8 +9,12 @@ file into the link's target, where an unrelated file becomes a conflict copy. Th
 
 **Cause.** `run_get_pass` decides whether to follow `LOCAL` from the current version alone.
 
-**Attempts.** If `LOCAL` is a link to a directory, `get` loaded the history, and refused if a version of the path is a link. The script and the vault's tests
-passed with that, including a new test that failed without it. The change missed the deadline for code, and is not included. It would also refuse the user's
-own link for such a path, unless `LOCAL` has a trailing slash. Rejected in design: always requiring that slash, which breaks every `get` into a linked directory.
+**Fix.** Only the user's argument decides: `get` follows a link `LOCAL` if it ends with a slash, and otherwise never. By reading, the bug also applied
+if the writer replaced the link with a directory, whose whole tree then went into the link's target. `get` of a directory now refuses a link.
 
-**Test.** [An expected failure](../../tests/known-bugs/4-files/get-writes-through-replaced-link.py).
+**Failed attempts.** Refusing only if a version of the path is a link passed the tests. It still lets the writers decide, since `rm` deletes that version.
+The slash had been rejected earlier for its cost.
+
+**Cost.** A `get` into a linked directory needs the slash. The error says so.
+
+**Test.** `bases::get_does_not_write_through_a_restored_link_that_a_writer_has_replaced`, which failed without the fix.

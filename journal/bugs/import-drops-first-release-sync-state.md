@@ -15,4 +15,4 @@ Status: fixed. Rank 2. Promises: F4, U1.
 **Cost.** After a rollback, or if all of those files' versions are discarded, the directory still counts as a copy. The state of `put` has no hashes and is
 not taken over, so by reading the first `put` makes conflict copies of replaced versions.
 
-**Test.** [A script with the released program](../../tests/known-bugs/fixed/import-drops-first-release-sync-state.py).
+**Test.** `state_migration::import_before_the_first_pass_after_version_1_causes_no_conflict`, on a fixture of that release.

@@ -21,5 +21,4 @@ parts, so the files that d96856e has stored in this way are readable, unless its
 
 **Cost.** One more entry for such a commit.
 
-**Test.** `expiry::record_with_many_changes_has_no_inline_chunk` and
-`guests::inline_chunk_of_a_long_record_is_readable_and_survives_a_collection`.
+**Test.** `guests::inline_chunk_of_a_long_record_is_readable_and_survives_a_collection`. Since 0.4, writers no longer avoid such records.

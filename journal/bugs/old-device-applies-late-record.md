@@ -11,7 +11,7 @@ as a conflict copy.
 
 **Cause.** That release ignores commit IDs, and the record is sent before anyone knows that it will be late.
 
-**Fix.** Partial. d96856e ignores the parts that a record lists at or above its own sequence number, and skips a record
+**Fix in 0.3.** Partial. d96856e ignores the parts that a record lists at or above its own sequence number, and skips a record
 with any other entry as a part. Listing a future entry therefore makes a record expire in both releases. Every commit
 expires, at least 32 entries after the last one that its writer has seen. If its outcome stays unknown, the editor's next
 commit first pads the log to there (`files/expiry.rs`). A pass also replays the log after its upload, so it sends no
@@ -21,7 +21,7 @@ The first version left three cases, which are now fixed. Padding needed 256 KiB 
 repeated record, or a ninth one in flight, had no expiry; now the limit grows with the load. The note of a pending record
 was an unsynced file in the cache, and is now synced, outside the cache and also in memory.
 
-It stays open in these cases:
+It stayed open in these cases:
 
 - `gc` closes a pack while the record that names it is in flight. The old device applies the record's other changes, as
   it does among devices of its own release. It skips only a record that does not decode, and no entry can be listed as a
@@ -44,7 +44,7 @@ which are never deleted. A record that is overtaken beyond its limit is sent aga
 is deleted before the record, d96856e warns and refuses `gc` until an upgraded device has run it. If another key wrote
 that entry, its `gc` leaves the expired record stored. Both are by reading.
 
-**Test.** The tests of `expiry`, and an expected
-failure for the closed pack.
+**Since 0.4.** Nodes [refuse the programs of earlier releases](../release-refusal.md), so no device ignores commit IDs. Writers set no expiry, pad no log
+and keep no notes; see [old-file-programs.md](../old-file-programs.md).
 
-**Since 0.4.** Nodes [refuse the programs of earlier releases](../release-refusal.md), so this can no longer be triggered, and its script is deleted.
+**Test.** The tests of `late_records`.

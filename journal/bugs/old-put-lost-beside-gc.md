@@ -16,4 +16,4 @@ and upgraded devices ignored the record.
 **Cost.** Parts that d96856e has left stay stored. By reading, if an upgraded `gc` closes the parts of a record that has just
 been saved and is killed, a `gc` by d96856e deletes them, and new devices warn of a lost record until it has compacted.
 
-**Test.** `guests::collection_keeps_an_unlisted_part_of_full_length`.
+**Test.** None since 0.4, which [deletes this fix](../old-file-programs.md) because the old program can no longer run.

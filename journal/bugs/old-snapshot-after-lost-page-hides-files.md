@@ -16,6 +16,6 @@ follows the import's empty record, unless only entries outside the compaction ar
 **Cost.** Each process loads the history until an upgraded device stores a snapshot, also if entry 0 is merely collapsed. By reading, the old
 device itself, `--archive` and an offline start still show that snapshot.
 
-**Test.** A script with the released program.
+**Test.** `version_3::snapshot_of_release_0_2_after_a_lost_page_hides_no_file`, on a log that the released programs wrote.
 
 **Since 0.4.** Nodes [refuse the programs of earlier releases](../release-refusal.md), so this can no longer be triggered, and its script is deleted.

@@ -17,4 +17,4 @@ nothing. A first `sync` creates it too.
 **Cost.** d96856e can no longer `sync`, `put` or `get` such a directory with the same profile, until `trees/*.v2` is
 removed.
 
-**Test.** `bases::synchronized_directory_has_no_usable_state_of_version_2`.
+**Test.** None since 0.4, which [deletes this fix](../old-file-programs.md) because the old program can no longer run.

@@ -15,7 +15,6 @@ The file is then new, and an edit beats a removal.
 
 **Failed attempts.** None.
 
-**Cost.** As for any edit of an outdated file, a newer version becomes a conflict copy. A restored directory that is
-empty, and that the bucket has removed since the last `sync`, is still removed.
+**Cost.** As for any edit of an outdated file, a newer version becomes a conflict copy. Empty directories needed [another fix](sync-reverts-empty-directory.md).
 
 **Test.** `bases::restored_version_that_equals_the_base_is_stored`, which fails without the fix.

@@ -7,6 +7,5 @@
 | Document reads fail beside `gc` | Reproduced: [document-read-fails-after-gc](../bugs/document-read-fails-after-gc.md). |
 | The reserve covers no whole pack | Present, and stated in docs/files.md: `rm` of a file in a shared pack exits 1 with `lacks_quota` until the rest of that pack fits. |
 | A `gc` of d96856e in a bucket with a lost page | Reproduced, also with `rm`, and fixed: [old-gc-after-lost-page-deletes-files](../bugs/old-gc-after-lost-page-deletes-files.md). |
-| An outdated device uploads deleted files after the loss of a history page | Reproduced, and open: [lost-history-page-undoes-rm](../bugs/lost-history-page-undoes-rm.md). |
 | A collapsed loss marker, or one of d96856e, in place of a record | By reading, it no longer stops a collection. The files of later snapshots stay. |
 | Summaries are never dropped | Present by reading; not run. |

@@ -9,12 +9,7 @@
 | A second `put` runs entirely between the last check of a long one and the save of its pending commit | Not tested. By reading, its edit becomes a conflict copy. The window has no request, so the first process must be paused in it. |
 | `put D`; `put` of a copy of `D`; `rm` of a file whose name another device reuses; `sync D` | Seen once: the deleted contents are uploaded as a conflict copy. `D` has no bases then, so it counts as a backup with a [last copy](../../docs/files.md#which-bases-a-directory-has). |
 | A nested `put` whose ancestor has replaced a stored file | Not tested. By reading, that file becomes a conflict copy. |
-| Two unrelated buckets of one owner | Not tested. By reading, the second starts from the first one's bases, so a local deletion also removes an equal file there. It stays in the history. |
 | Two disks without IDs that share most files | No fix is known: nothing on them tells them from one disk with deletions. |
 | A write through an open descriptor after a replaced file's second hash | Not tested. By reading it is lost, as after any replacement by a rename. |
 | Deleting a synchronized directory, then `get --version` and `sync`, undoes the restore | Seen once by a model-run test. It may be intended. |
-| A deleted directory returns empty if `put` stored an editor backup (`f~`) in it | Seen once by a model-run test. |
-| On an outdated device, `get --version`, `get` and `sync` upload a file that another device removed | Seen once by a model-run test. A build before [sync-removes-undeleted-file](../bugs/sync-removes-undeleted-file.md) was fixed does not. |
-| `sync` removes an empty directory that `get --version` restored | Seen once by a model-run test. [That fix](../bugs/sync-removes-undeleted-file.md) covers only files. |
-| `rm` leaves a file's contents readable if its conflict copy was edited and reverted | Seen once by a model-run test. A build before [rm-destroys-edits-of-conflict-copy](../bugs/rm-destroys-edits-of-conflict-copy.md) was fixed does not. |
 | In a full bucket, `gc` spends the reserve, and `gc --keep 0` fails after further autosaves | Seen once by a model-run test. |

@@ -26,7 +26,7 @@ pub const MAX_KEY_ENTRIES: usize = 6;
 /// The most bytes in front of the body.
 pub const MAX_HEADER_BYTES: usize = 2048;
 
-/// An entry that only takes a sequence number. Earlier releases would take an empty one for a deleted part.
+/// An entry that only takes a sequence number. Release 0.3 has appended these to make a record expire.
 pub const PADDING_BLOB: Bytes = Bytes::from_static(&[HEADER_TAG]);
 
 /// Distinguishes these blobs from those of [`BlobCipher::encrypt_blob`].
@@ -120,16 +120,7 @@ pub enum BodyKind {
 }
 
 impl BodyKind {
-    /// Returns the kind of a record that has no effect if it is saved after the entry `last_sequence`.
-    ///
-    /// Programs that predate this take each listed entry that precedes the record for a part. They therefore ignore
-    /// both numbers up to `last_sequence`, and beyond it skip the record as invalid.
-    pub fn create_record(mut parts: Vec<u64>, last_sequence: Option<u64>) -> Self {
-        parts.extend(last_sequence.into_iter().flat_map(|sequence| [sequence, LAST_SEQUENCE_TAG]));
-        Self::Record { parts }
-    }
-
-    /// Returns the `parts` of [`Self::create_record`], or `None` for another kind.
+    /// Returns the parts of a record, without its last sequence number, or `None` for another kind.
     pub fn get_parts(&self) -> Option<&[u64]> {
         let Self::Record { parts } = self else { return None };
         Some(if let [parts @ .., _, LAST_SEQUENCE_TAG] = &parts[..] { parts } else { parts })
@@ -141,7 +132,7 @@ impl BodyKind {
         parts.take(MAX_PART_COUNT).filter(|part| *part < sequence).collect()
     }
 
-    /// Returns the `last_sequence` of [`Self::create_record`].
+    /// Returns the sequence number beyond which the record has no effect. Only release 0.3 has stored one.
     pub fn get_last_sequence(&self) -> Option<u64> {
         let Self::Record { parts } = self else { return None };
         parts.get(self.get_parts()?.len()).copied()

@@ -32,6 +32,7 @@ pub fn encode_record([kind, path_index, number, chunk]: [u8; 4]) -> Vec<u8> {
         3 => Operation::IndexPack { sequence: number, chunks: vec![(chunk, 1)] },
         4 => Operation::Remove { path, base: number },
         5 => Operation::RemoveTree { path, log_size: number },
+        6 if number % 2 == 1 => Operation::DiscardVersion { path, number: number / 2 },
         6 => Operation::DiscardVersions { path, log_size: number, keep_count: 0 },
         _ => Operation::RetirePack { sequence: number },
     };

@@ -102,8 +102,7 @@ impl EditId {
 
 /// Makes a record apply at most once, with all its writes, and not after a later commit of its editor.
 ///
-/// Programs of version 2 skip a record with an unknown operation, and their `gc` then deletes it. So this is stored as
-/// an [`Operation::CloseEntries`] of empty ranges, which has no effect there.
+/// It is stored as an [`Operation::CloseEntries`] of empty ranges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CommitId {
     pub edit: EditId,
@@ -163,6 +162,8 @@ pub enum Operation {
     Snapshot(Box<Snapshot>),
     /// Names the author, whom an import does not preserve. It must be the last operation.
     Sign { signer: PublicKey, signature: Signature },
+    /// Privileged: releases the old version `number` of `path`.
+    DiscardVersion { path: VaultPath, number: u64 },
 }
 
 /// The catalog after the entries below `log_size`.
@@ -224,10 +225,13 @@ pub struct PageReference {
 impl Record {
     /// Adds a signature if an operation needs one.
     pub fn sign_if_privileged(&mut self, key: &SigningKey) {
-        use Operation::{CloseEntries, DiscardVersions, IndexPack, Snapshot};
+        use Operation::{CloseEntries, DiscardVersion, DiscardVersions, IndexPack, Snapshot};
         let is_privileged = |operation: &Operation| match operation {
             Snapshot(snapshot) => snapshot.compaction.is_some(),
-            operation => matches!(operation, IndexPack { .. } | DiscardVersions { .. } | CloseEntries { .. }),
+            operation => matches!(
+                operation,
+                IndexPack { .. } | DiscardVersion { .. } | DiscardVersions { .. } | CloseEntries { .. }
+            ),
         };
         if self.operations.iter().any(is_privileged) {
             let signature = key.sign_digest(&self.hash_operations(&self.operations));

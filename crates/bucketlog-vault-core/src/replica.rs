@@ -116,9 +116,6 @@ pub struct Replica {
     pub last_deletion: Option<u64>,
     /// The metadata entries and pages of the compaction that an import has omitted, or an application has deleted.
     pub lost_entries: BTreeSet<u64>,
-    /// The log size of the compaction if it has lost only history pages, and otherwise 0. A version below it that the
-    /// catalog lacks was replaced or removed.
-    pub lost_history_size: u64,
     /// The granted keys' records that another granted key has signed. An import would make them that signer's.
     pub copied_records: BTreeSet<u64>,
     /// The granted keys' records whose file key is unknown. A later key entry may reveal such a signature.
@@ -155,7 +152,6 @@ impl Replica {
             granted_signer: None,
             has_changes: false,
             lost_entries: BTreeSet::new(),
-            lost_history_size: 0,
             copied_records: BTreeSet::new(),
             undecryptable_records: BTreeSet::new(),
             last_deletion: None,
@@ -220,7 +216,7 @@ impl Replica {
             false if current.iter().any(Vec::is_empty) => Ok(Catalog::recover_pages(&pages, snapshot.log_size)),
             false => Catalog::decode_pages(&current.concat()).map(|mut catalog| {
                 catalog.merge_history(history);
-                self.lost_history_size = snapshot.log_size;
+                catalog.lost_history_size = snapshot.log_size;
                 catalog
             }),
         };

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! recovery-phrase                    written once
-//! networks/NETWORK_ID/bucket.json    the bucket in use; only its index ever changes
+//! networks/NETWORK_ID/bucket.json    the profile's version and the bucket in use, whose keys never change
 //! networks/NETWORK_ID/pinned         exists if the user selected that bucket by its index
 //! networks/NETWORK_ID/file-keys      the sealed file keys of an invitation to a full or unpaid bucket
 //! networks/NETWORK_ID/unconfirmed/   encrypted writes whose outcome is unknown
@@ -20,6 +20,11 @@ use crate::atomic_file::{
     PRIVATE_MODE, commit_file, create_file, create_private_directory, replace_file, sync_directory,
 };
 use crate::{BucketAccess, RecoveryPhrase};
+
+/// The format of the state in a profile. Releases before 0.4 store no version, and reject a `bucket.json` that has one.
+const PROFILE_VERSION: u64 = 4;
+const ACCESS_FILE_NAME: &str = "bucket.json";
+const VERSION_FIELD: &str = "profile_version";
 
 /// One device's secrets and state. No method overwrites a key.
 #[derive(Clone, Debug)]
@@ -82,6 +87,8 @@ pub enum ProfileError {
     Damaged { path: PathBuf, reason: String },
     #[error("{} already holds different keys and is never overwritten; use another --profile directory", path.display())]
     Conflict { path: PathBuf },
+    #[error("{} has {VERSION_FIELD} {version}, but this program supports up to {PROFILE_VERSION}; upgrade it", path.display())]
+    UnsupportedVersion { path: PathBuf, version: u64 },
 }
 
 impl Profile {
@@ -118,13 +125,13 @@ impl Profile {
     }
 
     pub fn load_access(&self, network: &NetworkId) -> Result<Option<BucketAccess>, ProfileError> {
-        load_value(&self.get_access_path(network), parse_access)
+        Ok(load_access_file(&self.get_access_path(network))?.map(|(access, _)| access))
     }
 
     /// Makes `access` the profile's bucket on `network`. It replaces only another bucket of the same keys.
     pub fn save_access(&self, network: &NetworkId, access: &BucketAccess) -> Result<(), ProfileError> {
-        let text = serde_json::to_string_pretty(access).expect("every field serializes to JSON");
-        let path = self.get_access_path(network);
+        let (text, path) = (format_access(access), self.get_access_path(network));
+        let _lock = self.lock_access_files()?;
         let is_other_index = |stored: BucketAccess| {
             stored != *access && BucketAccess { bucket_index: access.bucket_index, ..stored } == *access
         };
@@ -132,7 +139,7 @@ impl Profile {
             let result = replace_file(&path, (text + "\n").as_bytes(), PRIVATE_MODE);
             return result.map_err(|source| ProfileError::Io { path, source });
         }
-        save_value(&path, access, text, parse_access)
+        save_value(&path, access, text, |text| Ok(parse_access(text)?.0))
     }
 
     /// Returns true if the user selected the bucket by its index, and so may read it after an import has replaced it.
@@ -171,10 +178,37 @@ impl Profile {
     }
 
     /// Creates and returns the directory for the SDK's state on `network`.
+    ///
+    /// It also marks the profile, so that releases before 0.4 refuse it and cannot act on outdated state.
     pub fn create_state_directory(&self, network: &NetworkId) -> Result<PathBuf, ProfileError> {
         let path = self.get_network_directory(network).join("state");
         create_private_directory(&path).map_err(|source| ProfileError::Io { path: path.clone(), source })?;
-        Ok(path)
+        self.upgrade_access_files().map(|()| path)
+    }
+
+    /// Stores [`PROFILE_VERSION`] for all networks, because they share the state of `sync`.
+    fn upgrade_access_files(&self) -> Result<(), ProfileError> {
+        let (_lock, directory) = (self.lock_access_files()?, self.directory.join("networks"));
+        let entries = directory.read_dir().map_err(|source| ProfileError::Io { path: directory, source })?;
+        for path in entries.flatten().map(|entry| entry.path().join(ACCESS_FILE_NAME)) {
+            // A damaged file stops only the commands for its own network.
+            if let Ok(Some((access, None))) = load_access_file(&path) {
+                let result = replace_file(&path, (format_access(&access) + "\n").as_bytes(), PRIVATE_MODE);
+                result.map_err(|source| ProfileError::Io { path: path.clone(), source })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps an upgrade from overwriting a concurrent change of the bucket index.
+    fn lock_access_files(&self) -> Result<File, ProfileError> {
+        let path = &self.directory;
+        let lock_file = || {
+            create_private_directory(path)?;
+            let file = File::open(path)?;
+            file.lock().map(|()| file)
+        };
+        lock_file().map_err(|source| ProfileError::Io { path: path.clone(), source })
     }
 
     /// Stores `write` durably under the [`crate::BlobCipher::compute_fingerprint`] of its plaintext.
@@ -228,7 +262,7 @@ impl Profile {
     }
 
     fn get_access_path(&self, network: &NetworkId) -> PathBuf {
-        self.get_network_directory(network).join("bucket.json")
+        self.get_network_directory(network).join(ACCESS_FILE_NAME)
     }
 
     fn get_network_directory(&self, network: &NetworkId) -> PathBuf {
@@ -270,8 +304,29 @@ fn parse_phrase(text: &str) -> Result<RecoveryPhrase, String> {
     text.parse().map_err(|error: crate::PhraseError| error.to_string())
 }
 
-fn parse_access(text: &str) -> Result<BucketAccess, String> {
-    serde_json::from_str(text).map_err(|error| error.to_string())
+fn format_access(access: &BucketAccess) -> String {
+    let mut value = serde_json::to_value(access).expect("every field serializes to JSON");
+    value[VERSION_FIELD] = PROFILE_VERSION.into();
+    format!("{value:#}")
+}
+
+/// Also returns the profile's version, if the text has one.
+fn parse_access(text: &str) -> Result<(BucketAccess, Option<u64>), String> {
+    let parse_fields = || {
+        let mut fields: serde_json::Map<_, _> = serde_json::from_str(text)?;
+        let version = fields.remove(VERSION_FIELD).map(serde_json::from_value).transpose()?;
+        Ok((serde_json::from_value(fields.into())?, version))
+    };
+    parse_fields().map_err(|error: serde_json::Error| error.to_string())
+}
+
+fn load_access_file(path: &Path) -> Result<Option<(BucketAccess, Option<u64>)>, ProfileError> {
+    match load_value(path, parse_access)? {
+        Some((_, Some(version))) if version > PROFILE_VERSION => {
+            Err(ProfileError::UnsupportedVersion { path: path.into(), version })
+        }
+        stored => Ok(stored),
+    }
 }
 
 fn load_value<T>(path: &Path, parse: Parser<T>) -> Result<Option<T>, ProfileError> {
@@ -326,6 +381,27 @@ mod tests {
         assert_eq!(get_mode(profile.directory()), 0o700);
         assert_eq!(get_mode(&profile.get_phrase_path()), 0o600);
         assert_eq!(get_mode(&profile.get_access_path(&NETWORK)), 0o600);
+    }
+
+    #[test]
+    fn use_of_the_state_makes_earlier_releases_reject_the_profile() {
+        let directory = tempfile::tempdir().unwrap();
+        let (profile, other_network) = (Profile::new(directory.path().into()), NetworkId([2; 32]));
+        let access = Keys::derive(&RecoveryPhrase::generate()).derive_owner_access();
+        let path = profile.get_access_path(&other_network);
+        // Releases before 0.4 write and parse the file in this way.
+        let parse_as_earlier_release = || serde_json::from_slice::<BucketAccess>(&fs::read(&path).unwrap());
+        profile.save_access(&other_network, &access).unwrap();
+        fs::write(&path, serde_json::to_string_pretty(&access).unwrap()).unwrap();
+        assert_eq!(profile.load_access(&other_network).unwrap(), parse_as_earlier_release().ok());
+
+        profile.create_state_directory(&NETWORK).unwrap();
+        assert!(parse_as_earlier_release().is_err());
+        assert_eq!(profile.load_access(&other_network).unwrap(), Some(access));
+
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace(": 4", ": 5")).unwrap();
+        let result = profile.load_access(&other_network);
+        assert!(matches!(result, Err(ProfileError::UnsupportedVersion { version: 5, .. })), "{result:?}");
     }
 
     #[test]

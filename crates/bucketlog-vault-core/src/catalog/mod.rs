@@ -89,6 +89,9 @@ pub struct Catalog {
     pub has_version_2_record: bool,
     /// A collection has closed every pack below this entry that no record indexes.
     pub collected_size: u64,
+    /// The log size of the latest compaction that has lost history pages but no current file, or 0. A version below it
+    /// that the catalog lacks was replaced or removed. It needs the history.
+    pub lost_history_size: u64,
     /// The log size of the compaction that [`Self::recover_pages`] has loaded, or 0.
     recovered_size: u64,
     /// The approximate length of the current versions' rows.

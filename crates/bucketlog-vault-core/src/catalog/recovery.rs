@@ -37,6 +37,8 @@ impl Catalog {
         rows.retain(|row| match row {
             Row::Version { path, version, .. } => is_retained(hash_path(path), version.number),
             Row::Summary(hash, summary) => is_retained(*hash, summary.number),
+            // A version that this catalog lacks may have been current.
+            Row::LostHistorySize(_) => false,
             _ => true,
         });
         for (path, version) in latest_versions.into_iter().filter(|(_, version)| version.node().is_some()) {

@@ -123,6 +123,13 @@ impl Catalog {
                         self.discard_versions(&path, log_size, keep_count as usize, is_deleted);
                     }
                 }
+                Operation::DiscardVersion { path, number } if origin.is_privileged => {
+                    let old_versions = self.get_versions(&path).split_last().map_or(&[][..], |(_, old)| old);
+                    let [start, end] = [number, number.saturating_add(1)]
+                        .map(|bound| old_versions.partition_point(|version| version.number < bound));
+                    let indexes = Vec::from_iter((start..end).filter(|index| old_versions[*index].node().is_some()));
+                    indexes.into_iter().for_each(|index| self.discard_version(&path, index));
+                }
                 Operation::CloseEntries { ranges } if origin.is_privileged => {
                     clip_ranges(&ranges, sequence).for_each(|range| self.chunks.close_entries(range));
                 }

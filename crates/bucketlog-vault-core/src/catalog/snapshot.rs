@@ -36,9 +36,10 @@ pub(super) enum Row {
     Closed(Range<u64>),
     Deleted(Range<u64>),
     Authenticated(Range<u64>),
-    /// The last such row has [`Catalog::collected_size`]. Programs of version 2 ignore the others, and fail at an unknown
-    /// kind of row, so those hold the [`EditTable`].
+    /// The last such row has [`Catalog::collected_size`]. The others hold the [`EditTable`].
     CollectedSize(u64),
+    /// A [`Catalog::lost_history_size`] other than 0.
+    LostHistorySize(u64),
 }
 
 impl Catalog {
@@ -77,6 +78,7 @@ impl Catalog {
         let packs = self.chunks.list_pack_usage().filter(|pack| pack.uncommitted_chunks.is_empty());
         let rows = rows.into_iter().chain(summary_rows).chain(packs.map(to_pack_row));
         let rows = rows.chain([Row::CollectedSize(self.collected_size)]);
+        let rows = rows.chain((self.lost_history_size > 0).then_some(Row::LostHistorySize(self.lost_history_size)));
         split_pages(rows.chain(self.chunks.authenticated.iter().cloned().map(Row::Authenticated)))
     }
 
@@ -127,6 +129,7 @@ impl Catalog {
                 return Err(io::Error::other(format!("the range {range:?} is empty")));
             }
             Row::CollectedSize(_) => {}
+            Row::LostHistorySize(log_size) => self.lost_history_size = self.lost_history_size.max(log_size),
             Row::Reserve(sequence) => drop(chunks.reserves.insert(sequence)),
             Row::Closed(range) => chunks.closed.insert(range),
             Row::Deleted(range) => chunks.deleted.insert(range),

@@ -73,7 +73,7 @@ impl Vault {
     pub(super) async fn cancel_edit(&self, id: EditId) -> Result<()> {
         retry_after_collection(|| async {
             if self.0.find_applied_edit(id).is_none() {
-                self.append_commit(id, vec![self.0.to_commit_id(id).to_operation()]).await?;
+                self.append_record(vec![self.0.to_commit_id(id).to_operation()]).await?;
             }
             // Replay rejects the record if the edit table has evicted commits that this device had not seen.
             self.0.find_applied_edit(id).map(drop).ok_or(FileError::ConcurrentCollection)
@@ -104,10 +104,6 @@ impl Vault {
     ) -> Result<Commit> {
         let CommitOptions { mut id, version_edit: edit, is_atomic } = options;
         let uploaded = locate_uploaded_chunks(&index);
-        // If a collection has closed a pack during the upload, programs without commit IDs would apply the other changes.
-        if changes.len() > 1 {
-            self.replay_log(self.0.get_seen_size()).await?;
-        }
         self.check_reused_packs(&uploaded, &changes).await;
         let mut commit = Commit { outcomes: vec![Outcome::ContentMissing; changes.len()], ..Commit::default() };
         let mut changes = changes.into_iter().enumerate();
@@ -141,18 +137,13 @@ impl Vault {
             _ => Outcome::Outdated,
         };
         let rejections: Vec<_> = batch.iter().map(|(index, operation)| (*index, get_rejection(operation))).collect();
-        let record_id = id.filter(|_| !batch.is_empty());
-        let commit_id = record_id.map(|id| self.0.to_commit_id(id).to_operation());
+        let commit_id = id.filter(|_| !batch.is_empty()).map(|id| self.0.to_commit_id(id).to_operation());
         let operations: Vec<_> =
             batch.into_iter().map(|(_, operation)| operation).chain(index).chain(commit_id).collect();
         if operations.is_empty() {
             return Ok(());
         }
-        let result = match record_id {
-            Some(id) => self.append_commit(id, operations).await,
-            None => self.append_record(operations).await,
-        };
-        match result {
+        match self.append_record(operations).await {
             Ok((_, outcome)) if outcome.is_rejected => {
                 rejections.iter().for_each(|(index, _)| commit.outcomes[*index] = Outcome::ContentMissing);
             }

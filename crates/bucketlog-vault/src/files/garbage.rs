@@ -1,5 +1,6 @@
 //! Removes files and frees the providers' space.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -14,8 +15,7 @@ use super::packs::{MAX_PACK_CHUNKS, Pack, PackBuilder, fetch_free_bytes, group_c
 use super::record::Operation;
 use super::source::collect_ranges;
 use super::vault::Shared;
-use super::writer::PART_BYTES;
-use super::{StoredEntry, Vault, VaultPath};
+use super::{ContentId, Vault, VaultPath, Version};
 
 /// The most ranges that one record closes. Such a record is small enough for a bucket that has reached its quota.
 const MAX_CLOSED_RANGES_PER_RECORD: usize = 1024;
@@ -306,10 +306,7 @@ impl Vault {
 
     /// Reads `sequences`, and returns the packs and pages among them, and with `includes_parts` the parts.
     async fn select_data_entries(&self, sequences: RangeSet<u64>, includes_parts: bool) -> Result<RangeSet<u64>> {
-        let (mut selected, keyring) = (RangeSet::new(), self.0.state.read().keyring.clone());
-        let is_collectable_part = |entry: &StoredEntry| {
-            keyring.decrypt_entry(entry.sequence, &entry.blob).is_ok_and(|(_, body)| body.len() <= PART_BYTES)
-        };
+        let mut selected = RangeSet::new();
         let mut entries = stream::iter(sequences)
             .flat_map_unordered(READ_CONCURRENCY, |range| self.0.log.read_entries(range))
             .boxed();
@@ -317,7 +314,7 @@ impl Vault {
             let range = entry.sequence..entry.sequence + 1;
             match self.0.initial_keyring.open_header(&entry.blob).map(|header| header.body_kind) {
                 Some(BodyKind::Pack | BodyKind::Page) => selected.insert(range),
-                Some(BodyKind::Part) if includes_parts && is_collectable_part(&entry) => selected.insert(range),
+                Some(BodyKind::Part) if includes_parts => selected.insert(range),
                 None if entry.blob.is_empty() => self.0.state.write().catalog.chunks.mark_deleted(range),
                 _ => {}
             }
@@ -355,27 +352,32 @@ fn group_whole_packs(
     groups.into_iter().map(|(_, group)| group).collect()
 }
 
-/// Returns the operations that discard the old versions of `path`, also those in its removed conflict copies.
+/// Returns the operations that discard the old versions of `path`, and their contents in its removed conflict copies.
 fn list_discards(catalog: &Catalog, path: &VaultPath, log_size: u64, keep_count: u32) -> Vec<Operation> {
-    let siblings =
-        catalog.walk_tree(&path.parent().unwrap_or_default()).filter(|(copy, _)| catalog.get_current(copy).is_none());
-    let copies = siblings.filter_map(|(copy, versions)| {
-        let copied = versions.iter().find(|version| {
+    let nodes = catalog.list_summaries(path).into_iter().filter_map(|summary| summary.node);
+    let own_ids: BTreeSet<ContentId> = nodes.map(|node| node.content_id).collect();
+    let mut operations = vec![Operation::DiscardVersions { path: path.clone(), log_size, keep_count }];
+    let siblings = catalog.walk_tree(&path.parent().unwrap_or_default());
+    for (copy, versions) in siblings.filter(|(copy, _)| catalog.get_current(copy).is_none()) {
+        let is_copied = |version: &&Version| {
             let Some(source_number) = version.source_number else { return false };
             let has_source =
                 || catalog.find_content_id(path, source_number) == catalog.find_content_id(copy, version.number);
             *copy == path.to_conflict_path(&version.number.to_string())
                 && (copy.name_bytes().len() < MIN_SHORTENED_NAME_BYTES || has_source())
-        })?;
-        // An edit of the copy is no version of `path`.
+        };
+        let Some(copied) = versions.iter().find(is_copied) else { continue };
+        // A file that lost its name to a directory was never a version of `path`.
         let copied_id = catalog.find_content_id(copy, copied.number);
-        let first_edit = versions
-            .iter()
-            .find(|version| version.node().is_some_and(|node| Some(node.content.compute_id()) != copied_id));
-        Some((copy, first_edit.map_or(log_size, |edit| edit.number.min(log_size))))
-    });
-    let paths = [(path, log_size)].into_iter().chain(copies);
-    paths.map(|(path, log_size)| Operation::DiscardVersions { path: path.clone(), log_size, keep_count }).collect()
+        let is_selected = |version: &&Version| {
+            let node = version.node().filter(|node| !node.is_directory() && (keep_count == 0 || node.size() > 0));
+            node.map(|node| node.content.compute_id()).is_some_and(|id| Some(id) == copied_id || own_ids.contains(&id))
+        };
+        let selected = versions.iter().rev().filter(is_selected).skip(keep_count as usize);
+        operations
+            .extend(selected.map(|version| Operation::DiscardVersion { path: copy.clone(), number: version.number }));
+    }
+    operations
 }
 
 /// Returns `None` if the quota refused a step.

@@ -12,7 +12,6 @@ mod contents;
 mod discovery;
 mod document;
 mod error;
-mod expiry;
 mod frames;
 mod garbage;
 mod import;

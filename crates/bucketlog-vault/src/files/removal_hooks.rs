@@ -16,6 +16,11 @@ impl Vault {
     /// Makes the next `put` store `root` and the paths below it again, after this profile has removed them.
     pub(super) async fn clear_put_state(&self, root: &VaultPath) {
         let root = root.clone();
+        // The put state may be that of an unrelated log.
+        if self.run_blocking(|shared| shared.tree_states.has_put_state()).await && self.record_lineage().await.is_err()
+        {
+            return;
+        }
         // Otherwise that `put` lists the paths as outdated.
         self.run_blocking(move |shared| shared.tree_states.clear_put_state(&root)).await.ok();
     }

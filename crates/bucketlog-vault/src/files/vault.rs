@@ -16,7 +16,6 @@ use super::cache::{Cache, get_version_2_name};
 use super::catalog::RecordOutcome;
 use super::discovery::ReplayDepth;
 use super::error::{FileError, Result};
-use super::expiry::PendingRecords;
 use super::keyring::Keyring;
 use super::losses::ImportedPacks;
 use super::queue::Queue;
@@ -59,7 +58,6 @@ pub(super) struct Shared {
     pub queue: Option<Queue>,
     /// The last ID that this handle has used for each path, outside documents.
     pub editors: Mutex<BTreeMap<VaultPath, Arc<tokio::sync::Mutex<EditId>>>>,
-    pub pending_records: PendingRecords,
     /// The keyring of an empty log.
     pub initial_keyring: Keyring,
     /// True if a metadata entry of the log is known to have the owner key.
@@ -116,7 +114,6 @@ impl Vault {
         let state_directory = options.state_directory.as_deref().filter(|_| !log.is_archive());
         let store = if log.is_archive() { None } else { options.open_cache_store().await? };
         let cache = Cache::new(store.clone(), log.get_network_id(), &bucket);
-        let pending_records = PendingRecords::new(state_directory, log.get_network_id(), &bucket);
         let version_2_cache = Cache::new_version_2(store.clone(), &bucket);
         let queue = Queue::new(&options, keys, access, log.get_network_id()).filter(|_| !log.is_archive());
         let (device, has_owner_key) = tokio::join!(load_device(store.as_deref()), cache.has_owner_key());
@@ -128,7 +125,6 @@ impl Vault {
             bucket,
             queue,
             editors: Mutex::default(),
-            pending_records,
             options,
             signing_key: keys.signing_key().clone(),
             device,

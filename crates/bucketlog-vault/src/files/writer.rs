@@ -20,10 +20,6 @@ use super::replica::Replica;
 use super::vault::Shared;
 use super::{Author, LogHead, StoredEntry, Timestamp, Vault};
 
-/// The length of a record's parts. Those of [`PACK_BYTES`] are from programs that do not repeat a record whose parts
-/// were closed, so no collection closes them.
-pub(super) const PART_BYTES: usize = PACK_BYTES - 1;
-
 /// The start of a request after which the replica had every policy entry that was saved before.
 #[derive(Clone, Copy)]
 pub(super) struct KeyConfirmation {
@@ -54,12 +50,6 @@ impl OwnEntries {
         self.metadata = self.metadata.split_off(&log_size);
         self.data = self.data.iter().filter(|run| run.end > log_size).cloned().collect();
     }
-}
-
-/// The end of a record's frame, and the entries that have the rest.
-pub(super) struct LastPiece {
-    parts: Vec<u64>,
-    bytes: Vec<u8>,
 }
 
 impl Vault {
@@ -158,12 +148,6 @@ impl Vault {
 
     /// Appends and replays a record, and returns its sequence number and its outcome.
     pub(super) async fn append_record(&self, operations: Vec<Operation>) -> Result<(u64, RecordOutcome)> {
-        let piece = self.append_parts(operations).await?;
-        self.take_outcome(self.append_last_piece(&piece, None).await?)
-    }
-
-    /// Appends all of a record but its last piece.
-    pub(super) async fn append_parts(&self, operations: Vec<Operation>) -> Result<LastPiece> {
         let compress_record = |shared: &Shared| {
             let mut record = Record { device: shared.device, time: Timestamp::now(), operations };
             record.sign_if_privileged(&shared.signing_key);
@@ -177,22 +161,13 @@ impl Vault {
             Ok(compress_bytes(&bytes))
         };
         let frame = self.run_blocking(compress_record).await?;
-        let mut pieces = frame.chunks(PART_BYTES);
+        let mut pieces = frame.chunks(PACK_BYTES);
         let last_piece = pieces.next_back().expect("a compression frame is not empty");
         let mut parts = Vec::new();
         for piece in pieces {
             parts.push(self.append_entry(BodyKind::Part, piece).await?);
         }
-        Ok(LastPiece { parts, bytes: last_piece.to_vec() })
-    }
-
-    /// Completes and replays a record, which has no effect if the result exceeds `last_sequence`.
-    pub(super) async fn append_last_piece(&self, piece: &LastPiece, last_sequence: Option<u64>) -> Result<u64> {
-        self.append_entry(BodyKind::create_record(piece.parts.clone(), last_sequence), &piece.bytes).await
-    }
-
-    /// Returns `sequence` and the outcome of this handle's record there.
-    pub(super) fn take_outcome(&self, sequence: u64) -> Result<(u64, RecordOutcome)> {
+        let sequence = self.append_entry(BodyKind::Record { parts }, last_piece).await?;
         // If the outcome is missing, another device has collected the parts, or its snapshot has replaced the record.
         let outcome = self.0.outcomes.lock().remove(&sequence);
         Ok((sequence, outcome.ok_or(FileError::ConcurrentCollection)?))

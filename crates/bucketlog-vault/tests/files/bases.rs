@@ -359,16 +359,6 @@ async fn idle_device_does_not_displace_an_edit_that_follows_an_import() {
     assert_eq!(files.last().unwrap(), "notes/plan (conflict local)=second");
 }
 
-/// Release d96856e fails at a state that is a directory. Without a state, it would take the directory for a copy.
-#[tokio::test]
-async fn synchronized_directory_has_no_usable_state_of_version_2() {
-    let device = TestBucket::new().open_device().await;
-    device.write_local("notes/plan", "text");
-    device.sync_path("notes").await;
-    device.run_script("test -d profile/trees/*.v2; rm notes/plan");
-    assert_eq!(device.sync_path("notes").await.removed_remotely, [parse_path("notes/plan")]);
-}
-
 #[tokio::test]
 async fn directory_that_a_nested_put_has_created_stays_deleted() {
     let device = TestBucket::new().open_device().await;
@@ -430,6 +420,23 @@ async fn repeated_get_of_a_link_does_not_write_through_it() {
     }
     device.vault.get_tree(&path, &device.get_path("restored/current/"), None).await.unwrap();
     assert!(device.get_path("second/current").is_symlink());
+}
+
+#[tokio::test]
+async fn get_does_not_write_through_a_restored_link_that_a_writer_has_replaced() {
+    for (script, expected) in [("echo stored > current", "current"), ("mkdir current; echo stored > current/a", "a")] {
+        let (device, path) = (TestBucket::new().open_device().await, parse_path("site/current"));
+        device.run_script("mkdir site outside; ln -s ../outside site/current");
+        device.sync_path("site").await;
+        device.get_path_as("site/current", "restored/current").await;
+        device.run_script(&format!("cp -a restored own; cd site; rm current; {script}"));
+        device.sync_path("site").await;
+        let result = device.vault.get_tree(&path, &device.get_path("restored/current"), None).await;
+        assert_eq!(result.is_ok(), device.get_path("restored/current").is_file(), "{result:?}");
+        assert_eq!(device.get_path("outside").read_dir().unwrap().count(), 0, "{script}");
+        device.get_path_as("site/current", "own/current/").await;
+        assert_eq!(fs::read(device.get_path("outside").join(expected)).unwrap(), b"stored\n");
+    }
 }
 
 #[tokio::test]

@@ -89,6 +89,27 @@ async fn deletion_keeps_the_edits_of_a_removed_conflict_copy() {
 }
 
 #[tokio::test]
+async fn deletion_covers_the_reverted_edits_of_a_removed_conflict_copy() {
+    let (bucket, path) = (TestBucket::new(), parse_path("diary.md"));
+    let device = bucket.open_device().await;
+    device.vault.write_file(&path, "deleted", None).await.unwrap();
+    let copy = device.vault.write_file(&path, "current", None).await.unwrap().conflicts.remove(0).copy;
+    let mut versions = vec![device.vault.read_versioned_file(&copy, None).await.unwrap().1];
+    for text in ["first edit", "deleted", "second edit", "current"] {
+        versions.push(device.vault.write_file(&copy, text, versions.last().copied()).await.unwrap().version);
+    }
+    device.vault.remove_tree(&copy).await.unwrap();
+    device.vault.delete_tree(&path).await.unwrap();
+    for reader in [&device, &bucket.open_device().await] {
+        let mut texts = Vec::new();
+        for version in &versions {
+            texts.extend(reader.vault.read_file(&copy, Some(version.number)).await.map(String::from_utf8));
+        }
+        assert_eq!(texts, ["first edit", "second edit"].map(|text| Ok(text.to_owned())));
+    }
+}
+
+#[tokio::test]
 async fn removals_leave_the_reserve_to_a_deletion() {
     let device = TestBucket::new().open_device().await;
     device.log.control.send_modify(|control| control.quota_bytes = Some(MIB));

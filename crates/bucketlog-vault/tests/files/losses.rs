@@ -187,6 +187,13 @@ async fn changes_of_a_lost_version_apply_to_the_version_that_replaces_it() {
 
 #[tokio::test]
 async fn outdated_device_does_not_upload_a_deleted_file_whose_history_is_lost() {
+    for collection_count in 0..3 {
+        check_removal_with_lost_history(collection_count).await;
+    }
+}
+
+/// The first of `collection_count` collections accepts the loss. A new device runs each.
+async fn check_removal_with_lost_history(collection_count: usize) {
     let (bucket, device) = loop {
         let bucket = TestBucket::new();
         let (device, other) = (bucket.open_device().await, bucket.open_device().await);
@@ -203,6 +210,12 @@ async fn outdated_device_does_not_upload_a_deleted_file_whose_history_is_lost() 
     let log_size = bucket.entries.lock().len() as u64;
     let [first, second] = [5, 4].map(|offset| import_without_entry(&bucket, log_size - offset));
     let imported = if first.open_device().await.list_remote().await == ["kept"] { first } else { second };
+    for index in 0..collection_count {
+        let collector = imported.open_device().await;
+        (index == 0).then(|| collector.vault.allow_lost_entries());
+        collector.vault.write_file(&parse_path("temporary"), "text", None).await.unwrap();
+        collector.vault.delete_tree(&parse_path("temporary")).await.unwrap();
+    }
     let other = imported.open_device().await;
     other.vault.write_file(&parse_path("deleted/reused"), "new", None).await.unwrap();
 

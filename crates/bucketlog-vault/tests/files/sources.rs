@@ -112,7 +112,7 @@ async fn put_state_of_version_2_survives_the_use_of_another_owners_bucket() {
     let device = bucket.open_device().await;
     device.run_script("mkdir notes; echo text | tee notes/{plan,deleted} other");
     device.put_path("notes").await;
-    device.run_script("rm notes/deleted; cd profile/trees; rm -r put.last* put.v2; mv put.v3* put.v2");
+    device.run_script("rm notes/deleted; cd profile/trees; rm put.last*; mv put.v3* put.v2");
     let device = TestBucket::new().reopen_device(device).await;
     device.put_path("other").await;
     assert_eq!(bucket.reopen_device(device).await.put_path("notes").await.removed_count, 1);
@@ -272,7 +272,7 @@ async fn put_state_of_version_2_serves_a_guest_only_in_a_bucket_that_version_2_h
             device.run_script("mkdir photos camera; echo wedding > photos/wedding; echo new > camera/new");
             device.put_path("photos").await;
         }
-        device.run_script("cd profile/trees; rm -r put.last* put.v2; mv put.v3* put.v2");
+        device.run_script("cd profile/trees; rm put.last*; mv put.v3* put.v2");
         if is_upgraded {
             device.put_path("photos").await;
         }
@@ -307,4 +307,34 @@ async fn nested_target_that_returns_after_its_removal_is_stored_again() {
         run_command(last).await;
         assert_eq!(device.read_remote_files().await, expected, "{target} {removal:?} {last:?}");
     }
+}
+
+#[tokio::test]
+async fn deleted_nested_target_is_removed_with_the_files_that_it_has_stored() {
+    for (setup, nested, is_put) in iproduct!(&SETUPS[..2], [NOTES, "home/new"], [false, true]) {
+        let device = create_device(*setup).await;
+        device.write_local("home/kept", "text");
+        for name in ["plan", "added"] {
+            device.write_local(&format!("{nested}/{name}"), "nested edit");
+            device.sync_path(nested).await;
+        }
+        device.vault.write_file(&parse_path(&format!("{nested}/unseen")), "text", None).await.unwrap();
+        device.run_script(&format!("rm -r {nested}"));
+        match is_put {
+            true => drop(device.put_path("home").await),
+            false => drop(device.sync_path("home").await),
+        }
+        let mut files = device.read_remote_files().await;
+        files.retain(|file| file.starts_with(nested));
+        assert_eq!(files, [format!("{nested}/unseen=text")], "{setup:?}, {nested}, is_put {is_put}");
+    }
+}
+
+#[tokio::test]
+async fn deleted_download_into_a_source_of_put_causes_no_removal() {
+    let device = create_device((None, "home")).await;
+    device.vault.write_file(&parse_path("home/scans/passport"), "scan", None).await.unwrap();
+    device.get_path_as("home/scans", "home/scans").await;
+    device.run_script("rm -r home/scans");
+    assert_eq!(device.put_path("home").await.removed_count, 0);
 }

@@ -1,5 +1,7 @@
 //! A directory that returns to an earlier bucket does not take its downloads from another one for edits.
 
+use bucketlog_proof::NetworkId;
+
 use crate::support::{Device, TestBucket, parse_path};
 
 async fn create_devices(bucket: &TestBucket) -> (Device, Device) {
@@ -173,4 +175,40 @@ async fn file_that_is_touched_after_a_later_edit_does_not_displace_it() {
             "{is_upload} {is_rollback}"
         );
     }
+}
+
+/// Returns two more buckets of the owner of `bucket`, which are no imports: one on its network and one on another.
+fn create_unrelated_buckets(bucket: &TestBucket) -> [TestBucket; 2] {
+    let create_bucket = || TestBucket { entries: Default::default(), ..bucket.copy_bucket() };
+    [create_bucket(), TestBucket { network: NetworkId([2; 32]), bucket_index: 0, ..create_bucket() }]
+}
+
+#[tokio::test]
+async fn first_use_of_an_unrelated_bucket_removes_nothing() {
+    let bucket = TestBucket::new();
+    let store_notes = async |bucket: &TestBucket| {
+        let device = bucket.open_device().await;
+        device.run_script("mkdir notes photos; echo text | tee {notes,photos}/{kept,deleted}");
+        device.put_path("photos").await;
+        device.sync_path("notes").await;
+        device
+    };
+    for other in create_unrelated_buckets(&bucket) {
+        let expected = store_notes(&other).await.read_remote_files().await;
+        let device = store_notes(&bucket).await;
+        device.run_script("rm {notes,photos}/deleted");
+        let device = sync_with(&other, device).await;
+        device.put_path("photos").await;
+        assert_eq!(device.read_remote_files().await, expected);
+    }
+}
+
+#[tokio::test]
+async fn import_takes_the_bases_of_its_source_after_a_use_of_an_unrelated_bucket() {
+    let bucket = TestBucket::new();
+    let (laptop, _desktop) = create_devices(&bucket).await;
+    let [_, other] = create_unrelated_buckets(&bucket);
+    let laptop = sync_with(&other, laptop).await;
+    laptop.run_script("rm notes/plan");
+    assert_eq!(sync_with(&bucket.copy_bucket(), laptop).await.list_remote().await, ["notes"]);
 }

@@ -210,7 +210,7 @@ impl World {
                 let quota_bytes = self.bucket.count_stored_bytes() + self.random.random_range(0..1000);
                 log.control.send_modify(|control| control.quota_bytes = Some(quota_bytes));
             }
-            // The command fits, but no padding does, so only the edit table rejects a late record.
+            // The bucket reports a quota that the command fits in.
             3 => {
                 let quota_bytes = Some(self.bucket.count_stored_bytes() + 200_000);
                 log.control.send_modify(|control| (control.quota_bytes, control.reports_quota) = (quota_bytes, true));

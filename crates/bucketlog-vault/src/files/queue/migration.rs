@@ -161,7 +161,7 @@ fn parse_file_name(path: &Path) -> Result<(String, Header)> {
     })
 }
 
-pub(in crate::files) fn list_names(directory: &Path, prefix: &str) -> io::Result<BTreeSet<String>> {
+fn list_names(directory: &Path, prefix: &str) -> io::Result<BTreeSet<String>> {
     let mut names = BTreeSet::new();
     for file in allow_missing(fs::read_dir(directory))?.into_iter().flatten() {
         names.extend(file?.file_name().into_string().ok().filter(|name| name.starts_with(prefix)));

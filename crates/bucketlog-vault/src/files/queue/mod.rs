@@ -4,7 +4,7 @@
 //! processes flush the queue without a lock.
 
 #[cfg(not(target_family = "wasm"))]
-pub(super) mod migration;
+mod migration;
 
 use std::sync::Arc;
 

@@ -141,13 +141,8 @@ pub(super) fn apply_other_log_bases(remote: &Catalog, local: &LocalTree, synced:
 /// with its contents that the archive has or another device has stored again. Without one, its contents count as a
 /// local change. If the user has not changed them and the vault has a later edit, they give it the name.
 ///
-/// An unchanged item keeps a base below `lost_history_size`, because the vault has replaced or removed that version.
-pub(super) fn remove_unknown_bases(
-    remote: &Catalog,
-    local: &LocalTree,
-    synced: &mut SyncedTree,
-    lost_history_size: u64,
-) {
+/// An unchanged item keeps a base below [`Catalog::lost_history_size`], because the vault has replaced or removed that version.
+pub(super) fn remove_unknown_bases(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree) {
     let root = &local.mapping.remote;
     let is_unknown = |(path, base): &(&VaultPath, &Base)| match remote.get_current(path) {
         Some((current, node)) if current.number == base.version => node.content.compute_id() != base.content_id,
@@ -164,7 +159,7 @@ pub(super) fn remove_unknown_bases(
         };
         let stored_base = remote.list_summaries(&path).into_iter().find_map(to_base);
         // The compaction has closed the records of all its versions.
-        let is_lost_history = (1..lost_history_size).contains(&base.version)
+        let is_lost_history = (1..remote.lost_history_size).contains(&base.version)
             && remote.chunks.closed.contains(&base.version)
             && remote.get_current(&path).is_none_or(|(current, _)| current.number > base.version);
         let is_changed = local

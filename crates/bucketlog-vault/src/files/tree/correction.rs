@@ -30,7 +30,7 @@ impl Trees {
         let is_put_state = self.state.is_put_state();
         let (local, synced) = (&self.local, &mut self.state.tree);
         apply_other_log_bases(remote, local, synced);
-        remove_unknown_bases(remote, local, synced, replica.lost_history_size);
+        remove_unknown_bases(remote, local, synced);
         let has_remote_tree = root.is_root() || remote.get_current(&root).is_some();
         let is_first_pass = synced.get_first_unsynced_version(&root) == 0;
         // A subtree that was a target before is no copy.

@@ -5,12 +5,12 @@ use std::path::Path;
 use super::bases::{find_content_version, has_content};
 use super::pass::{Pass, Trees};
 use super::plan::plan_restore;
-use super::synced::{Base, Intent};
+use super::synced::{Base, Intent, PathState};
 use super::{Command, MAX_PASS_COUNT, Transfer};
 use crate::files::error::{FileError, IoContext, Result};
-use crate::files::local::{LocalCopy, PathMapping, Selection};
+use crate::files::local::{LocalCopy, LocalItem, PathMapping, Selection};
 use crate::files::vault::Shared;
-use crate::files::{Conflict, Content, Skipped, Vault, VaultPath};
+use crate::files::{Conflict, Skipped, Vault, VaultPath};
 
 /// What [`Vault::get_tree`] restored.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -29,6 +29,8 @@ pub struct GetReport {
 
 impl Vault {
     /// Restores the file or tree `remote` as `local`, as of the version number `version` or now.
+    ///
+    /// A symbolic link `local` is followed only if the path ends with `/`.
     ///
     /// A file goes into `local` if that is a directory. Files of the same names are replaced, or renamed if the vault
     /// lacks their contents, and other local files stay. Nothing is written outside `local`, except its missing
@@ -65,9 +67,12 @@ impl Vault {
         };
         let items = self.0.state.read().list_tree(remote, version)?;
         let is_directory = remote.is_root() || items[0].node.is_directory();
-        // An earlier `get` may have restored `local`, whose target the vault's writers chose.
-        let restores_link = !is_directory && matches!(items[0].node.content, Content::Symlink { .. });
-        let (is_new, is_link) = (!local.exists(), local.is_symlink() && (restores_link || !local.is_dir()));
+        // An earlier `get` may have restored `local` as a link, whose target the vault's writers chose. With a trailing
+        // slash, `local` names the target.
+        let (is_new, is_link) = (!local.exists(), local.is_symlink());
+        if is_link && is_directory {
+            return Err(create_link_error(local));
+        }
         let mode = items.first().filter(|item| item.path == *remote).map(|item| item.node.mode);
         let mapping = if is_directory {
             PathMapping::create_root(local, remote, mode)?
@@ -88,8 +93,7 @@ impl Vault {
             .await;
         // `local` may be a link such as `/dev/stdout`.
         if is_link && plan.downloads.iter().any(|download| download.keeps_copy) {
-            let message = format!("{} is a symbolic link; name its target, or `-` for stdout", local.display());
-            return Err(FileError::InvalidInput(message));
+            return Err(create_link_error(local));
         }
         if is_directory {
             pass.trees.lock().check_root()?;
@@ -106,9 +110,17 @@ impl Vault {
             for path in paths {
                 pass.trees.lock().fail_attributes(&path, FileError::ContentDeleted { path: path.clone(), version });
             }
+        } else {
+            pass.run_step(Trees::cancel_restores).await;
         }
         pass.run_step(|trees, _| Ok((trees.finish_get(earlier)?, trees.needs_next_pass))).await
     }
+}
+
+fn create_link_error(local: &Path) -> FileError {
+    let advice =
+        if local.is_dir() { "append `/` to restore into its target" } else { "name its target, or `-` for stdout" };
+    FileError::InvalidInput(format!("{} is a symbolic link; {advice}", local.display()))
 }
 
 /// Returns the mapping of the file `remote`, after creating the ancestors of its local path.
@@ -127,8 +139,11 @@ impl Trees {
     fn mark_restored_bases(&mut self, shared: &Shared) {
         let (remote, synced) = (&shared.state.read().catalog, &mut self.state.tree);
         for path in &self.report.downloaded {
-            let Some(item) = self.local.items.get(path).filter(|item| !item.node.is_directory()) else { continue };
-            if synced.get_base(path).is_some_and(|base| has_content(item, base))
+            // The base of the state's directory identifies it.
+            let is_state_directory =
+                |item: &LocalItem| item.node.is_directory() && *path == self.state.root.mapping.remote;
+            let Some(item) = self.local.items.get(path).filter(|item| !is_state_directory(item)) else { continue };
+            if synced.get_base(path).is_none_or(|base| has_content(item, base))
                 && remote.get_current(path).is_none_or(|(_, node)| node.content != item.node.content)
             {
                 synced.set_base(path, None);
@@ -154,6 +169,24 @@ impl Trees {
                 let base = Base::for_copy(current.number, node.to_summary(), item);
                 synced.set_base(path, Some(Base { content_version, is_downloaded: true, ..base }));
             }
+        }
+    }
+
+    /// A `get` of the current versions ends an earlier `get --version`. It removes no local item, so one that the vault has
+    /// removed gets the restored version as its base. `sync` then keeps a file, and does not upload it.
+    fn cancel_restores(&mut self, shared: &Shared) {
+        let (remote, synced) = (&shared.state.read().catalog, &mut self.state.tree);
+        let to_base = |(path, state): (&VaultPath, &PathState)| {
+            let Some(&Intent::RestoredVersion(content_id)) = state.intent.as_deref() else { return None };
+            let summaries = remote.get_current(path).is_none().then(|| remote.list_summaries(path))?;
+            let mut versions = summaries.into_iter().filter_map(|summary| Some((summary.number, summary.node?)));
+            let (version, node) = versions.rfind(|(_, node)| node.content_id == content_id)?;
+            let content_version = find_content_version(remote, synced, path, version);
+            Some((path.clone(), Base { content_version, ..Base::from_version(version, node) }))
+        };
+        for (path, base) in Vec::from_iter(synced.walk_tree(&self.local.mapping.remote).filter_map(to_base)) {
+            synced.set_base(&path, Some(base));
+            synced.set_intent(&path, Some(Intent::ConfirmRemoval));
         }
     }
 

@@ -10,6 +10,7 @@ mod correction;
 mod disks;
 mod download;
 mod get;
+mod lineage;
 mod lost;
 mod migration;
 mod pass;

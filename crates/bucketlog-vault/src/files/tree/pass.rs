@@ -61,6 +61,7 @@ impl Pass {
         mapping: &PathMapping,
         is_directory: bool,
     ) -> Result<SyncState> {
+        vault.record_lineage().await?;
         let root = mapping.clone();
         let open_state = move |shared: &Shared| SyncState::open(&shared.tree_states, &root, is_directory, command);
         let mut state = vault.run_blocking(open_state).await?;
@@ -214,6 +215,7 @@ impl Trees {
     /// Saves the state, and returns the results. `skipped` is from the last plan.
     pub fn finish(&mut self, skipped: Vec<(VaultPath, SkipReason)>) -> Result<(SyncReport, Option<FileError>)> {
         self.state.save()?;
+        self.state.update_enclosing_source(self.command)?;
         self.state.remove_nested_bases(&self.report.removed_remotely)?;
         self.needs_next_pass |= self.displacer.has_returned_file && self.command == Command::Sync;
         self.report.kept.append(&mut self.displacer.kept_files);
@@ -253,7 +255,7 @@ impl Trees {
         let replica = shared.state.read();
         let has_history = |path: &VaultPath| {
             !replica.catalog.list_summaries(path).is_empty()
-                || self.state.tree.get_base(path).is_some_and(|base| base.version < replica.lost_history_size)
+                || self.state.tree.get_base(path).is_some_and(|base| base.version < replica.catalog.lost_history_size)
         };
         let needs_hash = |(path, item): &(&VaultPath, &LocalItem)| item.is_unread() && has_history(path);
         Ok(self.local.items.iter().filter(needs_hash).map(|(path, _)| path.clone()).collect())

@@ -78,6 +78,7 @@ pub(super) fn plan_changes(remote: &Catalog, local: &LocalTree, synced: &SyncedT
         let is_directory = row.remote.is_some_and(|(_, node)| node.is_directory());
         let effect = match row.local.is_some() || local.is_known_absent(row.path, is_directory) {
             true => planner.plan_path(&row, parents.remove(row.path.as_bytes()).unwrap_or_default()),
+            false if local.is_absent_and_ignored(row.path, is_directory) => RemoteEffect::Ignored,
             false => RemoteEffect::Kept,
         };
         let bytes = row.path.as_bytes();
@@ -86,6 +87,7 @@ pub(super) fn plan_changes(remote: &Catalog, local: &LocalTree, synced: &SyncedT
             RemoteEffect::Kept => siblings.has_remote_child |= row.remote.is_some(),
             RemoteEffect::Written => (siblings.has_remote_child, siblings.has_uploaded_child) = (true, true),
             RemoteEffect::Removed => {}
+            RemoteEffect::Ignored => siblings.has_ignored_child |= row.remote.is_some(),
             RemoteEffect::Postponed => {
                 siblings.has_postponed_child = true;
                 siblings.has_remote_child |= row.remote.is_some();
@@ -184,6 +186,8 @@ enum RemoteEffect {
     Kept,
     Written,
     Removed,
+    /// It is absent locally, and stays in the vault only because a rule ignores it or a descendant.
+    Ignored,
     /// It would be removed, but may just be missing from a copy.
     Undecided,
     /// The local item may have been renamed from an undecided path, and stays until that is decided.
@@ -193,8 +197,9 @@ enum RemoteEffect {
 /// What the plan does with the children of one directory.
 #[derive(Default)]
 struct Children {
-    /// True if a child will exist remotely, apart from the undecided ones.
+    /// True if a child will exist remotely, apart from the undecided and ignored ones.
     has_remote_child: bool,
+    has_ignored_child: bool,
     has_uploaded_child: bool,
     has_undecided_child: bool,
     has_postponed_child: bool,
@@ -212,7 +217,8 @@ struct Planner<'a> {
 
 impl Planner<'_> {
     fn plan_path(&mut self, row: &Row<'_>, children: Children) -> RemoteEffect {
-        let Children { has_remote_child, has_uploaded_child, has_undecided_child, has_postponed_child } = children;
+        let Children { has_uploaded_child, has_undecided_child, has_postponed_child, .. } = children;
+        let has_remote_child = children.has_remote_child || children.has_ignored_child;
         let local_content = row.local.map(|item| &item.node.content);
         if local_content == row.remote.map(|(_, node)| &node.content) {
             self.merge_attributes(row);
@@ -247,6 +253,10 @@ impl Planner<'_> {
             (None, Some((version, _))) if !has_remote_child && !self.has_remote_edit(row) => {
                 self.plan.remote_changes.push(Change::Remove { path: row.path.clone(), base: version });
                 return RemoteEffect::Removed;
+            }
+            // The base stays, so that the directory is removed once its ignored children are.
+            (None, Some(_)) if !children.has_remote_child && !self.has_remote_edit(row) => {
+                return RemoteEffect::Ignored;
             }
             (None, _) => self.accept_remote(row, false),
         }

@@ -24,9 +24,6 @@ use crate::files::{Conflict, Node, NodeSummary, SkipReason, Vault, VaultPath};
 
 /// Up to this total length, several files are uploaded without asking for the free space.
 const MAX_UNCHECKED_BYTES: u64 = 64 << 10;
-/// The most changes and chunks in a record with an inline file. Earlier releases cannot read that from a record of more
-/// than [`PACK_BYTES`].
-const MAX_INLINE_RECORD_ITEMS: usize = 64;
 /// A bound on what a small file adds to the records, besides its path.
 const FILE_RECORD_BYTES: u64 = 160;
 
@@ -107,10 +104,7 @@ impl Pass {
             }
             let paths = plan.uploads.iter().map(|upload| &upload.path).chain(&plan.repairs).rev().cloned().collect();
             let sizes = self.trees.lock().list_upload_sizes(&plan);
-            let chunk_count = sizes.iter().map(|(_, size)| size / PACK_BYTES as u64).sum::<u64>() as usize;
-            let item_count = plan.uploads.len() + plan.remote_changes.len() + chunk_count;
-            let mode = ReadMode::Upload { allows_inline: item_count <= MAX_INLINE_RECORD_ITEMS };
-            let Upload { operations, byte_count, refusal, .. } = self.upload_files(paths, mode, space).await?;
+            let Upload { operations, byte_count, refusal, .. } = self.upload_files(paths, space).await?;
             self.skip_superseded_uploads(&plan).await?;
             plan = self.run_step(|trees, _| trees.skip_outdated_removals(plan)).await;
             {
@@ -143,6 +137,10 @@ impl Pass {
             if !is_repeated {
                 break;
             }
+        }
+        if summary.version.is_some() {
+            // The log may have been empty. After an error, the next pass records it.
+            self.vault.record_lineage().await.ok();
         }
         // Other devices' changes during the commit can leave more to store.
         let mut trees = self.trees.lock();
@@ -203,14 +201,14 @@ impl Pass {
 
     /// Uploads the chunks that the vault lacks, of small files first. A file that exceeds the free space is not begun,
     /// because its packs would fill the bucket, or leave no room for the record of the others.
-    async fn upload_files(&self, paths: Vec<VaultPath>, mode: ReadMode, space: &mut SpaceCheck) -> Result<Upload<u64>> {
+    async fn upload_files(&self, paths: Vec<VaultPath>, space: &mut SpaceCheck) -> Result<Upload<u64>> {
         let mut files = self.run_step(|trees, shared| trees.list_files_to_upload(shared, paths)).await;
         let total_bytes: u64 = files.iter().map(|(path, fingerprint)| add_overhead(path, fingerprint.size)).sum();
         let max_unchecked_bytes =
             if files.len() == 1 { add_overhead(&files[0].0, PACK_BYTES as u64) } else { MAX_UNCHECKED_BYTES };
         let list_paths = |files: &[(VaultPath, Fingerprint)]| files.iter().map(|(path, _)| path.clone()).collect();
         if total_bytes <= max_unchecked_bytes || total_bytes <= space.fetch_free_bytes(&self.vault).await {
-            return self.read_files(list_paths(&files), mode).await;
+            return self.read_files(list_paths(&files), ReadMode::Upload).await;
         }
         files.sort_by_key(|(_, fingerprint)| fingerprint.size);
         let mut lengths = std::mem::take(&mut space.measured_lengths);
@@ -232,7 +230,7 @@ impl Pass {
                 }
             }
         }
-        self.read_files(fitting_paths, mode).await
+        self.read_files(fitting_paths, ReadMode::Upload).await
     }
 }
 

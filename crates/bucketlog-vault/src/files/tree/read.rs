@@ -25,10 +25,8 @@ pub(super) enum ReadMode {
     Hash,
     /// Adds up their compressed lengths.
     Measure,
-    /// With `allows_inline`, a single small file goes into the record.
-    Upload {
-        allows_inline: bool,
-    },
+    /// A single small file goes into the record.
+    Upload,
 }
 
 struct SourceFile {
@@ -76,8 +74,7 @@ impl Pass {
                 }
             });
         let mut jobs: Box<dyn Iterator<Item = _> + Send> = Box::new(jobs);
-        let is_inline = mode != ReadMode::Upload { allows_inline: false }
-            && matches!(&files[..], [file] if file.fingerprint.size <= MAX_INLINE_FILE_BYTES);
+        let is_inline = matches!(&files[..], [file] if file.fingerprint.size <= MAX_INLINE_FILE_BYTES);
         let Upload { outputs, operations, byte_count, refusal } = match is_inline.then(|| jobs.next()).flatten() {
             Some(job) => self.vault.upload_inline(job.await?).await?,
             None => self.vault.upload_packs(jobs).await?,
@@ -136,7 +133,7 @@ fn read_slices(
         }
         buffer.resize(slice.length, 0);
         read_chunk(file, slice.chunk_index as u64 * PACK_BYTES as u64, &mut buffer)?;
-        let hash = if matches!(mode, ReadMode::Upload { .. }) {
+        let hash = if matches!(mode, ReadMode::Upload) {
             claimed.add_chunk(shared, &mut pack, &buffer)
         } else {
             hash_chunk(&buffer)

@@ -96,6 +96,13 @@ impl StateRoot {
         (hash_chunk(&encode(&mount)), hash_chunk(self.mapping.local.as_os_str().as_encoded_bytes()))
     }
 
+    /// Returns true if a name between this root and `local` is typed in another case. A scan of this root would not find
+    /// its bases.
+    fn has_alias(&self, local: &Path) -> Result<bool> {
+        let mut paths = local.ancestors().take_while(|path| *path != self.mapping.local);
+        paths.try_fold(false, |has_alias, path| Ok(has_alias || is_alias(path).with_path(path)?))
+    }
+
     /// Returns a directory between this root and `path` that is not on the file system which its bases in `tree`
     /// describe, and whether it is a mount point now.
     fn find_changed_mount(&self, tree: &SyncedTree, path: &VaultPath) -> Result<Option<(PathBuf, bool)>> {
@@ -135,11 +142,8 @@ impl SyncState {
             roots.push(StateRoot::read(parent, true)?);
         }
         let includes_target = |root: &StateRoot, tree: &SyncedTree| {
-            // A scan of `root` would not find the bases of a name that is typed in another case.
-            for path in mapping.local.ancestors().take_while(|path| *path != root.mapping.local) {
-                if is_alias(path).with_path(path)? {
-                    return Ok(false);
-                }
+            if root.has_alias(&mapping.local)? {
+                return Ok(false);
             }
             match root.find_changed_mount(tree, &mapping.remote)? {
                 Some((path, false)) if command == Command::Put => Err(create_unmounted_error(&path)),
@@ -177,7 +181,6 @@ impl SyncState {
             _ => roots[0].clone(),
         };
         if command == Command::Put {
-            store.block_version_2_state(PUT_STATE_NAME)?;
             let is_new = !store.contains(PUT_STATE_NAME)?;
             return Ok(Self { tree: put_tree, root, is_new, file, unflushed_paths: UnflushedPaths::default() });
         }
@@ -251,16 +254,7 @@ impl SyncState {
             nested.leave_enclosing_state(store)?;
             nested.recover_downloads(false)?;
             nested.save()?;
-            // In version 2, a command on any path raised the first unsynced version of all others.
-            let get_progress = |tree: &SyncedTree| {
-                (tree.walk_bases(&path).map(|(_, base)| base.version).max(), tree.get_first_unsynced_version(&path))
-            };
-            let (progress, nested_progress) = (get_progress(&self.tree), get_progress(&nested.tree));
-            // Removals and interrupted uploads add no later base.
-            if nested_progress > progress || nested_progress.1 >= progress.1 {
-                self.copy_nested_tree(&nested.tree, &path);
-            }
-            self.tree.copy_pending_commits(&nested.tree, &path);
+            merge_nested_tree(&mut self.tree, &nested.tree, &path);
             self.save()?;
             let is_directory = nested.root.directory == nested.root.mapping.local;
             if is_directory && self.is_put_state() {
@@ -304,23 +298,37 @@ impl SyncState {
         Ok(())
     }
 
-    /// Another source at or below `root` keeps its bases, unless `nested` has downloaded its tree.
-    fn copy_nested_tree(&mut self, nested: &SyncedTree, root: &VaultPath) {
-        let (kept_roots, downloaded_roots): (Vec<_>, Vec<_>) =
-            self.tree.list_put_roots(root).into_iter().partition(|root| nested.get_base(root).is_none());
-        let mut kept_tree = SyncedTree::default();
-        kept_roots.iter().for_each(|root| kept_tree.copy_tree(&self.tree, root));
-        self.tree.copy_tree(nested, root);
-        kept_roots.iter().for_each(|root| self.tree.copy_tree(&kept_tree, root));
-        downloaded_roots.into_iter().for_each(|root| self.tree.add_update(Update::PutSource(root, None)));
+    /// If this state's directory is inside a source of `put`, gives the put state its bases. The state's name derives
+    /// from the directory's identity, so [`Self::merge_nested_states`] cannot find it once the directory is deleted.
+    pub fn update_enclosing_source(&self, command: Command) -> Result<()> {
+        let (store, StateRoot { mapping, directory, .. }) = (&self.file.store, &self.root);
+        let is_nested_directory = !self.is_put_state() && *directory == mapping.local && mapping.parent().is_some();
+        if !self.file.has_saved_updates || !is_nested_directory || !store.contains(PUT_STATE_NAME)? {
+            return Ok(());
+        }
+        let (mut file, mut put_tree) = StateFile::load_put_state(store)?;
+        let mut parents = std::iter::successors(mapping.parent(), PathMapping::parent);
+        let Some(parent) = parents.find(|parent| put_tree.get_put_source(&parent.remote).is_some()) else {
+            return Ok(());
+        };
+        let source = StateRoot::read(parent, true)?;
+        // A directory that only `get` has added may be temporary, and its deletion must remove nothing.
+        let is_part_of_source = command == Command::Sync || put_tree.get_base(&mapping.remote).is_some();
+        if is_part_of_source
+            && source.is_put_source(&put_tree)
+            && !source.has_alias(&mapping.local)?
+            && source.find_changed_mount(&put_tree, &mapping.remote)?.is_none()
+        {
+            merge_nested_tree(&mut put_tree, &self.tree, &mapping.remote);
+        }
+        file.save(&mut put_tree)
     }
 
     /// Lets `root`, which has no state, find its bases in this one after a rename.
     fn link_nested_root(&self, store: &StateStore, root: &StateRoot) -> Result<()> {
         let (mut file, mut tree) = StateFile::load(store, &root.get_name())?;
         tree.add_update(Update::EnclosingState(Some(self.file.name.clone())));
-        file.save(&mut tree)?;
-        store.block_version_2_state(&root.get_version_2_name())
+        file.save(&mut tree)
     }
 
     /// Takes the bases from the put state, or from the state that enclosed the directory before its rename, if they still describe it.
@@ -421,11 +429,7 @@ impl SyncState {
     }
 
     fn load(store: &StateStore, root: StateRoot, command: Command) -> Result<Self> {
-        let had_version_2_state = store.has_version_2_state(&root.get_name());
         let (mut file, mut tree) = StateFile::load(store, &root.get_name())?;
-        if had_version_2_state || command == Command::Sync {
-            store.block_version_2_state(&root.get_version_2_name())?;
-        }
         if store.has_other_origin(&file.name, &root.directory) {
             tree.set_intent(&root.mapping.remote, Some(Intent::Compare));
             file.save(&mut tree)?;
@@ -434,6 +438,28 @@ impl SyncState {
         store.set_origin(&file.name, &root.directory, command == Command::Sync).ok();
         Ok(Self { tree, is_new: !store.contains(&file.name)?, root, file, unflushed_paths: UnflushedPaths::default() })
     }
+}
+
+/// Gives `tree` the part of `nested` at and below `root`, unless its own is later.
+///
+/// Another source of `put` there keeps its bases, unless `nested` has downloaded its tree.
+fn merge_nested_tree(tree: &mut SyncedTree, nested: &SyncedTree, root: &VaultPath) {
+    // In version 2, a command on any path raised the first unsynced version of all others.
+    let get_progress = |tree: &SyncedTree| {
+        (tree.walk_bases(root).map(|(_, base)| base.version).max(), tree.get_first_unsynced_version(root))
+    };
+    let (progress, nested_progress) = (get_progress(tree), get_progress(nested));
+    // Removals and interrupted uploads add no later base.
+    if nested_progress > progress || nested_progress.1 >= progress.1 {
+        let (kept_roots, downloaded_roots): (Vec<_>, Vec<_>) =
+            tree.list_put_roots(root).into_iter().partition(|root| nested.get_base(root).is_none());
+        let mut kept_tree = SyncedTree::default();
+        kept_roots.iter().for_each(|root| kept_tree.copy_tree(tree, root));
+        tree.copy_tree(nested, root);
+        kept_roots.iter().for_each(|root| tree.copy_tree(&kept_tree, root));
+        downloaded_roots.into_iter().for_each(|root| tree.add_update(Update::PutSource(root, None)));
+    }
+    tree.copy_pending_commits(nested, root);
 }
 
 /// Lists the bases at and below `path` that were stored from neither `root` nor one of its subdirectories.

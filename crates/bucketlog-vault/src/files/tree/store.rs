@@ -1,9 +1,10 @@
 //! The files of the synced trees. Each has a lock file, which also holds its [`Origin`].
 //!
 //! Version numbers have a meaning only in one log, so a state has one file per log. The first use with another log, as
-//! after an import, starts from a copy of the file that was used last with a bucket of the same owner. A later use
-//! only notes the downloads and uploads in that file.
+//! after an import, starts from a copy of the file that was used last with a log of the same owner and [`Lineage`]. A later
+//! use only notes the downloads and uploads in that file.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::{self, File};
@@ -19,6 +20,7 @@ use bucketlog_proof::{Digest, PublicKey, encode};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
+use super::lineage::{Lineage, get_lineage_path};
 use super::synced::{SyncedTree, Update};
 use crate::atomic_file::{PRIVATE_MODE, create_private_directory, replace_file};
 use crate::files::error::{IoContext, Result};
@@ -65,6 +67,15 @@ impl StateStore {
         let default_directory = options.state_directory.as_ref().map(|directory| directory.join("trees"));
         let directory = options.tree_state_directory.clone().or(default_directory);
         directory.map_or_else(|| Self::Memory(Arc::default()), |directory| Self::Directory(directory, log))
+    }
+
+    pub(super) fn get_lineage_path(&self) -> Option<PathBuf> {
+        let Self::Directory(directory, log) = self else { return None };
+        Some(get_lineage_path(directory, &log.extension))
+    }
+
+    pub fn has_put_state(&self) -> bool {
+        self.contains(PUT_STATE_NAME).unwrap_or(false)
     }
 
     pub fn clear_put_state(&self, root: &VaultPath) -> Result<()> {
@@ -170,35 +181,22 @@ impl StateStore {
         Ok(())
     }
 
-    /// Renames the state `old_name` of version 2, if it exists, and blocks that name.
+    /// Renames the state `old_name` of version 2, if it exists.
     pub(super) fn rename_version_2_state(&self, old_name: &str, name: &str) -> Result<()> {
         let Self::Directory(directory, _) = self else { return Ok(()) };
         let [old_path, path] = [old_name, name].map(|name| directory.join(name).with_extension(VERSION_2_EXTENSION));
         if old_name == name || !is_state_file(&old_path).with_path(&old_path)? {
             return Ok(());
         }
-        // A pass of version 2 may be running, and another process may be renaming the state.
+        // Another process may be renaming the state.
         let _locks = [self.lock(old_name)?, self.lock(name)?];
         let old_lock_path = old_path.with_extension(LOCK_EXTENSION);
         if is_state_file(&old_path).with_path(&old_path)? {
             fs::copy(&old_lock_path, path.with_extension(LOCK_EXTENSION)).ok();
             fs::rename(&old_path, path).with_path(&old_path)?;
-            self.block_version_2_state(old_name)?;
         }
         fs::remove_file(old_lock_path).ok();
         Ok(())
-    }
-
-    pub(super) fn has_version_2_state(&self, name: &str) -> bool {
-        matches!(self, Self::Directory(directory, _) if directory.join(name).with_extension(VERSION_2_EXTENSION).is_file())
-    }
-
-    /// Makes a program of version 2 fail at the state `name`, if that has no file. It would otherwise take the
-    /// directory for a copy, restore deleted files and revert edits.
-    pub(super) fn block_version_2_state(&self, name: &str) -> Result<()> {
-        let Self::Directory(directory, _) = self else { return Ok(()) };
-        let path = directory.join(name).with_extension(VERSION_2_EXTENSION);
-        if path.exists() { Ok(()) } else { create_private_directory(&path).with_path(&path) }
     }
 
     /// Returns the [`get_state_name`] without a key of each remote path that may have a state.
@@ -212,7 +210,7 @@ impl StateStore {
         }
     }
 
-    /// Returns true if the state `name` exists for any log of the owner.
+    /// Returns true if the state `name` exists for this log or a related one.
     pub(super) fn contains(&self, name: &str) -> Result<bool> {
         match self {
             Self::Directory(directory, log) => {
@@ -243,11 +241,14 @@ pub(super) struct StateFile {
     pub name: String,
     /// `None` for the put and ignore states, which are locked only while they are loaded or saved.
     lock: Option<File>,
+    /// True once [`Self::save`] has stored a change.
+    pub has_saved_updates: bool,
 }
 
 impl StateFile {
     pub fn load(store: &StateStore, name: &str) -> Result<(Self, SyncedTree)> {
-        let file = Self { store: store.clone(), name: name.to_owned(), lock: store.lock(name)? };
+        let file =
+            Self { store: store.clone(), name: name.to_owned(), lock: store.lock(name)?, has_saved_updates: false };
         let mut tree = SyncedTree::default();
         match store {
             _ if !store.contains(name)? => {}
@@ -261,12 +262,7 @@ impl StateFile {
     }
 
     pub fn load_put_state(store: &StateStore) -> Result<(Self, SyncedTree)> {
-        let had_version_2_state = store.has_version_2_state(PUT_STATE_NAME);
-        let state = Self::load_unlocked(store, PUT_STATE_NAME)?;
-        if had_version_2_state {
-            store.block_version_2_state(PUT_STATE_NAME)?;
-        }
-        Ok(state)
+        Self::load_unlocked(store, PUT_STATE_NAME)
     }
 
     pub fn load_ignore_state(store: &StateStore) -> Result<(Self, SyncedTree)> {
@@ -281,17 +277,11 @@ impl StateFile {
     pub fn remove_other_log_bases(&self, paths: &[VaultPath]) -> Result<()> {
         let (StateStore::Directory(directory, log), [_, ..]) = (&self.store, paths) else { return Ok(()) };
         let own_path = directory.join(&self.name).with_extension(&log.extension);
-        let get_owner =
-            |path: &Path| Some(path.extension()?.to_str()?.strip_prefix("v3-")?.rsplit('-').next()?.to_owned());
-        for entry in directory.read_dir().with_path(directory)? {
-            let path = entry.with_path(directory)?.path();
-            if path != own_path && path.file_stem() == own_path.file_stem() && get_owner(&path) == get_owner(&own_path)
-            {
-                let mut tree = load_tree(&path).with_path(&path)?.0;
-                paths.iter().for_each(|path| tree.set_base(path, None));
-                if !tree.take_updates().is_empty() {
-                    replace_tree(&path, &tree).with_path(&path)?;
-                }
+        for path in list_owner_files(&own_path).with_path(directory)? {
+            let mut tree = load_tree(&path).with_path(&path)?.0;
+            paths.iter().for_each(|path| tree.set_base(path, None));
+            if !tree.take_updates().is_empty() {
+                replace_tree(&path, &tree).with_path(&path)?;
             }
         }
         Ok(())
@@ -300,6 +290,7 @@ impl StateFile {
     /// Returns once the changes of `tree` are durable. After an error, all or none of them are stored.
     pub fn save(&mut self, tree: &mut SyncedTree) -> Result<()> {
         let updates = tree.take_updates();
+        self.has_saved_updates |= !updates.is_empty();
         match &self.store {
             _ if updates.is_empty() => {}
             StateStore::Memory(trees) => trees.lock().entry(self.name.clone()).or_default().extend(updates),
@@ -313,7 +304,7 @@ impl StateFile {
     }
 }
 
-/// Returns the existing file of the state at `path`: the one of `log`, or else the one that was used last.
+/// Returns the existing file of the state at `path`: the one of `log`, or else the related one that was used last.
 fn find_file(path: &Path, log: &LogIdentity) -> io::Result<Option<PathBuf>> {
     // A directory's first use after the upgrade shows which bucket its state describes.
     let is_usable = |extension: &&str| {
@@ -321,8 +312,23 @@ fn find_file(path: &Path, log: &LogIdentity) -> io::Result<Option<PathBuf>> {
             || *extension == VERSION_2_EXTENSION && path.file_stem() == Some(PUT_STATE_NAME.as_ref());
         log.may_have_version_2_state || !is_shared
     };
-    let last_used_extension = read_last_used_extension(path, &log.extension)?;
-    for extension in [&log.extension, &last_used_extension, UPGRADED_EXTENSION].into_iter().filter(is_usable) {
+    let own_path = path.with_extension(&log.extension);
+    if is_state_file(&own_path)? {
+        return Ok(Some(own_path));
+    }
+    let directory = path.parent().expect("the path is inside the store's directory");
+    let load_lineage =
+        |extension: &str| Lineage::load(&get_lineage_path(directory, extension)).unwrap_or(Lineage::Unknown);
+    let lineage = load_lineage(&log.extension);
+    let is_related = |extension: &&str| lineage.may_be_related(load_lineage(extension));
+    let mut extensions = vec![read_last_used_extension(path, &log.extension)?];
+    if !is_related(&extensions[0].as_str()) {
+        extensions =
+            list_owner_files(&own_path)?.iter().filter_map(|path| get_extension(path).map(str::to_owned)).collect();
+    }
+    for extension in
+        extensions.iter().map(String::as_str).chain([UPGRADED_EXTENSION]).filter(is_usable).filter(is_related)
+    {
         let path = path.with_extension(extension);
         if is_state_file(&path)? {
             return Ok(Some(path));
@@ -331,7 +337,25 @@ fn find_file(path: &Path, log: &LogIdentity) -> io::Result<Option<PathBuf>> {
     Ok(None)
 }
 
-/// Returns false for the directory of [`StateStore::block_version_2_state`].
+/// Lists the files that the state file `own_path` has for the other logs of its owner, last modified first.
+fn list_owner_files(own_path: &Path) -> io::Result<Vec<PathBuf>> {
+    let get_owner = |path: &Path| Some(get_extension(path)?.strip_prefix("v3-")?.rsplit('-').next()?.to_owned());
+    let mut paths = Vec::new();
+    for entry in own_path.parent().expect("the path is inside the store's directory").read_dir()? {
+        let path = entry?.path();
+        if path != own_path && path.file_stem() == own_path.file_stem() && get_owner(&path) == get_owner(own_path) {
+            paths.push(path);
+        }
+    }
+    paths.sort_by_cached_key(|path| Reverse(path.metadata().and_then(|metadata| metadata.modified()).ok()));
+    Ok(paths)
+}
+
+fn get_extension(path: &Path) -> Option<&str> {
+    path.extension()?.to_str()
+}
+
+/// Returns false for a directory, with which release 0.3 kept earlier ones from using a state.
 fn is_state_file(path: &Path) -> io::Result<bool> {
     Ok(path.try_exists()? && !path.is_dir())
 }

@@ -402,7 +402,8 @@ impl SyncedTree {
     /// Replaces the part at and below `root` with that of `other`. The mount at `root` itself stays.
     pub fn copy_tree(&mut self, other: &Self, root: &VaultPath) {
         let mount = self.get_mount(root).copied().map(Box::new);
-        let paths: Vec<VaultPath> = self.walk_tree(root).map(|(path, _)| path.clone()).collect();
+        let paths = self.walk_tree(root).map(|(path, _)| path).filter(|path| !other.paths.contains_key(path));
+        let paths: Vec<VaultPath> = paths.cloned().collect();
         paths.iter().for_each(|path| self.change_state(path, |state| *state = PathState::default()));
         other.walk_tree(root).for_each(|(path, copy)| self.change_state(path, |state| *state = copy.clone()));
         self.change_state(root, |state| state.mount = mount);

@@ -6,18 +6,19 @@ use std::time::UNIX_EPOCH;
 
 use bucketlog_proof::encode;
 
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, User};
 
-/// The results of `sync notes notes`, `put backup` and `export` with version 1. Its recovery phrase protects nothing.
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/sync-state-1.tar.gz");
+/// Release 0.1 wrote the fixtures, whose recovery phrases protect nothing.
+const DATA_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
 /// The hash, and the directory's inode number and creation time.
 const STATE_HEADER_BYTES: usize = 32 + 8 + 13;
 
-#[test]
-fn changes_since_the_last_pass_of_version_1_cause_no_conflict() {
-    let cluster = TestCluster::start_minimal();
+/// Returns a device with the bucket, the directory `notes` and the state files of the fixture `name`.
+fn install_fixture(cluster: &TestCluster, name: &str) -> User {
     let device = cluster.create_user();
-    device.run_script(&format!("tar -xzf {FIXTURE}; bucketlog import bucket.archive < phrase; bucketlog ls"));
+    device.run_script(&format!(
+        "tar -xzf {DATA_DIRECTORY}/{name}; bucketlog import bucket.archive < phrase; bucketlog ls"
+    ));
 
     // The state names its directory, which `tar` has created anew.
     let directory = device.get_path("notes").canonicalize().unwrap();
@@ -28,9 +29,16 @@ fn changes_since_the_last_pass_of_version_1_cause_no_conflict() {
     fs::write(device.get_path("sync-state"), [blake3::hash(&payload).as_bytes(), &payload[..]].concat()).unwrap();
     let name = blake3::hash(&encode(&(directory.to_str().unwrap(), "notes"))).to_string();
     device.run_script(&format!(
-        "cd .local/share/bucketlog/profile/networks/*/files/*/; mv ~/seen .; mv ~/sync-state sync-{name:.32}"
+        "cd .local/share/bucketlog/profile/networks/*/files/*/; test ! -e ~/seen || mv ~/seen .; mv ~/sync-state sync-{name:.32}"
     ));
+    device
+}
 
+/// The fixture has the results of `sync notes notes`, `put backup` and `export`.
+#[test]
+fn changes_since_the_last_pass_of_version_1_cause_no_conflict() {
+    let cluster = TestCluster::start_minimal();
+    let device = install_fixture(&cluster, "sync-state-1.tar.gz");
     let other = cluster.recover_user(&device.run_script("cat phrase"));
     other.run_script("bucketlog sync notes notes; echo new > notes/edited-remotely; rm notes/removed-remotely");
     other.run_script("bucketlog sync notes notes; bucketlog gc --keep 0");
@@ -39,4 +47,22 @@ fn changes_since_the_last_pass_of_version_1_cause_no_conflict() {
     assert_eq!(device.read_files("notes"), ["edited-locally=new", "edited-remotely=new", "kept=old"]);
     assert_eq!(other.read_remote_files("notes"), device.read_files("notes"));
     assert_eq!(other.read_remote_files("backup"), ["edited=new"]);
+}
+
+#[test]
+fn import_before_the_first_pass_after_version_1_causes_no_conflict() {
+    let cluster = TestCluster::start_minimal();
+    let device = install_fixture(&cluster, "sync-state-1.tar.gz");
+    device.run_script("bucketlog export current.archive; bucketlog import current.archive");
+    device.run_script("cd notes; echo new > edited-locally; rm removed-*; bucketlog sync . notes");
+    assert_eq!(device.read_remote_files("notes"), ["edited-locally=new", "edited-remotely=old", "kept=old"]);
+}
+
+/// After the fixture's `sync`, another device edited two files, removed one of them, and ran `gc --keep 0`.
+#[test]
+fn idle_device_uploads_no_version_that_release_0_1_has_collected() {
+    let cluster = TestCluster::start_minimal();
+    let device = install_fixture(&cluster, "collected-sync-state-1.tar.gz");
+    device.run_script("bucketlog export current.archive; bucketlog import current.archive; bucketlog sync notes notes");
+    assert_eq!(device.read_remote_files("notes"), ["edited=second", "kept=kept"]);
 }

@@ -37,6 +37,7 @@ pub(super) enum Program {
     CollectGarbage,
     /// The paths are relative to the synchronized directory.
     GetPath(String),
+    GetVersion(String, u64),
     PutPath(String),
     SyncPath(String),
     Remove {
@@ -83,6 +84,9 @@ impl Application {
                 vault.collect_garbage(&options).await.map(drop)?;
             }
             Program::GetPath(path) => vault.get_tree(&to_remote(&path), &directory.join(path), None).await.map(drop)?,
+            Program::GetVersion(path, version) => {
+                vault.get_tree(&to_remote(&path), &directory.join(path), Some(version)).await.map(drop)?
+            }
             Program::PutPath(path) => vault.put_tree(&directory.join(&path), &to_remote(&path)).await.map(drop)?,
             Program::SyncPath(path) => {
                 vault.sync_directory(&directory.join(&path), &to_remote(&path)).await.map(drop)?

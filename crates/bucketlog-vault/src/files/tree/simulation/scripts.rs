@@ -3,6 +3,7 @@
 mod disks;
 mod displacement;
 mod harness;
+mod removals;
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;

@@ -303,7 +303,7 @@ impl World {
         let name = match program {
             Program::Sync { .. } | Program::SyncPath(_) => "sync",
             Program::Put | Program::PutPath(_) => "put",
-            Program::Get | Program::GetPath(_) => "get",
+            Program::Get | Program::GetPath(_) | Program::GetVersion(..) => "get",
             Program::CollectGarbage => "gc",
             Program::Remove { .. } => "rm",
         };

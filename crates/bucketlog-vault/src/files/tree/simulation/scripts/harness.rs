@@ -43,15 +43,12 @@ impl Devices {
     }
 
     pub fn start_pass(&self, device: usize) -> Process {
+        self.start_program(device, Program::Sync { is_continuous: true })
+    }
+
+    pub fn start_program(&self, device: usize, program: Program) -> Process {
         let (home, connection) = (self.directory.path().join(device.to_string()), Connection::new(self.bucket.clone()));
-        Process::start(
-            Program::Sync { is_continuous: true },
-            &self.machine,
-            connection,
-            &home,
-            &VaultPath::default(),
-            0,
-        )
+        Process::start(program, &self.machine, connection, &home, &VaultPath::default(), 0)
     }
 
     pub fn run_passes(&self, devices: &[usize]) {

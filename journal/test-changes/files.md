@@ -1,0 +1,12 @@
+# Changed tests of the file vault
+
+The reasons are in [old-file-programs.md](../old-file-programs.md).
+
+| Test | Change | Reason |
+|---|---|---|
+| `expiry::late_record_of_a_pass_has_expired`, `late_record_that_has_not_expired_is_rejected`, `late_record_has_expired_in_a_nearly_full_bucket`, `late_record_has_expired_after_a_loss_of_the_cache`, `late_repetition_of_an_expired_record_has_expired` | Merged into `late_records::late_record_of_a_pass_is_rejected` | They counted the records that 0.2 would decode. It has the same faults, and checks the contents and the number of versions on a new device. No record is repeated after expiring any more. |
+| `expiry::late_record_of_the_queue_has_expired`, `record_that_expires_behind_other_writes_is_repeated`, `put_sends_no_record_with_a_pack_that_was_closed_during_its_upload` | Replaced in `late_records` | The schedules stay. They check contents and versions instead of what 0.2 would decode. |
+| `expiry::record_with_many_changes_has_no_inline_chunk`, `guests::collection_keeps_an_unlisted_part_of_full_length`, `bases::synchronized_directory_has_no_usable_state_of_version_2` | Deleted | Each asserted a constraint for a running program of 0.2. `use_of_the_state_makes_earlier_releases_reject_the_profile` replaces the last. |
+| The two tests `sources::put_state_of_version_2_*` | Their setup no longer removes the directory `put.v2` | It is not created any more. |
+| The scripts `first-release-gc-yields-conflict-copy` and `import-drops-first-release-sync-state` | Replaced by two tests of `state_migration` on fixtures of 0.1 | CI builds no old release. The second lacks the script's reverted file, because the fixture has one version per file. |
+| The scripts `lost-history-page-undoes-rm`, `first-sync-restores-deleted-nested-target` and `get-writes-through-replaced-link` | Deleted | Each printed `OK` on real processes with the fix, and `cargo test` covers its case. |
