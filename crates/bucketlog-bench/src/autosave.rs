@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use bucketlog_client::{Client, ClientConfig, DiskStore, StateStore};
+use bucketlog_client::{Client, ClientConfig, DiskStore};
 use bucketlog_proof::Genesis;
 use bucketlog_proof::random::generate_bytes;
 use bucketlog_vault::files::{GarbageOptions, Vault, VaultOptions, VaultPath};
@@ -38,9 +38,6 @@ pub struct AutosaveOptions {
     /// The measured devices' link
     #[arg(long, value_name = "RATE,ROUND_TRIP[,QUEUE]", default_value = "100Mbit,100ms")]
     link: LinkShape,
-    /// The devices keep their state in SQLite
-    #[arg(long)]
-    sqlite: bool,
     #[command(flatten)]
     pub common: CommonOptions,
 }
@@ -76,7 +73,6 @@ struct Devices {
     keys: Keys,
     directory: PathBuf,
     traffic: Arc<Traffic>,
-    uses_sqlite: bool,
 }
 
 /// Runs on a new cluster of three providers.
@@ -91,7 +87,6 @@ async fn run_phases(options: &AutosaveOptions, cluster: &TestCluster) -> Result<
         keys: Keys::derive(&RecoveryPhrase::generate()),
         directory: cluster.cluster.directory().join("devices"),
         traffic: Arc::default(),
-        uses_sqlite: options.sqlite,
     };
     let client = create_client(devices.genesis.clone(), &options.common)?;
     let bucket = client.create_bucket(devices.keys.signing_key(), 0, None).await?;
@@ -164,14 +159,9 @@ impl Devices {
         let directory = self.directory.join(device.to_string());
         let connector = Arc::new(DeviceConnector::new(device, link, self.traffic.clone()));
         let config = ClientConfig { connector, ..ClientConfig::default() };
-        std::fs::create_dir_all(&directory)?;
-        let store: Arc<dyn StateStore> = match self.uses_sqlite {
-            true => Arc::new(bucketlog_state::SqliteStore::open(&directory.join("state.sqlite"))?),
-            false => Arc::new(DiskStore::open(directory)?),
-        };
-        let client = Client::new(self.genesis.clone(), config, store.clone())?;
+        let client = Client::new(self.genesis.clone(), config, Arc::new(DiskStore::open(directory.join("state"))?))?;
         let bucket = client.open_owned_bucket(self.keys.signing_key(), 0).await?;
-        let options = VaultOptions { store: Some(store), ..VaultOptions::default() };
+        let options = VaultOptions { state_directory: Some(directory.join("files")), ..VaultOptions::default() };
         Ok(Vault::open(bucket, &self.keys, &self.keys.derive_owner_access(), options).await?)
     }
 }

@@ -14,8 +14,6 @@ pub mod faults;
 #[cfg(target_family = "wasm")]
 mod indexed_db;
 mod memory;
-#[cfg(not(target_family = "wasm"))]
-mod sqlite;
 mod store;
 
 pub use async_trait::async_trait;
@@ -25,8 +23,6 @@ pub use error::{Source, StateError};
 #[cfg(target_family = "wasm")]
 pub use indexed_db::IndexedDbStore;
 pub use memory::MemoryStore;
-#[cfg(not(target_family = "wasm"))]
-pub use sqlite::SqliteStore;
 pub use store::{
     CacheItem, Condition, Durability, MAX_KEY_BYTES, MAX_VALUE_BYTES, StateStore, Transaction, check_key, check_prefix,
     check_write,
