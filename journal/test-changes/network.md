@@ -2,5 +2,5 @@
 
 | Test | Change | Reason |
 |---|---|---|
-| The expected failures `old-device-applies-late-record` and `first-upgraded-provider-avoided` | Deleted | Each needs a program of an earlier release to work with current ones, which [nodes refuse](../release-refusal.md). The tests in `bucketlog-rpc/src/outdated.rs` check that refusal. |
+| The expected failures `old-device-applies-late-record` and `first-upgraded-provider-avoided` | Deleted | Each needs a program of an earlier release to work with current ones, which [nodes refuse](../release-refusal.md). The tests in `bucketlog-rpc/src/native/outdated.rs` check that refusal. |
 | The scripts `alternating-releases-skip-edit`, `old-gc-after-lost-page-deletes-files` and `old-snapshot-after-lost-page-hides-files` in `fixed/` | Deleted | The same. |

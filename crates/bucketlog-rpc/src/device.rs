@@ -8,7 +8,7 @@ use bucketlog_proof::{NetworkId, ProviderId};
 use parking_lot::Mutex;
 use rustls::ClientConfig;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_rustls::{TlsAcceptor, client, server};
+use tokio_rustls::client;
 
 use crate::TlsIdentity;
 use crate::tls::connect_tls;
@@ -39,12 +39,4 @@ impl DeviceConnector {
         let config = self.configs.lock().entry(provider).or_insert_with(build_config).clone();
         connect_tls(config, stream).await
     }
-}
-
-/// Performs a provider's side of [`DeviceConnector::connect`], without admission. It is meant for test doubles.
-pub async fn accept_device<S: AsyncRead + AsyncWrite + Unpin>(
-    identity: &TlsIdentity,
-    stream: S,
-) -> io::Result<server::TlsStream<S>> {
-    TlsAcceptor::from(Arc::new(identity.build_device_server_config())).accept(stream).await
 }

@@ -8,45 +8,43 @@ use std::sync::{Arc, LazyLock};
 
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::{
-    Digest, DirectVerifier, NetworkId, PublicKey, Signature, SignatureVerifier, SignedDigest, SigningKey, decode,
-    encode,
+    Digest, DirectVerifier, NetworkId, PublicKey, Signature, SignatureVerifier, SignedDigest, decode,
 };
-use rcgen::{CertificateParams, CustomExtension, KeyPair, PublicKeyData};
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature};
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
-use rustls::server::NoClientAuth;
+use rustls::crypto::{CryptoProvider, verify_tls13_signature};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::sign::{CertifiedKey, SingleCertAndKey};
-use rustls::{
-    AlertDescription, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
-};
+use rustls::sign::SingleCertAndKey;
+use rustls::{AlertDescription, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use x509_parser::oid_registry::Oid;
 
 use crate::device::DEVICE_PROTOCOL;
-use crate::link::LINK_PROTOCOL;
-use crate::outdated::OUTDATED_DEVICE_PROTOCOL;
-use crate::tunnel::TUNNEL_PROTOCOL;
 
 pub(crate) const HTTP2_PROTOCOL: &[u8] = b"h2";
 /// The DNS name in every certificate. It carries no meaning.
-const SERVER_NAME: &str = "bucketlog";
+pub(crate) const SERVER_NAME: &str = "bucketlog";
 /// The identity extension. The arc 2.25 (ITU-T X.667) needs no registration.
 pub const IDENTITY_EXTENSION_OID: [u64; 3] = [2, 25, 0x6275_636b_6574_6c67];
 /// The DER header of an OCTET STRING that holds a 32-byte key and a 64-byte signature.
-const EXTENSION_HEADER: [u8; 2] = [0x04, 96];
+pub(crate) const EXTENSION_HEADER: [u8; 2] = [0x04, 96];
 
 /// The smallest size at which rustls's ticket cache keeps a server's entry.
 const TICKET_CACHE_SIZE: usize = 16;
 
-static CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    let mut provider = aws_lc_rs::default_provider();
+#[cfg_attr(
+    target_family = "wasm",
+    expect(deprecated, reason = "AWS-LC, which replaces ring, does not compile for browsers")
+)]
+pub(crate) static CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    let mut provider = cfg_select! {
+        target_family = "wasm" => rustls::crypto::ring::default_provider(),
+        _ => rustls::crypto::aws_lc_rs::default_provider(),
+    };
     // This suite is as strong as the identity keys, and common processors have instructions for its hash.
-
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)
 });
@@ -54,35 +52,18 @@ static CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 /// A certificate that is bound to an identity key and a network. Clones share it.
 #[derive(Clone, Debug)]
 pub struct TlsIdentity {
-    public_key: PublicKey,
-    network: NetworkId,
+    pub(crate) public_key: PublicKey,
+    pub(crate) network: NetworkId,
     /// `None` for an anonymous client.
-    certificate: Option<Arc<SingleCertAndKey>>,
+    pub(crate) certificate: Option<Arc<SingleCertAndKey>>,
 }
 
 impl TlsIdentity {
-    pub fn new(key: &SigningKey, network: NetworkId) -> Self {
-        let pair = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).expect("aws-lc-rs supports P-256");
-        let signature = key.sign_digest(&hash_binding(&network, &pair.subject_public_key_info()));
-        let extension = encode(&(EXTENSION_HEADER, key.public_key(), signature));
-        let mut parameters = CertificateParams::new([SERVER_NAME.to_owned()]).expect("SERVER_NAME is a DNS name");
-        parameters.custom_extensions.push(CustomExtension::from_oid_content(&IDENTITY_EXTENSION_OID, extension));
-        let chain = vec![parameters.self_signed(&pair).expect("the certificate parameters are valid").into()];
-        let certificate = CertifiedKey::from_der(chain, PrivatePkcs8KeyDer::from(pair.serialize_der()).into(), &CRYPTO)
-            .expect("the key matches the certificate");
-        Self { public_key: key.public_key(), network, certificate: Some(Arc::new(certificate.into())) }
-    }
-
     /// Creates a client that presents no certificate. Its [`Self::public_key`] is random, and proves nothing.
     pub fn anonymous(network: NetworkId) -> Self {
         let mut public_key = PublicKey([0; 32]);
         CRYPTO.secure_random.fill(&mut public_key.0).expect("the system has a random source");
         Self { public_key, network, certificate: None }
-    }
-
-    /// Creates an identity with a random session key, for a client.
-    pub fn generate(network: NetworkId) -> Self {
-        Self::new(&SigningKey::generate(), network)
     }
 
     pub fn public_key(&self) -> PublicKey {
@@ -96,7 +77,7 @@ impl TlsIdentity {
     pub(crate) fn build_client_config(&self, server: PublicKey, protocol: &[u8]) -> ClientConfig {
         let builder = ClientConfig::builder_with_provider(CRYPTO.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("aws-lc-rs supports TLS 1.3")
+            .expect("the cryptography provider supports TLS 1.3")
             .dangerous()
             .with_custom_certificate_verifier(self.build_verifier(Some(server)));
         let mut config = match &self.certificate {
@@ -111,32 +92,7 @@ impl TlsIdentity {
         config
     }
 
-    /// Returns the configuration for HTTP/2, links and tunnels, which asks for a client certificate.
-    pub(crate) fn build_server_config(&self) -> ServerConfig {
-        let mut config = self.start_server_config(self.build_verifier(None));
-        config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), LINK_PROTOCOL.to_vec(), TUNNEL_PROTOCOL.to_vec()];
-        config.send_tls13_tickets = 0;
-        config
-    }
-
-    /// Returns the configuration for devices. Its tickets hold their own state, under a key that never leaves memory.
-    pub(crate) fn build_device_server_config(&self) -> ServerConfig {
-        let mut config = self.start_server_config(Arc::new(NoClientAuth));
-        config.alpn_protocols = vec![DEVICE_PROTOCOL.to_vec(), OUTDATED_DEVICE_PROTOCOL.to_vec()];
-        config.ticketer = aws_lc_rs::Ticketer::new().expect("the system has a random source");
-        config.send_tls13_tickets = 1;
-        config
-    }
-
-    fn start_server_config(&self, verifier: Arc<dyn ClientCertVerifier>) -> ServerConfig {
-        ServerConfig::builder_with_provider(CRYPTO.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("aws-lc-rs supports TLS 1.3")
-            .with_client_cert_verifier(verifier)
-            .with_cert_resolver(self.certificate.clone().expect("a server's identity is not anonymous"))
-    }
-
-    fn build_verifier(&self, expected_key: Option<PublicKey>) -> Arc<IdentityVerifier> {
+    pub(crate) fn build_verifier(&self, expected_key: Option<PublicKey>) -> Arc<IdentityVerifier> {
         Arc::new(IdentityVerifier { network: self.network, expected_key })
     }
 }
@@ -169,19 +125,19 @@ pub(crate) async fn connect_tls<S: AsyncRead + AsyncWrite + Unpin>(
     })
 }
 
-fn hash_binding(network: &NetworkId, subject_public_key_info: &[u8]) -> Digest {
+pub(crate) fn hash_binding(network: &NetworkId, subject_public_key_info: &[u8]) -> Digest {
     hash_tagged("bucketlog/tls-certificate/1", &(network, subject_public_key_info))
 }
 
 #[derive(Debug)]
-struct IdentityVerifier {
+pub(crate) struct IdentityVerifier {
     network: NetworkId,
     /// `None` accepts any identity.
     expected_key: Option<PublicKey>,
 }
 
 impl IdentityVerifier {
-    fn verify_certificate(&self, certificate: &[u8]) -> Result<(), Error> {
+    pub(crate) fn verify_certificate(&self, certificate: &[u8]) -> Result<(), Error> {
         let binding = parse_binding(certificate, &self.network)?;
         if let Some(expected) = self.expected_key.filter(|expected| *expected != binding.signer) {
             return Err(Error::General(format!("identity mismatch: expected {expected}, actual {}", binding.signer)));
@@ -253,26 +209,4 @@ impl ClientCertVerifier for IdentityVerifier {
     }
 
     define_handshake_checks!();
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn extension_copied_to_another_certificate_is_rejected() {
-        let network = NetworkId([1; 32]);
-        let key = SigningKey::generate();
-        let signed_pair = KeyPair::generate().unwrap();
-        let signature = key.sign_digest(&hash_binding(&network, &signed_pair.subject_public_key_info()));
-        let mut parameters = CertificateParams::default();
-        let extension = encode(&(EXTENSION_HEADER, key.public_key(), signature));
-        parameters.custom_extensions.push(CustomExtension::from_oid_content(&IDENTITY_EXTENSION_OID, extension));
-        let verifier = TlsIdentity::generate(network).build_verifier(Some(key.public_key()));
-
-        assert!(verifier.verify_certificate(parameters.self_signed(&signed_pair).unwrap().der()).is_ok());
-        let other_pair = KeyPair::generate().unwrap();
-        assert!(verifier.verify_certificate(parameters.self_signed(&other_pair).unwrap().der()).is_err());
-        assert!(verifier.verify_certificate(b"not a certificate").is_err());
-    }
 }

@@ -10,16 +10,17 @@ use bucketlog_proof::{
     BucketId, BucketLookup, Digest, Genesis, ProgressQuery, ProviderId, ProviderRecord, RecordProof, SignedProgress,
     Transaction, VerifyError,
 };
+use bucketlog_runtime::time::{Instant, sleep_until, timeout};
 use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout};
-use tonic::transport::Channel;
 use tonic::{Response, Status};
 
 use super::feed::{Feed, FeedCursor, FeedEvent};
 use super::{AuditStatus, BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, Outcome, ProviderEntry};
 use crate::wire::{decode_list, decode_optional};
-use crate::{Connector, MAX_MESSAGE_BYTES, SystemConnector, TlsIdentity, Wire, connect_through, encode_bytes, proto};
+use crate::{
+    Channel, Connector, MAX_MESSAGE_BYTES, SystemConnector, TlsIdentity, Wire, connect_through, encode_bytes, proto,
+};
 
 pub(super) type NodeClient = proto::ledger_client::LedgerClient<Channel>;
 

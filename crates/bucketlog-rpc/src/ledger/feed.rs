@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::ProviderId;
-use tokio::time::{Instant, sleep, timeout};
+use bucketlog_runtime::time::{Instant, sleep, timeout};
 use tonic::Streaming;
 
 use super::client::{NodeClient, report_malformed};

@@ -4,6 +4,7 @@ mod audit;
 mod client;
 mod convert;
 mod feed;
+#[cfg(not(target_family = "wasm"))]
 mod server;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,6 +15,7 @@ pub use audit::{AuditStatus, Recovery};
 pub use bucketlog_proof::migration::Custody;
 pub use client::LedgerClient;
 pub use feed::{FeedCursor, FeedEvent};
+#[cfg(not(target_family = "wasm"))]
 pub use server::{LedgerService, create_ledger_server};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]

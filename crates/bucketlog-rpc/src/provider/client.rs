@@ -3,13 +3,12 @@
 use bucketlog_proof::audit::ChallengeAnswer;
 use bucketlog_proof::{Policy, decode};
 use futures::stream::{BoxStream, Stream, StreamExt};
-use tonic::transport::Channel;
 
 use super::{
     AppendRequest, AppendResponse, PolicyRequest, ProveRequest, ProveResponse, ProviderError, ReadRequest,
     ReadResponse, SampleRequest,
 };
-use crate::{MAX_MESSAGE_BYTES, Wire, proto};
+use crate::{Channel, MAX_MESSAGE_BYTES, Wire, proto};
 
 /// Clones share the connection. Calls have no timeout and are not retried.
 #[derive(Clone, Debug)]

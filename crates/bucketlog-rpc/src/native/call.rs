@@ -22,7 +22,7 @@ use tonic::{Request, Response, Status};
 use tower::ServiceExt;
 
 use crate::codec::decode_bounded;
-use crate::outdated::check_call_path;
+use crate::native::outdated::check_call_path;
 use crate::provider::MAX_APPEND_BATCH_BYTES;
 use crate::{ConnectionBudget, MAX_MESSAGE_BYTES, Permit, ResponsePermits, encode_overload, proto};
 

@@ -20,8 +20,8 @@ use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::time::Instant;
 
-use crate::admission::get_descriptor_limit;
-use crate::server::{RecentTasks, accept_stream};
+use crate::native::admission::get_descriptor_limit;
+use crate::native::server::{RecentTasks, accept_stream};
 use crate::{Admission, Pacer, Source, wait_unless_zero};
 
 /// These connections share the process's file descriptors with its store, and get a thirty-second of them at most.

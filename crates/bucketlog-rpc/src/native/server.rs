@@ -21,13 +21,14 @@ use tokio_rustls::server::TlsStream;
 use tonic::Status;
 use tonic::service::Routes;
 
-use crate::admission::Resource;
-use crate::call::serve_call;
-use crate::connection::{CONNECTION_WINDOW_BYTES, KEEPALIVE_TIMEOUT, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES, Socket};
+use crate::connection::{CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES};
 use crate::device::DEVICE_PROTOCOL;
-use crate::handshake::{Accepted, Acceptor, offers_protocol};
-use crate::outdated::refuse_device;
-use crate::paced_stream::PacedStream;
+use crate::native::admission::Resource;
+use crate::native::call::serve_call;
+use crate::native::channel::{KEEPALIVE_TIMEOUT, Socket};
+use crate::native::handshake::{Accepted, Acceptor, offers_protocol};
+use crate::native::outdated::refuse_device;
+use crate::native::paced_stream::PacedStream;
 use crate::{
     Admission, AdmissionConfig, CallerClass, ConnectionBudget, LinkStream, Permit, Source, TlsIdentity, TlsSocket,
 };

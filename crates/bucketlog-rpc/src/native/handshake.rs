@@ -15,14 +15,15 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::server::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
-use crate::admission::{Pacer, Resource};
-use crate::connection::{HANDSHAKE_TIMEOUT, Socket, buffer_socket};
+use crate::connection::HANDSHAKE_TIMEOUT;
 use crate::device::DEVICE_PROTOCOL;
-use crate::link::LINK_PROTOCOL;
-use crate::outdated::OUTDATED_DEVICE_PROTOCOL;
-use crate::server::get_node_source;
+use crate::native::admission::{Pacer, Resource};
+use crate::native::channel::{Socket, buffer_socket};
+use crate::native::link::LINK_PROTOCOL;
+use crate::native::outdated::OUTDATED_DEVICE_PROTOCOL;
+use crate::native::server::get_node_source;
+use crate::native::tunnel::TUNNEL_PROTOCOL;
 use crate::tls::parse_binding;
-use crate::tunnel::TUNNEL_PROTOCOL;
 use crate::{ConnectionBudget, ConnectionHandler, LinkStream, Permit, TlsIdentity, TlsSocket, TunnelRequest};
 
 /// The estimated CPU time of accepting and closing one connection.

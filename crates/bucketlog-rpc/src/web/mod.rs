@@ -1,0 +1,9 @@
+//! A browser's connections. Each is one WebSocket to a relay, which passes its bytes to and from one node.
+//!
+//! TLS runs inside the WebSocket, so the relay can delay or drop the traffic, but not read or change it.
+
+mod channel;
+mod websocket;
+
+pub use channel::{Channel, connect_through};
+pub use websocket::{SystemConnector, WebSocketConnector, WebSocketStream};
