@@ -5,15 +5,10 @@ use std::sync::{Arc, OnceLock};
 
 use bucketlog_proof::{CachingVerifier, Genesis, NetworkId};
 use bucketlog_rpc::{DeviceConnector, LedgerClient, TlsIdentity};
-use bucketlog_runtime::time::{SystemTime, UNIX_EPOCH};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::append::Appender;
-use crate::directory::Directory;
-use crate::disputes::Watcher;
 use crate::driver::Driver;
-use crate::open::OpenBuckets;
-use crate::state::Persistence;
+use crate::state::{Appender, Directory, OpenBuckets, Persistence, Watcher};
 use crate::{ClientConfig, Error, InputError, StateStore};
 
 /// The connections, provider directory and signature cache of one network. Clones share them.
@@ -48,7 +43,7 @@ impl Client {
     ///
     /// # Panics
     ///
-    /// Panics outside a tokio runtime.
+    /// Natively, it panics outside a tokio runtime.
     pub fn new(genesis: Genesis, config: ClientConfig, store: Arc<dyn StateStore>) -> Result<Self, Error> {
         config.validate()?;
         if genesis.ledger_nodes.is_empty() {
@@ -123,7 +118,7 @@ pub(crate) struct Shared {
     pub tls: DeviceConnector,
     /// Created by the first call that needs the ledger, other than a lookup.
     ledger: OnceLock<LedgerClient>,
-    pub driver: Driver,
+    pub driver: Driver<Self>,
     pub directory: Directory,
     pub appender: Appender,
     pub signature_cache: Arc<CachingVerifier>,
@@ -172,8 +167,4 @@ impl Shared {
         }
         is_uncached
     }
-}
-
-pub(crate) fn get_unix_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }

@@ -1,18 +1,16 @@
 //! The providers' addresses, from the store, from lookups or from the ledger. Nothing refreshes them on a timer.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_client_core::{Answer, Failure, ProviderHealth};
-use bucketlog_proof::{BucketId, BucketLookup, ProviderId, ProviderRecord, Record};
+use bucketlog_proof::{BucketId, ProviderId, ProviderRecord};
 use bucketlog_runtime::time::timeout;
-use parking_lot::Mutex;
-use tokio::sync::{OnceCell, oneshot};
+use tokio::sync::oneshot;
 
 use crate::client::Shared;
-use crate::driver::{CoreHandle, Handler, OperationGuard};
-use crate::state::{Address, Addresses, Change};
+use crate::operations::{CoreHandle, Handler, OperationGuard};
+use crate::state::{Address, Addresses};
 use crate::{Client, Error, ProviderFailures, UnavailableCause};
 
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -89,38 +87,10 @@ impl Client {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct Directory {
-    addresses: Mutex<Addresses>,
-    /// Set once the stored addresses are merged.
-    stored_addresses: OnceCell<()>,
-    /// Lets one caller at a time ask the ledger for a missing address.
-    resolution_lock: tokio::sync::Mutex<()>,
-}
-
-impl Directory {
-    /// Adopts the addresses in a verified `lookup`, and returns the change that stores them if any is new.
-    pub fn apply_lookup(&self, lookup: &BucketLookup) -> Option<Change> {
-        let addresses = lookup.providers.iter().filter_map(|proof| {
-            let Record::Provider(record) = &proof.record else { return None };
-            Some((record.provider, Address { text: record.address.clone(), record_index: Some(proof.index) }))
-        });
-        self.apply_addresses(Addresses(addresses.collect()))
-    }
-
-    fn apply_addresses(&self, addresses: Addresses) -> Option<Change> {
-        self.addresses.lock().merge_addresses(&addresses).then_some(Change::InsertAddresses(addresses))
-    }
-
-    fn get_address(&self, provider: &ProviderId) -> Option<String> {
-        Some(self.addresses.lock().0.get(provider)?.text.clone())
-    }
-}
-
 impl Shared {
     /// Returns the address of `provider`. It asks the ledger only if none is known or stored.
-    pub async fn resolve_address(self: &Arc<Self>, provider: &ProviderId) -> Result<Option<String>, Error> {
-        self.load_stored_addresses().await;
+    pub async fn resolve_address(&self, provider: &ProviderId) -> Result<Option<String>, Error> {
+        self.directory.load_stored_addresses(&self.persistence).await;
         if let Some(address) = self.directory.get_address(provider) {
             return Ok(Some(address));
         }
@@ -133,28 +103,13 @@ impl Shared {
 
     /// Adopts and stores the ledger's records of all providers.
     async fn refresh_addresses(&self, ledger: &bucketlog_rpc::LedgerClient) -> Result<Vec<ProviderRecord>, Error> {
-        self.load_stored_addresses().await;
+        self.directory.load_stored_addresses(&self.persistence).await;
         let records = ledger.list_providers().await?;
         self.driver.list_started_cores().for_each(|core| report_statuses(core, &records));
         let get_address = |record: &ProviderRecord| Address { text: record.address.clone(), record_index: None };
         let addresses = Addresses(records.iter().map(|record| (record.provider, get_address(record))).collect());
         let changes = Vec::from_iter(self.directory.apply_addresses(addresses));
         self.persistence.apply_changes(BucketId([0; _]), changes).await.map(|()| records)
-    }
-
-    async fn load_stored_addresses(&self) {
-        self.directory.stored_addresses.get_or_init(|| self.merge_stored_addresses()).await;
-    }
-
-    pub async fn merge_stored_addresses(&self) {
-        match self.persistence.load_addresses().await {
-            Ok(mut addresses) => {
-                let mut known = self.directory.addresses.lock();
-                addresses.merge_addresses(&known);
-                *known = addresses;
-            }
-            Err(error) => tracing::warn!(%error, "ignoring the stored provider addresses"),
-        }
     }
 }
 

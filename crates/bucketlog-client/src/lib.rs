@@ -26,12 +26,16 @@
 //! }
 //! ```
 #![warn(missing_docs)]
+#![cfg_attr(target_family = "wasm", allow(dead_code, reason = "only archives, which are files, use some functions"))]
 
 mod append;
+#[cfg(not(target_family = "wasm"))]
 mod archive;
 mod audit;
 mod bucket;
+mod checkpoints;
 mod client;
+mod clock;
 mod config;
 mod delete;
 mod directory;
@@ -41,11 +45,13 @@ mod epoch;
 mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod host;
 mod import_detection;
 mod lineage;
 mod market;
 mod migration;
 mod open;
+mod operations;
 mod policy;
 mod progress;
 mod read;
@@ -55,11 +61,14 @@ mod successor;
 mod transaction;
 
 pub use append::{AppendObserver, PendingAppend};
-pub use archive::{Archive, DamagedEntry, ExportOptions, ImportOptions, ImportPlan, ImportSource, Imported};
+#[cfg(not(target_family = "wasm"))]
+pub use archive::{Archive, ExportOptions, ImportOptions, ImportPlan, ImportSource, Imported};
 pub use audit::{AuditOutcome, AuditReport, AuditScope, ProviderAudit};
 pub use bucket::{Bucket, generate_write_id};
 pub use bucketlog_client_core::{Failure, KnownCheckpoint, LogEntry, Peaks, ProviderFailures, Saved, VerifiedHead};
 pub use bucketlog_protocol::api::Refusal;
+#[cfg(target_family = "wasm")]
+pub use bucketlog_rpc::WebSocketConnector;
 pub use bucketlog_rpc::{Connector, DeviceConnector};
 #[cfg(not(target_family = "wasm"))]
 pub use bucketlog_state::DiskStore;
@@ -79,6 +88,6 @@ pub use market::*;
 pub use migration::Migrated;
 pub use policy::POLICY_LEASE;
 pub use progress::CopyProgress;
-pub use read::EntryStream;
+pub use read::{DamagedEntry, EntryStream};
 pub use replacement::Switched;
 pub use state::KeptReceipt;

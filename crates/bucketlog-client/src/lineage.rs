@@ -226,3 +226,11 @@ impl Client {
         })
     }
 }
+
+#[cfg(target_family = "wasm")]
+impl crate::Bucket {
+    /// Natively this reads the copies of a bucket without a majority, which takes a client certificate.
+    async fn is_known_empty(&self) -> bool {
+        false
+    }
+}

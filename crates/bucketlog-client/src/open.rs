@@ -1,51 +1,24 @@
 //! Creating and opening buckets.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use bucketlog_client_core::{KnownCheckpoint, KnownCheckpoints};
 use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::{BucketId, BucketRecord, BucketRequest, Checkpoint, Operation, Primaries, SigningKey};
 use futures::stream::{self, StreamExt, TryStreamExt};
-use parking_lot::Mutex;
 
 use crate::client::Shared;
 use crate::directory::report_statuses;
-use crate::disputes::{HeldReceipt, watch_receipt};
-use crate::state::BucketState;
+use crate::disputes::watch_receipt;
 use crate::state::stored::StoredBucket;
+use crate::state::{BucketState, HeldReceipt};
 use crate::{Bucket, Client, Error, InputError};
 
 /// The number of bucket creation transactions in flight.
 const CREATION_PIPELINE_DEPTH: usize = 4;
 
-/// The number of an owner's bucket indexes that are searched for receipts. A store cannot list its keys.
+/// The number of an owner's bucket indexes that are searched for receipts.
 const MAX_SEARCHED_BUCKET_COUNT: u32 = 1024;
-
-/// The stored buckets that have a handle, so that opening one again shares its state.
-#[derive(Default)]
-pub(crate) struct OpenBuckets(Mutex<HashMap<BucketId, Weak<BucketState>>>);
-
-impl OpenBuckets {
-    pub fn get_state(&self, bucket: &BucketId) -> Option<Arc<BucketState>> {
-        self.0.lock().get(bucket)?.upgrade()
-    }
-
-    fn insert_state(&self, state: BucketState) -> Arc<BucketState> {
-        let mut states = self.0.lock();
-        if states.len() == states.capacity() {
-            states.retain(|_, state| state.strong_count() > 0);
-            let live_count = states.len();
-            states.reserve(live_count);
-        }
-        let slot = states.entry(state.id).or_default();
-        slot.upgrade().unwrap_or_else(|| {
-            let state = Arc::new(state);
-            *slot = Arc::downgrade(&state);
-            state
-        })
-    }
-}
 
 impl Bucket {
     /// Returns this bucket and the owner's others of which the store has receipts, such as those that it has replaced.

@@ -12,8 +12,8 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::AppendObserver;
 use crate::client::Shared;
-use crate::disputes::{ClockReading, HeldReceipt, watch_receipt};
-use crate::state::{BucketState, Change};
+use crate::disputes::watch_receipt;
+use crate::state::{BucketState, Change, ClockReading, HeldReceipt};
 use crate::{Error, KeptReceipt, Saved, StoreError, UnavailableCause};
 
 pub(crate) struct Job {

@@ -3,18 +3,16 @@
 mod job;
 
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 
 use bucketlog_client_core::{OperationId, Target, Task};
 use bucketlog_proof::{Receipt, SignedEntry};
 use bytes::Bytes;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 pub(crate) use self::job::Job;
-use crate::driver::{Handler, OperationGuard};
-use crate::{Bucket, Client, ClientConfig, Error, Saved, UnavailableCause, generate_write_id};
+use crate::operations::{Handler, OperationGuard};
+use crate::{Bucket, Client, Error, Saved, generate_write_id};
 
 /// Receives the events of one append. Its methods run on the client's tasks and must not block.
 pub trait AppendObserver: Send + 'static {
@@ -86,45 +84,6 @@ pub(crate) struct Submission {
     pub entry: SignedEntry,
     pub observer: Box<dyn AppendObserver>,
     pub permit: OwnedSemaphorePermit,
-}
-
-pub(crate) struct Appender {
-    /// One permit per pending blob byte.
-    capacity: Arc<Semaphore>,
-    /// The fewest permits that an append takes, which bounds the number of appends.
-    min_permit_count: usize,
-    pending_count: Arc<AtomicUsize>,
-}
-
-impl Appender {
-    pub fn new(config: &ClientConfig) -> Self {
-        Self {
-            capacity: Arc::new(Semaphore::new(config.max_pending_bytes)),
-            min_permit_count: (config.max_pending_bytes / config.max_pending_appends).max(1),
-            pending_count: Arc::default(),
-        }
-    }
-
-    pub fn get_pending_count(&self) -> usize {
-        self.pending_count.load(Ordering::Relaxed)
-    }
-
-    /// Returns the share of `max_pending_bytes` that `entry` takes.
-    pub fn get_permit_count(&self, entry: &SignedEntry) -> usize {
-        entry.entry.blob.len().max(self.min_permit_count)
-    }
-
-    /// Waits for `permit_count` permits. Requires `permit_count <= max_pending_bytes`.
-    pub async fn acquire_permits(&self, permit_count: usize) -> Result<OwnedSemaphorePermit, Error> {
-        self.capacity.clone().acquire_many_owned(permit_count as u32).await.map_err(|_| Error::from_shutdown())
-    }
-
-    pub fn try_acquire_permits(&self, permit_count: usize) -> Result<OwnedSemaphorePermit, Error> {
-        self.capacity
-            .clone()
-            .try_acquire_many_owned(permit_count as u32)
-            .map_err(|_| UnavailableCause::ClientFull.into())
-    }
 }
 
 impl Bucket {

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use super::partial::{PartialArchive, check_replaceable};
 use super::salvage::{Copies, OpenRound, Page, Tail};
 use super::{Archive, CopyProgress, run_blocking, to_file_error};
-use crate::client::get_unix_ms;
+use crate::clock::get_unix_ms;
 use crate::{Bucket, DestinationConflict, Error, InputError, UnavailableCause, VerifiedHead};
 
 /// The options of [`Bucket::export_archive`].

@@ -18,8 +18,8 @@ use bucketlog_proof::file::archive::ArchiveError;
 pub use self::export::ExportOptions;
 pub use self::import::{ImportOptions, ImportPlan, Imported};
 pub use self::import_copy::ImportSource;
-pub use self::reader::{Archive, DamagedEntry};
-use crate::{CopyProgress, Error, Source, VerificationCause};
+pub use self::reader::Archive;
+use crate::{CopyProgress, DamagedEntry, Error, Source, VerificationCause};
 
 /// The buffer of sequential reads and writes. Longer blobs bypass it.
 const BUFFER_BYTES: usize = 128 << 10;

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use super::repaired_file::RepairedFile;
 use super::{run_blocking, to_archive_error, to_file_error};
 use crate::read::resolve_bounds;
-use crate::{EntryStream, Error, LogEntry};
+use crate::{DamagedEntry, EntryStream, Error, LogEntry};
 
 /// The index has the first sequence number and the offset of one frame in this many.
 const INDEX_INTERVAL: u64 = 64;
@@ -33,19 +33,6 @@ pub struct Archive {
     skipped_entries: Option<Arc<Mutex<BTreeSet<u64>>>>,
     /// If set, exactly these entries are lost, in ascending order, whatever the disk returns later.
     lost_ranges: Option<Arc<[Range<u64>]>>,
-}
-
-/// An entry whose blob the archive cannot prove.
-#[derive(Clone, Debug)]
-pub struct DamagedEntry {
-    /// The entry's index in the log.
-    pub sequence: u64,
-    /// `None` if the archive has only the entry's hash.
-    pub kind: Option<EntryKind>,
-    /// The bytes in the place of the blob, which differ from it.
-    pub unverified_blob: Bytes,
-    /// What a read of the entry returns.
-    pub error: Error,
 }
 
 type ScannedEntry = Result<LogEntry, DamagedEntry>;

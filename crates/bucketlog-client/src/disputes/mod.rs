@@ -1,6 +1,5 @@
 //! Turns receipts that were not honored into evidence. See `docs/evidence.md`.
 
-mod deadline;
 mod equivocation;
 mod watcher;
 
@@ -21,10 +20,8 @@ use bucketlog_runtime::time::{Instant, sleep, timeout};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 
-pub(crate) use self::deadline::{ClockReading, HeldReceipt};
-pub(crate) use self::equivocation::LatestSignatures;
-pub(crate) use self::watcher::{Watcher, watch_receipt};
-use crate::client::get_unix_ms;
+pub(crate) use self::watcher::watch_receipt;
+use crate::clock::get_unix_ms;
 use crate::state::Change;
 use crate::{Bucket, Client, Error, KeptReceipt};
 

@@ -5,90 +5,15 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bucketlog_proof::file::EvidenceFile;
-use bucketlog_proof::{Digest, ProviderId};
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_runtime::time::sleep;
-use foldhash::{HashMap, HashSet};
-use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit, watch};
-use tokio_util::sync::CancellationToken;
 
-use super::{HeldReceipt, ReceiptOutcome};
+use super::ReceiptOutcome;
 use crate::client::Shared;
-use crate::state::{BucketState, Change};
+use crate::state::{BucketState, Change, HeldReceipt};
 use crate::{Bucket, Client, Error, ErrorKind, StoreError};
 
-/// The most receipts that are watched. Further ones stay in the store until the bucket is opened again.
-const MAX_WATCHED_RECEIPTS: usize = 1 << 17;
-/// The most receipts that have a request in flight.
-const MAX_CONCURRENT_REQUESTS: usize = 1024;
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
-
-type EvidenceHandler = Arc<dyn Fn(EvidenceFile) + Send + Sync>;
-type Watch = (Arc<HeldReceipt>, CancellationToken);
-
-pub(crate) struct Watcher {
-    receipts: Arc<Semaphore>,
-    /// By entry ID, so that the save of any attempt ends the watches of all.
-    watches: Mutex<HashMap<Digest, Vec<Watch>>>,
-    requests: Semaphore,
-    handler: Mutex<Option<EvidenceHandler>>,
-    /// The providers whose equivocation this client has reported.
-    reported: Mutex<HashSet<ProviderId>>,
-    /// Each report that the ledger does not have yet holds a receiver.
-    pub(super) pending_reports: watch::Sender<()>,
-}
-
-impl Default for Watcher {
-    fn default() -> Self {
-        Self {
-            receipts: Arc::new(Semaphore::new(MAX_WATCHED_RECEIPTS)),
-            watches: Mutex::default(),
-            requests: Semaphore::new(MAX_CONCURRENT_REQUESTS),
-            handler: Mutex::default(),
-            reported: Mutex::default(),
-            pending_reports: watch::Sender::new(()),
-        }
-    }
-}
-
-impl Watcher {
-    pub fn get_receipt_count(&self) -> usize {
-        MAX_WATCHED_RECEIPTS - self.receipts.available_permits()
-    }
-
-    /// Ends the watches of the receipts of entry `entry_id` that satisfy `predicate`.
-    pub fn cancel_watches(&self, entry_id: &Digest, mut predicate: impl FnMut(&Arc<HeldReceipt>) -> bool) {
-        let mut watches = self.watches.lock();
-        let Some(entry_watches) = watches.get_mut(entry_id) else { return };
-        entry_watches.extract_if(.., |(held, _)| predicate(held)).for_each(|(_, token)| token.cancel());
-        if entry_watches.is_empty() {
-            watches.remove(entry_id);
-        }
-    }
-
-    pub(super) async fn acquire_permit(&self) -> SemaphorePermit<'_> {
-        self.requests.acquire().await.expect("the semaphore is never closed")
-    }
-
-    /// Returns once the ledger has every report of an equivocation.
-    pub async fn wait_for_reports(&self) {
-        self.pending_reports.closed().await;
-    }
-
-    /// Returns false if `provider` was marked before.
-    pub(super) fn mark_reported(&self, provider: ProviderId) -> bool {
-        self.reported.lock().insert(provider)
-    }
-
-    pub(super) fn deliver_evidence(&self, file: EvidenceFile) {
-        let handler = self.handler.lock().clone();
-        match handler {
-            Some(handler) => handler(file),
-            None => tracing::warn!("a provider broke a promise, and no evidence handler is set"),
-        }
-    }
-}
 
 impl Client {
     /// Sets the function that receives the evidence that this client obtains by itself. It must not block.
@@ -102,11 +27,8 @@ impl Client {
 
 /// Resolves `held` in the background, unless it is released first.
 pub(crate) fn watch_receipt(shared: &Arc<Shared>, state: &Arc<BucketState>, held: &Arc<HeldReceipt>) {
-    let (entry_id, token) = (held.kept.header.id(), CancellationToken::new());
-    let Ok(permit) = shared.watcher.receipts.clone().try_acquire_owned() else {
-        return tracing::warn!(limit = MAX_WATCHED_RECEIPTS, "cannot watch a receipt: too many are unresolved");
-    };
-    shared.watcher.watches.lock().entry(entry_id).or_default().push((held.clone(), token.clone()));
+    let Some((permit, token)) = shared.watcher.insert_watch(held) else { return };
+    let entry_id = held.kept.header.id();
     let (bucket, held) = (Client::create_background_handle(shared, state), held.clone());
     shared.spawn_task(async move {
         let _permit = permit;

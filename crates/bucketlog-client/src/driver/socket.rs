@@ -8,17 +8,13 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bucketlog_client_core::ConnectionId;
 use bucketlog_proof::ProviderId;
-use bucketlog_rpc::open_socket;
+use bucketlog_rpc::{Connector, DeviceConnector, open_socket};
 use bucketlog_runtime::AbortOnDropHandle;
 use bucketlog_runtime::time::timeout;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncWrite, BufReader};
-use tokio::sync::{Semaphore, mpsc};
-
-use super::CoreHandle;
-use crate::client::Shared;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// rustls reads at most 4 KiB per system call by itself.
@@ -28,6 +24,23 @@ const READ_BUFFER_BYTES: usize = 32 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
 const MAX_QUEUED_READS: usize = 4;
 
+/// What a socket needs from its client.
+pub(crate) trait Dialer: Send + Sync + 'static {
+    /// Returns `host:port`, or why it is unknown.
+    fn find_address(&self, provider: &ProviderId) -> impl Future<Output = Result<String, String>> + Send;
+
+    fn get_connectors(&self) -> (&dyn Connector, &DeviceConnector);
+}
+
+pub(super) enum SocketEvent {
+    /// The TLS handshake has begun.
+    Connected,
+    Opened,
+    /// Dropping the permit allows a further read.
+    Received(Vec<u8>, OwnedSemaphorePermit),
+    Closed(String),
+}
+
 /// Dropping it closes the connection.
 pub(super) struct Socket {
     /// The core bounds the bytes of uploads by its window, and closes a connection that takes no bytes.
@@ -36,20 +49,24 @@ pub(super) struct Socket {
 }
 
 impl Socket {
-    pub fn spawn(shared: Arc<Shared>, core: CoreHandle, id: ConnectionId, provider: ProviderId) -> Self {
+    pub fn spawn(
+        dialer: Arc<impl Dialer>,
+        provider: ProviderId,
+        report_event: impl Fn(SocketEvent) + Send + Sync + 'static,
+    ) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
         let task = bucketlog_runtime::spawn(async move {
-            let report_progress = || core.send_input(move |task, now| task.core.handle_handshake_progress(id, now));
             // Boxed, so that an open connection does not keep the memory of the handshake's future.
-            let reason = match Box::pin(open_stream(&shared, provider, &report_progress)).await {
+            let reason = match Box::pin(open_stream(&*dialer, provider, &report_event)).await {
                 Ok(stream) => {
-                    core.send_input(move |task, now| task.core.handle_opened(id, now));
-                    let Err(error) = tokio::try_join!(write_bytes(&stream, receiver), read_bytes(&stream, &core, id));
+                    report_event(SocketEvent::Opened);
+                    let Err(error) =
+                        tokio::try_join!(write_bytes(&stream, receiver), read_bytes(&stream, &report_event));
                     format!("the connection ended: {}", error.kind())
                 }
                 Err(reason) => reason,
             };
-            core.send_input(move |task, now| task.core.handle_closed(id, reason, now));
+            report_event(SocketEvent::Closed(reason));
         });
         Self { sender, _task: AbortOnDropHandle::new(task) }
     }
@@ -59,20 +76,17 @@ impl Socket {
     }
 }
 
-async fn open_stream(
-    shared: &Arc<Shared>,
+async fn open_stream<D: Dialer>(
+    dialer: &D,
     provider: ProviderId,
-    report_progress: &(dyn Fn() + Sync),
-) -> Result<Box<Mutex<impl AsyncBufRead + AsyncWrite + Unpin + use<>>>, String> {
-    let address = match shared.resolve_address(&provider).await {
-        Ok(address) => address.ok_or("its address is unknown: it is not registered")?,
-        Err(error) => return Err(format!("its address is unknown: {error}")),
-    };
+    report_event: &(dyn Fn(SocketEvent) + Sync),
+) -> Result<Box<Mutex<impl AsyncBufRead + AsyncWrite + Unpin + use<D>>>, String> {
+    let address = dialer.find_address(&provider).await.map_err(|reason| format!("its address is unknown: {reason}"))?;
     let handshake = async {
-        let stream = open_socket(&*shared.config.connector, &address).await?;
-        report_progress();
-        timeout(HANDSHAKE_TIMEOUT, shared.tls.connect(BufReader::with_capacity(READ_BUFFER_BYTES, stream), provider))
-            .await?
+        let (connector, tls) = dialer.get_connectors();
+        let stream = open_socket(connector, &address).await?;
+        report_event(SocketEvent::Connected);
+        timeout(HANDSHAKE_TIMEOUT, tls.connect(BufReader::with_capacity(READ_BUFFER_BYTES, stream), provider)).await?
     };
     let result = handshake.await;
     result.map(|stream| Box::new(Mutex::new(stream))).map_err(|error| format!("cannot connect to {address}: {error}"))
@@ -97,17 +111,13 @@ async fn write_bytes(
 
 async fn read_bytes(
     stream: &Mutex<impl AsyncBufRead + Unpin>,
-    core: &CoreHandle,
-    id: ConnectionId,
+    report_event: &(dyn Fn(SocketEvent) + Sync),
 ) -> io::Result<Infallible> {
     let permits = Arc::new(Semaphore::new(MAX_QUEUED_READS));
     loop {
         let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         let bytes = poll_fn(|context| poll_available_bytes(Pin::new(&mut *stream.lock()), context)).await?;
-        core.send_input(move |task, now| {
-            task.core.handle_bytes(id, &bytes, now);
-            drop(permit);
-        });
+        report_event(SocketEvent::Received(bytes, permit));
     }
 }
 

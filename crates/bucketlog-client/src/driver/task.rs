@@ -1,75 +1,113 @@
 //! The task that feeds one core and executes its outputs.
 
+use std::collections::hash_map::Entry;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bucketlog_client_core::{
-    Answer, CheckpointUpdate, ClientCore, ConnectionId, Event, LogEntry, Now, Operation, OperationId, Output,
+    Answer, BucketState, CheckpointUpdate, ClientCore, ConnectionId, Event, Now, Operation, OperationError,
+    OperationId, Output, Statistics,
 };
-use bucketlog_proof::random::generate_bytes;
-use bucketlog_proof::{BucketId, ReadNonce};
+use bucketlog_proof::{BucketId, BucketLookup};
 use bucketlog_runtime::time::{Instant, sleep_until};
 use foldhash::HashMap;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
-use super::socket::Socket;
-use super::{CoreHandle, Input, convert_read_error};
-use crate::Error;
-use crate::append::Job;
-use crate::client::{Shared, get_unix_ms};
-use crate::state::{BucketState, Change};
+use super::socket::{Dialer, Socket, SocketEvent};
+use crate::clock::get_unix_ms;
 
 /// The most inputs between two rounds of outputs. The responses among them share a signature batch.
 const MAX_INPUT_BATCH: usize = 1024;
 
-/// Receives the events of one operation.
-pub(crate) enum Handler {
-    Append(Box<Job>),
-    Request(Arc<BucketState>, oneshot::Sender<Result<Answer, Error>>),
-    /// The core's credit bounds the channel.
-    Subscription(Arc<BucketState>, mpsc::UnboundedSender<Result<Vec<LogEntry>, Error>>),
-    Ping(oneshot::Sender<Result<Answer, Error>>),
+type Input<H> = Box<dyn FnOnce(&mut CoreTask<H>, Now) + Send>;
+
+/// What a core needs from its client. No method may block.
+pub(crate) trait Host: Dialer + Sized {
+    /// Receives the events of one operation.
+    type Handler: Send;
+
+    fn create_core(&self) -> ClientCore;
+
+    /// Runs `task` until it ends or the client shuts down.
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static);
+
+    /// Returns the ledger's unverified answer, if it has one.
+    fn look_up_bucket(&self, bucket: BucketId) -> impl Future<Output = Option<BucketLookup>> + Send + 'static;
+
+    /// Stores a lookup that the core has verified.
+    fn store_lookup(&self, bucket: &BucketState, lookup: Box<BucketLookup>);
+
+    /// Stores an update that no caller waits for. Later results rely on it, because the core reports it only once.
+    fn store_checkpoint(self: &Arc<Self>, update: CheckpointUpdate);
+
+    /// Passes on an event other than the last one of its operation.
+    fn deliver_event(self: &Arc<Self>, handler: &mut Self::Handler, event: Event, update: Option<CheckpointUpdate>);
+
+    fn deliver_result(
+        self: &Arc<Self>,
+        handler: Self::Handler,
+        result: Result<Answer, OperationError>,
+        update: Option<CheckpointUpdate>,
+    );
+
+    /// Returns true if the operation of `handler` must continue after its caller has cancelled it.
+    fn ignores_cancellation(handler: &Self::Handler) -> bool;
+
+    fn add_statistics(&self, statistics: Statistics);
 }
 
-pub(crate) struct CoreTask {
+/// The input queue of one core. Its senders are bounded by the client's capacity and by each socket's permits.
+pub(crate) struct CoreHandle<H: Host>(mpsc::UnboundedSender<Input<H>>);
+
+pub(crate) struct CoreTask<H: Host> {
     pub core: ClientCore,
-    pub handlers: HashMap<OperationId, Handler>,
+    pub handlers: HashMap<OperationId, H::Handler>,
     sockets: HashMap<ConnectionId, Socket>,
-    shared: Arc<Shared>,
-    handle: CoreHandle,
+    host: Arc<H>,
+    handle: CoreHandle<H>,
 }
 
-impl CoreTask {
+impl<H: Host> CoreHandle<H> {
+    /// Runs `input` on the core's task. After a shutdown, it is dropped instead.
+    pub fn send_input(&self, input: impl FnOnce(&mut CoreTask<H>, Now) + Send + 'static) {
+        _ = self.0.send(Box::new(input));
+    }
+}
+
+impl<H: Host> Clone for CoreHandle<H> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<H: Host> CoreTask<H> {
     /// Starts a core. At the client's shutdown, it drops its sockets and handlers, which fails their operations.
-    pub(super) fn spawn(shared: &Arc<Shared>) -> CoreHandle {
+    pub(super) fn spawn(host: &Arc<H>) -> CoreHandle<H> {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let (config, cache) = (shared.config.to_core_config(), shared.signature_cache.clone());
         let task = Self {
-            core: ClientCore::new(shared.genesis.clone(), config, cache, || ReadNonce(generate_bytes())),
+            core: host.create_core(),
             handlers: HashMap::default(),
             sockets: HashMap::default(),
-            shared: shared.clone(),
+            host: host.clone(),
             handle: CoreHandle(sender.clone()),
         };
-        shared.spawn_task(Box::new(task).run(receiver));
+        host.spawn_task(Box::new(task).run(receiver));
         CoreHandle(sender)
     }
 
-    pub fn start_operation(&mut self, id: OperationId, operation: Operation, handler: Handler, now: Now) {
+    pub fn start_operation(&mut self, id: OperationId, operation: Operation, handler: H::Handler, now: Now) {
         self.handlers.insert(id, handler);
         self.core.start_operation(id, operation, now);
     }
 
-    /// An append that has a receipt continues, so that the receipt is released or disputed.
     pub fn cancel_operation(&mut self, id: OperationId) {
-        if !matches!(self.handlers.get(&id), Some(Handler::Append(job)) if job.has_receipt()) {
+        if !self.handlers.get(&id).is_some_and(H::ignores_cancellation) {
             self.handlers.remove(&id);
             self.core.cancel_operation(id);
         }
     }
 
-    async fn run(mut self: Box<Self>, mut receiver: mpsc::UnboundedReceiver<Input>) {
+    async fn run(mut self: Box<Self>, mut receiver: mpsc::UnboundedReceiver<Input<H>>) {
         let (origin, mut inputs) = (Instant::now(), Vec::new());
         let mut timer = pin!(sleep_until(origin));
         let mut is_timer_set = false;
@@ -96,7 +134,7 @@ impl CoreTask {
             }
             loop {
                 let output = self.core.poll_output();
-                self.publish_statistics();
+                self.host.add_statistics(self.core.take_statistics());
                 let Some(output) = output else { break };
                 self.execute_output(output);
             }
@@ -108,89 +146,45 @@ impl CoreTask {
         }
     }
 
-    fn publish_statistics(&mut self) {
-        let (new, counters) = (self.core.take_statistics(), &self.shared.statistics);
-        if new != Default::default() {
-            counters.retry_count.fetch_add(new.retry_count, Ordering::Relaxed);
-            counters.invalid_reply_count.fetch_add(new.invalid_reply_count, Ordering::Relaxed);
-        }
-    }
-
     fn execute_output(&mut self, output: Output) {
-        let shared = &self.shared;
         match output {
             Output::Connect { connection, provider } => {
-                self.sockets
-                    .insert(connection, Socket::spawn(shared.clone(), self.handle.clone(), connection, provider));
+                let handle = self.handle.clone();
+                let report_event = move |event| {
+                    handle.send_input(move |task, now| task.handle_socket_event(connection, event, now));
+                };
+                self.sockets.insert(connection, Socket::spawn(self.host.clone(), provider, report_event));
             }
             Output::Transmit { connection, bytes } => self.sockets[&connection].queue_bytes(bytes),
             Output::Close { connection } => drop(self.sockets.remove(&connection)),
             Output::LookUpBucket { bucket } => {
-                let (ledger, handle) = (shared.get_transient_ledger(), self.handle.clone());
-                shared.spawn_task(async move {
-                    let result = ledger.lookup_bucket(bucket.id()).await;
-                    let lookup = result.inspect_err(|error| tracing::debug!(%error, "cannot look up a bucket"));
-                    let lookup = lookup.ok().flatten().map(Box::new);
+                let (request, handle) = (self.host.look_up_bucket(bucket.id()), self.handle.clone());
+                self.host.spawn_task(async move {
+                    let lookup = request.await.map(Box::new);
                     handle.send_input(move |task, now| task.core.handle_ledger_lookup(&bucket, lookup, now));
                 });
             }
-            Output::Located { bucket, lookup } => {
-                let mut changes = Vec::from_iter(shared.directory.apply_lookup(&lookup));
-                changes.extend(bucket.is_stored().then(|| Change::InsertEpoch(Box::new(lookup.bucket))));
-                shared.persistence.queue_changes(bucket.id(), changes, warn_about_failure);
-            }
-            Output::Checkpoint { update, .. } => self.store_checkpoint(Some(update)),
-            Output::Event { operation, event, update } => self.deliver_event(operation, event, update),
-        }
-    }
-
-    fn deliver_event(&mut self, id: OperationId, event: Event, update: Option<CheckpointUpdate>) {
-        let shared = &self.shared;
-        let Event::Finished(result) = event else {
-            return match (self.handlers.get_mut(&id), event) {
-                (Some(Handler::Append(job)), Event::Acknowledged(receipt)) => job.accept_receipt(receipt, shared),
-                (Some(Handler::Append(job)), Event::Slow) => job.watch_receipts(shared),
-                (Some(Handler::Subscription(state, sender)), Event::Entries(entries)) => {
-                    let sender = sender.clone();
-                    shared.store_update(state, update, None, move |stored| _ = sender.send(stored.map(|()| entries)));
+            Output::Located { bucket, lookup } => self.host.store_lookup(&bucket, lookup),
+            Output::Checkpoint { update, .. } => self.host.store_checkpoint(update),
+            Output::Event { operation, event, update } => {
+                match (event, self.handlers.entry(operation)) {
+                    (Event::Finished(result), Entry::Occupied(handler)) => {
+                        self.host.deliver_result(handler.remove(), result, update)
+                    }
+                    (event, Entry::Occupied(handler)) => self.host.deliver_event(handler.into_mut(), event, update),
+                    // The operation was cancelled after the core had queued this event.
+                    (_, Entry::Vacant(_)) => update.into_iter().for_each(|update| self.host.store_checkpoint(update)),
                 }
-                // The operation was cancelled after the core had queued this event.
-                (None, _) => self.store_checkpoint(update),
-                (_, event) => unreachable!("the handler of {id:?} does not expect {event:?}"),
-            };
-        };
-        match self.handlers.remove(&id) {
-            Some(Handler::Append(job)) => job.accept_result(result, update, shared),
-            Some(Handler::Request(state, sender)) => {
-                let result = result.map_err(|error| convert_read_error(error, state.id, shared));
-                shared.store_update(&state, update, None, move |stored| {
-                    _ = sender.send(result.and_then(|answer| stored.map(|()| answer)));
-                });
             }
-            Some(Handler::Subscription(state, sender)) => {
-                let error =
-                    convert_read_error(result.expect_err("a subscription only ends by failing"), state.id, shared);
-                shared.store_update(&state, update, None, move |_| _ = sender.send(Err(error)));
-            }
-            Some(Handler::Ping(sender)) => {
-                _ = sender.send(result.map_err(|error| convert_read_error(error, BucketId([0; _]), shared)));
-            }
-            None => self.store_checkpoint(update),
         }
     }
 
-    /// Stores an update that no caller waits for. Later results rely on it, because the core reports it only once.
-    fn store_checkpoint(&self, update: Option<CheckpointUpdate>) {
-        let find_state =
-            |update: &CheckpointUpdate| self.shared.open_buckets.get_state(&update.signed.checkpoint.bucket);
-        if let Some(state) = update.as_ref().and_then(find_state) {
-            self.shared.store_update(&state, update, None, warn_about_failure);
+    fn handle_socket_event(&mut self, id: ConnectionId, event: SocketEvent, now: Now) {
+        match event {
+            SocketEvent::Connected => self.core.handle_handshake_progress(id, now),
+            SocketEvent::Opened => self.core.handle_opened(id, now),
+            SocketEvent::Received(bytes, _permit) => self.core.handle_bytes(id, &bytes, now),
+            SocketEvent::Closed(reason) => self.core.handle_closed(id, reason, now),
         }
-    }
-}
-
-fn warn_about_failure(result: Result<(), Error>) {
-    if let Err(error) = result {
-        tracing::warn!(%error, "cannot write client state");
     }
 }

@@ -1,5 +1,6 @@
 //! Verified reads. Each answer must extend every checkpoint that the handle has seen.
 
+mod damaged;
 mod evidence;
 mod range;
 mod subscription;
@@ -7,6 +8,8 @@ mod subscription;
 use bucketlog_client_core::{Answer, KnownCheckpoint, Query, Target, Task};
 use futures::stream::BoxStream;
 
+pub use self::damaged::DamagedEntry;
+#[cfg(not(target_family = "wasm"))]
 pub(crate) use self::range::resolve_bounds;
 use crate::state::Change;
 use crate::{Bucket, Error, LogEntry, VerifiedHead};

@@ -6,7 +6,7 @@ use tokio::sync::mpsc;
 
 use super::EntryStream;
 use super::range::flatten_pages;
-use crate::driver::{Handler, OperationGuard};
+use crate::operations::{Handler, OperationGuard};
 use crate::{Bucket, Error, LogEntry};
 
 impl Bucket {

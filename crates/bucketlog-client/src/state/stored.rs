@@ -6,36 +6,17 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_client_core::{KnownCheckpoint, KnownCheckpoints, MAX_EARLIER_EPOCH_COUNT, Prefix};
 use bucketlog_proof::{
-    BucketRecord, Checkpoint, Digest, EntryHeader, ProviderId, ProviderRecord, Receipt, Record, RecordProof,
-    SignedCheckpoint, SigningKey, decode, encode,
+    BucketRecord, Checkpoint, Digest, ProviderId, ProviderRecord, Record, RecordProof, SignedCheckpoint, SigningKey,
+    decode, encode,
 };
 
-use super::BucketState;
-use crate::client::get_unix_ms;
-use crate::disputes::HeldReceipt;
+use super::bucket::BucketState;
+use super::receipt::{HeldReceipt, KeptReceipt};
 use crate::{Error, StoreError};
 
 const FORMAT_VERSION: u8 = 2;
 /// The most entries per bucket whose receipts are kept.
 const MAX_KEPT_ENTRY_COUNT: usize = 1 << 17;
-
-/// A verified receipt for an entry that this client has not seen saved.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct KeptReceipt {
-    /// The acknowledged entry.
-    pub header: EntryHeader,
-    /// The proposer's promise.
-    pub receipt: Receipt,
-    /// When the client received it, in milliseconds since the Unix epoch.
-    pub received_ms: u64,
-}
-
-impl KeptReceipt {
-    /// Records `receipt` as received now.
-    pub fn new(header: EntryHeader, receipt: Receipt) -> Self {
-        Self { header, receipt, received_ms: get_unix_ms() }
-    }
-}
 
 type Epochs = BTreeMap<u32, (BucketRecord, RecordProof)>;
 /// By entry ID, then by proposer.
