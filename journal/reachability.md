@@ -29,6 +29,11 @@ scan a peer's private network. The answer is one bit, and a failure always takes
 The ledger keeps the fact in the status itself, so no row changes its format. Going offline or registering ends it, and the provider reports again.
 No earlier log has the command, so it needs no version of the rules.
 
+## False reports
+
+Six providers and three ledger nodes shared one core under 30,000 appends a second for 35 s, about three times what they saved. No provider's status
+changed. Neither did one in 60 s of random faults at 500 appends a second. That is one run each.
+
 ## Limits
 
 - A provider without any link has nobody to ask. Only the device's probe avoids it.

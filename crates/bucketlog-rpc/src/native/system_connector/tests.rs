@@ -45,7 +45,9 @@ async fn silent_addresses_of_either_family_are_skipped() {
     }
     addresses.push(address);
     let dialer = build_dialer(Resolver::new(move |_| Ok(addresses.clone())), &[]);
-    let socket = dialer.connect(&format!("node.test:{}", address.port())).await.unwrap();
+    // Tried in turn, each silent address would take the kernel's two minutes.
+    let name = format!("node.test:{}", address.port());
+    let socket = timeout(Duration::from_secs(60), dialer.connect(&name)).await.unwrap().unwrap();
     assert_eq!(socket.peer_addr().unwrap(), address);
 }
 
