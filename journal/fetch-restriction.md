@@ -32,3 +32,5 @@ gains at most an hour, and no byte older than 70 s.
 
 If all of that still refuses an honest catch-up, the provider declares the range and pays. The precision of the rule
 therefore affects only a fee, and never whether a recovery finishes.
+
+[conclusive-audits.md](conclusive-audits.md) later narrowed these permissions.

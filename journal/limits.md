@@ -28,7 +28,8 @@ A model wrote the arguments from the documents, the bug reports and parts of the
 - **Fixed:** the release waits for [a new primary's recovery](bugs/release-after-new-primary-disk-loss.md), needs its proof
   [in a grace period too](bugs/release-without-proof-in-grace.md), and takes [up to 64 samples](bugs/audit-passes-after-deletions.md) in a mostly deleted bucket.
 - **Inherent:** destinations can pass any check and discard the data after the release. Whoever may choose them can choose colluders (see 16).
-- **Not built:** a check of every byte before the release, or the owner's consent to it. Four samples miss a loss of 10% two times in three.
+- **Not built:** a check of every byte before the release, or the owner's consent to it. Four samples miss a loss of 10% two times in three, so a migration by the owner
+  [takes 64](conclusive-audits.md#release-challenges).
 
 ## 4. Conditions for evidence of a lapsed receipt
 

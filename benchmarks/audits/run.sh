@@ -8,7 +8,9 @@ set -uo pipefail
   python3 -c '
 import json, sys
 report = json.load(sys.stdin)
-report["audits"]["reasons"] = [reason[-110:] for reason in report["audits"]["reasons"][:4]]
+audits = report["audits"]
+for counts in [audits["healthy"], audits["healthy_with_faulty_peer"], *audits["faulty"].values()]:
+    counts["reason"] = counts.get("reason", "")[-110:]
 keys = ["saved_per_second", "saved_p99_ms", "unsaved_count", "violation_count", "false_evidence_count", "audits"]
 summary = {key: report[key] for key in keys} | {"violations": str(report["violations"])[:300]}
 print(json.dumps(summary))'

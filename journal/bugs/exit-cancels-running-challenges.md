@@ -1,19 +1,21 @@
-# A provider that has dropped blobs cancels its running challenges with `provider exit`
+# A provider that has dropped blobs cancelled its running challenges with `provider exit`
 
-Status: open. Rank 2. Promises: B7, E13, E17.
+Status: fixed. Rank 2. Promises: B7, E13, E17.
 
 **Found by** an independent model-run test of faulty providers.
 
 **Symptom.** A primary drops every blob, and exits 15 s into a liable challenge. The repair ends the epoch before the deadline. `audit` exits 4 with no
 evidence, and the operator withdraws the whole stake. No data is lost.
 
-**Cause.** `expire_challenges` cancels a running challenge when its epoch ends. Only an overdue one outlasts it.
+**Cause.** `expire_challenges` cancelled a running or queued challenge when its epoch ended. Only an overdue one outlasted it.
 
-**Attempts.** A build that keeps liable challenges running passed the script: `audit` exited 3, and the provider was slashed by 500 credits. It was not
-adopted, because it changes the replay of the ledger's log and so needs a new version of the rules. It is also incomplete, by reading: `release_copies` must
-wait for running challenges too, or an honest former primary deletes the copy that it needs for its answer and is slashed.
+**Fix.** From version 4 of the rules, the ledger records each liable challenge by provider and bucket when it is opened. Such a challenge outlasts its epoch, and
+the provider's copy is not released before it ends. A primary that continues in the new epoch answers it against its latest checkpoint, as it does an overdue one.
 
-Rejected without being built: a dishonest operator can bypass a refusal in `provider exit`. Peers that delay the seal until the deadline would exceed
-a small repair's 30 s timeout, and delay the third copy.
+**Failed attempts.** Rejected without being built: a dishonest operator can bypass a refusal in `provider exit`. Peers that delay the seal until the deadline would exceed
+a small repair's 30 s timeout, and delay the third copy. Keeping the challenges without liability too would blame a lagging former primary, which cannot catch up.
 
-**Test.** [An expected failure](../../tests/known-bugs/2-rules/exit-cancels-running-challenges.py).
+**Cost.** A former primary that stays offline keeps up to 16 challenged buckets until `repair_delay_ms` after the challenge's start.
+
+**Test.** `exit_does_not_cancel_a_liable_challenge`, `former_primary_is_released_once_it_has_passed_its_running_and_queued_challenges` and the others in `obligations.rs`.
+[The script](../../tests/known-bugs/fixed/exit-cancels-running-challenges.py) covers it on real processes.

@@ -6,9 +6,9 @@ A model-run developer examined these. "By reading" means that nothing was run.
 |---|---|
 | `fund --max-cost` says that nothing was paid after a payment | [Reproduced and fixed](../bugs/fund-denies-first-payment.md). |
 | `status` shows `kept_until_ms` too early after an expensive repair | [Reproduced and fixed](../bugs/status-understates-retention.md). |
-| For 10 s after its recovery from a disk loss, a primary serves the active epoch's entries as recent | Not run. By reading it does, and counts no such fetch, so a peer that fetches on demand can pass an audit then. |
+| For 10 s after its recovery from a disk loss, a primary serves the active epoch's entries as recent | [Reproduced and fixed](../bugs/copied-entries-count-as-recent.md). |
 | Audit retries lower the detection rate | [Fixed](../bugs/audit-retries-lower-detection.md). |
-| Audits miss fetches of blobs stored within 10 s | True, by reading. Not filed: the provider has those bytes during the audit, like one that catches up. It would pass any stricter audit by keeping each blob for 10 s. |
+| Audits miss fetches of blobs stored within 10 s | [Reproduced and fixed](../bugs/copied-entries-count-as-recent.md). |
 | Large market operations enter the Raft log | [Fixed](../bugs/oversized-offer-enters-ledger-log.md). |
 | Anyone can set `is_saved_late`, which ends the postponement of a verdict | Present, by reading. It needs the proof of the save, and all three feeds must lag by 10 s. The verdict then has an exemption, and does not count toward avoidance. |
 | Peer audits skip mostly deleted buckets | [Reproduced and fixed](../bugs/peer-audits-skip-mostly-deleted-buckets.md). |

@@ -18,8 +18,6 @@ use crate::faults::schedule::{Action, NodeName, Target};
 use crate::load::buckets::BucketTable;
 use crate::load::generator::Generator;
 
-const MAX_REASON_COUNT: usize = 8;
-
 /// One audit of a bucket that is not empty.
 pub struct AuditSample {
     duration: Duration,
@@ -37,8 +35,6 @@ pub struct AuditReport {
     /// Those of `healthy` in a bucket with a faulty primary.
     pub healthy_with_faulty_peer: OutcomeCounts,
     pub healthy_passed_fraction: f64,
-    /// The first reasons for which a healthy primary did not pass.
-    pub reasons: Vec<String>,
     /// By provider index.
     pub faulty: BTreeMap<usize, OutcomeCounts>,
     /// For each provider that drops blobs, the time from that fault until its first verdict on a challenge.
@@ -50,6 +46,9 @@ pub struct OutcomeCounts {
     pub passed: usize,
     pub failed: usize,
     pub inconclusive: usize,
+    /// The reason of the slowest inconclusive audit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
 }
 
 impl OutcomeCounts {
@@ -57,7 +56,9 @@ impl OutcomeCounts {
         match outcome {
             AuditOutcome::Passed => self.passed += 1,
             AuditOutcome::Failed { .. } => self.failed += 1,
-            AuditOutcome::Inconclusive { .. } => self.inconclusive += 1,
+            AuditOutcome::Inconclusive { reason } => {
+                (self.inconclusive, self.reason) = (self.inconclusive + 1, Some(reason.clone()))
+            }
         }
     }
 }
@@ -122,15 +123,9 @@ impl AuditReport {
                 if has_faulty_primary {
                     report.healthy_with_faulty_peer.add_outcome(outcome);
                 }
-                if let AuditOutcome::Failed { reason, .. } | AuditOutcome::Inconclusive { reason } = outcome
-                    && report.reasons.len() < MAX_REASON_COUNT
-                    && !report.reasons.contains(reason)
-                {
-                    report.reasons.push(reason.clone());
-                }
             }
         }
-        let OutcomeCounts { passed, failed, inconclusive } = report.healthy;
+        let OutcomeCounts { passed, failed, inconclusive, .. } = report.healthy;
         report.healthy_passed_fraction = passed as f64 / (passed + failed + inconclusive).max(1) as f64;
         Ok(report)
     }

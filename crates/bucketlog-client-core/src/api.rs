@@ -117,8 +117,13 @@ pub enum Task {
     },
     /// Ends with [`Answer::Samples`].
     Sample(Box<Challenge>),
-    /// Ends with [`Answer::FetchCounter`].
-    GetFetchCounter {
+    /// Ends with [`Answer::ClaimQueued`].
+    ClaimPossession {
+        /// The round that the provider must have reached.
+        min_round: u64,
+    },
+    /// Ends with [`Answer::FetchCounters`].
+    GetFetchCounters {
         /// The primary whose fetches are counted.
         peer: ProviderId,
     },
@@ -213,8 +218,10 @@ pub enum Answer {
     Policy(Policy, u64),
     /// The number of verified live samples.
     Samples(u64),
-    /// An unverified value that changes whenever the provider lets the peer fetch old entries of the bucket.
-    FetchCounter(u64),
+    /// The provider's unverified record of the peer's fetches in the bucket.
+    FetchCounters(bucketlog_protocol::audit::supply::FetchCounters),
+    /// The provider says that it will make a possession claim.
+    ClaimQueued,
     /// Verified records, or a provider's unverified claim that there are none.
     Location(Option<Box<BucketLookup>>),
     /// The result of [`crate::ClientCore::start_ping`].

@@ -91,7 +91,8 @@ impl ResponseChecker<'_> {
             (Task::Sample(challenge), Response::Sample(answer)) => {
                 Answer::Samples(answer.verify(challenge, self.network, self.verifier)? as u64)
             }
-            (Task::GetFetchCounter { .. }, Response::FetchCounter(value)) => Answer::FetchCounter(value),
+            (Task::GetFetchCounters { .. }, Response::FetchCounters(counters)) => Answer::FetchCounters(counters),
+            (Task::ClaimPossession { .. }, Response::ClaimQueued) => Answer::ClaimQueued,
             (Task::Locate { epoch }, Response::Location(lookup)) => {
                 if let Some(lookup) = &lookup {
                     let (record, _) = lookup.verify(&self.bucket.id(), self.genesis, self.verifier)?;

@@ -123,7 +123,7 @@ pub(crate) fn save_scrub_cursor(store: &Store, cursor: &ScrubCursor) -> Result<(
     write_changes(store, &[(SCRUB_CURSOR_KEY.to_owned(), Some(encode(cursor)))]).map(drop)
 }
 
-/// Returns the fetch gate's journal positions, each after its age in milliseconds when it was saved.
+/// Returns past journal positions, each after its age in milliseconds when it was saved.
 pub(crate) fn load_age_marks(store: &Store) -> Result<Vec<(u32, u64)>, StorageError> {
     Ok(load_value(store, AGE_MARKS_KEY)?.unwrap_or_default())
 }

@@ -129,7 +129,8 @@ impl ClientCore {
                 let (grant, challenge) = (get_grant(), (**challenge).clone());
                 Request::Sample(Box::new(bucketlog_protocol::device::SampleRequest { grant, challenge }))
             }
-            Task::GetFetchCounter { peer } => Request::GetFetchCounter { bucket, peer },
+            Task::GetFetchCounters { peer } => Request::GetFetchCounters { bucket, peer },
+            Task::ClaimPossession { min_round } => Request::ClaimPossession { bucket, grant: get_grant(), min_round },
             Task::Locate { epoch } => Request::Locate { bucket, epoch },
         }
     }

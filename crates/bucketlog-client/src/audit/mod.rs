@@ -1,20 +1,21 @@
 //! Checks that each primary holds a bucket, first directly and then, to obtain evidence, on the ledger.
 
 mod direct;
-pub(crate) mod fetch_counters;
 pub(crate) mod ledger;
-mod recovery;
+pub(crate) mod supply;
 
 use bucketlog_proof::file::EvidenceFile;
-use bucketlog_proof::{Checkpoint, ProviderId, SignedCheckpoint};
+use bucketlog_proof::{Checkpoint, Primaries, ProviderId, SignedCheckpoint};
 use bucketlog_protocol::api::Refusal;
+use bucketlog_protocol::audit::supply::SupplyObservation;
+use bucketlog_runtime::time::Instant;
 use futures::future::join_all;
 
 use self::direct::{CheckFailure, DirectCheck};
-use self::fetch_counters::FetchCounters;
+use self::supply::{observe_supply, observe_supply_under_claims};
 use crate::{Bucket, Error, Failure, UnavailableCause};
 
-/// A primary's restart can void one attempt, and its catch-up the next.
+/// A peer's report can void the first attempt, and the primary's restart or its repair of a blob the second.
 const MAX_ATTEMPT_COUNT: usize = 3;
 
 /// How much of a bucket an audit checks.
@@ -77,28 +78,31 @@ pub enum AuditOutcome {
     },
 }
 
+/// What the primaries are audited against.
+struct AuditTarget {
+    primaries: Primaries,
+    signed: SignedCheckpoint,
+    /// A time at which `signed` existed.
+    read_time: Instant,
+    scope: AuditScope,
+}
+
 impl Bucket {
     /// Audits each primary against a fresh checkpoint. The handle's key must be allowed to read.
     ///
     /// A primary that fails is challenged on the ledger, with deposits unless the key is the owner's. The call then takes
-    /// about 35 s, because the primary has 30 s to answer.
-    pub async fn audit(&self, mut scope: AuditScope) -> Result<AuditReport, Error> {
-        for _ in 1..MAX_ATTEMPT_COUNT {
-            let mut may_repeat = false;
-            let report = self.audit_primaries(scope, &mut may_repeat).await?;
-            if !may_repeat {
-                return Ok(report);
-            }
-            // Each attempt can miss a loss. If the first does with probability p, the next do with p^2 and p^4.
-            if let AuditScope::Samples { count } = &mut scope {
-                *count = count.saturating_mul(2);
-            }
-        }
-        self.audit_primaries(scope, &mut false).await
+    /// about 35 s, because the primary has 30 s to answer. It takes about 15 s if a primary may have copied entries.
+    pub async fn audit(&self, scope: AuditScope) -> Result<AuditReport, Error> {
+        let report = self.audit_primaries(scope).await?;
+        let outcomes = || report.providers.iter().map(|audit| &audit.outcome);
+        // The answers of a later epoch are not valid for the audited checkpoint.
+        let is_outdated = outcomes().any(|outcome| matches!(outcome, AuditOutcome::Inconclusive { .. }))
+            && !outcomes().any(|outcome| matches!(outcome, AuditOutcome::Failed { .. }))
+            && self.refresh_record().await.is_ok_and(|record| record.epoch != report.checkpoint.epoch);
+        if is_outdated { self.audit_primaries(scope).await } else { Ok(report) }
     }
 
-    /// Sets `may_repeat` if all primaries answered, but one may have fetched blobs, as just after its restart.
-    async fn audit_primaries(&self, scope: AuditScope, may_repeat: &mut bool) -> Result<AuditReport, Error> {
+    async fn audit_primaries(&self, scope: AuditScope) -> Result<AuditReport, Error> {
         let head = self.head().await?;
         let record = self.refresh_record().await?;
         let Some(signed) = head.signed.filter(|signed| signed.checkpoint.byte_count > 0) else {
@@ -108,40 +112,59 @@ impl Bucket {
         if signed.checkpoint.epoch != record.epoch || signed.checkpoint.is_sealed {
             return Err(UnavailableCause::ChangingPrimaries { bucket: self.id() }.into());
         }
-        let start_time_ms = self.client().wait_for_recoveries(&record.primaries.0).await;
-        let read_counters = |provider| FetchCounters::read_from_peers(provider, std::slice::from_ref(self));
-        let start_counters = join_all(record.primaries.0.map(read_counters)).await;
-        let mut checks =
-            record.primaries.0.map(|provider| DirectCheck::new(self, record.primaries, provider, &signed, scope));
-        let results = join_all(checks.iter_mut().map(DirectCheck::run_to_end)).await;
-        let is_unauthorized = |result: &&Result<(), CheckFailure>| {
-            matches!(result, Err(CheckFailure { cause: Failure::Refused(Refusal::Unauthorized), .. }))
-        };
-        if results.iter().filter(is_unauthorized).count() >= 2 {
-            return Err(Error::Refused { bucket: self.id(), refusal: Refusal::Unauthorized });
-        }
-        let finish = async |(mut check, result): (DirectCheck<'_>, Result<(), CheckFailure>)| {
-            let outcome = match result {
-                Ok(()) => AuditOutcome::Passed,
-                Err(failure) => self.resolve_failure(&mut check, &signed, failure).await,
-            };
-            ProviderAudit { provider: check.provider, verified_count: check.verified_count, outcome }
-        };
-        let mut providers = join_all(checks.into_iter().zip(results).map(finish)).await;
-        let end_counters = join_all(record.primaries.0.map(read_counters)).await;
-        let have_all_answered = providers.iter().all(|audit| audit.outcome == AuditOutcome::Passed);
-        for (index, audit) in providers.iter_mut().enumerate() {
-            if audit.outcome != AuditOutcome::Passed {
-                continue;
+        let target = AuditTarget { primaries: record.primaries, signed, read_time: Instant::now(), scope };
+        let audits = join_all(record.primaries.0.map(|provider| self.audit_primary(provider, &target, false))).await;
+        let mut providers = Vec::new();
+        // A refusal of the key is one primary's failure only if the other two accept it.
+        let is_authorized = audits.iter().flatten().count() >= 2;
+        for (provider, mut audit) in record.primaries.0.into_iter().zip(audits) {
+            if audit.is_none() && is_authorized {
+                audit = self.audit_primary(provider, &target, true).await;
             }
-            let permission = self.client().find_fetch_permission(audit.provider, start_time_ms.clone()).await;
-            let fetch = start_counters[index].find_fetch(&end_counters[index], audit.provider, &record);
-            if let Some(reason) = fetch.or(permission) {
-                audit.outcome = AuditOutcome::Inconclusive { reason };
-                *may_repeat = have_all_answered && start_time_ms.is_ok();
-            }
+            providers.push(audit.ok_or(Error::Refused { bucket: self.id(), refusal: Refusal::Unauthorized })?);
         }
         Ok(AuditReport { checkpoint: head.checkpoint, providers })
+    }
+
+    /// Returns `None` if `provider` refuses the handle's key, unless the key is known to be authorized.
+    async fn audit_primary(
+        &self,
+        provider: ProviderId,
+        target: &AuditTarget,
+        is_authorized: bool,
+    ) -> Option<ProviderAudit> {
+        let (buckets, checkpoints) = (std::slice::from_ref(self), [target.signed.checkpoint]);
+        let observe_under_claim =
+            async || observe_supply_under_claims(provider, buckets, &checkpoints, target.read_time).await[0];
+        let mut start = SupplyObservation { claim_uptime_ms: None, ..observe_supply(provider, buckets).await[0] };
+        let (mut scope, mut attempt_count) = (target.scope, 0);
+        loop {
+            if attempt_count > 0 || !start.has_all_reports() {
+                start = observe_under_claim().await;
+            }
+            attempt_count += 1;
+            let mut check = DirectCheck::new(self, target.primaries, provider, &target.signed, scope);
+            let mut outcome = match check.run_to_end().await {
+                Ok(()) => AuditOutcome::Passed,
+                Err(CheckFailure { cause: Failure::Refused(Refusal::Unauthorized), .. }) if !is_authorized => {
+                    return None;
+                }
+                Err(failure) => self.resolve_failure(&mut check, &target.signed, failure).await,
+            };
+            if outcome == AuditOutcome::Passed
+                && let Err(supply) = start.check_no_supply(&observe_supply(provider, buckets).await[0])
+            {
+                if attempt_count < MAX_ATTEMPT_COUNT {
+                    // Each attempt can miss a loss. If the first does with probability p, the next do with p^2 and p^4.
+                    if let AuditScope::Samples { count } = &mut scope {
+                        *count = count.saturating_mul(2);
+                    }
+                    continue;
+                }
+                outcome = AuditOutcome::Inconclusive { reason: supply.to_string() };
+            }
+            return Some(ProviderAudit { provider, verified_count: check.verified_count, outcome });
+        }
     }
 
     /// Challenges what the direct check did not get. A primary that passes, as after a restart, resumes the check.

@@ -9,14 +9,16 @@ use bucketlog_proof::file::EvidenceFile;
 use bucketlog_proof::market::BucketFilter;
 use bucketlog_proof::random::create_generator;
 use bucketlog_proof::{BucketId, BucketRecord, ProviderId, SignedCheckpoint, SigningKey};
+use bucketlog_protocol::audit::supply::SupplyObservation;
+use bucketlog_runtime::time::Instant;
 use futures::{StreamExt, future, stream};
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::SliceRandom;
 
-use crate::audit::fetch_counters::FetchCounters;
 use crate::audit::ledger::create_challenge_request;
-use crate::{Client, Error, Source, UnavailableCause};
+use crate::audit::supply::{observe_supply, observe_supply_under_claims};
+use crate::{Bucket, Client, Error, Source, UnavailableCause};
 
 /// The most buckets whose sizes one audit reads.
 const MAX_BUCKET_COUNT: usize = 16_384;
@@ -32,13 +34,11 @@ const MAX_OVERSAMPLING_FACTOR: usize = 4;
 /// The result of [`Client::plan_audit`]. Store it to resume its execution after an interruption.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AuditPlan {
-    /// The ledger time before its first challenge.
-    start_time_ms: u64,
     bucket_count: usize,
     requests: Vec<ChallengeRequest>,
-    /// The challenged buckets, and their primaries' counters before the first challenge.
+    /// The challenged buckets, and the observation of each before the first challenge.
     records: Vec<BucketRecord>,
-    start_counters: FetchCounters,
+    observations: Vec<SupplyObservation>,
     /// The buckets that cannot be audited, each with the reason.
     unread_buckets: Vec<(BucketId, String)>,
 }
@@ -73,7 +73,8 @@ impl Client {
         Ok(self.execute_audit(account, &plan, report_progress).await)
     }
 
-    /// Chooses the challenges of [`Self::audit_provider`]. It changes nothing.
+    /// Chooses the challenges of [`Self::audit_provider`]. It costs nothing, and waits about 15 s for the provider's
+    /// possession claims.
     pub async fn plan_audit(
         &self,
         account: &SigningKey,
@@ -85,7 +86,6 @@ impl Client {
         let (bucket_count, mut unread_buckets) = (buckets.len(), Vec::new());
         buckets.shuffle(&mut create_generator());
         buckets.truncate(sample_count.saturating_mul(BUCKETS_PER_SAMPLE).min(MAX_BUCKET_COUNT));
-        let start_time_ms = self.wait_for_recoveries(&[provider]).await?;
         let summaries = self.get_bucket_statuses(&buckets).await?.into_iter().flatten().map(|status| status.summary);
         let mut records: Vec<_> = summaries.filter(|item| !item.agreement.is_closed).map(|item| item.record).collect();
         let heads = self.read_heads(account, records.clone(), &mut unread_buckets).await;
@@ -99,10 +99,14 @@ impl Client {
                 )
             });
         let requests: Vec<_> = requests.collect();
-        let challenged_buckets: BTreeSet<_> = requests.iter().map(ChallengeRequest::bucket).collect();
-        records.retain(|record| challenged_buckets.contains(&record.bucket));
-        let start_counters = self.read_fetch_counters(account, provider, &records).await;
-        Ok(AuditPlan { start_time_ms, bucket_count, requests, records, start_counters, unread_buckets })
+        let challenged: BTreeMap<_, _> =
+            requests.iter().map(|item| (item.bucket(), item.checkpoint.checkpoint)).collect();
+        records.retain(|record| challenged.contains_key(&record.bucket));
+        let checkpoints = Vec::from_iter(records.iter().map(|record| challenged[&record.bucket]));
+        // A peer's false report would show only after the challenges are paid for, so the claims come first.
+        let buckets = self.attach_buckets(account, &records);
+        let observations = observe_supply_under_claims(provider, &buckets, &checkpoints, Instant::now()).await;
+        Ok(AuditPlan { bucket_count, requests, records, observations, unread_buckets })
     }
 
     /// Runs the challenges of `plan`. A repeated call pays only for those that were not opened, and returns all results.
@@ -137,24 +141,17 @@ impl Client {
             report_progress(sample_count);
         }
         if let Some(&ChallengeRequest { provider, .. }) = plan.requests.first() {
-            let end_counters = self.read_fetch_counters(account, provider, &plan.records).await;
-            let permission = self.find_fetch_permission(provider, Ok(plan.start_time_ms)).await;
-            for record in plan.records.iter().filter(|record| passed_buckets.contains(&record.bucket)) {
-                let reason = permission.clone().or(plan.start_counters.find_fetch(&end_counters, provider, record));
-                audit.errors.extend(reason.map(|reason| to_error((record.bucket, reason))));
+            let end_observations = observe_supply(provider, &self.attach_buckets(account, &plan.records)).await;
+            for (record, (start, end)) in plan.records.iter().zip(plan.observations.iter().zip(end_observations)) {
+                let supply = start.check_no_supply(&end).err().filter(|_| passed_buckets.contains(&record.bucket));
+                audit.errors.extend(supply.map(|supply| to_error((record.bucket, supply.to_string()))));
             }
         }
         SampledAudit { passed_sample_count: passed_count.round() as u64, ..audit }
     }
 
-    async fn read_fetch_counters(
-        &self,
-        account: &SigningKey,
-        provider: ProviderId,
-        records: &[BucketRecord],
-    ) -> FetchCounters {
-        let buckets: Vec<_> = records.iter().map(|record| self.attach_bucket(*record, account.clone(), None)).collect();
-        FetchCounters::read_from_peers(provider, &buckets).await
+    fn attach_buckets(&self, account: &SigningKey, records: &[BucketRecord]) -> Vec<Bucket> {
+        records.iter().map(|record| self.attach_bucket(*record, account.clone(), None)).collect()
     }
 
     /// Returns the checkpoint of the bucket of each of `records`, unless it is empty.

@@ -109,6 +109,8 @@ pub(crate) enum TableId {
     RecoveryFinishTimes = 78,
     ExcusedLags = 77,
     ProvisionalEvictions = 68,
+    PossessionClaims = 69,
+    LiableChallenges = 76,
     Faults = 100,
     FaultOperators = 101,
     AvoidedProviders = 102,

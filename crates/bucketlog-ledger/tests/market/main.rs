@@ -11,6 +11,7 @@ mod growth;
 mod harness;
 mod management;
 mod migration;
+mod obligations;
 mod overdue;
 mod payer;
 mod release;

@@ -5,7 +5,7 @@ use bucketlog_proof::MigrationStep;
 
 use crate::harness::*;
 
-fn declare_disk_loss(harness: &mut Harness, index: u8) {
+pub fn declare_disk_loss(harness: &mut Harness, index: u8) {
     let (provider, operator, address) = (get_provider(index), get_operator(index), "localhost:1".into());
     let previous_record_index = harness.view().get_provider(&provider).unwrap().map(|entry| entry.record_index);
     let registration = VerifiedRegistration { provider, operator, address, incarnation: 2, previous_record_index };

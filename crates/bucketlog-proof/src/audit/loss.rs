@@ -23,3 +23,22 @@ pub enum RecoveryKind {
     /// The provider registered a new incarnation. It may copy every entry.
     DiskLoss,
 }
+
+/// An open recovery period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Recovery {
+    pub kind: RecoveryKind,
+    /// The history index of the period's latest record.
+    pub record_index: u64,
+    /// The ledger time since which the provider may lack entries.
+    pub age_ms: u64,
+}
+
+/// A provider's statement that it holds the first `byte_count` bytes of `bucket`. No peer supplies them while it lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PossessionClaim {
+    pub bucket: BucketId,
+    pub byte_count: u64,
+    /// The ledger uptime since which the claim has lasted without interruption.
+    pub start_uptime_ms: u64,
+}

@@ -13,12 +13,14 @@ pub use self::challenge::{
     MAX_POSITIONS_PER_SAMPLE, MAX_SAMPLE_COUNT, REPLACEMENT_DELAY_MS,
 };
 pub use self::liability::{Commitment, Exoneration, ExonerationGround, ExonerationScope, SignedVote};
-pub use self::loss::{Loss, RecoveryKind};
+pub use self::loss::{Loss, PossessionClaim, Recovery, RecoveryKind};
 pub use self::sample::{ChallengeAnswer, Sample, SampleContent};
-use crate::{BucketId, Digest, ProviderId};
+use crate::{BatchPosition, BucketId, Digest, ProviderId};
 
 /// The most challenges that one transaction opens.
 pub const MAX_CHALLENGES_PER_TRANSACTION: usize = 256;
+/// The most buckets in one [`AuditOperation::ClaimPossession`].
+pub const MAX_CLAIMS_PER_TRANSACTION: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AuditOperation {
@@ -36,8 +38,10 @@ pub enum AuditOperation {
     Exonerate { case: Digest, challenge: Box<Challenge>, exoneration: Box<Exoneration> },
     /// The sender's peers have never supplied these bytes. It may copy them for free, and is replaced in the bucket.
     ReportUndelivered(Loss),
-    /// Ends one of the sender's overdue challenges whose epoch has ended, and declares the losses of `scope`.
+    /// Ends one of the sender's challenges whose epoch has ended, and declares the losses of `scope`.
     SettleOverdue { case: Digest, challenge: Box<Challenge>, scope: ExonerationScope, exoneration: Box<Exoneration> },
+    /// Makes a [`PossessionClaim`] for each bucket and byte count, unless the sender has restarted since `position`.
+    ClaimPossession { position: BatchPosition, byte_counts: Vec<(BucketId, u64)> },
 }
 
 /// A failed challenge is recorded as a [`crate::verdict::Verdict`] instead.

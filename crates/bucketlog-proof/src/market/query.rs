@@ -42,8 +42,6 @@ pub enum MarketQuery {
     Replacement(BucketId),
     /// Whether this provider's incarnations after this one have claimed the buckets in which they voted.
     LaterIncarnations(ProviderId, u32),
-    /// The ledger time since which the provider has had no recovery period. The answer is [`MarketAnswer::Time`].
-    RecoveryEnd(ProviderId),
     /// Whether no successor of this owner's buckets has to be inferred. See [`super::LineageRecord`].
     HasRecordedLineage(PublicKey),
 }

@@ -71,10 +71,17 @@ pub enum Request {
     /// Ends the request that has this ID. It gets no response. A cancelled append may still be saved.
     Cancel,
     Ping,
-    /// Asks for a value that changes whenever the provider lets `peer` fetch old entries of `bucket`, or restarts.
-    GetFetchCounter {
+    /// Asks for the provider's record of the fetches of `peer` in `bucket`.
+    GetFetchCounters {
         bucket: BucketId,
         peer: bucketlog_proof::ProviderId,
+    },
+    /// Asks the provider to claim on the ledger that it holds `bucket`, up to `min_round` at least. The grant is that of
+    /// a reader, the payer or the manager.
+    ClaimPossession {
+        bucket: BucketId,
+        grant: bucketlog_proof::ReadGrant,
+        min_round: u64,
     },
 }
 
@@ -110,7 +117,9 @@ pub enum Response {
     Received {
         chunk_byte_count: u64,
     },
-    FetchCounter(u64),
+    FetchCounters(crate::audit::supply::FetchCounters),
+    /// The provider has queued its claim for the ledger.
+    ClaimQueued,
 }
 
 /// A provider's unverified claim that it lacks capacity for a request.

@@ -1,18 +1,91 @@
-//! Lower bounds of the ages of journal records, which survive a restart and use no wall clock.
+//! The ages of entries, which survive a restart and use no wall clock.
+//!
+//! An entry's age follows from the journal position of its first checkpoint.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use bucketlog_proof::{BucketId, HashedRange};
+use bucketlog_protocol::api::{FetchRequest, FetchResponse};
+use bucketlog_protocol::audit::fetch_authorization::{AGE_RESOLUTION, RECENT_AGE};
+use bucketlog_protocol::{Storage, StorageError};
+use bucketlog_store::StoredCheckpoint;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
+use crate::error::SessionError;
+use crate::metadata;
+use crate::session::Session;
+
+const MARKS_PER_SAVE: u32 = 3;
+/// A copy is remembered for 30 to 60 s after its last range, which exceeds [`RECENT_AGE`] and the time to store it.
+const SAVES_PER_COPY_GENERATION: u32 = 5;
 /// About two hours, which exceeds the longest lag period. Older records count as that old.
 const MAX_MARK_COUNT: usize = 4096;
 /// Each saved mark is older than the next by at least its age divided by this.
 const SAVED_PRECISION_DIVISOR: u32 = 8;
 
+#[derive(Default)]
+pub(super) struct EntryAges {
+    marks: Mutex<AgeMarks>,
+    /// The journal position at which this session started.
+    start_position: Mutex<Option<u64>>,
+    /// The sequence number up to which each bucket was recently copied, in the current and the previous generation.
+    copies: Mutex<[HashMap<BucketId, u64>; 2]>,
+}
+
+impl EntryAges {
+    /// Returns a lower bound of the time since `stored` was written.
+    pub fn get_min_age(&self, stored: &StoredCheckpoint) -> Duration {
+        self.marks.lock().get_min_age(stored.journal_position(), Instant::now())
+    }
+
+    /// Returns true if entry `sequence`, whose first checkpoint is `stored`, is at most [`RECENT_AGE`] old. One that was
+    /// copied, or stored before a restart, can be of any age.
+    pub fn is_recent(&self, bucket: &BucketId, sequence: u64, stored: &StoredCheckpoint) -> bool {
+        self.get_min_age(stored) <= RECENT_AGE
+            && self.start_position.lock().is_some_and(|position| stored.journal_position() >= position)
+            && self.copies.lock().iter().all(|copies| copies.get(bucket).is_none_or(|end| sequence >= *end))
+    }
+}
+
+/// Notes the entries of `response` as copied, before they are stored.
+pub(crate) fn record_copy(session: &Session, request: FetchRequest, response: &FetchResponse<HashedRange>) {
+    let Some(range) = &response.range else { return };
+    let mut copies = session.audits.ages.copies.lock();
+    let end = copies[0].entry(request.bucket).or_default();
+    *end = request.first_sequence.saturating_add(range.entries.len() as u64).max(*end);
+}
+
+pub(super) async fn record_positions(session: Arc<Session>) -> Result<(), SessionError> {
+    let (EntryAges { marks, start_position, copies }, store) = (&session.audits.ages, &session.store);
+    *marks.lock() = AgeMarks::from_saved(&metadata::load_age_marks(store)?, Instant::now());
+    *start_position.lock() = Some(store.get_durable_sequence());
+    loop {
+        for _ in 0..SAVES_PER_COPY_GENERATION {
+            for _ in 0..MARKS_PER_SAVE {
+                marks.lock().add_mark(store.get_durable_sequence(), Instant::now());
+                sleep(AGE_RESOLUTION).await;
+            }
+            let saved = marks.lock().to_saved(Instant::now());
+            metadata::save_age_marks(store, &saved)?;
+        }
+        let mut generations = copies.lock();
+        generations[1] = std::mem::take(&mut generations[0]);
+    }
+}
+
+/// Returns a lower bound of the time since this provider stored the entry. Blocks.
+pub(super) fn get_entry_age(session: &Session, bucket: &BucketId, sequence: u64) -> Result<Duration, StorageError> {
+    let stored = session.store.find_earliest_checkpoint(bucket, sequence)?;
+    Ok(stored.map_or(Duration::ZERO, |stored| session.audits.ages.get_min_age(&stored)))
+}
+
 /// The durable journal position at past times, oldest first.
 #[derive(Default)]
-pub(super) struct AgeMarks(VecDeque<Mark>);
+struct AgeMarks(VecDeque<Mark>);
 
 /// At `time`, every record before `position` was at least `age` old.
 struct Mark {

@@ -17,8 +17,6 @@ use super::auditor::{AUDIT_TIMEOUT, AuditFailure, PreparedAudit};
 use crate::reader::find_round_start;
 use crate::session::Session;
 
-/// The most stored checkpoints that are searched for a peer's co-signature.
-const MAX_SEARCHED_CHECKPOINTS: u64 = 64;
 /// The pause between two audits of the buckets that a suspect has voted in.
 const VOTE_AUDIT_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -29,11 +27,12 @@ pub(super) fn find_cosigned_checkpoint(
     BucketState { checkpoint: latest, .. }: &BucketState,
     peer: &ProviderId,
     sequence: u64,
+    max_searched_count: u64,
 ) -> Result<Option<(SignedCheckpoint, bool)>, StorageError> {
     let find_checkpoint =
         |sequence| Ok(store.find_earliest_checkpoint(&latest.bucket, sequence)?.map(|stored| stored.signed));
     let first_round = find_checkpoint(sequence)?.map_or(u64::MAX, |signed| signed.checkpoint.round);
-    let step = (latest.size.saturating_sub(sequence) / MAX_SEARCHED_CHECKPOINTS + 1) as usize;
+    let step = (latest.size.saturating_sub(sequence) / max_searched_count + 1) as usize;
     let earlier = (sequence..latest.size).rev().step_by(step).map(find_checkpoint);
     for signed in std::iter::once(store.get_checkpoint(&latest.bucket)).chain(earlier) {
         if let Some(signed) = signed?.filter(|signed| signed.checkpoint.epoch == latest.epoch)

@@ -7,6 +7,7 @@ use bucketlog_proof::audit::{AuditOperation, AuditRecord, ByteRange, ChallengeRe
 use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{BucketId, Digest, DirectVerifier, ProviderId, ProviderStatus, Record};
 use bucketlog_protocol::LogReader;
+use bucketlog_protocol::audit::fetch_authorization::is_recoverable;
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_rpc::ledger::{AuditStatus, Outcome};
@@ -14,9 +15,9 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::ages::get_entry_age;
 use super::auditor::{AUDIT_TIMEOUT, AuditFailure, PreparedAudit};
 use super::commitment::{find_cosigned_checkpoint, find_failure_under_vote};
-use super::gate::{get_entry_age, is_recoverable};
 use super::submit_audit;
 use crate::session::Session;
 
@@ -28,6 +29,8 @@ const MAX_SILENCE_MS: u64 = 2_500;
 /// The samples in each entry that failed, and in its whole bucket.
 const ENTRY_SAMPLE_COUNT: u8 = 4;
 const BUCKET_SAMPLE_COUNT: u8 = 28;
+/// The most stored checkpoints that are searched for a peer's co-signature.
+const MAX_SEARCHED_CHECKPOINTS: u64 = 64;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_POLL_COUNT: usize = 60;
 /// How long the buckets of a peer's votes are audited after a failure that none of its co-signatures covers.
@@ -76,8 +79,10 @@ async fn confirm_failure(session: &Arc<Session>, mut failure: AuditFailure) -> O
             let mut sequences = Vec::new();
             for (sequence, bytes) in failure.entries {
                 // A lag does not explain an entry that the peer has co-signed a checkpoint of.
-                let is_cosigned =
-                    || find_cosigned_checkpoint(&session.store, &state, &peer, sequence).map(|found| found.is_some());
+                let is_cosigned = || {
+                    find_cosigned_checkpoint(&session.store, &state, &peer, sequence, MAX_SEARCHED_CHECKPOINTS)
+                        .map(|found| found.is_some())
+                };
                 let has_lost_disk = status.recovery.is_some_and(|recovery| recovery.kind == RecoveryKind::DiskLoss);
                 let is_explained = is_behind
                     || sequence >= state.checkpoint.size
@@ -131,7 +136,9 @@ async fn open_challenges(
 ) -> Option<(Vec<Digest>, bool)> {
     let (last_sequence, has_vote) = (entries.last()?.0, vote.is_some());
     let read = move |session: &Session, state: BucketState| {
-        let cosigned = find_cosigned_checkpoint(&session.store, &state, &peer, last_sequence)?.filter(|_| !has_vote);
+        let cosigned =
+            find_cosigned_checkpoint(&session.store, &state, &peer, last_sequence, MAX_SEARCHED_CHECKPOINTS)?
+                .filter(|_| !has_vote);
         // A peer that holds the entries and lags cannot answer for a later checkpoint.
         let earliest = session.store.find_earliest_checkpoint(&bucket, last_sequence)?.map(|stored| stored.signed);
         let earliest = earliest.filter(|signed| signed.checkpoint.epoch == state.checkpoint.epoch);

@@ -7,11 +7,13 @@ mod challenges;
 mod commitment;
 mod deletions;
 mod escalation;
-mod gate;
+mod fetch_authorization;
 mod hook;
+mod possession;
 mod recovery;
 mod responder;
 mod scrub;
+mod supplies;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,12 +26,14 @@ use bucketlog_rpc::LedgerError;
 use bucketlog_rpc::ledger::Outcome;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
+pub(crate) use self::ages::record_copy;
 pub(crate) use self::answer::build_answer;
 pub(crate) use self::challenges::start_answer;
 pub(crate) use self::deletions::serve_deletion;
-pub(crate) use self::gate::{get_fetch_counter, is_fetch_unrestricted, limit_fetch};
+pub(crate) use self::fetch_authorization::{is_fetch_unrestricted, limit_fetch, witness_supply};
 pub(crate) use self::hook::limit_read;
 pub use self::hook::{BlobHook, RepairMode};
+pub(crate) use self::possession::is_payer_or_manager;
 pub(crate) use self::recovery::{declare_entry_loss, report_refused_fetch};
 pub(crate) use self::responder::{PeerAudit, answer_peer_audit};
 use crate::metrics::Counter;
@@ -43,8 +47,11 @@ const TICK_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Audits {
     pub counters: AuditCounters,
+    pub supplies: supplies::SupplyRecord,
+    pub claims: possession::PendingClaims,
+    ages: ages::EntryAges,
     attempts: challenges::Attempts,
-    gate: gate::Gate,
+    leases: fetch_authorization::Leases,
     recovery: recovery::RecoveryState,
 }
 
@@ -62,7 +69,8 @@ pub(crate) struct AuditCounters {
 pub(crate) fn spawn_tasks(session: &Arc<Session>) {
     session.spawn_task("recovery status", recovery::follow_period(session.clone()));
     session.spawn_task("recovery period", recovery::maintain_recovery(session.clone()));
-    session.spawn_task("fetch gate", gate::record_positions(session.clone()));
+    session.spawn_task("entry ages", ages::record_positions(session.clone()));
+    session.spawn_task("possession claims", possession::submit_claims(session.clone()));
     session.spawn_task("auditor", auditor::audit_peers(session.clone()));
     session.spawn_task("scrubber", scrub::scrub_store(session.clone()));
 }

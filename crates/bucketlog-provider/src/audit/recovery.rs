@@ -3,11 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::audit::{AuditOperation, ByteRange, Loss, RecoveryKind};
+use bucketlog_proof::audit::{AuditOperation, ByteRange, Loss, Recovery, RecoveryKind};
 use bucketlog_proof::{BucketId, DirectVerifier, HashedRange, SignedCheckpoint};
 use bucketlog_protocol::api::{FetchRequest, FetchResponse, Refusal};
 use bucketlog_protocol::storage::BucketState;
-use bucketlog_rpc::ledger::Recovery;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::Notify;

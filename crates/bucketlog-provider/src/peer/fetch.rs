@@ -42,6 +42,8 @@ pub(super) enum FetchCall {
     /// Like `Range` for each request. The response is a `Vec<Option<Bytes>>` with the encoded responses to a non-empty
     /// prefix of them, and `None` for a refusal.
     Batch(Vec<FetchRequest>),
+    /// Asks the third primary to record that the caller supplies `recipient` without the ledger. The response is empty.
+    Witness { recipient: ProviderId, bucket: BucketId },
 }
 
 pub(super) struct FetchSlots(Semaphore);
@@ -129,7 +131,10 @@ fn report_progress(session: &Session, peer: &Peer) {
 async fn deliver_responses(session: &Session, peer: ProviderId, results: Vec<(FetchRequest, Response)>) {
     let (mut inputs, mut byte_count) = (Vec::with_capacity(results.len()), 0);
     for (request, response) in results {
-        response.iter().for_each(|response| audit::report_refused_fetch(session, request, response));
+        if let Some(response) = &response {
+            audit::report_refused_fetch(session, request, response);
+            audit::record_copy(session, request, response);
+        }
         let entries = response.iter().flat_map(|response| &response.range).flat_map(|range| &range.entries);
         byte_count += entries.map(|entry| entry.blob.len() + size_of::<Entry>()).sum::<usize>();
         inputs.push(Input::Fetched { peer, request, response: response.map(Box::new) });
@@ -147,6 +152,20 @@ pub(crate) async fn fetch_entry(
     let peer = session.peers.get_peer(peer)?;
     let call = FetchCall::Repair(FetchRequest { bucket, first_sequence: sequence, max_count: 1 });
     call_for_range(session, &peer, call, bucket).await?.range?.entries.first().cloned()
+}
+
+impl super::PeerTable {
+    /// Returns true if `witness` has recorded that this provider supplies `recipient` with entries of `bucket`.
+    pub async fn call_witness(
+        &self,
+        session: &Session,
+        witness: &ProviderId,
+        recipient: ProviderId,
+        bucket: BucketId,
+    ) -> bool {
+        let Some(peer) = self.get_peer(witness) else { return false };
+        bulk::send_call(session, &peer, &FetchCall::Witness { recipient, bucket }, || ()).await.is_ok()
+    }
 }
 
 /// Completes when a repair that waits for `peer` should also ask another one.

@@ -69,6 +69,9 @@ impl Replication for PeerService {
                 }
             }
             FetchCall::Batch(requests) => Ok(serve_batch(session, caller, requests).await),
+            FetchCall::Witness { recipient, bucket } => {
+                audit::witness_supply(session, recipient, bucket).await.map(|()| Bytes::new()).map_err(ReadError::from)
+            }
         };
         Ok(permits.build_response(Payload { data: result.map_err(|error| encode_refusal(error.into()))? }))
     }
@@ -106,7 +109,7 @@ async fn serve_range(
     request: FetchRequest,
     may_repair: bool,
 ) -> Result<Bytes, ReadError> {
-    let max_count = audit::limit_fetch(session, caller, request, request.max_count).await?;
+    let max_count = audit::limit_fetch(session, caller, request).await?;
     let read = move |session: &Session, _| read_packed_range(session, caller, FetchRequest { max_count, ..request });
     let threads = &session.reader.peer_threads;
     match may_repair {

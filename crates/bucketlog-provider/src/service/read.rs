@@ -154,6 +154,15 @@ impl ReadCall {
             .await
     }
 
+    /// Queues a possession claim of the stored log, for a reader, the payer or the manager.
+    pub async fn claim_possession(&self, bucket: BucketId, min_round: u64, grant: ReadGrant) -> ReadResult<()> {
+        let (key, mut access) = (grant.reader, self.build_granted_access(bucket, min_round, grant));
+        if audit::is_payer_or_manager(&self.session, bucket, key).await {
+            access.reader = None;
+        }
+        self.run_read(access, |session, state| Ok(session.audits.claims.queue_claim(&state.checkpoint)?)).await
+    }
+
     fn build_log_access(&self, request: &ReadRequest, max_bytes: usize) -> Result<Access, RequestError> {
         let ReadRequest { bucket, min_round, is_fresh, max_count, .. } = *request;
         check_limit("known size count", request.known_sizes.len(), MAX_KNOWN_SIZES)

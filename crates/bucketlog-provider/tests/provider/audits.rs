@@ -1,5 +1,7 @@
 //! Challenges, audits between primaries, the restriction of fetches, and scrubbing.
 
+mod supplies;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;

@@ -99,7 +99,7 @@ async fn audit_is_inconclusive_after_a_fetch_in_a_short_ledger_outage() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn audit_is_inconclusive_if_a_peer_restarts_or_does_not_answer() {
+async fn audit_is_inconclusive_only_if_both_peers_restart_or_do_not_answer() {
     let mut cluster = start_without_audits(|_| ()).await;
     let (client, owner, primaries) = (create_client(&cluster), SigningKey::generate(), cluster.get_primaries());
     client.create_bucket(&owner, 0, Some(primaries)).await.unwrap().append(vec![1]).await.unwrap();
@@ -107,8 +107,12 @@ async fn audit_is_inconclusive_if_a_peer_restarts_or_does_not_answer() {
     let count_errors = async || client.execute_audit(&owner, &plan, |_| ()).await.errors.len();
     assert_eq!(count_errors().await, 0);
     cluster.stop_provider(1);
-    assert_eq!(count_errors().await, 1);
+    assert_eq!(count_errors().await, 0);
     cluster.start_provider(1).await;
+    assert_eq!(count_errors().await, 0);
+    cluster.stop_provider(2);
+    assert_eq!(count_errors().await, 1);
+    cluster.start_provider(2).await;
     assert_eq!(count_errors().await, 1);
 }
 

@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::Digest;
-use bucketlog_proof::audit::{ByteRange, Challenge, RecoveryKind};
+use bucketlog_proof::audit::{ByteRange, Challenge, PossessionClaim, Recovery};
+use bucketlog_protocol::audit::fetch_authorization::{FetchPermissions, RecoveryLease};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AuditStatus {
@@ -16,14 +17,15 @@ pub struct AuditStatus {
     pub silence_ms: u64,
     /// True if the provider's first copy of the requested bucket is not confirmed yet.
     pub is_joining: bool,
+    /// The provider's possession claims: all of them during a recovery period, and else that of the requested bucket.
+    pub claims: Vec<PossessionClaim>,
+    /// The bytes that precede the requested bucket's active epoch, if the provider has confirmed its copy of them and
+    /// is not recovering from a later disk loss.
+    pub confirmed_byte_count: u64,
 }
 
-/// An open recovery period.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Recovery {
-    pub kind: RecoveryKind,
-    /// The history index of the period's latest record.
-    pub record_index: u64,
-    /// The ledger time since which the provider may lack entries.
-    pub age_ms: u64,
+impl From<AuditStatus> for FetchPermissions {
+    fn from(AuditStatus { losses, recovery, is_joining, claims, confirmed_byte_count, .. }: AuditStatus) -> Self {
+        Self { lease: RecoveryLease { recovery, claims }, losses, is_joining, confirmed_byte_count }
+    }
 }

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BatchPosition, BucketRecord, ProviderRecord, Record, RoundValue};
 
-pub use audit::{AuditStatus, Recovery};
+pub use audit::AuditStatus;
 pub use bucketlog_proof::migration::Custody;
 pub use client::LedgerClient;
 pub use feed::{FeedCursor, FeedEvent};

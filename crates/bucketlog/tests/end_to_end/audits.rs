@@ -102,15 +102,9 @@ fn audit_of_a_killed_primary_yields_evidence_that_a_third_party_verifies() {
     let directory = user.get_path("evidence");
     let output = user.run_command(&["audit", "--json", "--evidence-dir", directory.to_str().unwrap()], b"");
     assert_eq!(output.status.code(), Some(3), "{output:?}");
-    // The others are inconclusive, because a primary that only they reach could supply their blobs.
     let summary = serde_json::from_slice(&output.stdout).unwrap();
-    assert_eq!(list_results(&summary, "passed"), [false; 3]);
+    assert_eq!(list_results(&summary, "passed"), [true, false, true]);
     assert_eq!(list_results(&summary, "verified_count"), [512, 0, 512]);
-    let expected =
-        format!("it answered, but primary {} did not report whether it has supplied the blobs", primaries[1]);
-    for index in [0, 2] {
-        assert_eq!(summary["providers"][index]["reason"], expected);
-    }
 
     cluster.start_all();
     wait_until("the restarted primary passes", || user.run_command(&["audit"], b"").status.success().then_some(()));
@@ -299,7 +293,7 @@ fn continuing_primary_answers_an_overdue_challenge_of_an_earlier_epoch() {
 }
 
 #[test]
-fn audits_are_inconclusive_while_a_primary_may_fetch_from_its_peers() {
+fn audits_pass_a_lagging_primary_that_holds_the_bucket_and_need_the_ledger() {
     let cluster = TestCluster::start_minimal();
     let Owner { user, primaries, .. } = cluster.create_owner();
     user.append_blob(b"note");
@@ -323,13 +317,8 @@ fn audits_are_inconclusive_while_a_primary_may_fetch_from_its_peers() {
     wait_until("the lag is declared", || {
         runtime.block_on(client.ledger().get_audit_status(provider, None)).unwrap().recovery
     });
-    let run_audit = |arguments: &[&str]| {
-        let output = user.run_command(arguments, b"");
-        assert_eq!(output.status.code(), Some(4), "{output:?}");
-        serde_json::from_slice::<Value>(&output.stdout).unwrap()
-    };
-    assert_eq!(list_results(&run_audit(&["audit", "--json"]), "passed"), [false, true, true]);
-    assert_eq!(run_audit(&["account", "audit", &primaries[0], "--samples", "8", "--json"])["passed"], false);
+    assert_eq!(list_results(&user.get_json(&["audit"]), "passed"), [true; 3]);
+    assert_eq!(user.get_json(&["account", "audit", &primaries[0], "--samples", "8"])["passed"], true);
     declarations.abort();
     wait_until("the audit passes", || user.run_command(&["audit"], b"").status.success().then_some(()));
     cluster.kill_node("ledger-0");

@@ -159,7 +159,7 @@ impl World {
             (Request::Locate { bucket, epoch }, _) => {
                 Response::Location(self.build_lookup(bucket).filter(|_| epoch.unwrap_or(0) == 0).map(Box::new))
             }
-            (Request::Sample(_) | Request::GetFetchCounter { .. }, _) => {
+            (Request::Sample(_) | Request::GetFetchCounters { .. } | Request::ClaimPossession { .. }, _) => {
                 panic!("audits are tested against real providers")
             }
         };

@@ -24,6 +24,8 @@ const REWARD_DIVISOR: u64 = 10;
 const HEARTBEAT_CREDIT_MS: u64 = 1_500;
 /// The most online time that a provider's restarts add to one challenge's deadline.
 const MAX_RESTART_EXTENSION_MS: u64 = 10 * CHALLENGE_DEADLINE_MS;
+/// If ledger time has advanced this much more than uptime, the ledger has been down.
+const MIN_OUTAGE_MS: u64 = 1_000;
 /// For this long after a peer was offline, a provider may lack entries that were saved during a partition.
 const PARTITION_MEMORY_MS: u64 = 3_600_000;
 
@@ -87,6 +89,10 @@ impl RunningChallenge {
         matches!(self.liability, Liability::Signed | Liability::Restarted { is_signed: true, .. })
     }
 
+    fn has_overlapped_outage(&self, clock: &Clock) -> bool {
+        (clock.time_ms - self.start_time_ms).saturating_sub(clock.uptime_ms - self.start_uptime_ms) >= MIN_OUTAGE_MS
+    }
+
     /// Returns `None` if the provider has not restarted since the challenge started.
     fn get_restart_extension_ms(&self) -> Option<u64> {
         if let Liability::Restarted { extension_ms, .. } = self.liability { Some(extension_ms) } else { None }
@@ -117,7 +123,7 @@ impl<S: Store> Ledger<S> {
 
     pub(super) fn schedule_sweep(
         &mut self,
-        ProviderAudits { provider, row }: &mut ProviderAudits,
+        ProviderAudits { provider, row, .. }: &mut ProviderAudits,
     ) -> Result<(), StoreError> {
         if !row.is_sweep_scheduled
             && (!row.running.is_empty()
@@ -139,7 +145,7 @@ impl<S: Store> Ledger<S> {
                 && !running.is_reported
                 && running.challenger.is_some();
             let (is_offline, extension_ms) = (self.is_provider_offline(&provider), running.get_restart_extension_ms());
-            if !self.has_custody(&provider, &running.bucket, running.epoch)? {
+            if !self.is_answer_due(audits, &running)? {
                 self.cancel_challenge(&provider, &running)?;
             } else if running.remaining_ms == 0 {
                 let failure =
@@ -170,10 +176,17 @@ impl<S: Store> Ledger<S> {
     ) -> Result<(), ApplyError> {
         if let Some(overdue) = self.view().find_overdue_challenge(&audits.provider, case)? {
             self.check_challenge_digest(case, challenge_digest)?;
-            return Ok(self.pass_overdue_challenge(&overdue)?);
+            return Ok(self.pass_overdue_challenge(audits, &overdue)?);
         }
         let Some(index) = self.find_running_index(audits, case, challenge_digest)? else { return Ok(()) };
         let (provider, running) = (audits.provider, audits.row.running.remove(index));
+        // Peers supply any entry during an outage.
+        if self.summary.rules >= RulesVersion::V4
+            && running.challenger.is_none()
+            && running.has_overlapped_outage(&self.summary.clock)
+        {
+            return Ok(self.repeat_release_challenge(audits, &running)?);
+        }
         let record = AuditRecord::ChallengePassed { case: *case, provider, bucket: running.bucket };
         self.append_case_record(case, Record::Audit(record), Audience::Nobody);
         if running.challenger.is_none() {
@@ -317,6 +330,14 @@ impl<S: Store> Ledger<S> {
         let Some(challenger) = running.challenger.filter(|_| !running.is_reported) else { return Ok(()) };
         let deposit = self.take_deposit(&running.case, get_deposit(running.sample_count))?;
         self.release_credits(&challenger, deposit)
+    }
+
+    /// Returns true if `provider` is offline, and `running` has lasted as long as it takes to replace such a provider.
+    pub(super) fn is_abandoned(&self, provider: &ProviderId, running: &RunningChallenge) -> bool {
+        let duration_ms = self.summary.clock.uptime_ms - running.start_uptime_ms;
+        self.is_provider_offline(provider)
+            && running.is_reported
+            && duration_ms >= self.summary.market.config.repair_delay_ms
     }
 
     fn is_provider_offline(&self, provider: &ProviderId) -> bool {

@@ -3,10 +3,9 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::audit::{AuditRecord, Challenge, ChallengeFailure, Loss, RecoveryKind};
+use bucketlog_proof::audit::{AuditRecord, Challenge, ChallengeFailure, Loss, Recovery, RecoveryKind};
 use bucketlog_proof::market::{Cause, GIB};
 use bucketlog_proof::{BucketRecord, Credits, ProviderId, Record};
-use bucketlog_rpc::ledger::Recovery;
 
 use super::challenges::RunningChallenge;
 use super::{ProviderAudits, STARTED};
@@ -17,8 +16,8 @@ use crate::state::{
     ApplyError, Audience, Clock, Command, HEARTBEAT_TIMEOUT_MS, Ledger, Rejection, RulesVersion, Store, StoreError,
 };
 
-/// The ledger time at which each provider last finished a recovery period.
-pub(super) const FINISH_TIMES: Table<ProviderId, u64> = Table::new(TableId::RecoveryFinishTimes);
+/// The ledger time at which each provider last finished a recovery period. Only version 3 of the rules writes it.
+const FINISH_TIMES: Table<ProviderId, u64> = Table::new(TableId::RecoveryFinishTimes);
 /// The start uptime of each provider's latest lag period whose findings do not count toward avoidance.
 const EXCUSED_LAGS: Table<ProviderId, u64> = Table::new(TableId::ExcusedLags);
 
@@ -108,11 +107,6 @@ impl Declarations {
         Some(Recovery { kind, record_index, age_ms: clock.time_ms - since_time_ms })
     }
 
-    /// Returns the latest ledger time in the last period, unless that was finished. Outages since make it later.
-    pub fn get_period_end_ms(&self, clock: &Clock) -> Option<u64> {
-        Some(clock.time_ms.saturating_sub(clock.uptime_ms.saturating_sub(self.period?.end_uptime_ms)))
-    }
-
     pub fn has_lost_disk(&self, clock: &Clock) -> bool {
         self.get_period(clock).is_some_and(|period| period.kind == RecoveryKind::DiskLoss)
     }
@@ -160,12 +154,19 @@ fn is_overlapping(challenge: &Challenge, loss: &Loss) -> bool {
 impl<S: Store> Ledger<S> {
     pub(super) fn declare_loss(&mut self, audits: &mut ProviderAudits, loss: &Loss) -> Result<(), ApplyError> {
         let provider = audits.provider;
-        let Some(BucketRecord { epoch, .. }) = self.check_new_loss(audits, loss)? else { return Ok(()) };
+        let record = self.check_new_loss(audits, loss)?;
+        self.end_claims(&provider, Some(loss.bucket))?;
+        let Some(BucketRecord { epoch, .. }) = record else { return Ok(()) };
         self.record_paid_loss(&provider, loss)?;
         audits.row.declarations.add_loss(*loss, true, &self.summary.clock);
         for running in std::mem::take(&mut audits.row.running) {
-            if running.epoch == epoch && is_overlapping(&STARTED.get_required(&self.store, &running.case)?, loss) {
+            let is_v4 = self.summary.rules >= RulesVersion::V4;
+            let is_due = running.epoch == epoch || (is_v4 && self.is_answer_due(audits, &running)?);
+            if is_due && is_overlapping(&STARTED.get_required(&self.store, &running.case)?, loss) {
                 self.fail_or_repeat_challenge(audits, &running, ChallengeFailure::DeclaredLoss)?;
+            } else if is_v4 && running.challenger.is_none() && running.bucket == loss.bucket {
+                // The loss may cover a position that replaces a deleted one.
+                self.repeat_release_challenge(audits, &running)?;
             } else {
                 audits.row.running.push(running);
             }
@@ -193,6 +194,7 @@ impl<S: Store> Ledger<S> {
         if let Some(running) = audits.row.running.iter().chain(&overdue).find(|running| running.bucket == loss.bucket) {
             return Err(Rejection::ChallengeRunning { case: running.case }.into());
         }
+        self.end_claims(&provider, Some(loss.bucket))?;
         audits.row.declarations.add_loss(*loss, false, &self.summary.clock);
         self.append_record(Record::Audit(AuditRecord::UndeliveredReported { provider, loss: *loss }), Audience::Nobody);
         self.schedule_replacement(provider, loss.bucket, epoch);
@@ -269,7 +271,7 @@ impl<S: Store> Ledger<S> {
         let clock = self.summary.clock;
         let period = audits.row.declarations.get_period(&clock);
         audits.row.declarations.finish_recovery(record_index, &clock);
-        if self.summary.rules >= RulesVersion::V3 && period.is_some() {
+        if self.summary.rules == RulesVersion::V3 && period.is_some() {
             FINISH_TIMES.put(&mut self.store, &audits.provider, &clock.time_ms);
         }
         if let Some(period) = period.filter(|period| period.record_index == record_index)
@@ -307,6 +309,9 @@ impl<S: Store> Ledger<S> {
         let Some((previous, current)) = previous.zip(self.get_liveness(command)) else { return Ok(()) };
         if current.heartbeat_time_ms - previous.heartbeat_time_ms > HEARTBEAT_TIMEOUT_MS {
             self.record_return(&current.provider, previous.heartbeat_time_ms)?;
+        }
+        if (current.incarnation, current.boot_id) != (previous.incarnation, previous.boot_id) {
+            self.end_claims(&current.provider, None)?;
         }
         if current.incarnation > previous.incarnation {
             self.record_disk_loss(&current.provider, current.incarnation)?;
@@ -364,7 +369,7 @@ impl<S: Store> Ledger<S> {
                 ledger.start_period(audits, RecoveryKind::DiskLoss, 0, allowance_ms);
             }
             for running in std::mem::take(&mut audits.row.running) {
-                match ledger.has_custody(provider, &running.bucket, running.epoch)? {
+                match ledger.is_answer_due(audits, &running)? {
                     true => ledger.fail_or_repeat_challenge(audits, &running, ChallengeFailure::DiskLoss)?,
                     false => ledger.cancel_challenge(provider, &running)?,
                 }

@@ -5,7 +5,9 @@
 mod challenges;
 mod command;
 mod losses;
+mod obligations;
 mod overdue;
+mod possession;
 mod queue;
 mod release;
 
@@ -51,6 +53,8 @@ impl AuditRow {
 struct ProviderAudits {
     provider: ProviderId,
     row: AuditRow,
+    /// The bucket and case of each challenge that has left the queue during the change.
+    dequeued: Vec<(BucketId, Digest)>,
 }
 
 impl<S: Store> Ledger<S> {
@@ -70,6 +74,9 @@ impl<S: Store> Ledger<S> {
             AuditAction::ReportUndelivered(loss) => ledger.report_undelivered(audits, loss),
             AuditAction::SettleOverdue { case, challenge, scope, has_samples } => {
                 ledger.settle_overdue_challenge(audits, (case, challenge), scope, *has_samples)
+            }
+            AuditAction::ClaimPossession { position, byte_counts } => {
+                ledger.claim_possession(sender, position, byte_counts)
             }
             AuditAction::DeclareLag => ledger.declare_lag(audits),
             AuditAction::FinishRecovery { record_index } => {
@@ -120,13 +127,26 @@ impl<S: Store> Ledger<S> {
         provider: &ProviderId,
         update: impl FnOnce(&mut Self, &mut ProviderAudits) -> Result<(), E>,
     ) -> Result<(), E> {
-        let row = AUDITS.get(&self.store, provider)?.unwrap_or_default();
-        let mut audits = ProviderAudits { provider: *provider, row };
-        self.advance_challenge_clocks(&mut audits);
+        let mut audits = self.load_audits(provider)?;
+        let mut challenges = Vec::from_iter(audits.row.running.iter().map(|running| (running.bucket, running.case)));
         update(self, &mut audits)?;
         self.start_queued_challenges(&mut audits)?;
-        self.schedule_sweep(&mut audits)?;
-        AUDITS.put(&mut self.store, provider, &audits.row);
+        self.save_audits(&mut audits)?;
+        challenges.append(&mut audits.dequeued);
+        challenges.retain(|(_, case)| audits.row.running.iter().all(|running| running.case != *case));
+        Ok(self.end_obligations(provider, challenges)?)
+    }
+
+    fn load_audits(&self, provider: &ProviderId) -> Result<ProviderAudits, StoreError> {
+        let row = AUDITS.get(&self.store, provider)?.unwrap_or_default();
+        let mut audits = ProviderAudits { provider: *provider, row, dequeued: Vec::new() };
+        self.advance_challenge_clocks(&mut audits);
+        Ok(audits)
+    }
+
+    fn save_audits(&mut self, audits: &mut ProviderAudits) -> Result<(), StoreError> {
+        self.schedule_sweep(audits)?;
+        AUDITS.put(&mut self.store, &audits.provider, &audits.row);
         Ok(())
     }
 
@@ -151,23 +171,20 @@ impl<S: Store> View<'_, S> {
         Ok(recovery.is_some_and(|period| period.kind == RecoveryKind::DiskLoss && period.record_index > record_index))
     }
 
-    /// Returns a ledger time since which `provider` has had no recovery period. It is the current time during one.
-    pub fn get_recovery_end_ms(&self, provider: &ProviderId) -> Result<u64, StoreError> {
-        let row = AUDITS.get(self.store, provider)?.unwrap_or_default();
-        let finish_time_ms = losses::FINISH_TIMES.get(self.store, provider)?;
-        Ok(row.declarations.get_period_end_ms(&self.summary.clock).or(finish_time_ms).unwrap_or(0))
-    }
-
     /// Returns what `provider` must answer and what it may copy, with the declared losses of `bucket` only.
     pub fn get_audit_status(&self, provider: &ProviderId, bucket: Option<BucketId>) -> Result<AuditStatus, StoreError> {
         let row = AUDITS.get(self.store, provider)?.unwrap_or_default();
         let clock = &self.summary.clock;
         let losses = row.declarations.list_losses(clock).filter(|declared| Some(declared.loss.bucket) == bucket);
+        let recovery = row.declarations.describe_recovery(clock);
+        let claims = self.load_claims(provider)?.into_iter().map(|(claim, _)| claim);
         Ok(AuditStatus {
+            claims: claims.filter(|claim| recovery.is_some() || Some(claim.bucket) == bucket).collect(),
+            confirmed_byte_count: bucket.map_or(Ok(0), |bucket| self.get_confirmed_byte_count(provider, &bucket))?,
             challenges: self.load_challenges(provider, &row)?,
             queued_count: row.count_queued(),
             losses: losses.map(|declared| declared.loss.bytes).collect(),
-            recovery: row.declarations.describe_recovery(clock),
+            recovery,
             silence_ms: self.get_silence_ms(provider)?,
             is_joining: bucket.map_or(Ok(false), |bucket| self.is_joining(&bucket, provider))?,
         })

@@ -14,7 +14,7 @@ use super::challenges::RunningChallenge;
 use super::{MAX_RUNNING_CHALLENGES, ProviderAudits, STARTED};
 use crate::state::allowances::Allowance;
 use crate::state::store::{OrderedIndex, Table, TableId};
-use crate::state::{ApplyError, Audience, Ledger, Rejection, Store, StoreError, View};
+use crate::state::{ApplyError, Audience, Ledger, Rejection, RulesVersion, Store, StoreError, View};
 
 /// Each provider's overdue challenges by `eviction_uptime_ms`. With a cap, its own challenges could displace others.
 const QUEUES: Table<(ProviderId, OrderedIndex, Digest), OverdueChallenge> = Table::new(TableId::OverdueQueues);
@@ -50,11 +50,18 @@ impl<S: Store> Ledger<S> {
     }
 
     /// The case's latest record remains its verdict, so a challenger that polls cannot miss that.
-    pub(super) fn pass_overdue_challenge(&mut self, overdue: &OverdueChallenge) -> Result<(), StoreError> {
+    pub(super) fn pass_overdue_challenge(
+        &mut self,
+        audits: &mut ProviderAudits,
+        overdue: &OverdueChallenge,
+    ) -> Result<(), StoreError> {
         let (provider, RunningChallenge { case, bucket, epoch, challenger, .. }) = (overdue.provider, &overdue.running);
         let record = AuditRecord::ChallengePassed { case: *case, provider, bucket: *bucket };
         self.append_record(Record::Audit(record), Audience::Nobody);
-        if challenger.is_none() {
+        if challenger.is_none() && self.summary.rules >= RulesVersion::V4 {
+            // The provider has had the time to declare the sampled blobs lost and to fetch them.
+            self.enqueue_next_attempt(audits, case)?;
+        } else if challenger.is_none() {
             self.record_proven_copy(bucket, *epoch, &provider)?;
         }
         self.close_overdue_challenge(overdue)
@@ -63,15 +70,18 @@ impl<S: Store> Ledger<S> {
     /// Closes `case`, for which the provider has sent an exoneration that is valid in `scope`.
     pub(super) fn settle_overdue_challenge(
         &mut self,
-        audits: &ProviderAudits,
+        audits: &mut ProviderAudits,
         (case, challenge_digest): (&Digest, &Digest),
         scope: &ExonerationScope,
         has_samples: bool,
     ) -> Result<(), ApplyError> {
         let provider = audits.provider;
-        let Some(overdue) = self.view().find_overdue_challenge(&provider, case)? else { return Ok(()) };
+        let overdue = self.view().find_overdue_challenge(&provider, case)?;
+        let is_v4 = self.summary.rules >= RulesVersion::V4;
+        let index = audits.row.running.iter().position(|item| is_v4 && item.case == *case && item.challenger.is_some());
+        let running = overdue.as_ref().map(|row| &row.running).or(index.map(|index| &audits.row.running[index]));
+        let Some(&RunningChallenge { bucket, epoch, .. }) = running else { return Ok(()) };
         self.check_challenge_digest(case, challenge_digest)?;
-        let RunningChallenge { bucket, epoch, .. } = overdue.running;
         let (active, _) = self.view().find_active_epoch(&bucket)?.ok_or(Rejection::UnknownBucket { bucket })?;
         check_field("has_epoch_ended", true, active.epoch > epoch)?;
         let record = self.view().find_epoch(&bucket, scope.epoch)?.filter(|_| scope.epoch >= epoch);
@@ -86,6 +96,17 @@ impl<S: Store> Ledger<S> {
             false,
             active.primaries.0.contains(&provider) && !scope.losses.is_empty(),
         )?;
+        if let Some(index) = index {
+            if scope.losses.is_empty() && has_samples && scope.epoch > epoch {
+                return self.pass_challenge(audits, case, challenge_digest);
+            }
+            let running = audits.row.running.remove(index);
+            match scope.losses.is_empty() || !running.is_liable() {
+                true => self.cancel_challenge(&provider, &running)?,
+                false => self.fail_challenge(audits, &running, ChallengeFailure::DeclaredLoss)?,
+            }
+        }
+        let Some(overdue) = self.view().find_overdue_challenge(&provider, case)? else { return Ok(()) };
         for &bytes in &scope.losses {
             self.record_paid_loss(&provider, &Loss { bucket, bytes })?;
             self.count_damage(&overdue, bytes)?;
@@ -181,11 +202,7 @@ impl<S: Store> View<'_, S> {
         CASES.list_values(self.store, &first_key, &last_key, max_count)
     }
 
-    pub(in crate::state) fn has_overdue_challenge(
-        &self,
-        provider: &ProviderId,
-        bucket: &BucketId,
-    ) -> Result<bool, StoreError> {
+    pub(super) fn has_overdue_challenge(&self, provider: &ProviderId, bucket: &BucketId) -> Result<bool, StoreError> {
         Ok(!self.list_overdue_in_bucket(provider, bucket, 1)?.is_empty())
     }
 

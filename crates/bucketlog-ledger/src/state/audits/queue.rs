@@ -20,6 +20,8 @@ pub const SAMPLE_DEPOSIT: Credits = Credits::from_millis(1);
 const MAX_QUEUED_CHALLENGES: usize = 1 << 20;
 /// The most queued challenges that one command starts or cancels.
 const MAX_DEQUEUED_CHALLENGES: usize = 256;
+/// The most release challenges that one command moves to the end of their queue.
+const MAX_POSTPONED_CHALLENGES: usize = 16;
 /// What a request with a forged checkpoint costs.
 const FORGERY_FEE: Credits = Credits::from_millis(100);
 
@@ -64,7 +66,7 @@ impl QueueState {
     }
 }
 
-fn get_queue_index(challenger: Option<PublicKey>) -> usize {
+pub(super) fn get_queue_index(challenger: Option<PublicKey>) -> usize {
     challenger.is_none().into()
 }
 
@@ -123,8 +125,9 @@ impl<S: Store> Ledger<S> {
             let waiver = waiver.ok().filter(|_| *challenger == record.owner);
             ledger.hold_deposit(&case, (challenger, get_deposit(request.sample_count)), waiver)?;
             let queued = QueuedChallenge { case, challenger: Some(*challenger), request: request.clone() };
+            let running = RunningChallenge::new(&queued, row.declarations.min_binding_incarnation, &clock);
+            ledger.add_obligation(&provider, &running);
             if skips_queue {
-                let running = RunningChallenge::new(&queued, row.declarations.min_binding_incarnation, &clock);
                 ledger.start_challenge(audits, queued.request, running)?;
             } else {
                 ledger.enqueue_challenge(audits, &queued);
@@ -150,24 +153,31 @@ impl<S: Store> Ledger<S> {
         (0..audits.row.queues.len()).try_for_each(|queue_index| self.advance_queue(audits, queue_index))
     }
 
-    fn advance_queue(&mut self, audits: &mut ProviderAudits, queue_index: usize) -> Result<(), StoreError> {
-        let clock = self.summary.clock;
+    pub(super) fn advance_queue(&mut self, audits: &mut ProviderAudits, queue_index: usize) -> Result<(), StoreError> {
+        let (clock, mut postponed_count) = (self.summary.clock, 0);
         let is_counted =
             |running: &&RunningChallenge| !running.is_reported && get_queue_index(running.challenger) == queue_index;
         for _ in 0..audits.row.queues[queue_index].get_length().min(MAX_DEQUEUED_CHALLENGES as u64) {
-            if audits.row.running.iter().filter(is_counted).count() >= MAX_RUNNING_CHALLENGES {
+            if audits.row.running.iter().filter(is_counted).count() >= MAX_RUNNING_CHALLENGES
+                || postponed_count == MAX_POSTPONED_CHALLENGES
+            {
                 break;
             }
             let key = (audits.provider, queue_index, audits.row.queues[queue_index].first_index);
             let queued = QUEUES.get_required(&self.store, &key)?;
             let running = RunningChallenge::new(&queued, audits.row.declarations.min_binding_incarnation, &clock);
-            if !self.has_custody(&audits.provider, &running.bucket, running.epoch)? {
+            let challenge = (running.bucket, running.case);
+            if !self.is_answer_due(audits, &running)? {
                 self.cancel_challenge(&audits.provider, &running)?;
+            } else if running.challenger.is_none() && self.may_fetch_confirmed_copy(audits, &running.bucket)? {
+                self.enqueue_challenge(audits, &queued);
+                postponed_count += 1;
             } else if audits.row.queues[queue_index].admit_samples(queued.request.sample_count, clock.uptime_ms) {
                 self.start_challenge(audits, queued.request, running)?;
             } else {
                 break;
             }
+            audits.dequeued.push(challenge);
             QUEUES.delete(&mut self.store, &key);
             audits.row.queues[queue_index].first_index += 1;
         }
@@ -180,12 +190,12 @@ impl<S: Store> Ledger<S> {
         request: ChallengeRequest,
         mut running: RunningChallenge,
     ) -> Result<(), StoreError> {
-        let Some(entry) = self.view().get_bucket(&running.bucket)? else {
+        let Some((record, record_index)) = self.view().find_epoch(&running.bucket, running.epoch)? else {
             return self.cancel_challenge(&audits.provider, &running);
         };
-        let (case, primaries) = (running.case, entry.record.primaries);
+        let (case, primaries) = (running.case, record.primaries);
         let challenge = Challenge { request, primaries, seed: self.draw_seed(&case)? };
-        running.bucket_record_index = entry.record_index;
+        running.bucket_record_index = record_index;
         running.remaining_ms += audits.row.declarations.get_repair_time_ms(&challenge, &self.summary.clock);
         STARTED.put(&mut self.store, &case, &challenge);
         let record = AuditRecord::ChallengeStarted { case, challenge: Box::new(challenge) };

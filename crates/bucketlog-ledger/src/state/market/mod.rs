@@ -268,7 +268,6 @@ impl<S: Store> View<'_, S> {
             MarketQuery::MissedRecords(provider, buckets) => {
                 MarketAnswer::MissedRecords(self.list_missed_records(*provider, buckets)?)
             }
-            MarketQuery::RecoveryEnd(provider) => MarketAnswer::Time(self.get_recovery_end_ms(provider)?),
             MarketQuery::LaterIncarnations(provider, last_incarnation) => {
                 MarketAnswer::LaterIncarnations(self.get_later_incarnations(provider, *last_incarnation)?)
             }

@@ -213,7 +213,7 @@ impl<S: Store> Ledger<S> {
         if is_copied {
             for provider in std::mem::take(&mut row.retained) {
                 let is_needed = joining.contains(&provider)
-                    || self.view().has_overdue_challenge(&provider, &migration.active.bucket)?;
+                    || self.view().has_open_challenge(&provider, &migration.active.bucket)?;
                 if is_needed { &mut row.retained } else { &mut released }.push(provider);
             }
         }

@@ -103,7 +103,7 @@ impl<S: Store> Ledger<S> {
         let is_kept = self.is_bucket_kept(&bucket)?;
         row.unproven.retain(|provider| is_kept && primaries.0.contains(provider));
         for provider in row.unproven.iter().filter(|provider| has_signed(provider)) {
-            self.open_release_challenge(*provider, first.clone())?;
+            self.open_release_challenge(*provider, first.clone(), row.retained.len())?;
         }
         Ok(())
     }
@@ -118,7 +118,7 @@ impl<S: Store> Ledger<S> {
             && let Record::Migration(MigrationRecord::Activated { first_checkpoint, .. }) =
                 get_record(&self.store, migration.active_index + 1)?.record
         {
-            self.open_release_challenge(*provider, *first_checkpoint)?;
+            self.open_release_challenge(*provider, *first_checkpoint, migration.row.retained.len())?;
         }
         Ok(())
     }

@@ -151,8 +151,11 @@ fn serve_request(call: ReadCall, id: u64, request: Request) -> Option<BoxFuture<
             let response = result.map_or_else(Response::from, |lookup| Response::Location(lookup.map(Box::new)));
             Completion { id, response, permit: None, subscriber: None }
         }),
-        Request::GetFetchCounter { bucket, peer } => Box::pin(async move {
-            let response = Response::FetchCounter(crate::audit::get_fetch_counter(&call.session, peer, &bucket));
+        Request::ClaimPossession { bucket, grant, min_round } => Box::pin(async move {
+            complete_call(id, call.claim_possession(bucket, min_round, grant).await, |()| Response::ClaimQueued)
+        }),
+        Request::GetFetchCounters { bucket, peer } => Box::pin(async move {
+            let response = Response::FetchCounters(call.session.audits.supplies.get_counters(peer, bucket));
             Completion { id, response, permit: None, subscriber: None }
         }),
         _ => return None,

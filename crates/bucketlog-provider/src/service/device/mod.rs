@@ -255,10 +255,13 @@ impl Connection {
 fn get_cost(request: &Request) -> Duration {
     match request {
         Request::Append(signed) => costs::get_append_cost(signed.entry.blob.len()),
-        Request::FreshRead { .. } | Request::Locate { .. } | Request::Checkpoint(_) => REPLICATED_COST,
+        Request::FreshRead { .. }
+        | Request::Locate { .. }
+        | Request::Checkpoint(_)
+        | Request::ClaimPossession { .. } => REPLICATED_COST,
         Request::Read { .. } | Request::Subscribe { .. } | Request::Prove(_) | Request::GetPolicy(_) => READ_COST,
         Request::Sample(request) => costs::get_sample_cost(request),
-        Request::Credit(_) | Request::Cancel | Request::Ping | Request::GetFetchCounter { .. } => CONTROL_COST,
+        Request::Credit(_) | Request::Cancel | Request::Ping | Request::GetFetchCounters { .. } => CONTROL_COST,
     }
 }
 

@@ -2,7 +2,6 @@
 
 use bucketlog_client::{Goal, MoveOptions, MoveOutcome, RebalanceOptions};
 use bucketlog_proof::market::{DAY_MS, Plan, Purchase, Renewal};
-use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{BucketRequest, Credits};
 use serde_json::{Value, json};
 
@@ -176,30 +175,20 @@ fn interrupted_audit_resumes_and_pays_for_each_sample_once() {
     let market = start_market(3);
     let _users: [User; 2] = sign_up_users(&market);
     let get_balance = || parse_credits(&run_as_company(&market, &[])["balance"]);
-    let (provider, initial_balance) = (market.get_provider_id(0), get_balance());
+    let provider = market.get_provider_id(0);
     let arguments = ["audit", &provider, "--samples", "1000"];
+    // The provider then holds every entry, and copies none after its restart.
+    run_as_company(&market, &["audit", &provider, "--samples", "64"]);
+    let initial_balance = get_balance();
     market.cluster.kill_node(&provider);
     let mut child = market.treasury.build_command(&build_arguments(&arguments)).spawn().unwrap();
     wait_until("a challenge is open", || (get_balance() < initial_balance).then_some(()));
     child.kill().unwrap();
     child.wait().unwrap();
     market.cluster.start_all();
-    // If the restart has taken over 5 s, it starts a lag period, and the result is inconclusive.
-    let output = market.treasury.run_command(&build_arguments(&[&arguments[..], &["--json"]].concat()), b"");
-    let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let result = run_as_company(&market, &arguments);
     assert_eq!((&result["passed_sample_count"], &result["evidence"]), (&json!(1000), &json!([])));
-    assert!(
-        result["inconclusive"].as_array().unwrap().iter().all(|item| item.to_string().contains("recovery")),
-        "{result}"
-    );
-    let is_conclusive = result["inconclusive"] == json!([]);
-    assert_eq!(result["passed"], is_conclusive);
-    assert_eq!(output.status.code(), Some(if is_conclusive { 0 } else { 4 }), "{output:?}");
-    let recovery_end = crate::harness::block_on(async {
-        let query = MarketQuery::RecoveryEnd(provider.parse().unwrap());
-        crate::audits::create_client(&market.cluster).ledger().query_market(&query).await.unwrap()
-    });
-    assert!(is_conclusive || recovery_end != MarketAnswer::Time(0), "the ledger has no recovery period: {result}");
+    assert_eq!((&result["passed"], &result["inconclusive"]), (&json!(true), &json!([])));
     assert_eq!(initial_balance - get_balance(), parse_credits(&json!("1")));
 }
 

@@ -3,8 +3,6 @@
 CONTROL=1 does not pause it.
 """
 
-# Race: the faulty primary must be the last to confirm its copy, and answer the challenge just afterwards.
-
 import json
 import os
 import signal

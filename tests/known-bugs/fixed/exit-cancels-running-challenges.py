@@ -3,8 +3,6 @@
 It is bucketlog-bench with `discard`. The genesis file shortens the delays before a slash. CONTROL=1 omits the exit.
 """
 
-# Race: the repair must end before the deadline of the first challenge.
-
 import json
 import os
 import time

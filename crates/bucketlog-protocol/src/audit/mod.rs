@@ -1,0 +1,9 @@
+//! The decisions of audits. See `docs/audits.md`.
+
+mod answer;
+pub mod fetch_authorization;
+pub mod supply;
+
+pub use self::answer::{
+    AnswerError, build_answer, build_exoneration, build_partial_exoneration, build_scoped_exoneration,
+};
