@@ -2,11 +2,9 @@
 
 import argparse
 import os
-import shutil
 import signal
 import subprocess
 import sys
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -17,26 +15,14 @@ SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = SCRIPT_DIRECTORY.parents[1]
 TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", PROJECT_DIRECTORY / "target")).resolve()
 OUTPUT_DIRECTORY = TARGET_DIRECTORY / "known-bugs"
-RELEASES = ("678d78e", "d96856e")
 SCRIPT_TIMEOUT_SECONDS = 600
 # A script whose setup fails has shown nothing about its bug, so it starts again.
 MAX_ATTEMPT_COUNT = 3
 CORRECT_EXIT_CODE, BUG_EXIT_CODE = 0, 1
 
 
-def build_programs(directory: Path, target_directory: Path, *options: str) -> None:
-    subprocess.run(["cargo", "build", "--quiet", "--target-dir", target_directory, *options], cwd=directory, check=True)
-
-
-def build_release(commit: str) -> None:
-    executable = OUTPUT_DIRECTORY / f"bucketlog-{commit}"
-    if executable.exists():
-        return
-    with tempfile.TemporaryDirectory() as name:
-        archive = subprocess.check_output(["git", "archive", commit], cwd=PROJECT_DIRECTORY)
-        subprocess.run(["tar", "-x", "-C", name], input=archive, check=True)
-        build_programs(Path(name), Path(name, "target"), "--package", "bucketlog")
-        shutil.copy(Path(name, "target/debug/bucketlog"), executable)
+def build_programs(directory: Path, *options: str) -> None:
+    subprocess.run(["cargo", "build", "--quiet", "--target-dir", TARGET_DIRECTORY, *options], cwd=directory, check=True)
 
 
 def run_script(script: Path, environment: dict[str, str]) -> tuple[int | None, str]:
@@ -82,19 +68,10 @@ def main() -> None:
         parser.error(f"no script matches patterns={options.patterns}")
 
     OUTPUT_DIRECTORY.mkdir(parents=True, exist_ok=True)
-    releases = [commit for commit in RELEASES if any(f"bucketlog-{commit}" in path.read_text() for path in scripts)]
-    with ThreadPoolExecutor() as executor:
-        release_builds = executor.map(build_release, releases)
-        build_programs(PROJECT_DIRECTORY, TARGET_DIRECTORY, "--workspace", "--bins", "--examples")
-        build_programs(SCRIPT_DIRECTORY / "programs", TARGET_DIRECTORY)
-        list(release_builds)
+    build_programs(PROJECT_DIRECTORY, "--workspace", "--bins", "--examples")
+    build_programs(SCRIPT_DIRECTORY / "programs")
 
-    search_path = [
-        TARGET_DIRECTORY / "debug",
-        TARGET_DIRECTORY / "debug/examples",
-        OUTPUT_DIRECTORY,
-        os.environ["PATH"],
-    ]
+    search_path = [TARGET_DIRECTORY / "debug", TARGET_DIRECTORY / "debug/examples", os.environ["PATH"]]
     environment = {name: value for name, value in os.environ.items() if not name.startswith(("BUCKETLOG_", "CONTROL"))}
     environment |= {"PATH": os.pathsep.join(map(str, search_path)), "PYTHONPATH": str(SCRIPT_DIRECTORY)}
     environment |= {"CONTROL": "1"} if options.control else {}

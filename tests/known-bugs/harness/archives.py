@@ -15,11 +15,11 @@ ROOT = Path(tempfile.mkdtemp(prefix="bucketlog-test-"))
 CLUSTERS, PROCESSES = [], []
 
 
-def run_program(arguments, stdin=b"", check=True, program="bucketlog"):
-    """Runs `program`. With `check`, a non-zero exit code is a harness error."""
+def run_program(arguments, stdin=b"", check=True):
+    """Runs the CLI. With `check`, a non-zero exit code is a harness error."""
     arguments = [str(argument) for argument in arguments]
     stdin = stdin.encode() if isinstance(stdin, str) else stdin
-    result = subprocess.run([program, *arguments], input=stdin, capture_output=True, cwd=ROOT, timeout=200)
+    result = subprocess.run(["bucketlog", *arguments], input=stdin, capture_output=True, cwd=ROOT, timeout=200)
     result.error_text = " ".join(result.stderr.decode(errors="replace").split())
     if check and result.returncode != 0:
         raise RuntimeError(f"{arguments} exited {result.returncode}: {result.error_text}")
@@ -27,15 +27,15 @@ def run_program(arguments, stdin=b"", check=True, program="bucketlog"):
 
 
 class Cluster:
-    def __init__(self, name="cluster", provider_count=3, program="bucketlog"):
-        self.directory, self.program = ROOT / name, program
+    def __init__(self, name="cluster", provider_count=3):
+        self.directory = ROOT / name
         CLUSTERS.append(self)
         nodes = self.run_command("up", "--providers", provider_count, "--ledger-nodes", 1)["nodes"]
         self.provider_ids = [node["id"] for node in nodes if node["role"] == "provider"]
 
     def run_command(self, *arguments):
         arguments = ["--json", "cluster", *arguments, "--dir", self.directory]
-        return json.loads(run_program(arguments, program=self.program).stdout)
+        return json.loads(run_program(arguments).stdout)
 
     def format_providers(self, *indexes):
         return ",".join(self.provider_ids[index] for index in indexes)
@@ -47,18 +47,17 @@ class Cluster:
 class Device:
     """One profile on one network."""
 
-    def __init__(self, cluster, name, program="bucketlog"):
+    def __init__(self, cluster, name):
         self.options = ["--network", cluster.directory / "network.json", "--profile", ROOT / f"profile-{name}"]
-        self.program = program
 
     def run_command(self, *arguments, stdin=b"", check=True):
-        return run_program([*self.options, *arguments], stdin, check, self.program)
+        return run_program([*self.options, *arguments], stdin, check)
 
     def run_json(self, *arguments, stdin=b""):
         return json.loads(self.run_command("--json", *arguments, stdin=stdin).stdout)
 
     def start_command(self, *arguments):
-        command = [self.program, *map(str, [*self.options, *arguments])]
+        command = ["bucketlog", *map(str, [*self.options, *arguments])]
         pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         PROCESSES.append(subprocess.Popen(command, cwd=ROOT, **pipes))
         return PROCESSES[-1]
