@@ -16,6 +16,7 @@ edited start counts, had to change.
 | `directory_without_a_valid_start_count_serves_only_after_the_ledger_confirms_it` | Every directory now waits. `start_counts_of_release_0_3_have_no_effect` has damaged counts. | As strict |
 | `old_extra_directory_is_refused_but_an_interrupted_count_is_not` | `old_extra_directory_is_refused_unchanged_and_its_volume_stays_usable` uses a real old copy. | Stricter |
 | `provider_changes_its_disk_only_with_consent` | Its last part mounts the volume while the provider waits, and now starts the ledger and the peers before it expects service. Each refusal also forbids serving. | **Weaker** about progress in that part |
+| `bucket_that_the_ledger_has_replaced_confirms_no_write_when_it_returns_during_a_ledger_outage` | One primary is killed and one paused, since two restarted ones would wait for the ledger. The test also waits until the restarted one serves. | **Weaker:** the paused primary may find the fence in its socket, so only one primary certainly misses it. |
 | `link_stays_open_while_a_frame_arrives` | Sends the new `Hello`. | Unchanged |
 | The scripts of `snapshot-has-latest-start-count`, `missing-last-segment-halts-bucket` and `damaged-start-count-stops-provider` | Replaced by the tests that their journal files name. Each passed unchanged before it was deleted. | |
 | The script of `late-mount-hides-boot-segment` | It runs the current program throughout, since nodes refuse release 0.2. | On 0.3 it now passes, because the copies have start counts. It shows the bug there if the counts are deleted, as 0.2 had none. |

@@ -1,6 +1,6 @@
 //! Replacing a bucket that has no majority.
 
-use bucketlog::cluster::ClusterOptions;
+use bucketlog::cluster::{ClusterOptions, Signal};
 use bucketlog_proof::Policy;
 use bucketlog_proof::policy::Successor;
 
@@ -19,15 +19,20 @@ fn bucket_that_the_ledger_has_replaced_confirms_no_write_when_it_returns_during_
     let sequence = device.append_blob(b"second").to_string();
     user.get_json(&["export", "archive"]);
     user.get_stdout(&["read", &sequence, "--provider", &primaries[2]], b"");
-    primaries[..2].iter().for_each(|primary| cluster.kill_node(primary));
+    // Only one primary can restart without the ledger.
+    cluster.kill_node(&primaries[0]);
+    cluster.cluster.signal_node(&primaries[1], Signal::STOP).unwrap();
     let destination = list_other_providers(&user, &primaries).join(",");
     user.assert_failure(&["import", "outdated", "--providers", &destination], b"", 1, "export --salvage");
     user.get_json(&["import", "archive", "--providers", &destination]);
 
     cluster.kill_node("ledger-0");
-    primaries[..2].iter().for_each(|primary| cluster.cluster.spawn_node(primary).unwrap());
+    cluster.cluster.signal_node(&primaries[1], Signal::CONT).unwrap();
+    block_on(cluster.cluster.start_node(&primaries[0])).unwrap();
     wait_until("the primaries serve", || {
-        device.run_command(&["head", "--timeout", "2s"], b"").status.success().then_some(())
+        let arguments = ["read", &sequence, "--provider", &primaries[0], "--timeout", "2s"];
+        let is_served = |arguments: &[&str]| device.run_command(arguments, b"").status.success();
+        (is_served(&arguments) && is_served(&["head", "--timeout", "2s"])).then_some(())
     });
     let output = device.run_command(&["append", "-", "--timeout", "5s"], b"later");
     assert!(!output.status.success(), "{output:?}");
@@ -86,7 +91,7 @@ fn receipts_of_a_replaced_bucket_stay_listed() {
     let list_receipts = || user.get_json(&["receipts", "--timeout", "1s"])["receipts"].take();
     // The third primary issues a receipt only until it notices that its peers are silent.
     let receipts = wait_until("an unsaved write has a receipt", || {
-        primaries.iter().for_each(|name| cluster.cluster.signal_node(name, bucketlog::cluster::Signal::CONT).unwrap());
+        primaries.iter().for_each(|name| cluster.cluster.signal_node(name, Signal::CONT).unwrap());
         user.append_blob(&generate_bytes(10));
         user.get_json(&["export", "archive"]);
         let running_index = rand::random_range(0..3);
@@ -112,7 +117,7 @@ fn export_after_a_delay_archives_the_successor() {
     std::thread::scope(|scope| {
         let export = scope.spawn(|| device.get_json(&["export", "archive", "--timeout", "60s"]));
         std::thread::sleep(std::time::Duration::from_secs(4));
-        names().for_each(|name| cluster.cluster.signal_node(name, bucketlog::cluster::Signal::CONT).unwrap());
+        names().for_each(|name| cluster.cluster.signal_node(name, Signal::CONT).unwrap());
         assert_eq!(export.join().unwrap()["bucket"], bucket);
     });
 }
