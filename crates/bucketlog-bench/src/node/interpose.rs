@@ -95,11 +95,21 @@ interpose!([fdatasync](fd: c_int) -> c_int { sync_file(fd, || syscall(libc::SYS_
 
 interpose!([statvfs, statvfs64](path: *const c_char, output: *mut libc::statvfs) -> c_int {
     let result = get_original!(c"statvfs" as unsafe extern "C" fn(*const c_char, *mut libc::statvfs) -> c_int)(path, output);
-    if result == 0 && get_active_state().is_disk_full {
-        ((*output).f_bavail, (*output).f_bfree) = (0, 0);
-    }
+    hide_free_space((result == 0).then(|| &mut *output));
     result
 });
+
+interpose!([fstatvfs, fstatvfs64](fd: c_int, output: *mut libc::statvfs) -> c_int {
+    let result = get_original!(c"fstatvfs" as unsafe extern "C" fn(c_int, *mut libc::statvfs) -> c_int)(fd, output);
+    hide_free_space((result == 0).then(|| &mut *output));
+    result
+});
+
+fn hide_free_space(statistics: Option<&mut libc::statvfs>) {
+    if let Some(statistics) = statistics.filter(|_| get_active_state().is_disk_full) {
+        (statistics.f_bavail, statistics.f_bfree) = (0, 0);
+    }
+}
 
 interpose!([clock_gettime](clock: libc::clockid_t, output: *mut libc::timespec) -> c_int {
     let original = get_original!(c"clock_gettime" as unsafe extern "C" fn(libc::clockid_t, *mut libc::timespec) -> c_int);
