@@ -133,6 +133,8 @@ impl Monitor for ProviderMonitor {
             ("journal_bytes", "Size of the journal's files", store.journal_file_bytes),
             ("journal_unsynced_bytes", "Journal bytes that wait for a sync", store.unsynced_bytes),
             ("index_bytes", "Size of the index", store.index_bytes),
+            ("index_runs", "Sorted runs of the index, each of which costs a lookup one probe", store.index_run_count),
+            ("deferred_index_merges", "Merges of the index that wait for disk space", store.deferred_merge_count),
             ("disk_available_bytes", "Free space of the data disks", store.available_bytes),
         ] {
             metrics.add_gauge(name, help, value);

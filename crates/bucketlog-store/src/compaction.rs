@@ -69,9 +69,9 @@ impl Shared {
     }
 
     /// Returns false if there was nothing to do.
-    fn run_compaction_step(&self) -> Result<bool, StorageError> {
+    pub fn run_compaction_step(&self) -> Result<bool, StorageError> {
         let mut is_running = self.journal_compactor.lock.lock();
-        let journal = &self.journal;
+        let (journal, platform) = (&self.journal, &self.config.platform);
         journal.check_active()?;
         self.update_time_marks()?;
         if self.check_next_segment()? || self.release_deleted_entries()? || self.remove_expired_anchors()? {
@@ -84,7 +84,7 @@ impl Shared {
         self.state.global.write().summary.usage.release_expired_bytes(self.get_expired_unix_seconds());
         let mut sizes = journal.segments.list_sizes(journal.get_end());
         let mut failure_times = self.journal_compactor.failure_times.lock();
-        failure_times.retain(|_, time| time.elapsed() < FAILURE_DELAY);
+        failure_times.retain(|_, time| platform.get_monotonic_time() - *time < FAILURE_DELAY);
         sizes.retain(|(positions, _)| !failure_times.contains_key(&positions.start));
         drop(failure_times);
         let spaces = journal.list_available_bytes();
@@ -114,13 +114,13 @@ impl Shared {
         let file_bytes = if is_readable(&positions) {
             self.compact_segments(positions.clone(), disk_index).inspect_err(|error| {
                 if !matches!(error, StorageError::Io(error) if is_disk_full(error)) {
-                    self.journal_compactor.failure_times.lock().insert(start, Instant::now());
+                    self.journal_compactor.failure_times.lock().insert(start, platform.get_monotonic_time());
                     self.journal_compactor.signal.request_work();
                 }
             })?
         } else {
             tracing::error!(start, "a journal segment is unreadable, and is not compacted");
-            self.journal_compactor.failure_times.lock().insert(start, Instant::now());
+            self.journal_compactor.failure_times.lock().insert(start, platform.get_monotonic_time());
             end - start
         };
         self.state.global.write().summary.usage.record_compaction(positions, earlier_usage, file_bytes);

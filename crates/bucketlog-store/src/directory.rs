@@ -150,10 +150,12 @@ impl DataDirectory {
 
     /// Makes the next start rebuild the index, which has turned out to be damaged.
     ///
-    /// A read-only store that has read `index/` also records this durably. Otherwise reopening it would not help a salvage.
+    /// A read-only store also records this durably. Otherwise reopening it would not help a salvage.
     pub fn report_damaged_index(&self) -> io::Result<()> {
         let state = self.state.lock();
-        if state.mode == Mode::ReadOnly && !state.locks.is_empty() && !state.markers.contains(&Marker::RebuildIndex) {
+        // The stored index may be the only evidence of a loss that is not durable yet.
+        let is_evidence = [Marker::LostState, Marker::RebuildIndex].iter().all(|marker| state.markers.contains(marker));
+        if state.mode == Mode::ReadOnly && !state.locks.is_empty() && !is_evidence {
             self.write_marker(Marker::RebuildIndex)?;
         }
         drop(state);
@@ -186,7 +188,7 @@ impl DataDirectory {
     /// Returns an empty directory for a new index.
     pub fn create_index(&self) -> io::Result<Arc<dyn Directory>> {
         let name = if self.state.lock().mode == Mode::Writable { INDEX_NAME } else { SCRATCH_INDEX_NAME };
-        ignore_missing(self.root.remove_directory(name))?;
+        ignore_missing(self.root.remove_entry(name))?;
         self.root.open_or_create_directory(name)
     }
 
@@ -194,11 +196,11 @@ impl DataDirectory {
     /// of it is gone, so a partial index is never opened.
     pub fn install_index(&self, has_scratch_index: bool) -> io::Result<()> {
         if self.has_marker(Marker::RebuildIndex) {
-            ignore_missing(self.root.remove_directory(INDEX_NAME))?;
+            ignore_missing(self.root.remove_entry(INDEX_NAME))?;
         }
         match has_scratch_index {
             true => self.root.rename(SCRATCH_INDEX_NAME, INDEX_NAME)?,
-            false => _ = ignore_missing(self.root.remove_directory(SCRATCH_INDEX_NAME))?,
+            false => _ = ignore_missing(self.root.remove_entry(SCRATCH_INDEX_NAME))?,
         }
         self.root.sync()?;
         self.clear_markers(|marker| *marker == Marker::RebuildIndex)

@@ -6,11 +6,10 @@
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, OnceLock};
 
-use bucketlog_proof::random::generate_bytes;
-
 use crate::directory::{DataDirectory, Marker};
 use crate::identity::DiskIdentity;
 use crate::platform::{Directory, Platform, ignore_missing};
+use crate::progress::is_device_error;
 use crate::{OpenError, StoreConfig};
 
 const MAX_EXTRA_DIRECTORIES: usize = 63;
@@ -45,7 +44,14 @@ impl Disk {
         &**self.journal.get().expect("the journal directory is open")
     }
 
-    pub fn create_journal(&self) -> io::Result<()> {
+    pub fn create_journal(&self, platform: &dyn Platform) -> io::Result<()> {
+        // Whoever created a new disk's directory may not have synced its name. An ancestor may be unreadable or read-only.
+        for path in self.root.path().ancestors().skip(1).filter(|_| self.journal.get().is_none()) {
+            match platform.open_directory(path).and_then(|ancestor| ancestor.sync()) {
+                Err(error) if is_device_error(&error) => return Err(error),
+                _ => (),
+            }
+        }
         let journal = self.root.open_or_create_directory(JOURNAL_NAME)?;
         self.journal.get_or_init(|| journal);
         Ok(())
@@ -146,10 +152,17 @@ impl DiskList {
     }
 
     /// Takes the new ones of `disks` into use.
-    pub fn save(self, directory: &DataDirectory, disks: &[Disk], identity: &DiskIdentity) -> Result<(), OpenError> {
-        disks.iter().try_for_each(Disk::create_journal)?;
+    pub fn save(
+        self,
+        config: &StoreConfig,
+        directory: &DataDirectory,
+        disks: &[Disk],
+        identity: &DiskIdentity,
+    ) -> Result<(), OpenError> {
+        disks.iter().try_for_each(|disk| disk.create_journal(&*config.platform))?;
         let create_id = |disk: &Disk| {
-            let id = format!("{}{:032x}", identity.get_disk_id_prefix(), u128::from_le_bytes(generate_bytes()));
+            let [high, low] = [(); 2].map(|()| config.platform.generate_u64());
+            let id = format!("{}{high:016x}{low:016x}", identity.get_disk_id_prefix());
             disk.root.replace_file(ID_FILE_NAME, id.as_bytes())?;
             directory.add_lock(&*disk.root, ID_FILE_NAME).map(|()| id)
         };

@@ -2,13 +2,15 @@
 //!
 //! Records have no time. The compaction thread notes the journal's end at intervals, in the store's metadata.
 
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{decode, encode};
 use bucketlog_protocol::StorageError;
 
 use crate::journal::frame::RecordKind;
+use crate::platform::Platform;
 use crate::record::MetadataRecord;
 use crate::state::GlobalSummary;
 use crate::store::Shared;
@@ -24,16 +26,17 @@ const MAX_START_ADVANCE: Duration = Duration::from_hours(12);
 /// Starts at the wall clock, within limits that the latest mark sets, and then follows the monotonic clock. So a wrong wall
 /// clock expires nothing that a dispute can need.
 pub(crate) struct RetentionClock {
+    platform: Arc<dyn Platform>,
     start_time: Instant,
     start_ms: u64,
 }
 
 impl RetentionClock {
-    pub fn new(summary: &GlobalSummary) -> Self {
-        let wall_ms = get_unix_ms();
+    pub fn new(platform: Arc<dyn Platform>, summary: &GlobalSummary) -> Self {
+        let wall_ms = platform.get_unix_time().as_millis() as u64;
         let mark_ms = summary.load_time_marks().marks.last().map_or(wall_ms, |mark| mark.0);
         let start_ms = wall_ms.clamp(mark_ms, mark_ms.saturating_add(MAX_START_ADVANCE.as_millis() as u64));
-        Self { start_time: Instant::now(), start_ms }
+        Self { start_time: platform.get_monotonic_time(), start_ms, platform }
     }
 
     pub fn get_unix_seconds(&self) -> u64 {
@@ -41,12 +44,8 @@ impl RetentionClock {
     }
 
     fn get_unix_ms(&self) -> u64 {
-        self.start_ms.saturating_add(self.start_time.elapsed().as_millis() as u64)
+        self.start_ms.saturating_add((self.platform.get_monotonic_time() - self.start_time).as_millis() as u64)
     }
-}
-
-fn get_unix_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -102,15 +101,20 @@ impl Shared {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::platform::NativePlatform;
 
     #[test]
     fn wall_clock_that_is_a_month_off_moves_the_clock_by_less_than_a_day() {
         const DAY_MS: u64 = 86_400_000;
-        for mark_ms in [get_unix_ms() - 30 * DAY_MS, get_unix_ms() + 30 * DAY_MS] {
+        let wall_ms = NativePlatform.get_unix_time().as_millis() as u64;
+        for mark_ms in [wall_ms - 30 * DAY_MS, wall_ms + 30 * DAY_MS] {
             let mut summary = GlobalSummary::default();
             let marks = TimeMarks { expired_position: 0, marks: vec![(mark_ms, 1)] };
             summary.metadata.insert(TIME_MARKS_KEY.into(), encode(&marks));
-            assert!((mark_ms..mark_ms + DAY_MS).contains(&RetentionClock::new(&summary).get_unix_ms()));
+            assert!(
+                (mark_ms..mark_ms + DAY_MS)
+                    .contains(&RetentionClock::new(Arc::new(NativePlatform), &summary).get_unix_ms())
+            );
         }
     }
 }

@@ -3,7 +3,6 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{NetworkId, ProviderId, decode, encode};
 
 use crate::directory::{DataDirectory, Marker};
@@ -59,7 +58,12 @@ impl DiskIdentity {
                 directory.set_marker(Marker::LostState)?;
             }
             let (network, provider) = (config.network, config.provider);
-            return Ok(Self { version: FORMAT_VERSION, network, provider, secret: generate_bytes() });
+            return Ok(Self {
+                version: FORMAT_VERSION,
+                network,
+                provider,
+                secret: config.platform.generate_random_bytes(),
+            });
         };
         if file_copy.unwrap_or(identity).version < MIN_INDEX_VERSION {
             directory.set_marker(Marker::RebuildIndex)?;

@@ -3,13 +3,13 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use bucketlog_proof::random::generate_u64;
 use bucketlog_protocol::StorageError;
 use parking_lot::{Condvar, Mutex};
 
+use crate::StoreConfig;
 use crate::index::Tree;
 use crate::journal::frame::RecordKind;
-use crate::progress::is_disk_full;
+use crate::progress::{clone_error, is_disk_full};
 use crate::state::SnapshotId;
 use crate::store::Shared;
 
@@ -21,8 +21,8 @@ const MIN_FLUSHED_OBSOLETE_ROWS: u64 = 8192;
 
 /// Returns the share of its limits at which the next flush starts. It is random, so that providers with equal load do
 /// not all flush at once.
-pub(crate) fn draw_flush_percent() -> u64 {
-    rand::random_range(50..=100)
+pub(crate) fn draw_flush_percent(config: &StoreConfig) -> u64 {
+    50 + config.platform.generate_u64() % 51
 }
 
 /// Wakes one maintenance thread.
@@ -90,19 +90,25 @@ impl Shared {
     }
 
     pub fn run_flushes(&self) {
-        while self.flush_signal.wait_for_work() {
-            if let Err(error) = self.flush_memtables() {
-                return self.stop_after_index_error(error);
-            }
-        }
+        while self.flush_signal.wait_for_work() && self.retry_while_full(&self.flush_signal, Self::flush_memtables) {}
     }
 
     pub fn run_first_tier_compactions(&self) {
-        self.run_compactions(&self.compaction_signals[0], Tree::compact_first_tier);
+        self.run_compactions(&self.compaction_signals[0], Self::merge_first_tier);
     }
 
     pub fn run_later_tier_compactions(&self) {
-        self.run_compactions(&self.compaction_signals[1], Tree::compact_later_tiers);
+        self.run_compactions(&self.compaction_signals[1], Self::merge_later_tiers);
+    }
+
+    /// Returns false if no merge was due.
+    pub fn merge_first_tier(&self) -> Result<bool, StorageError> {
+        self.merge_runs(Tree::compact_first_tier)
+    }
+
+    /// Returns false if no merge was due.
+    pub fn merge_later_tiers(&self) -> Result<bool, StorageError> {
+        self.merge_runs(Tree::compact_later_tiers)
     }
 
     /// Starts a flush if that would free much of the index, which an idle store would otherwise keep.
@@ -122,72 +128,96 @@ impl Shared {
             || tail_bytes.saturating_mul(100) >= self.config.replay_bytes.saturating_mul(percent)
     }
 
-    fn run_compactions(&self, signal: &Signal, compact_tree: fn(&Tree, u64) -> Result<bool, StorageError>) {
+    fn run_compactions(&self, signal: &Signal, merge_runs: fn(&Self) -> Result<bool, StorageError>) {
         // A merge that waits for space gets no signal.
-        while signal.wait_for_work_or(RETRY_INTERVAL) {
-            let get_available_bytes = || self.directory.root.get_available_bytes().unwrap_or(0);
-            let compact = || compact_tree(&self.tree, self.config.get_max_merge_bytes(get_available_bytes()));
-            match self.retry_while_full(signal, compact) {
-                Ok(true) => self.compaction_signals.iter().for_each(Signal::request_work),
-                Ok(false) => (),
-                Err(error) => return self.stop_after_index_error(error),
-            }
-            self.is_compaction_behind.store(self.tree.is_compaction_behind(), Ordering::Relaxed);
-        }
+        while signal.wait_for_work_or(RETRY_INTERVAL) && self.retry_while_full(signal, merge_runs) {}
     }
 
-    fn flush_memtables(&self) -> Result<(), StorageError> {
-        if !self.is_flush_due() {
-            return Ok(());
+    fn merge_runs(&self, compact_tree: fn(&Tree, u64) -> Result<bool, StorageError>) -> Result<bool, StorageError> {
+        let result = compact_tree(&self.tree, self.get_max_merge_bytes());
+        self.update_merge_backlog();
+        if let Ok(true) = result {
+            self.compaction_signals.iter().for_each(Signal::request_work);
         }
-        let nonce = generate_u64();
-        let memtables = self.state.start_flush(|| {
-            let location = self.journal.start_append()?.append_record(RecordKind::IndexSnapshot, &nonce);
-            Ok(SnapshotId { location, nonce })
-        })?;
-        self.retry_while_full(&self.flush_signal, || {
-            // The index on disk must never refer to a record that a power loss can still remove.
-            self.journal.block_until_durable(self.state.snapshot_position.load(Ordering::Relaxed))?;
-            self.tree.ingest_rows(&memtables)
-        })?;
-        self.flush_percent.store(draw_flush_percent(), Ordering::Relaxed);
+        result.inspect_err(|error| self.stop_after_index_error(error))
+    }
+
+    fn get_max_merge_bytes(&self) -> u64 {
+        self.config.get_max_merge_bytes(self.directory.root.get_available_bytes().unwrap_or(0))
+    }
+
+    fn update_merge_backlog(&self) {
+        // The lock keeps one thread from overwriting another's later result.
+        let mut backlog = self.merge_backlog.lock();
+        let previous = std::mem::replace(&mut *backlog, self.tree.get_backlog(self.get_max_merge_bytes()));
+        if backlog.deferred_count > previous.deferred_count {
+            let index_bytes = self.tree.get_disk_bytes();
+            tracing::warn!(index_bytes, "a merge of the index waits for free space in data_directory");
+        }
+        self.is_compaction_behind.store(self.tree.is_compaction_behind(), Ordering::Relaxed);
+        self.lacks_merge_space
+            .store(backlog.deferred_count > 0 && self.tree.has_overfull_later_tier(), Ordering::Relaxed);
+    }
+
+    /// Returns false if no flush was due. After a full disk, the next call continues the same flush.
+    pub fn flush_memtables(&self) -> Result<bool, StorageError> {
+        self.try_flush_memtables().inspect_err(|error| self.stop_after_index_error(error))
+    }
+
+    fn try_flush_memtables(&self) -> Result<bool, StorageError> {
+        let mut frozen_memtables = self.frozen_memtables.lock();
+        let memtables = match &mut *frozen_memtables {
+            Some(memtables) => memtables,
+            None if !self.is_flush_due() => return Ok(false),
+            None => {
+                let nonce = self.config.platform.generate_u64();
+                frozen_memtables.insert(self.state.start_flush(|| {
+                    let location = self.journal.start_append()?.append_record(RecordKind::IndexSnapshot, &nonce);
+                    Ok(SnapshotId { location, nonce })
+                })?)
+            }
+        };
+        // The index on disk must never refer to a record that a power loss can still remove.
+        self.journal.block_until_durable(self.state.snapshot_position.load(Ordering::Relaxed))?;
+        self.tree.ingest_rows(memtables)?;
+        self.flush_percent.store(draw_flush_percent(&self.config), Ordering::Relaxed);
         self.state.finish_flush();
-        if self.tree.is_compaction_behind() {
-            self.is_compaction_behind.store(true, Ordering::Relaxed);
-        }
+        // This frees the rows, so it follows the release of the stripes' locks.
+        *frozen_memtables = None;
+        self.update_merge_backlog();
         self.compaction_signals.iter().for_each(Signal::request_work);
         self.journal_compactor.signal.request_work();
         self.flush_signal.request_work();
-        Ok(())
+        Ok(true)
     }
 
-    /// Runs `operation` until it ends with anything but a full disk, or until `signal` stops the thread.
-    fn retry_while_full<T>(
-        &self,
-        signal: &Signal,
-        operation: impl Fn() -> Result<T, StorageError>,
-    ) -> Result<T, StorageError> {
+    /// Runs `operation` until it ends with anything but a full disk. Returns false if the thread must exit.
+    fn retry_while_full(&self, signal: &Signal, operation: fn(&Self) -> Result<bool, StorageError>) -> bool {
         loop {
-            let error = match operation() {
-                Err(StorageError::Io(error)) if is_disk_full(&error) => error,
-                result => return result,
-            };
-            tracing::warn!(%error, "the index waits for free disk space");
-            loop {
-                self.tree.remove_failed_tables()?;
-                if !signal.wait_for(RETRY_INTERVAL) {
-                    return Err(error.into());
+            match operation(self) {
+                Err(StorageError::Io(error)) if is_disk_full(&error) => {
+                    tracing::warn!(%error, "the index waits for free disk space")
                 }
-                if self.directory.root.get_available_bytes()? >= self.config.min_free_bytes / 4 {
+                result => return result.is_ok(),
+            }
+            let lacks_space = |bytes| bytes < self.config.min_free_bytes / 4;
+            loop {
+                if !signal.wait_for(RETRY_INTERVAL) {
+                    return false;
+                }
+                if !self.directory.root.get_available_bytes().is_ok_and(lacks_space) {
                     break;
                 }
             }
         }
     }
 
-    fn stop_after_index_error(&self, error: StorageError) {
-        if self.journal.progress.check_failure().is_ok() {
-            self.journal.set_failure(self.handle_index_error(error));
+    /// Stops the store, unless `error` is a full disk.
+    fn stop_after_index_error(&self, error: &StorageError) {
+        if self.journal.progress.check_failure().is_ok()
+            && !matches!(error, StorageError::Io(error) if is_disk_full(error))
+        {
+            self.journal.set_failure(self.handle_index_error(clone_error(error)));
         }
     }
 }

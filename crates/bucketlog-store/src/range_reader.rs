@@ -314,8 +314,7 @@ impl State {
                 let keys = build_key(sequences.start)..=build_key(sequences.start + last_index as u64);
                 for flushed_row in tree.list_rows(&keys) {
                     let (key, value) = flushed_row?;
-                    let sequence = key.last_chunk().map_or(sequences.start, |bytes| u64::from_be_bytes(*bytes));
-                    let row = &mut rows[(sequence - sequences.start) as usize];
+                    let row = &mut rows[(key.get_sequence() - sequences.start) as usize];
                     if row.is_none() {
                         *row = Some(decode_row(&value)?);
                     }

@@ -259,9 +259,7 @@ impl Shared {
         unflushed_row: Option<(Key, Location)>,
     ) -> Result<Option<Location>, StorageError> {
         match self.tree.list_rows(range).next().transpose().map_err(|error| self.handle_index_error(error))? {
-            Some((key, value)) if unflushed_row.is_none_or(|row| *key < *row.0.as_slice()) => {
-                decode_row(&value).map(Some)
-            }
+            Some((key, value)) if unflushed_row.is_none_or(|row| key < row.0) => decode_row(&value).map(Some),
             _ => Ok(unflushed_row.map(|(_, location)| location)),
         }
     }

@@ -12,7 +12,7 @@ use bucketlog_protocol::storage::BucketInfo;
 use crate::StoreConfig;
 use crate::directory::{DataDirectory, Marker};
 use crate::identity::DiskIdentity;
-use crate::index::{Head, HeadPrefix, IndexedEntry, Key, KeyHasher, Tree, decode_row};
+use crate::index::{Head, HeadPrefix, IndexedEntry, Key, KeyHasher, Tree, decode_row, is_old_index};
 use crate::journal::decode_record;
 use crate::journal::frame::{Location, RecordKind};
 use crate::journal::scan::{ScanItem, scan_journal, sync_tail};
@@ -56,18 +56,26 @@ pub(crate) fn recover_state<'a>(
 ) -> Result<(Recovery<'a>, bool), StorageError> {
     sync_tail(segments)?;
     let cache_bytes = config.get_block_cache_bytes();
+    let create_tree = || {
+        let parent = Arc::clone(directory);
+        Tree::new(Box::new(move || parent.create_index()), cache_bytes)
+    };
     if let Some(index) = directory.open_index()? {
-        match Tree::open(index, cache_bytes)
-            .and_then(|tree| replay_journal(config, directory, segments, identity, tree))
-        {
+        let is_old = is_old_index(&*index)?;
+        let tree = if is_old {
+            directory.set_marker(Marker::RebuildIndex)?;
+            let tree = create_tree();
+            tree.import_old_index(&*index).map(|()| tree)
+        } else {
+            Tree::open(index, cache_bytes)
+        };
+        match tree.and_then(|tree| replay_journal(config, directory, segments, identity, tree)) {
             Err(StorageError::Damaged(reason)) => tracing::warn!(reason, "rebuilding the index from the journal"),
-            result => return Ok((result?, true)),
+            result => return Ok((result?, !is_old)),
         }
         directory.set_marker(Marker::RebuildIndex)?;
     }
-    let parent = Arc::clone(directory);
-    let tree = Tree::new(Box::new(move || parent.create_index()), cache_bytes);
-    Ok((replay_journal(config, directory, segments, identity, tree)?, false))
+    Ok((replay_journal(config, directory, segments, identity, create_tree())?, false))
 }
 
 /// Returns [`StorageError::Damaged`] only if `tree` must be discarded.

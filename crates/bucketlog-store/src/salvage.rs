@@ -4,6 +4,7 @@
 //! supplies those entries again, a second, temporary index of that one bucket makes them readable for its owner.
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
@@ -11,7 +12,7 @@ use std::{io, thread};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{BucketId, Frontier, decode, encode};
 use bucketlog_protocol::{LogReader, StorageError};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::directory::DataDirectory;
 use crate::index::Tree;
@@ -67,8 +68,14 @@ impl Store {
                 open_count < MAX_OPEN_COPY_COUNT || !matches!(state, CopyState::Ready(_))
             });
             let (shared, bucket) = (self.shared.clone(), *bucket);
-            thread::Builder::new().name("store-salvage".into()).spawn(move || shared.run_build(bucket, truncation))?;
-            copies.insert(bucket, CopyState::Building);
+            if shared.config.platform.has_threads() {
+                thread::Builder::new()
+                    .name("store-salvage".into())
+                    .spawn(move || shared.run_build(bucket, truncation))?;
+                copies.insert(bucket, CopyState::Building);
+            } else {
+                MutexGuard::unlocked(&mut copies, || shared.run_build(bucket, truncation));
+            }
         }
         let is_building = |copies: &mut BTreeMap<_, _>| matches!(copies.get(bucket), Some(CopyState::Building));
         build_finished.wait_while_for(&mut copies, is_building, timeout);
@@ -109,7 +116,7 @@ impl Shared {
     pub fn save_truncations(&self) -> io::Result<()> {
         let (root, copies) = (&self.directory.root, self.salvage.copies.lock());
         if copies.is_empty() {
-            ignore_missing(root.remove_directory(INDEX_DIRECTORY_NAME))?;
+            ignore_missing(root.remove_entry(INDEX_DIRECTORY_NAME))?;
         }
         let truncations = self.salvage.truncations.lock();
         match *truncations == self.read_truncations()? {
@@ -125,7 +132,7 @@ impl Shared {
 
     fn run_build(&self, bucket: BucketId, truncation: Truncation) {
         tracing::info!(%bucket, "indexing the records after a lost one, for a salvage");
-        let result = thread::scope(|scope| scope.spawn(|| self.build_copy(bucket, truncation)).join());
+        let result = catch_unwind(AssertUnwindSafe(|| self.build_copy(bucket, truncation)));
         let state = match result.unwrap_or_else(|_| Err(StorageError::Damaged("the replay panicked".into()))) {
             Ok(copy) => CopyState::Ready(copy),
             Err(error) => {
@@ -146,7 +153,7 @@ impl Shared {
         let directory = Arc::new(DataDirectory::open_view(root.clone()));
         let create_directory = move || {
             let (parent, name) = (root.open_or_create_directory(INDEX_DIRECTORY_NAME)?, bucket.to_string());
-            ignore_missing(parent.remove_directory(&name))?;
+            ignore_missing(parent.remove_entry(&name))?;
             parent.open_or_create_directory(&name)
         };
         let tree = Tree::new(Box::new(create_directory), config.get_block_cache_bytes());

@@ -28,7 +28,7 @@ impl Store {
         let get_live_bytes = |bucket: BucketId| {
             let bucket_key = shared.hasher.hash_bucket(&bucket);
             let (key, stripe) = (Key::for_head(bucket_key), shared.state.get_stripe(bucket_key).read());
-            let flushed_index = flushed_rows.binary_search_by(|(flushed_key, _)| (**flushed_key).cmp(key.as_slice()));
+            let flushed_index = flushed_rows.binary_search_by_key(&key, |(flushed_key, _)| *flushed_key);
             let row = stripe.memtables.get_value(&key).or(flushed_index.ok().map(|index| &*flushed_rows[index].1));
             let head = row.map(|row| stripe.summary.providers.decode_head(bucket, row)).transpose()?;
             Ok((bucket, head.map_or(0, |head| head.checkpoint.live_byte_count)))

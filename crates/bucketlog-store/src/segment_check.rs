@@ -38,7 +38,8 @@ impl Shared {
         let sizes = self.journal.segments.list_sizes(self.journal.get_end());
         let SegmentChecks { requested_starts, scrub_progress } = &mut *self.journal_compactor.checks.lock();
         // The first segment is random, so that frequent restarts leave none unchecked.
-        let (index, budget_bytes) = scrub_progress.get_or_insert_with(|| (rand::random_range(0..sizes.len()), 0));
+        let (index, budget_bytes) =
+            scrub_progress.get_or_insert_with(|| (self.config.platform.generate_u64() as usize % sizes.len(), 0));
         *budget_bytes = budget_bytes.saturating_add(byte_count).min(sizes.iter().map(|(_, bytes)| bytes).sum());
         for (positions, file_bytes) in sizes.iter().cycle().skip(*index).take(sizes.len()) {
             let Some(remaining_bytes) = budget_bytes.checked_sub(*file_bytes) else { break };

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use bucketlog_proof::random::generate_u64;
 use bucketlog_protocol::StorageError;
 
 use crate::directory::{DataDirectory, Marker};
@@ -92,8 +91,9 @@ impl Store {
         let missing_end = segments.find_missing_end(&global.summary.unreported_gaps).filter(|_| may_have_old_disk);
         let journal = Journal::new(segments, identity, end);
         let is_unused = |boot_id: &u32| global.summary.boots.iter().all(|boot| boot.boot_id != *boot_id);
-        let boot_id =
-            std::iter::repeat_with(|| generate_u64() as u32).find(is_unused).expect("the iterator is infinite");
+        let boot_id = std::iter::repeat_with(|| config.platform.generate_u64() as u32)
+            .find(is_unused)
+            .expect("the iterator is infinite");
         let record = BootRecord { boot_id, previous_end: end, reported_gaps: global.summary.unreported_gaps.clone() };
         let mut appender = journal.start_append()?;
         appender.append_record(RecordKind::Boot, &record);
@@ -105,7 +105,8 @@ impl Store {
         let store = Self::new(Shared::new(config, directory, journal, tree, state, boot_id), Some(activation));
         store.shared.add_truncations(&truncated_buckets, end)?;
         store.shared.add_known_gaps(gaps)?;
-        truncated_buckets.iter().try_for_each(|(bucket, _)| store.record_truncation(bucket))?;
+        // These updates make every later replay skip the records beyond the reduced sizes.
+        truncated_buckets.iter().try_for_each(|(bucket, _)| store.repeat_info(bucket))?;
         store.drop_damaged_pending()?;
         store.restore_lost_runs()?;
         Ok(store)
@@ -147,7 +148,7 @@ impl Store {
 
     /// After a crash between any two steps, the next start finds the same losses.
     fn write_changes(&self, activation: Activation) -> Result<(), OpenError> {
-        let Shared { directory, journal, tree, .. } = &*self.shared;
+        let Shared { config, directory, journal, tree, .. } = &*self.shared;
         let disks = journal.segments.disks();
         self.check_directories()?;
         let files = SegmentFile::list(disks)?;
@@ -159,7 +160,7 @@ impl Store {
         }
         directory.enable_writes()?;
         activation.identity.save_file(&*directory.root)?;
-        activation.disk_list.save(directory, disks, &activation.identity)?;
+        activation.disk_list.save(config, directory, disks, &activation.identity)?;
         activation.listing.remove_other_files(disks)?;
         self.shared.save_truncations()?;
         directory.install_index(!activation.has_stored_index && tree.has_files())?;

@@ -16,10 +16,9 @@ use tokio::sync::watch;
 use crate::compaction::JournalCompactor;
 use crate::directory::{DataDirectory, Marker};
 use crate::expiry::RetentionClock;
-use crate::index::{KeyHasher, Tree};
+use crate::index::{KeyHasher, Memtable, MergeBacklog, Tree};
 use crate::journal::Journal;
 use crate::journal::frame::RecordKind;
-use crate::journal::sync::SyncWorker;
 use crate::maintenance::{Signal, draw_flush_percent};
 use crate::pack::{PackCache, build_pack_cache};
 use crate::progress::{build_input_error, clone_error};
@@ -63,6 +62,10 @@ pub struct StoreStatistics {
     pub compacted_bytes: u64,
     pub unsynced_bytes: u64,
     pub index_bytes: u64,
+    /// Each run costs a lookup one probe.
+    pub index_run_count: u64,
+    /// The merges of the index that are due, but do not fit on the disk.
+    pub deferred_merge_count: u64,
     /// The free space of all disks at the last check.
     pub available_bytes: u64,
     /// Journal syncs since the store was opened.
@@ -193,6 +196,7 @@ impl Store {
         let sum_stripes = |get_count: fn(&StripeSummary) -> u64| {
             state.stripes.iter().map(|stripe| get_count(&stripe.read().summary)).sum()
         };
+        let backlog = *self.shared.merge_backlog.lock();
         StoreStatistics {
             bucket_count: sum_stripes(|summary| summary.bucket_count),
             pending_bucket_count: state.count_pending_buckets() as u64,
@@ -204,6 +208,8 @@ impl Store {
             compacted_bytes: self.shared.journal_compactor.written_bytes.load(Ordering::Relaxed),
             unsynced_bytes: journal.get_unsynced_bytes(),
             index_bytes: tree.get_disk_bytes(),
+            index_run_count: backlog.run_count as u64,
+            deferred_merge_count: backlog.deferred_count as u64,
             available_bytes: journal.available_bytes.load(Ordering::Relaxed),
             sync_count: journal.sync_count.load(Ordering::Relaxed),
             damaged_entry_count: damaged_entry_count.load(Ordering::Relaxed),
@@ -230,10 +236,15 @@ pub(crate) struct Shared {
     pub run_nodes: RunNodeCache,
     pub flush_signal: Signal,
     pub flush_percent: AtomicU64,
+    /// Those of the running flush, or of one that found the disk full.
+    pub frozen_memtables: Mutex<Option<Vec<Arc<Memtable>>>>,
     /// For the index's first tier, and for its later tiers.
     pub compaction_signals: [Signal; 2],
     pub journal_compactor: JournalCompactor,
+    pub merge_backlog: Mutex<MergeBacklog>,
     pub is_compaction_behind: AtomicBool,
+    /// True while the index has too many runs, and no space to merge them. Deletions continue, since they free space.
+    pub lacks_merge_space: AtomicBool,
     pub damaged_entry_count: AtomicU64,
     pub salvage: SalvageCopies,
     pub directory: Arc<DataDirectory>,
@@ -251,15 +262,18 @@ impl Shared {
     ) -> Self {
         Self {
             hasher: state.stripes[0].get_mut().hasher,
-            retention_clock: RetentionClock::new(&state.global.get_mut().summary),
+            retention_clock: RetentionClock::new(config.platform.clone(), &state.global.get_mut().summary),
             state,
             pack_cache: build_pack_cache(),
             run_nodes: RunNodeCache::new(CACHED_NODE_COUNT),
             flush_signal: Signal::default(),
-            flush_percent: draw_flush_percent().into(),
+            flush_percent: draw_flush_percent(&config).into(),
+            frozen_memtables: Mutex::default(),
             compaction_signals: Default::default(),
             journal_compactor: JournalCompactor::default(),
+            merge_backlog: Mutex::default(),
             is_compaction_behind: AtomicBool::new(false),
+            lacks_merge_space: AtomicBool::new(false),
             damaged_entry_count: AtomicU64::new(0),
             salvage: SalvageCopies::default(),
             config,
@@ -302,9 +316,14 @@ pub(crate) struct Workers {
 
 impl Workers {
     pub fn start(&self) -> io::Result<()> {
+        let Shared { config, journal, .. } = &*self.shared;
+        journal.start_sync_worker(config);
+        if !config.platform.has_threads() {
+            return Ok(());
+        }
         self.spawn(SYNC_THREAD_NAME, |shared| {
             let start_compaction = || shared.journal_compactor.signal.request_work();
-            SyncWorker::run(&shared.journal, &shared.config, || shared.state.count_pending_buckets(), &start_compaction)
+            shared.journal.run_syncs(|| shared.state.count_pending_buckets(), start_compaction)
         })?;
         self.shared.flush_signal.request_work();
         self.shared.compaction_signals.iter().for_each(Signal::request_work);
@@ -339,6 +358,7 @@ impl Workers {
         self.shared.compaction_signals.iter().for_each(Signal::request_stop);
         self.shared.journal_compactor.signal.request_stop();
         self.shared.journal.start_close();
+        while !self.shared.config.platform.has_threads() && matches!(self.shared.journal.run_sync_step(), Ok(true)) {}
         // A worker catches its own panic.
         let mut join_results = threads.drain(..).map(JoinHandle::join);
         // The sync thread is first. Once it has exited, the flush thread must not wait for it.

@@ -36,6 +36,12 @@ impl Storage for Store {
     }
 
     fn write_update(&mut self, update: BucketUpdate<'_>) -> Result<JournalSequence, StorageError> {
+        // No replay can use a log without its bucket's info, so the log starts with a second copy of that.
+        let is_first = (update.previous_end.frontier.size(), update.previous_checkpoint.round) == (0, 0)
+            && (update.checkpoint.is_some() || !matches!(update.entries, NewEntries::None));
+        if is_first && !update.is_info_changed {
+            self.repeat_info(&update.info.record.bucket)?;
+        }
         self.journal_update(update, false)
     }
 
@@ -74,7 +80,9 @@ impl Storage for Store {
 
     fn has_free_space(&self) -> bool {
         let journal = &self.shared.journal;
-        journal.has_free_space.load(Ordering::Relaxed) && !journal.is_disk_full.load(Ordering::Relaxed)
+        journal.has_free_space.load(Ordering::Relaxed)
+            && !journal.is_disk_full.load(Ordering::Relaxed)
+            && !self.shared.lacks_merge_space.load(Ordering::Relaxed)
     }
 
     fn has_reserve(&self) -> bool {
@@ -128,9 +136,8 @@ impl Store {
         self.check_runs(bucket, sequence, entry).map(|()| true)
     }
 
-    /// Journals the size to which a loss has reduced the bucket's log, so that every later replay skips the records beyond
-    /// it. Compaction keeps an update of the info.
-    pub(crate) fn record_truncation(&self, bucket: &BucketId) -> Result<(), StorageError> {
+    /// Journals the bucket's info and size again. Compaction keeps such an update.
+    pub(crate) fn repeat_info(&self, bucket: &BucketId) -> Result<(), StorageError> {
         let Some(state) = self.load_bucket(bucket)? else { return Ok(()) };
         self.journal_update(BucketUpdate { is_info_changed: true, ..state.to_update() }, false).map(drop)
     }

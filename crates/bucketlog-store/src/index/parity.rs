@@ -3,11 +3,10 @@
 //! A parity file has the CRC-32 of each page of one immutable file, then the XOR of each group of pages. Consecutive pages
 //! are in different groups, so any burst of up to 1/[`GROUP_PAGE_COUNT`] of the file can be restored.
 
-use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::sync::Arc;
 
+use crate::platform::{Caching, Directory, FileReader};
 use crate::progress::{is_data_unreadable, is_device_error};
 
 const PAGE_BYTES: usize = 4096;
@@ -15,23 +14,24 @@ const GROUP_PAGE_COUNT: usize = 32;
 const READ_PAGE_COUNT: usize = 64;
 const CHECKSUM_BYTES: usize = 4;
 
-/// Creates the parity file of the file at `path`. It is not synced, since its checksums reject a wrong repair.
-pub(super) fn write_parity(path: &Path, parity_path: &Path) -> io::Result<()> {
-    let file = PagedFile::new(File::open(path)?)?;
+/// Writes and syncs the parity of the file `name` in `tables`, under the same name in `parity`.
+pub(super) fn write_parity(tables: &Arc<dyn Directory>, parity: &Arc<dyn Directory>, name: &str) -> io::Result<()> {
+    let file = PagedFile::new(tables.open_reader(name, Caching::Buffered)?)?;
     let mut bytes = vec![0; file.get_parity_length()];
     let (checksums, groups) = bytes.split_at_mut(file.page_count * CHECKSUM_BYTES);
     file.visit_pages(|index, page| {
         checksums.as_chunks_mut().0[index] = crc32fast::hash(page).to_le_bytes();
         file.add_to_group(groups, index, page);
     })?;
-    let temporary_path = parity_path.with_extension("temporary");
-    fs::write(&temporary_path, bytes).and_then(|()| fs::rename(temporary_path, parity_path))
+    let mut writer = parity.create_file(name, Caching::Buffered)?;
+    writer.write_at(&bytes, 0)?;
+    writer.sync()
 }
 
-/// Restores each damaged page of the file at `path` whose group has no other. Returns their number.
-pub(super) fn repair_pages(path: &Path, parity_path: &Path) -> io::Result<u64> {
-    let file = PagedFile::new(File::options().read(true).write(true).open(path)?)?;
-    let mut bytes = fs::read(parity_path)?;
+/// Restores each damaged page of the file `name` in `tables` whose group has no other. Returns their number.
+pub(super) fn repair_pages(tables: &Arc<dyn Directory>, parity: &Arc<dyn Directory>, name: &str) -> io::Result<u64> {
+    let file = PagedFile::new(tables.open_reader(name, Caching::Buffered)?)?;
+    let mut bytes = parity.read_file(name)?;
     if bytes.len() != file.get_parity_length() {
         return Ok(0);
     }
@@ -42,27 +42,30 @@ pub(super) fn repair_pages(path: &Path, parity_path: &Path) -> io::Result<u64> {
         true => file.add_to_group(groups, index, page),
         false => damaged_pages.push((index, page.len())),
     })?;
-    let mut repaired_count = 0;
+    if damaged_pages.is_empty() {
+        return Ok(0);
+    }
+    let (mut writer, mut repaired_count) = (tables.open_writer(name)?, 0);
     for (index, length) in damaged_pages {
         let page = &groups[index % file.group_count * PAGE_BYTES..][..length];
         if is_intact(index, page) {
-            file.file.write_all_at(page, (index * PAGE_BYTES) as u64)?;
+            writer.write_at(page, (index * PAGE_BYTES) as u64)?;
             repaired_count += 1;
         }
     }
-    file.file.sync_data().map(|()| repaired_count)
+    writer.sync().map(|()| repaired_count)
 }
 
 struct PagedFile {
-    file: File,
+    file: Box<dyn FileReader>,
     length: usize,
     page_count: usize,
     group_count: usize,
 }
 
 impl PagedFile {
-    fn new(file: File) -> io::Result<Self> {
-        let length = file.metadata()?.len() as usize;
+    fn new(file: Box<dyn FileReader>) -> io::Result<Self> {
+        let length = file.get_length()? as usize;
         let page_count = length.div_ceil(PAGE_BYTES);
         Ok(Self { file, length, page_count, group_count: page_count.div_ceil(GROUP_PAGE_COUNT) })
     }

@@ -1,5 +1,6 @@
 //! The index's keys and values. Values are in Borsh.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,10 +15,9 @@ use crate::journal::frame::Location;
 use crate::pack::Pack;
 use crate::record::EMPTY_ENTRY_RECORD_BYTES;
 
-/// The longest key that `lsm-tree` holds without an allocation.
-const MAX_KEY_BYTES: usize = 20;
+pub(super) const KEY_BYTES: usize = 20;
 /// A keyed SipHash. Without its key, nobody can search for a collision.
-const HASH_BYTES: usize = MAX_KEY_BYTES - 1 - size_of::<u64>();
+const HASH_BYTES: usize = KEY_BYTES - 1 - size_of::<u64>();
 const ENTRY_ID_HASH_BYTES: usize = 16;
 /// The buckets' keys form this many equal ranges, each with its own lock.
 pub(crate) const STRIPE_COUNT: usize = 32;
@@ -93,14 +93,27 @@ impl KeyHasher {
     }
 }
 
-/// Keys compare as their bytes do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Key {
-    bytes: [u8; MAX_KEY_BYTES],
-    length: u8,
+/// A [`Table`] and its fields, padded with zeros. Keys compare as their bytes do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Key(pub(super) [u8; KEY_BYTES]);
+
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.to_integers().cmp(&other.to_integers())
+    }
+}
+
+impl PartialOrd for Key {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Key {
+    pub const MAX: Self = Self([0xff; KEY_BYTES]);
+
     /// Returns the key that precedes all others of `table`.
     pub fn for_table(table: Table) -> Self {
         Self::new(table, &[], &[])
@@ -108,7 +121,7 @@ impl Key {
 
     /// An index with another key length lacks this row, and is therefore rebuilt.
     pub fn for_snapshot() -> Self {
-        Self::new(Table::Snapshot, &[], &[MAX_KEY_BYTES as u8])
+        Self::new(Table::Snapshot, &[], &[KEY_BYTES as u8])
     }
 
     pub fn for_bucket(bucket: BucketKey) -> Self {
@@ -117,13 +130,13 @@ impl Key {
 
     /// Returns the key that follows all others of `table`.
     pub fn for_table_end(table: Table) -> Self {
-        Self::new(table, &[0xff; MAX_KEY_BYTES - 1], &[])
+        Self::new(table, &[0xff; KEY_BYTES - 1], &[])
     }
 
     /// The two hashes overlap, since no scan needs a log's entry IDs.
     pub fn for_entry_id(bucket: BucketKey, entry_id: EntryIdKey) -> Self {
         let mut key = Self::new(Table::EntryIds, &bucket.0, &[0; size_of::<u64>()]);
-        key.bytes.iter_mut().rev().zip(entry_id.0).for_each(|(byte, mask)| *byte ^= mask);
+        key.0.iter_mut().rev().zip(entry_id.0).for_each(|(byte, mask)| *byte ^= mask);
         key
     }
 
@@ -152,19 +165,43 @@ impl Key {
         Self::new(Table::Anchors, &[], &position.to_be_bytes())
     }
 
-    pub fn as_slice(&self) -> &[u8] {
-        &self.bytes[..self.length.into()]
+    pub fn from_slice(bytes: &[u8]) -> Option<Self> {
+        let mut key = Self::default();
+        key.0.get_mut(..bytes.len())?.copy_from_slice(bytes);
+        Some(key)
+    }
+
+    /// Returns the sequence number of a key of [`Self::for_entry`].
+    pub fn get_sequence(&self) -> u64 {
+        self.to_sort_key().2
+    }
+
+    /// Returns the length of the prefix that both keys have.
+    #[inline]
+    pub fn count_shared_bytes(&self, other: &Self) -> usize {
+        let [(high, low), (other_high, other_low)] = [*self, *other].map(Self::to_integers);
+        let bit_count = match high ^ other_high {
+            0 => u128::BITS + (low ^ other_low).leading_zeros(),
+            difference => difference.leading_zeros(),
+        };
+        bit_count as usize / 8
+    }
+
+    #[inline]
+    fn to_integers(self) -> (u128, u32) {
+        let high = u128::from_be_bytes(std::array::from_fn(|index| self.0[index]));
+        (high, u32::from_be_bytes(std::array::from_fn(|index| self.0[size_of::<u128>() + index])))
     }
 
     /// Returns a value that orders the keys of one table, and compares faster than their bytes.
     #[inline]
     pub fn to_sort_key(self) -> (u64, u64, u64) {
-        let read_word = |offset: usize| u64::from_be_bytes(std::array::from_fn(|index| self.bytes[offset + index]));
-        (read_word(1), read_word(9), read_word(MAX_KEY_BYTES - 8))
+        let read_word = |offset: usize| u64::from_be_bytes(std::array::from_fn(|index| self.0[offset + index]));
+        (read_word(1), read_word(9), read_word(KEY_BYTES - 8))
     }
 
     pub fn get_table_index(&self) -> usize {
-        self.bytes[0].into()
+        self.0[0].into()
     }
 
     #[inline]
@@ -174,7 +211,7 @@ impl Key {
         bytes[0] = table as u8;
         bytes[1..=prefix.len()].copy_from_slice(prefix);
         bytes[1 + prefix.len()..length].copy_from_slice(suffix);
-        Self { bytes, length: length as u8 }
+        Self(bytes)
     }
 }
 

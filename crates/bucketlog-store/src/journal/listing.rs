@@ -12,10 +12,11 @@ use foldhash::HashSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::batch::BLOCK_BYTES;
-use super::frame::RecordKind;
+use super::frame::{HEADER_BYTES, RecordKind};
 use super::scan::{ScanItem, scan_journal};
 use super::segments::{COMPACTED_EXTENSION, ORIGINAL_EXTENSION, Segment, Segments, TEMPORARY_EXTENSION};
 use crate::disks::Disk;
+use crate::identity::EncodedIdentity;
 use crate::platform::ignore_missing;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -56,18 +57,18 @@ impl SegmentFile {
         self.segment.end.unwrap_or(0).max(self.start + 1)
     }
 
-    /// Returns the end of the records at `positions`, and the hashes of those of `kinds`.
+    /// Returns the end of the records at `positions`, and the hashes of those whose kind and position `is_selected`.
     fn hash_records(
         &self,
         disks: &[Disk],
         seed: u64,
         positions: std::ops::Range<u64>,
-        kinds: &[RecordKind],
+        is_selected: impl Fn(RecordKind, u64) -> bool,
     ) -> Result<(u64, HashSet<u64>), StorageError> {
         let mut hashes = HashSet::default();
         let end = scan_journal(&Segments::new(disks.to_vec(), &[*self]), seed, positions, |item| {
             if let ScanItem::Record { kind, location, body } = item
-                && kinds.contains(&kind)
+                && is_selected(kind, location.position)
             {
                 hashes.insert(xxh3_64_with_seed(body, location.position));
             }
@@ -104,19 +105,22 @@ impl Listing {
                 continue;
             };
             // Where two histories diverge, one has a boot record that the other lacks. Compaction keeps those.
-            let first_block = file.start..file.start + BLOCK_BYTES as u64;
-            let hash_boots =
-                |file: &SegmentFile| file.hash_records(disks, seed, first_block.clone(), &[RecordKind::Boot]);
+            let hash_boot = |other: &SegmentFile| {
+                let boot_position = file.start + (HEADER_BYTES + size_of::<EncodedIdentity>()) as u64;
+                let is_boot = |kind, position| (kind, position) == (RecordKind::Boot, boot_position);
+                other.hash_records(disks, seed, file.start..file.start + BLOCK_BYTES as u64, is_boot)
+            };
             if kept.segment.compacted_bytes.is_some()
                 && file.get_min_end() <= kept.get_min_end()
                 && listing.conflicts.last().is_none_or(|conflict| conflict.kept != *kept)
-                && hash_boots(kept)?.1 == hash_boots(&file)?.1
+                && hash_boot(kept)?.1 == hash_boot(&file)?.1
             {
                 listing.replaced_files.push(file);
                 continue;
             }
-            let hash_updates =
-                |file: &SegmentFile| file.hash_records(disks, seed, file.start..u64::MAX, &[RecordKind::Update]);
+            let hash_updates = |file: &SegmentFile| {
+                file.hash_records(disks, seed, file.start..u64::MAX, |kind, _| kind == RecordKind::Update)
+            };
             let mut candidates = [(*kept, hash_updates(kept)?), (file, hash_updates(&file)?)];
             if kept.segment.compacted_bytes.is_none() {
                 // The later segments must not be spliced to the other history.

@@ -13,7 +13,7 @@ mod pacing;
 mod recent;
 pub(crate) mod scan;
 pub(crate) mod segments;
-pub(crate) mod sync;
+mod sync;
 
 use std::io;
 use std::sync::Arc;
@@ -31,6 +31,7 @@ pub(crate) use self::encoded::{EncodedRecords, encode_boxed};
 use self::frame::{Header, Location, RecordKind};
 use self::recent::RecentBatches;
 use self::segments::Segments;
+use self::sync::SyncWorker;
 use crate::identity::{DiskIdentity, EncodedIdentity};
 use crate::progress::{Progress, is_data_unreadable};
 
@@ -63,6 +64,10 @@ pub(crate) struct Journal {
     end: CachePadded<AtomicU64>,
     queue: CachePadded<Mutex<Queue>>,
     recent_batches: RecentBatches,
+    /// Present once the journal is active. The sync thread holds its lock for as long as it runs.
+    sync_worker: Mutex<Option<SyncWorker>>,
+    /// True if there is no sync thread, so that a wait for a sync must perform it.
+    is_synced_inline: AtomicBool,
     /// Wakes the sync thread.
     work_available: Condvar,
     /// Wakes threads in [`Journal::block_until_durable`].
@@ -143,6 +148,8 @@ impl Journal {
             })
             .into(),
             recent_batches: RecentBatches::default(),
+            sync_worker: Mutex::default(),
+            is_synced_inline: AtomicBool::new(false),
             work_available: Condvar::new(),
             sync_completed: Condvar::new(),
         }
@@ -181,6 +188,9 @@ impl Journal {
 
     /// Syncs up to `sequence`. Fails with [`io::ErrorKind::StorageFull`] instead of waiting for free space.
     pub fn block_until_durable(&self, sequence: JournalSequence) -> Result<(), StorageError> {
+        while self.is_synced_inline.load(Ordering::Relaxed) && self.progress.get_durable_sequence() < sequence {
+            assert!(self.run_sync_step()?, "sequence {sequence} is beyond the journal's end");
+        }
         self.request_sync(sequence);
         let mut queue = self.queue.lock();
         while self.progress.get_durable_sequence() < sequence {

@@ -1,4 +1,4 @@
-//! The thread that writes and syncs batches.
+//! Writes and syncs batches, on the sync thread or in steps.
 
 use std::io;
 use std::mem;
@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use bucketlog_protocol::StorageError;
 use parking_lot::MutexGuard;
 
-use super::Journal;
 use super::batch::{AlignedBuffer, Batch};
 use super::frame::RecordKind;
 use super::pacing::SyncPacer;
+use super::{Journal, Queue};
 use crate::StoreConfig;
 use crate::platform::FileWriter;
 use crate::progress::is_disk_full;
@@ -30,11 +31,8 @@ const MIN_SEGMENT_BYTES: u64 = 16 << 20;
 /// Starting a segment syncs its directory, so below the configured limit a segment lasts at least this long.
 const MIN_SEGMENT_DURATION: Duration = Duration::from_secs(1);
 
-pub(crate) struct SyncWorker<'a> {
-    journal: &'a Journal,
-    config: &'a StoreConfig,
-    /// Called after each check that finds less than `min_free_bytes` on the first disk.
-    handle_low_space: &'a dyn Fn(),
+pub(super) struct SyncWorker {
+    config: StoreConfig,
     segment_start: u64,
     file: Option<Box<dyn FileWriter>>,
     file_length: u64,
@@ -53,58 +51,85 @@ pub(crate) struct SyncWorker<'a> {
     space_check_time: Instant,
     space_check_position: u64,
     is_space_low: bool,
+    /// Set by each check that finds less than `min_free_bytes` on the first disk.
+    is_first_disk_low: bool,
 }
 
-impl<'a> SyncWorker<'a> {
-    /// Runs until the journal is closed or a write fails.
-    pub fn run(
-        journal: &'a Journal,
-        config: &'a StoreConfig,
-        count_pending_buckets: impl Fn() -> usize,
-        handle_low_space: &'a dyn Fn(),
-    ) {
-        let mut worker = Self {
-            journal,
-            config,
-            handle_low_space,
+impl Journal {
+    /// Makes the first check of the disks. Call it once, after [`Self::activate`].
+    pub fn start_sync_worker(&self, config: &StoreConfig) {
+        let now = config.platform.get_monotonic_time();
+        let mut worker = SyncWorker {
+            config: config.clone(),
             segment_start: 0,
             file: None,
             file_length: 0,
             segment_bytes: config.segment_bytes,
-            segment_start_time: Instant::now(),
+            segment_start_time: now,
             disk_index: 0,
             emptiest_disk_index: 0,
             spare_buffer: AlignedBuffer::default(),
             zeros: AlignedBuffer::default(),
             mean_batch_bytes: 0,
             needs_trailer: false,
-            space_check_time: Instant::now(),
+            space_check_time: now,
             space_check_position: 0,
             is_space_low: false,
+            is_first_disk_low: false,
         };
-        worker.check_disks();
-        let mut pacer = SyncPacer::new(config.max_sync_delay);
-        while let Some(batch) = worker.wait_for_batch() {
+        worker.check_disks(self);
+        *self.sync_worker.lock() = Some(worker);
+        self.is_synced_inline.store(!config.platform.has_threads(), Ordering::Relaxed);
+    }
+
+    /// The sync thread. It runs until the journal is closed or a write fails, and calls `handle_low_space` after each check
+    /// that finds less than `min_free_bytes` on the first disk.
+    pub fn run_syncs(&self, count_pending_buckets: impl Fn() -> usize, handle_low_space: impl Fn()) {
+        let Some(worker) = &mut *self.sync_worker.lock() else { return };
+        let mut pacer = SyncPacer::new(worker.config.max_sync_delay);
+        while let Some(batch) = worker.wait_for_batch(self, &handle_low_space) {
             let (start_time, batch_bytes) = (Instant::now(), batch.get_end() - batch.start);
-            if let Err(error) = worker.commit_batch(batch) {
-                tracing::error!(%error, "cannot write the journal");
-                return journal.set_failure(io::Error::new(error.kind(), format!("journal write: {error}")).into());
+            drop(batch);
+            while worker.commit_batch(self).is_err() {
+                if !self.is_disk_full.load(Ordering::Relaxed) {
+                    return;
+                }
+                std::thread::sleep(SYNC_INTERVAL);
             }
             let interval = pacer.get_interval(start_time, batch_bytes, &count_pending_buckets);
             std::thread::sleep(interval.saturating_sub(start_time.elapsed()));
         }
     }
 
+    /// Does the sync thread's next step without waiting. Returns false if there was no batch to write.
+    pub fn run_sync_step(&self) -> Result<bool, StorageError> {
+        self.check_active()?;
+        let Some(worker) = &mut *self.sync_worker.lock() else { return Ok(false) };
+        worker.check_disks(self);
+        let mut queue = self.queue.lock();
+        if queue.closed_batch.is_none() {
+            if queue.open_batch.buffer.as_slice().is_empty() && !worker.needs_trailer {
+                return Ok(false);
+            }
+            worker.close_batch(self, &mut queue);
+        }
+        drop(queue);
+        Ok(worker.commit_batch(self).map(|()| true)?)
+    }
+}
+
+impl SyncWorker {
     /// Closes the open batch once it is due, or returns `None` when the journal is closed and empty.
-    fn wait_for_batch(&mut self) -> Option<Arc<Batch>> {
-        let journal = self.journal;
+    fn wait_for_batch(&mut self, journal: &Journal, handle_low_space: &dyn Fn()) -> Option<Arc<Batch>> {
         let mut queue = journal.queue.lock();
         let mut is_timer_expired = false;
-        let has_records = loop {
-            let has_records = !queue.open_batch.buffer.as_slice().is_empty();
-            if has_records || self.needs_trailer {
+        loop {
+            if mem::take(&mut self.is_first_disk_low) {
+                handle_low_space();
+            }
+            if !queue.open_batch.buffer.as_slice().is_empty() || self.needs_trailer {
                 if queue.is_sync_requested || queue.is_closing || is_timer_expired {
-                    break has_records;
+                    return Some(self.close_batch(journal, &mut queue));
                 }
                 is_timer_expired = journal.work_available.wait_for(&mut queue, SYNC_INTERVAL).timed_out();
             } else if queue.is_closing {
@@ -116,11 +141,15 @@ impl<'a> SyncWorker<'a> {
                 queue.is_idle = true;
                 // Another program may fill or free a disk.
                 if journal.work_available.wait_for(&mut queue, SYNC_INTERVAL).timed_out() {
-                    MutexGuard::unlocked(&mut queue, || self.check_disks());
+                    MutexGuard::unlocked(&mut queue, || self.check_disks(journal));
                 }
                 queue.is_idle = false;
             }
-        };
+        }
+    }
+
+    fn close_batch(&mut self, journal: &Journal, queue: &mut Queue) -> Arc<Batch> {
+        let has_records = !queue.open_batch.buffer.as_slice().is_empty();
         self.needs_trailer = has_records;
         queue.is_sync_requested = false;
         queue.open_batch.append_commit(journal.seed, journal.alignment.load(Ordering::Relaxed));
@@ -134,51 +163,53 @@ impl<'a> SyncWorker<'a> {
         journal.end.store(next_batch.get_end(), Ordering::Relaxed);
         let batch = Arc::new(mem::replace(&mut queue.open_batch, next_batch));
         queue.closed_batch = Some(Arc::clone(&batch));
-        Some(batch)
+        self.mean_batch_bytes = (7 * self.mean_batch_bytes + (batch.get_end() - batch.start)) / 8;
+        batch
     }
 
     fn is_segment_full(&self, length: u64) -> bool {
         length >= self.config.segment_bytes
-            || (length >= self.segment_bytes && self.segment_start_time.elapsed() >= MIN_SEGMENT_DURATION)
+            || (length >= self.segment_bytes && self.get_time() - self.segment_start_time >= MIN_SEGMENT_DURATION)
     }
 
-    fn commit_batch(&mut self, batch: Arc<Batch>) -> io::Result<()> {
-        let journal = self.journal;
-        if batch.start == batch.segment_start {
-            self.start_segment(batch.start, self.emptiest_disk_index);
+    fn get_time(&self) -> Instant {
+        self.config.platform.get_monotonic_time()
+    }
+
+    /// Makes the closed batch durable. After an error, either `is_disk_full` is set and the call can be repeated, or the
+    /// journal has failed.
+    fn commit_batch(&mut self, journal: &Journal) -> io::Result<()> {
+        let batch = journal.queue.lock().closed_batch.clone().expect("a batch is closed");
+        let is_retry = journal.is_disk_full.load(Ordering::Relaxed);
+        if batch.start == batch.segment_start && !is_retry {
+            self.start_segment(journal, batch.start, self.emptiest_disk_index);
         }
-        self.mean_batch_bytes = (7 * self.mean_batch_bytes + (batch.get_end() - batch.start)) / 8;
-        let mut move_count = 0;
-        // The batch is still in memory, so repeating the whole write is safe. Repeating a failed sync is not.
-        while let Err(error) = self.write_batch(&batch) {
-            if !is_disk_full(&error) {
+        let result = match self.write_batch_to_any_disk(journal, &batch) {
+            // The batch is still in memory, so repeating the whole write is safe. Repeating a failed sync is not.
+            Err(error) if is_disk_full(&error) && !journal.queue.lock().is_closing => {
+                if !journal.is_disk_full.swap(true, Ordering::Relaxed) {
+                    tracing::warn!(%error, "the journal waits for free disk space");
+                    journal.wake_blocked_threads();
+                }
                 return Err(error);
             }
-            if move_count + 1 < journal.segments.disks().len() && self.move_batch(&batch)? {
-                move_count += 1;
-                continue;
-            }
-            if journal.queue.lock().is_closing {
-                return Err(error);
-            }
-            if !journal.is_disk_full.swap(true, Ordering::Relaxed) {
-                tracing::warn!(%error, "the journal waits for free disk space");
-                journal.wake_blocked_threads();
-            }
-            std::thread::sleep(SYNC_INTERVAL);
-            move_count = 0;
-        }
+            result => result,
+        };
         journal.is_disk_full.store(false, Ordering::Relaxed);
-        self.file.as_mut().expect("write_batch opens the file").sync()?;
+        if let Err(error) = result.and_then(|()| self.file.as_mut().expect("write_batch opens the file").sync()) {
+            tracing::error!(%error, "cannot write the journal");
+            journal.set_failure(io::Error::new(error.kind(), format!("journal write: {error}")).into());
+            return Err(error);
+        }
         journal.sync_count.fetch_add(1, Ordering::Relaxed);
         journal.recent_batches.add_batch(&batch);
         journal.progress.set_durable_sequence(batch.get_end());
         journal.queue.lock().closed_batch = None;
         journal.sync_completed.notify_all();
         if batch.get_end() >= self.space_check_position + SPACE_CHECK_BYTES
-            || self.space_check_time.elapsed() >= SYNC_INTERVAL
+            || self.get_time() - self.space_check_time >= SYNC_INTERVAL
         {
-            self.check_disks();
+            self.check_disks(journal);
         }
         if let Some(batch) = Arc::into_inner(batch) {
             self.spare_buffer = batch.buffer;
@@ -187,11 +218,22 @@ impl<'a> SyncWorker<'a> {
         Ok(())
     }
 
-    fn start_segment(&mut self, start: u64, disk_index: usize) {
-        (self.file, self.file_length, self.segment_start_time) = (None, 0, Instant::now());
+    fn write_batch_to_any_disk(&mut self, journal: &Journal, batch: &Batch) -> io::Result<()> {
+        let mut result = self.write_batch(journal, batch);
+        for _ in 1..journal.segments.disks().len() {
+            if !result.as_ref().is_err_and(is_disk_full) || !self.move_batch(journal, batch)? {
+                break;
+            }
+            result = self.write_batch(journal, batch);
+        }
+        result
+    }
+
+    fn start_segment(&mut self, journal: &Journal, start: u64, disk_index: usize) {
+        (self.file, self.file_length, self.segment_start_time) = (None, 0, self.get_time());
         (self.segment_start, self.disk_index) = (start, disk_index);
-        self.journal.segments.add_segment(start, disk_index);
-        let share_bytes = self.journal.segments.count_bytes(start) / SEGMENT_FRACTION;
+        journal.segments.add_segment(start, disk_index);
+        let share_bytes = journal.segments.count_bytes(start) / SEGMENT_FRACTION;
         self.segment_bytes = share_bytes.max(MIN_SEGMENT_BYTES).min(self.config.segment_bytes);
     }
 
@@ -199,22 +241,22 @@ impl<'a> SyncWorker<'a> {
     ///
     /// Its checksums depend on its position, so that segment may lack an identity record. What the previous file holds of the
     /// batch lies beyond that segment's end, where nothing reads it.
-    fn move_batch(&mut self, batch: &Batch) -> io::Result<bool> {
-        let spaces = self.journal.list_available_bytes();
+    fn move_batch(&mut self, journal: &Journal, batch: &Batch) -> io::Result<bool> {
+        let spaces = journal.list_available_bytes();
         let mut indexes = (1..spaces.len()).map(|offset| (self.disk_index + offset) % spaces.len());
         let required_bytes = (batch.get_end() - batch.start).saturating_add(self.config.min_free_bytes / 4);
         let Some(disk_index) = indexes.find(|&index| spaces[index] >= required_bytes) else { return Ok(false) };
         if batch.start == self.segment_start {
-            self.journal.segments.remove_file(batch.start)?;
+            journal.segments.remove_file(batch.start)?;
         }
-        let open_batch = &mut self.journal.queue.lock().open_batch;
+        let open_batch = &mut journal.queue.lock().open_batch;
         open_batch.segment_start = open_batch.segment_start.max(batch.start);
-        self.start_segment(batch.start, disk_index);
+        self.start_segment(journal, batch.start, disk_index);
         Ok(true)
     }
 
-    fn write_batch(&mut self, batch: &Batch) -> io::Result<()> {
-        let segments = &self.journal.segments;
+    fn write_batch(&mut self, journal: &Journal, batch: &Batch) -> io::Result<()> {
+        let segments = &journal.segments;
         let file = match &mut self.file {
             Some(file) => file,
             None => self.file.insert(segments.create_file(self.segment_start)?),
@@ -227,7 +269,7 @@ impl<'a> SyncWorker<'a> {
         self.file_length = end_offset;
         let remaining_bytes = self.segment_bytes.saturating_sub(end_offset);
         let fill_bytes = end_offset.max(MIN_ZERO_FILL_BYTES).min(self.config.zero_fill_bytes).min(remaining_bytes);
-        let fill_length = (fill_bytes as usize).next_multiple_of(self.journal.alignment.load(Ordering::Relaxed));
+        let fill_length = (fill_bytes as usize).next_multiple_of(journal.alignment.load(Ordering::Relaxed));
         if fill_length > 0 && self.mean_batch_bytes <= MAX_ZERO_FILL_BATCH_BYTES {
             self.zeros.append_zeros(fill_length.saturating_sub(self.zeros.as_slice().len()));
             match file.write_at(&self.zeros.as_slice()[..fill_length], end_offset) {
@@ -240,12 +282,12 @@ impl<'a> SyncWorker<'a> {
     }
 
     /// Updates the flags of the free space, and stops the store if a disk's path has changed.
-    fn check_disks(&mut self) {
-        if let Err(error) = self.journal.segments.check_paths(&*self.config.platform) {
-            self.journal.set_failure(io::Error::other(error).into());
+    fn check_disks(&mut self, journal: &Journal) {
+        if let Err(error) = journal.segments.check_paths(&*self.config.platform) {
+            journal.set_failure(io::Error::other(error).into());
         }
-        (self.space_check_time, self.space_check_position) = (Instant::now(), self.journal.get_end());
-        let (journal, min_free_bytes) = (self.journal, self.config.min_free_bytes);
+        (self.space_check_time, self.space_check_position) = (self.get_time(), journal.get_end());
+        let min_free_bytes = self.config.min_free_bytes;
         let spaces = journal.list_available_bytes();
         self.emptiest_disk_index = (0..spaces.len()).max_by_key(|&index| spaces[index]).unwrap_or(0);
         // The first disk also holds the index, which grows after that disk has stopped taking segments.
@@ -266,9 +308,7 @@ impl<'a> SyncWorker<'a> {
                  extra_data_directories"
             );
         }
-        if spaces[0] < min_free_bytes {
-            (self.handle_low_space)();
-        }
+        self.is_first_disk_low = spaces[0] < min_free_bytes;
         journal.available_bytes.store(spaces.into_iter().fold(0, u64::saturating_add), Ordering::Relaxed);
     }
 }

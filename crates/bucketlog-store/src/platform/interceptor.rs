@@ -4,6 +4,7 @@ use std::fmt::Debug;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
@@ -31,31 +32,41 @@ pub trait Interceptor: Debug + Send + Sync {
 
 /// Returns the [`NativePlatform`] with the changes of `interceptor`.
 pub fn intercept_platform(interceptor: impl Interceptor + 'static) -> Arc<dyn Platform> {
-    Arc::new(InterceptedPlatform(Arc::new(interceptor)))
-}
-
-#[derive(Debug)]
-struct InterceptedPlatform(Arc<dyn Interceptor>);
-
-impl Platform for InterceptedPlatform {
-    fn open_directory(&self, path: &Path) -> io::Result<Arc<dyn Directory>> {
-        Ok(Arc::new(InterceptedDirectory { inner: NativePlatform.open_directory(path)?, interceptor: self.0.clone() }))
-    }
-
-    fn create_directory(&self, path: &Path) -> io::Result<()> {
-        NativePlatform.create_directory(path)
-    }
-}
-
-struct InterceptedDirectory {
-    inner: Arc<dyn Directory>,
-    interceptor: Arc<dyn Interceptor>,
+    Arc::new(InterceptedPlatform { inner: NativePlatform, interceptor: Arc::new(interceptor) })
 }
 
 macro_rules! forward_methods {
     ($(fn $method:ident($($parameter:ident: $type:ty),*) -> $result:ty;)*) => {
         $(fn $method(&self, $($parameter: $type),*) -> $result { self.inner.$method($($parameter),*) })*
     };
+}
+
+#[derive(Debug)]
+struct InterceptedPlatform {
+    inner: NativePlatform,
+    interceptor: Arc<dyn Interceptor>,
+}
+
+impl Platform for InterceptedPlatform {
+    fn open_directory(&self, path: &Path) -> io::Result<Arc<dyn Directory>> {
+        Ok(Arc::new(InterceptedDirectory {
+            inner: self.inner.open_directory(path)?,
+            interceptor: self.interceptor.clone(),
+        }))
+    }
+
+    forward_methods! {
+        fn create_directory(path: &Path) -> io::Result<()>;
+        fn get_monotonic_time() -> Instant;
+        fn get_unix_time() -> Duration;
+        fn generate_random_bytes() -> [u8; 32];
+        fn has_threads() -> bool;
+    }
+}
+
+struct InterceptedDirectory {
+    inner: Arc<dyn Directory>,
+    interceptor: Arc<dyn Interceptor>,
 }
 
 impl Directory for InterceptedDirectory {
@@ -69,7 +80,7 @@ impl Directory for InterceptedDirectory {
         fn truncate_file(name: &str, length: u64) -> io::Result<()>;
         fn rename(name: &str, new_name: &str) -> io::Result<()>;
         fn remove_file(name: &str) -> io::Result<()>;
-        fn remove_directory(name: &str) -> io::Result<()>;
+        fn remove_entry(name: &str) -> io::Result<()>;
         fn sync() -> io::Result<()>;
         fn try_lock(name: &str) -> io::Result<LockGuard>;
     }

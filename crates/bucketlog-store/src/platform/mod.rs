@@ -1,15 +1,17 @@
-//! The store's interface to the operating system.
+//! The store's interface to the operating system: files, time, randomness and threads.
 //!
 //! A path is resolved only by [`Platform::open_directory`]. Every other operation is relative to an open [`Directory`], so
 //! it cannot reach a volume that was mounted over that path later.
 
 mod interceptor;
 mod native;
+mod simulated;
 
 use std::fmt::Debug;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
@@ -17,12 +19,25 @@ pub use self::interceptor::{Interceptor, intercept_platform};
 #[cfg(feature = "fuzzing")]
 pub(crate) use self::native::NativeFile;
 pub use self::native::NativePlatform;
+pub use self::simulated::{Fault, IoCounts, SimulatedPlatform};
 
 pub trait Platform: Debug + Send + Sync {
     fn open_directory(&self, path: &Path) -> io::Result<Arc<dyn Directory>>;
 
     /// Durably creates `path` and its missing ancestors.
     fn create_directory(&self, path: &Path) -> io::Result<()>;
+
+    fn get_monotonic_time(&self) -> Instant;
+
+    /// Returns the wall clock's time since the Unix epoch.
+    fn get_unix_time(&self) -> Duration;
+
+    /// The bytes key the store's hashes, so in production nobody may predict them.
+    fn generate_random_bytes(&self) -> [u8; 32];
+
+    /// Returns false if the store must start no thread and never sleep. Its owner then calls [`crate::Store::run_task`], and
+    /// a call that waits for a sync performs it.
+    fn has_threads(&self) -> bool;
 }
 
 /// How the contents of a file are cached.
@@ -66,8 +81,8 @@ pub trait Directory: Send + Sync {
 
     fn remove_file(&self, name: &str) -> io::Result<()>;
 
-    /// Removes a directory and its contents. It is not atomic.
-    fn remove_directory(&self, name: &str) -> io::Result<()>;
+    /// Removes a file, or a directory with its contents. It is not atomic.
+    fn remove_entry(&self, name: &str) -> io::Result<()>;
 
     fn sync(&self) -> io::Result<()>;
 
@@ -112,6 +127,13 @@ pub trait FileWriter: Send {
 
     /// Makes all earlier writes durable. The store stops after any error.
     fn sync(&mut self) -> io::Result<()>;
+}
+
+impl dyn Platform {
+    pub(crate) fn generate_u64(&self) -> u64 {
+        let bytes = self.generate_random_bytes();
+        u64::from_le_bytes(std::array::from_fn(|index| bytes[index]))
+    }
 }
 
 impl dyn Directory {

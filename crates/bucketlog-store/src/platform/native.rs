@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
 use rustix::fs::{AtFlags, Mode, OFlags};
@@ -26,6 +27,22 @@ impl Platform for NativePlatform {
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         bucketlog_fs::create_directory(path)
+    }
+
+    fn get_monotonic_time(&self) -> Instant {
+        Instant::now()
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn generate_random_bytes(&self) -> [u8; 32] {
+        bucketlog_proof::random::generate_bytes()
+    }
+
+    fn has_threads(&self) -> bool {
+        true
     }
 }
 
@@ -116,14 +133,14 @@ impl Directory for NativeDirectory {
         Ok(rustix::fs::unlinkat(&self.file, name, AtFlags::empty())?)
     }
 
-    fn remove_directory(&self, name: &str) -> io::Result<()> {
+    fn remove_entry(&self, name: &str) -> io::Result<()> {
         let directory = match self.open_subdirectory(name, OFlags::NOFOLLOW) {
             Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::NOTDIR | Errno::LOOP)) => {
                 return self.remove_file(name);
             }
             result => result?,
         };
-        directory.list_names()?.iter().try_for_each(|name| directory.remove_directory(name))?;
+        directory.list_names()?.iter().try_for_each(|name| directory.remove_entry(name))?;
         Ok(rustix::fs::unlinkat(&self.file, name, AtFlags::REMOVEDIR)?)
     }
 

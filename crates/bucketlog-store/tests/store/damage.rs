@@ -384,7 +384,7 @@ fn old_journal_under_a_newer_index_is_lost_state() {
     verify_buckets(&buckets, &store).unwrap();
 }
 
-/// Takes minutes on a disk. Run it with `TMPDIR=/dev/shm` after upgrading `lsm-tree`.
+/// Takes minutes on a disk. Run it with `TMPDIR=/dev/shm` after changing the format of the index.
 #[test]
 #[ignore = "slow"]
 fn flipped_bit_in_any_byte_of_the_index_loses_nothing() {

@@ -1,11 +1,14 @@
-//! Tests of the store through its public API, on real files.
+//! Tests of the store through its public API, on real files and on simulated disks.
 
 mod compaction;
+mod crashes;
 mod damage;
 mod disk;
 mod disks;
 mod faults;
 mod features;
+mod fixtures;
+mod index;
 mod model;
 mod packs;
 mod random_operations;
@@ -14,5 +17,7 @@ mod read_faults;
 mod replay;
 mod replay_model;
 mod runs;
+mod salvage;
+mod simulated_disk;
 mod space;
 mod startup;

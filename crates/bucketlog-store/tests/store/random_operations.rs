@@ -14,13 +14,23 @@ use crate::disk::TestDisk;
 use crate::model::{ModelBucket, verify_buckets};
 
 #[derive(Clone)]
-struct Model {
+pub struct Model {
     buckets: Vec<ModelBucket>,
     metadata: BTreeMap<String, Vec<u8>>,
-    sequence: JournalSequence,
+    pub sequence: JournalSequence,
 }
 
 impl Model {
+    pub fn new(bucket_count: u32) -> Self {
+        Self { buckets: (0..bucket_count).map(ModelBucket::new).collect(), metadata: BTreeMap::new(), sequence: 0 }
+    }
+
+    /// Forgets the sequence numbers of the previous start.
+    pub fn reset_sequences(&mut self) {
+        self.sequence = 0;
+        self.buckets.iter_mut().for_each(|bucket| bucket.sequence = 0);
+    }
+
     fn apply_random_operation(&mut self, store: &mut Store, random: &mut StdRng) -> Result<(), StorageError> {
         let bucket_index = random.random_range(0..self.buckets.len());
         let bucket = &mut self.buckets[bucket_index];
@@ -45,7 +55,7 @@ impl Model {
     }
 
     /// Deletes blobs, deletes a log, compacts the journal, or applies one of the other operations.
-    fn apply_with_deletions(&mut self, store: &mut Store, random: &mut StdRng) -> Result<(), StorageError> {
+    pub fn apply_with_deletions(&mut self, store: &mut Store, random: &mut StdRng) -> Result<(), StorageError> {
         let bucket_index = random.random_range(0..self.buckets.len());
         let bucket = &mut self.buckets[bucket_index];
         let start = random.random_range(0..=bucket.entries.len() as u64);
@@ -66,14 +76,14 @@ impl Model {
         Ok(())
     }
 
-    fn is_state_of(&self, store: &Store) -> bool {
+    pub fn is_state_of(&self, store: &Store) -> bool {
         let is_stored = |bucket: &ModelBucket| {
             store.load_bucket(&bucket.id).unwrap() == bucket.is_created.then(|| bucket.state.clone())
         };
         self.buckets.iter().all(is_stored) && self.metadata == store.list_metadata("a").into_iter().collect()
     }
 
-    fn verify(&mut self, store: &Store) {
+    pub fn verify(&mut self, store: &Store) {
         assert!(self.is_state_of(store));
         verify_buckets(&self.buckets, store).unwrap();
         let list_ids = |is_selected: fn(&&ModelBucket) -> bool| {
@@ -109,7 +119,7 @@ fn run_seed(seed: u64, mut disk: TestDisk, apply_operation: ApplyOperation) {
     let mut random = StdRng::seed_from_u64(seed);
     disk.config.memtable_bytes = [4 << 10, 24 << 10, 1 << 20][random.random_range(0..3)];
     disk.config.cache_bytes = [0, 2000, 1 << 20][random.random_range(0..3)];
-    let mut model = Model { buckets: (0..8).map(ModelBucket::new).collect(), metadata: BTreeMap::new(), sequence: 0 };
+    let mut model = Model::new(8);
     let mut store = disk.open_store();
     let mut signed_positions = Vec::new();
     for _ in 0..6 {
@@ -118,8 +128,7 @@ fn run_seed(seed: u64, mut disk: TestDisk, apply_operation: ApplyOperation) {
             let mut faults = disk.lock_faults();
             (faults.remaining_sync_count, faults.tear_seed) = (Some(random.random_range(0..12)), Some(random.random()));
         }
-        model.sequence = 0;
-        model.buckets.iter_mut().for_each(|bucket| bucket.sequence = 0);
+        model.reset_sequences();
         let mut history = vec![model.clone()];
         while history.len() < 150 && apply_operation(&mut model, &mut store, &mut random).is_ok() {
             history.push(model.clone());

@@ -71,10 +71,10 @@ extern "C" fn posix_fadvise(descriptor: c_int, offset: i64, length: i64, advice:
     if result == 0 { 0 } else { nix::errno::Errno::last_raw() }
 }
 
-/// Each directory in which `write` fails, and how often it has.
+/// Each directory in which `pwrite64` fails, and how often it has.
 static WRITE_FAULTS: Mutex<Vec<(PathBuf, usize)>> = Mutex::new(Vec::new());
 
-/// Until it is dropped, `write` fails for all files below a directory.
+/// Until it is dropped, `pwrite64` fails for all files below a directory.
 pub struct WriteFault(PathBuf);
 
 impl WriteFault {
@@ -96,7 +96,7 @@ impl Drop for WriteFault {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn write(descriptor: c_int, bytes: *const c_void, length: usize) -> isize {
+unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
     for (path, count) in WRITE_FAULTS.lock().unwrap().iter_mut() {
         if fs::read_link(format!("/proc/self/fd/{descriptor}")).is_ok_and(|actual| actual.starts_with(path)) {
             *count += 1;
@@ -105,5 +105,5 @@ unsafe extern "C" fn write(descriptor: c_int, bytes: *const c_void, length: usiz
         }
     }
     // SAFETY: the arguments are the caller's.
-    unsafe { libc::syscall(libc::SYS_write, descriptor, bytes, length) as isize }
+    unsafe { libc::syscall(libc::SYS_pwrite64, descriptor, bytes, length, offset) as isize }
 }

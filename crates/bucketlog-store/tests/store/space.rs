@@ -164,3 +164,21 @@ fn flush_that_finds_the_disk_full_leaves_no_table() {
     store.close();
     bucket.verify(&disk.open_store()).unwrap();
 }
+
+#[test]
+fn clean_restart_keeps_an_index_of_over_255_runs() {
+    let mut disk = TestDisk::new();
+    (disk.config.memtable_bytes, disk.config.replay_bytes) = (1 << 20, 1000);
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    // No merge fits.
+    disk.lock_faults().available_bytes = Some(disk.config.min_free_bytes / 2);
+    let tables_path = disk.get_path("index/tables");
+    wait_until(|| {
+        bucket.save(&mut store, &[10]);
+        count_files(&tables_path) > 260
+    });
+    store.close();
+    fs::write(disk.get_path("index/witness"), b"").unwrap();
+    bucket.verify(&disk.open_store()).unwrap();
+    assert!(disk.get_path("index/witness").exists(), "the index was rebuilt");
+}

@@ -1,0 +1,81 @@
+//! Reads several runs as one.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bucketlog_protocol::StorageError;
+
+use super::Key;
+use super::block::BlockCursor;
+use super::manifest::Run;
+use super::table::TableCursor;
+
+/// Visits the newest row of each key in a range, deleted ones included.
+pub(super) struct MergeCursor {
+    cursors: Vec<RunCursor>,
+    /// The key of each cursor that has not ended, and its index. A newer run has a lower index.
+    heap: BinaryHeap<Reverse<(Key, usize)>>,
+    last_key: Key,
+    /// The key of the previous result.
+    current_key: Option<Key>,
+    is_cached: bool,
+}
+
+struct RunCursor {
+    run: Arc<Run>,
+    table_index: usize,
+    table: TableCursor,
+}
+
+impl MergeCursor {
+    /// `runs` has the newest first. Unless `is_cached`, reads bypass the block cache.
+    pub fn new(runs: &[Arc<Run>], keys: &RangeInclusive<Key>, is_cached: bool) -> Result<Self, StorageError> {
+        let (mut cursors, mut heap) = (Vec::new(), BinaryHeap::new());
+        for run in runs {
+            let table_index = run.find_table(keys.start());
+            if let Some(table) = run.tables.get(table_index).filter(|table| table.info.first_key <= *keys.end()) {
+                let table = TableCursor::seek(table, keys.start(), is_cached)?;
+                heap.push(Reverse((table.row.key, cursors.len())));
+                cursors.push(RunCursor { run: Arc::clone(run), table_index, table });
+            }
+        }
+        Ok(Self { cursors, heap, last_key: *keys.end(), current_key: None, is_cached })
+    }
+
+    #[inline]
+    pub fn read_next_row(&mut self) -> Result<Option<&BlockCursor>, StorageError> {
+        // The block after the range's last row is not read.
+        if self.current_key == Some(self.last_key) {
+            return Ok(None);
+        }
+        while let Some(mut first) = self.heap.peek_mut() {
+            let Reverse((key, index)) = *first;
+            if Some(key) != self.current_key {
+                self.current_key = Some(key.min(self.last_key));
+                return Ok((key <= self.last_key).then(|| &self.cursors[index].table.row));
+            }
+            let cursor = &mut self.cursors[index];
+            match cursor.advance(self.is_cached)? {
+                true => first.0.0 = cursor.table.row.key,
+                false => _ = PeekMut::pop(first),
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl RunCursor {
+    /// Returns false at the end of the run.
+    #[inline]
+    fn advance(&mut self, is_cached: bool) -> Result<bool, StorageError> {
+        if !self.table.advance()? {
+            self.table_index += 1;
+            let Some(table) = self.run.tables.get(self.table_index) else { return Ok(false) };
+            self.table = TableCursor::seek(table, &Key::default(), is_cached)?;
+        }
+        Ok(true)
+    }
+}

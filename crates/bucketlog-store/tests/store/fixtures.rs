@@ -1,0 +1,164 @@
+//! Opens stores that released programs wrote, and compares all answers with those that the release gave.
+//!
+//! A fixture is recorded once, by running `record_fixture` at the release's commit, and is never replaced.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use bucketlog_proof::{BatchPosition, encode};
+use bucketlog_protocol::api::read_range;
+use bucketlog_protocol::{LogReader, Storage};
+use bucketlog_store::Store;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::disk::{TestDisk, wait_until};
+use crate::model::{ModelBucket, fill_buckets};
+use crate::runs::apply_random_step;
+
+const DATA_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
+
+/// Returns three disks on which nothing expires or is compacted.
+fn create_disks() -> TestDisk {
+    let mut disk = TestDisk::new();
+    ["second", "third"].into_iter().for_each(|name| _ = disk.add_disk(name));
+    (disk.config.min_deleted_bytes, disk.config.min_garbage_bytes) = (u64::MAX, u64::MAX);
+    (disk.config.dispute_retention, disk.config.min_free_bytes) = (Duration::from_hours(1 << 20), 0);
+    disk
+}
+
+fn run_tar(disk: &TestDisk, arguments: &[&str]) {
+    let directory = disk.config.directory.parent().unwrap();
+    assert!(Command::new("tar").current_dir(directory).args(arguments).status().unwrap().success());
+}
+
+fn hash_bytes(bytes: &[u8]) -> String {
+    blake3::hash(bytes).to_hex()[..16].to_owned()
+}
+
+/// Returns one line for the metadata, and for each bucket and entry. The lines have hashes of all that can be read.
+fn describe_store(store: &Store) -> String {
+    let mut lines = vec![format!("metadata {}", hash_bytes(&encode(&store.list_metadata("provider/"))))];
+    for bucket in store.list_buckets(None, usize::MAX).unwrap() {
+        let state = store.load_bucket(&bucket).unwrap().unwrap();
+        let staged_ids = state.pending.iter().flat_map(|pending| pending.list_staged());
+        let staged = Vec::from_iter(staged_ids.map(|staged| store.read_staged(*staged).unwrap()));
+        let size = state.end.frontier.size();
+        let runs = store.list_runs(&bucket, 0..size).unwrap();
+        let head = (&state.info, state.info.horizon, state.end.frontier.root(), store.get_checkpoint(&bucket).unwrap());
+        let (run_count, hash) = (runs.len(), hash_bytes(&encode(&(head, &staged, runs))));
+        lines.push(format!("bucket {bucket}: {size} entries, {run_count} runs, {} votes, {hash}", staged.len()));
+        for sequence in 0..size {
+            let stored = store.read_entries(&bucket, sequence..sequence + 1, 0).unwrap().remove(0);
+            let found_sequence = store.find_entry(&bucket, &stored.entry.header.id()).unwrap();
+            let proof = (sequence < state.checkpoint.size).then(|| {
+                let checkpoint = store.find_earliest_checkpoint(&bucket, sequence).unwrap().unwrap();
+                let anchor = store.prove_anchor(&checkpoint).unwrap().map(|proof| (proof.root, proof.inclusion));
+                (read_range(store, &bucket, sequence, 1).unwrap().range.unwrap().path, checkpoint.signed, anchor)
+            });
+            let answers = (stored.byte_offset, stored.entry, stored.deleted_by, found_sequence, proof);
+            lines.push(format!("{sequence} {}", hash_bytes(&encode(&answers))));
+        }
+    }
+    lines.join("\n")
+}
+
+#[track_caller]
+fn check_answers(store: &Store, directory: &Path) {
+    let (expected, actual) = (fs::read_to_string(directory.join("expected.txt")).unwrap(), describe_store(store));
+    assert_eq!(expected.lines().zip(actual.lines()).find(|(expected, actual)| expected != actual), None);
+    assert!(actual == expected && !store.has_lost_state());
+    let (boot_id, journal_sequence) = borsh::from_slice(&fs::read(directory.join("position")).unwrap()).unwrap();
+    assert!(store.covers_position(&BatchPosition { incarnation: 1, boot_id, journal_sequence }));
+}
+
+#[test]
+fn store_of_release_3_opens_whole() {
+    for has_index in [true, false] {
+        let mut disk = create_disks();
+        run_tar(&disk, &["-xzf", &format!("{DATA_DIRECTORY}/store-0.3.tar.gz")]);
+        let directory = disk.config.directory.parent().unwrap().to_owned();
+        if !has_index {
+            fs::remove_dir_all(disk.get_path("index")).unwrap();
+        }
+        let mut store = Store::open_read_only(disk.config.clone()).unwrap();
+        check_answers(&store, &directory);
+        store.activate(false).unwrap();
+        check_answers(&store, &directory);
+        store.close();
+        store = disk.open_store();
+        check_answers(&store, &directory);
+
+        let mut bucket = ModelBucket::new(100);
+        bucket.save(&mut store, &[100]);
+        store.close();
+        disk.config.min_garbage_bytes = 0;
+        store = disk.open_store();
+        store.compact_journal().unwrap();
+        store = disk.reopen_without_index(store);
+        assert!(!store.has_lost_state());
+        bucket.verify(&store).unwrap();
+    }
+}
+
+/// Saves and deletes `count` blobs one by one, which compaction turns into packs.
+fn save_and_delete(store: &mut Store, bucket: &mut ModelBucket, count: usize) {
+    for _ in 0..count {
+        let sequence = bucket.entries.len() as u64;
+        bucket.save(store, &[1500]);
+        bucket.delete(store, sequence..sequence + 1).unwrap();
+    }
+}
+
+#[test]
+#[ignore = "writes the fixture of a new release"]
+fn record_fixture() {
+    let (mut disk, mut random) = (create_disks(), StdRng::seed_from_u64(3));
+    disk.config.zero_fill_bytes = 8 << 10;
+    let mut buckets = fill_buckets(&mut disk.open_store(), 3, 3);
+    let [mut packed, mut collapsed, mut released] = [3, 4, 5].map(ModelBucket::new);
+    // Each run writes to the last disk that is not full. Only the last run's garbage stays.
+    for (extra_count, is_compacted) in [(2, true), (1, true), (0, false)] {
+        disk.config.min_deleted_bytes = if is_compacted { 16 << 10 } else { u64::MAX };
+        disk.lock_faults().full_disk = None;
+        let full_disk = disk.config.directory.with_file_name("full");
+        for (index, path) in disk.config.extra_directories.iter_mut().enumerate() {
+            let new_path = if index < extra_count { path.clone() } else { full_disk.join(path.file_name().unwrap()) };
+            fs::create_dir_all(&full_disk).and_then(|()| fs::rename(&path, &new_path)).unwrap();
+            *path = new_path;
+        }
+        disk.lock_faults().full_disk = Some(full_disk);
+        let mut store = Store::open(disk.config.clone()).unwrap();
+        save_and_delete(&mut store, &mut packed, 40);
+        let step_count = if is_compacted { 400 } else { 40 };
+        (0..step_count).for_each(|_| apply_random_step(&mut store, &mut collapsed, &mut random, 1).unwrap());
+        released.delete_log(&mut store).unwrap();
+        released.copy(&mut store, &[20; 70], true).unwrap();
+        buckets[0].save(&mut store, &[300]);
+        assert!(store.repair_entry(&buckets[0].id, 1, &buckets[0].entries[1]).unwrap());
+        store.write_metadata(&[(&format!("provider/{extra_count}"), Some(b"value"))]).unwrap();
+        store.seal_anchor().unwrap();
+        store.compact_journal().unwrap();
+        wait_until(|| store.get_statistics().index_bytes > 0);
+    }
+    for path in &mut disk.config.extra_directories {
+        let new_path = disk.config.directory.with_file_name(path.file_name().unwrap());
+        fs::rename(&path, &new_path).unwrap();
+        *path = new_path;
+    }
+    // This tail follows the last flush, and has an open vote and an unfinished catch-up.
+    disk.config.memtable_bytes = 1 << 30;
+    let mut store = disk.open_store();
+    buckets[0].delete(&mut store, 0..2).unwrap();
+    buckets[1].vote(&mut store, &[200, 0]).unwrap();
+    buckets[2].copy(&mut store, &[50; 3], false).unwrap();
+    store.sync_journal().unwrap();
+    let directory = disk.config.directory.parent().unwrap();
+    fs::write(directory.join("expected.txt"), describe_store(&store)).unwrap();
+    fs::write(directory.join("position"), encode(&(store.boot_id(), store.get_durable_sequence()))).unwrap();
+    disk.cut_power(&store);
+    let path = format!("{DATA_DIRECTORY}/store-new.tar.gz");
+    run_tar(&disk, &["--owner=0", "--group=0", "-czf", &path, "data", "second", "third", "expected.txt", "position"]);
+}

@@ -1,0 +1,96 @@
+//! What a lone survivor can give a salvage after damage anywhere in its journal.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bucketlog_protocol::{LogReader, StorageError};
+use bucketlog_store::platform::SimulatedPlatform;
+use bucketlog_store::{Store, StoreConfig};
+
+use crate::crashes::{DISK_NAMES, build_config};
+use crate::model::ModelBucket;
+
+const ENTRY_COUNT: u64 = 12;
+
+fn open_read_only(platform: &SimulatedPlatform) -> Store {
+    let config =
+        StoreConfig { segment_bytes: 1 << 30, memtable_bytes: 1 << 30, zero_fill_bytes: 0, ..build_config(platform) };
+    Store::open_read_only(config).unwrap()
+}
+
+/// Saves rounds of one entry as a primary does, and kills the process. Returns the only segment and its length.
+fn fill_journal(is_commit_synced: bool) -> (SimulatedPlatform, ModelBucket, PathBuf, usize) {
+    let (platform, mut bucket) = (SimulatedPlatform::new(0, &DISK_NAMES), ModelBucket::new(0));
+    let mut store = open_read_only(&platform);
+    store.activate(false).unwrap();
+    bucket.set_incarnation(&mut store, 1).unwrap();
+    for _ in 0..ENTRY_COUNT {
+        bucket.vote(&mut store, &[100]).unwrap();
+        store.sync_journal().unwrap();
+        bucket.commit(&mut store).unwrap();
+        if is_commit_synced {
+            store.sync_journal().unwrap();
+        }
+    }
+    store.sync_journal().unwrap();
+    platform.kill_process();
+    let (path, bytes) =
+        platform.read_files().into_iter().find(|(path, _)| path.extension() == Some("segment".as_ref())).unwrap();
+    (platform, bucket, path, bytes.len())
+}
+
+/// Returns the number of entries that a salvage reads intact. Any wrong answer panics.
+fn count_salvaged_entries(platform: &SimulatedPlatform, bucket: &ModelBucket) -> u64 {
+    let store = open_read_only(platform);
+    let copy = store.open_for_salvage(&bucket.id, Duration::ZERO).unwrap().unwrap();
+    let Some(signed) = copy.get_checkpoint(&bucket.id).unwrap() else { return 0 };
+    assert!(bucket.checkpoints.contains(&signed));
+    assert_eq!(store.load_bucket(&bucket.id).unwrap().unwrap().info.record, bucket.state.info.record);
+    let is_intact = |sequence: &u64| match copy.read_entries(&bucket.id, *sequence..sequence + 1, 0) {
+        Err(StorageError::DamagedEntry { .. }) => false,
+        result => {
+            assert_eq!(result.unwrap()[0].entry, bucket.entries[*sequence as usize]);
+            true
+        }
+    };
+    (0..signed.checkpoint.size).filter(is_intact).count() as u64
+}
+
+/// Damages `length` bytes at each multiple of `step`, and lists the offsets at which a salvage misses over `max_lost_count`
+/// entries, with its count.
+fn list_excess_losses(
+    length: usize,
+    step: usize,
+    damage_byte: fn(u8) -> u8,
+    max_lost_count: u64,
+) -> Vec<(bool, Range<usize>, u64)> {
+    let mut losses = Vec::new();
+    for is_commit_synced in [false, true] {
+        let (platform, bucket, path, file_length) = fill_journal(is_commit_synced);
+        let bytes = platform.read_files().remove(&path).unwrap();
+        let offsets = (0..=file_length - length).step_by(step).map(|start| start..start + length);
+        // Most of a small batch is padding.
+        for offsets in offsets.filter(|offsets| bytes[offsets.clone()].iter().any(|byte| *byte != 0)) {
+            let platform = platform.copy_disks(0);
+            platform.corrupt_file(&path, |bytes| {
+                bytes[offsets.clone()].iter_mut().for_each(|byte| *byte = damage_byte(*byte))
+            });
+            let count = count_salvaged_entries(&platform, &bucket);
+            losses.extend((count + max_lost_count < ENTRY_COUNT).then_some((is_commit_synced, offsets, count)));
+        }
+    }
+    losses
+}
+
+#[test]
+fn eight_damaged_bytes_cost_a_salvage_at_most_one_entry() {
+    assert_eq!(list_excess_losses(8, 13, |byte| !byte, 1), []);
+}
+
+#[test]
+fn zeroed_sector_costs_a_salvage_at_most_one_entry() {
+    for sector_bytes in [512, 4096] {
+        assert_eq!(list_excess_losses(sector_bytes, sector_bytes, |_| 0, 1), []);
+    }
+}
