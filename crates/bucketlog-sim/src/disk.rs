@@ -1,4 +1,6 @@
 //! An in-memory [`Storage`] that loses its unsynced suffix at a crash and asserts the storage contract.
+//!
+//! It can also drive a [real store](crate::real_store), and compare every answer.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -13,6 +15,10 @@ use bucketlog_protocol::storage::{
     BucketInfo, BucketState, BucketUpdate, JournalSequence, NewEntries, StagedId, StoredEntry, StoredRun,
 };
 use bucketlog_protocol::{LogReader, Losses, Pending, Storage, StorageError};
+use bucketlog_store::Store;
+use bucketlog_store::platform::SimulatedPlatform;
+
+use crate::real_store::{RealStore, STORE_ERROR};
 
 /// The state that a prefix of the journal produces. A backup is a copy of one.
 #[derive(Clone, Debug, Default)]
@@ -28,6 +34,8 @@ pub struct Image {
     pub providers: BTreeMap<ProviderId, ProviderRecord>,
     pub buckets: BTreeMap<BucketId, StoredBucket>,
     staged: BTreeMap<u64, Rc<[SignedEntry]>>,
+    /// The real store's files, in a backup of a disk that has one.
+    files: Option<SimulatedPlatform>,
 }
 
 #[derive(Clone, Debug)]
@@ -45,7 +53,7 @@ pub enum JournalRecord {
     Incarnation(u32, Rc<Losses>),
     FeedCursor(u64),
     Provider(ProviderRecord),
-    Staged(Rc<[SignedEntry]>),
+    Staged(StagedId, Rc<[SignedEntry]>),
     Update(Rc<Update>),
     DeleteLog(Rc<BucketInfo>),
     Run { bucket: BucketId, start: LogPosition, run: CollapsedRun, collapsed_by: u64 },
@@ -115,7 +123,7 @@ impl Image {
             }
             JournalRecord::FeedCursor(cursor) => self.feed_cursor = *cursor,
             JournalRecord::Provider(record) => drop(self.providers.insert(record.provider, record.clone())),
-            JournalRecord::Staged(entries) => drop(self.staged.insert(self.sequence, entries.clone())),
+            JournalRecord::Staged(staged, entries) => drop(self.staged.insert(staged.position, entries.clone())),
             JournalRecord::Update(update) => self.apply_update(update),
             JournalRecord::Run { bucket, start, run, collapsed_by } => {
                 self.buckets.get_mut(bucket).expect("storage contract: the bucket exists").apply_run(
@@ -200,13 +208,15 @@ pub struct Disk {
     /// The number of runs that have extended a log.
     pub copied_run_count: u64,
     unsynced: VecDeque<JournalRecord>,
+    real: Option<RealStore>,
 }
 
 impl Disk {
+    /// Appends a record of the provider's own state.
     pub fn append_record(&mut self, record: JournalRecord) -> JournalSequence {
-        self.current.apply_record(&record);
-        self.unsynced.push_back(record);
-        self.current.sequence
+        let value = self.current.sequence.to_le_bytes();
+        self.write_real_store(|store| store.write_metadata(&[("sequence", Some(&value))]));
+        self.apply_record(record)
     }
 
     /// Makes all records up to `sequence` durable.
@@ -214,19 +224,49 @@ impl Disk {
         while self.durable.sequence < sequence {
             let record = self.unsynced.pop_front().expect("the sequence number was written");
             self.durable.apply_record(&record);
+            self.real.iter_mut().for_each(RealStore::sync_record);
         }
+    }
+
+    /// Returns a copy of what is durable. A real store is synced first, since its files may hold later records anyway.
+    pub fn create_backup(&mut self) -> Image {
+        if self.real.is_some() {
+            self.complete_sync(self.current.sequence);
+        }
+        Image { files: self.real.as_ref().map(RealStore::copy_files), ..self.durable.clone() }
     }
 
     /// Replaces the disk's contents with `image`, as a restart finds them.
     pub fn load_image(&mut self, mut image: Image) {
+        let files = image.files.take();
+        self.real.iter_mut().for_each(|real| real.replace_files(files.as_ref()));
+        self.restart(image);
+    }
+
+    fn restart(&mut self, mut image: Image) {
         image.drop_unreferenced_entries();
         *self = Self {
             current: image.clone(),
             durable: image,
             is_full: self.is_full,
             copied_run_count: self.copied_run_count,
+            real: self.real.take(),
             ..Self::default()
         };
+    }
+
+    fn apply_record(&mut self, record: JournalRecord) -> JournalSequence {
+        self.current.apply_record(&record);
+        self.unsynced.push_back(record);
+        self.current.sequence
+    }
+
+    /// Repeats the next record in the real store, if there is one. `write_record` returns the record's end.
+    fn write_real_store(&mut self, write_record: impl FnOnce(&mut Store) -> Result<JournalSequence, StorageError>) {
+        if let Some(real) = &mut self.real {
+            let end = write_record(&mut real.store).expect(STORE_ERROR);
+            real.add_record(end);
+        }
     }
 }
 
@@ -235,6 +275,54 @@ impl Disk {
 pub struct SharedDisk(pub Rc<RefCell<Disk>>);
 
 impl SharedDisk {
+    /// Returns an empty disk, which has a real store inside [`crate::with_real_stores`].
+    pub fn create() -> Self {
+        Self(Rc::new(RefCell::new(Disk { real: RealStore::create_if_enabled(), ..Disk::default() })))
+    }
+
+    /// Restarts with a prefix of the unsynced records. `count_kept` maps their number to the prefix's length, unless a real
+    /// store decides that.
+    pub fn lose_power(&self, count_kept: impl FnOnce(u64) -> u64) {
+        let mut disk = self.0.borrow_mut();
+        let unsynced_count = disk.unsynced.len() as u64;
+        let kept_count = disk.real.as_mut().map_or_else(|| count_kept(unsynced_count), RealStore::lose_power);
+        let sequence = disk.durable.sequence + kept_count;
+        disk.complete_sync(sequence);
+        let image = disk.durable.clone();
+        disk.restart(image);
+        drop(disk);
+        self.compare_all_buckets().expect(STORE_ERROR);
+    }
+
+    fn compare_all_buckets(&self) -> Result<(), StorageError> {
+        let disk = self.0.borrow();
+        let Some(real) = &disk.real else { return Ok(()) };
+        assert_eq!(real.store.get_statistics().bucket_count, disk.current.buckets.len() as u64);
+        for (bucket, StoredBucket { state, entries, sequences, .. }) in &disk.current.buckets {
+            self.load_bucket(bucket)?;
+            self.get_checkpoint(bucket)?;
+            self.list_runs(bucket, 0..entries.len() as u64)?;
+            (0..entries.len() as u64).try_for_each(|start| self.read_entries(bucket, start..start + 1, 0).map(drop))?;
+            sequences.keys().try_for_each(|entry_id| self.find_entry(bucket, entry_id).map(drop))?;
+            let mut staged_ids = state.pending.iter().flat_map(Pending::list_staged);
+            staged_ids.try_for_each(|staged| self.read_staged(*staged).map(drop))?;
+        }
+        Ok(())
+    }
+
+    /// Returns `expected`, after requiring the same answer from the real store if there is one.
+    #[track_caller]
+    fn compare_answer<T: PartialEq + std::fmt::Debug>(
+        &self,
+        expected: T,
+        read_store: impl FnOnce(&Store) -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
+        if let Some(real) = &self.0.borrow().real {
+            assert_eq!(read_store(&real.store).expect(STORE_ERROR), expected, "the real store differs");
+        }
+        Ok(expected)
+    }
+
     fn read_bucket<T>(&self, bucket: &BucketId, read: impl FnOnce(&StoredBucket) -> Option<T>) -> Option<T> {
         self.0.borrow().current.buckets.get(bucket).and_then(read)
     }
@@ -242,20 +330,27 @@ impl SharedDisk {
 
 impl LogReader for SharedDisk {
     fn load_bucket(&self, bucket: &BucketId) -> Result<Option<BucketState>, StorageError> {
-        Ok(self.read_bucket(bucket, |stored| Some(stored.state.clone())))
+        self.compare_answer(self.read_bucket(bucket, |stored| Some(stored.state.clone())), |store| {
+            store.load_bucket(bucket)
+        })
     }
 
     fn get_checkpoint(&self, bucket: &BucketId) -> Result<Option<SignedCheckpoint>, StorageError> {
-        Ok(self.read_bucket(bucket, |stored| stored.signed_checkpoint.clone()))
+        let signed = self.read_bucket(bucket, |stored| stored.signed_checkpoint.clone());
+        self.compare_answer(signed, |store| store.get_checkpoint(bucket))
     }
 
     fn find_entry(&self, bucket: &BucketId, entry_id: &Digest) -> Result<Option<u64>, StorageError> {
-        Ok(self.read_bucket(bucket, |stored| stored.sequences.get(entry_id).copied()))
+        let sequence = self.read_bucket(bucket, |stored| stored.sequences.get(entry_id).copied());
+        self.compare_answer(sequence, |store| store.find_entry(bucket, entry_id))
     }
 
     fn is_newer_than_log(&self, header: &EntryHeader) -> Result<bool, StorageError> {
         let is_older = |each: &StoredEntry| each.entry.header.write_id.get_time_us() < header.write_id.get_time_us();
-        Ok(self.read_bucket(&header.bucket, |stored| Some(stored.entries.iter().all(is_older))).unwrap_or(false))
+        let is_newer =
+            self.read_bucket(&header.bucket, |stored| Some(stored.entries.iter().all(is_older))).unwrap_or(false);
+        // A store may also answer false for a newer entry.
+        self.compare_answer(is_newer, |store| Ok(store.is_newer_than_log(header)? || is_newer))
     }
 
     fn get_node(&self, bucket: &BucketId, node: NodeId) -> Result<Digest, StorageError> {
@@ -264,7 +359,9 @@ impl LogReader for SharedDisk {
         if hash.is_none() && self.list_runs(bucket, leaves.end - 1..leaves.end)?.len() == 1 {
             return Err(std::io::Error::other(format!("{node:?} is collapsed")).into());
         }
-        Ok(hash.expect("storage contract: the node lies within the log"))
+        self.compare_answer(hash.expect("storage contract: the node lies within the log"), |store| {
+            store.get_node(bucket, node)
+        })
     }
 
     /// Returns at most 3 entries, so that short logs exercise catch-up in several ranges.
@@ -275,48 +372,87 @@ impl LogReader for SharedDisk {
         max_bytes: usize,
     ) -> Result<Vec<StoredEntry>, StorageError> {
         let indexes = sequences.start as usize..sequences.end as usize;
-        let max_count = if max_bytes == 0 { 1 } else { 3 };
+        let mut byte_count = 0;
+        let is_included = |(index, stored): &(usize, &StoredEntry)| {
+            let is_below_limit = *index == 0 || byte_count < max_bytes;
+            byte_count += stored.entry.blob.len();
+            is_below_limit
+        };
         let entries = self.read_bucket(bucket, |stored| {
-            Some(stored.entries.get(indexes)?.iter().take(max_count).cloned().collect::<Vec<_>>())
+            Some(
+                stored
+                    .entries
+                    .get(indexes)?
+                    .iter()
+                    .take(3)
+                    .enumerate()
+                    .take_while(is_included)
+                    .map(|(_, stored)| stored.clone())
+                    .collect::<Vec<_>>(),
+            )
         });
-        Ok(entries.filter(|entries| !entries.is_empty()).expect("storage contract: the range lies within the log"))
+        let entries =
+            entries.filter(|entries| !entries.is_empty()).expect("storage contract: the range lies within the log");
+        let end = sequences.start + entries.len() as u64;
+        self.compare_answer(entries, |store| store.read_entries(bucket, sequences.start..end, usize::MAX))
     }
 
     fn count_live_bytes(&self, bucket: &BucketId, sequences: Range<u64>) -> Result<u64, StorageError> {
         let count_bytes = |stored: &StoredBucket| {
-            let entries = sequences.map(|sequence| &stored.entries[sequence as usize].entry);
+            let entries = sequences.clone().map(|sequence| &stored.entries[sequence as usize].entry);
             Some(
                 entries.filter(|entry| entry.header.kind == EntryKind::Blob).map(|entry| entry.blob.len() as u64).sum(),
             )
         };
-        Ok(self.read_bucket(bucket, count_bytes).expect("storage contract: the bucket exists"))
+        let byte_count = self.read_bucket(bucket, count_bytes).expect("storage contract: the bucket exists");
+        self.compare_answer(byte_count, |store| store.count_live_bytes(bucket, sequences))
     }
 
     fn list_live_blobs(&self, bucket: &BucketId, sequences: Range<u64>) -> Result<Vec<bool>, StorageError> {
         let is_live = |stored: &StoredEntry| stored.entry.header.kind == EntryKind::Blob && stored.deleted_by.is_none();
-        sequences.map(|sequence| Ok(is_live(&self.read_entries(bucket, sequence..sequence + 1, 0)?[0]))).collect()
+        let read_flag = |sequence| Ok(is_live(&self.read_entries(bucket, sequence..sequence + 1, 0)?[0]));
+        let flags = sequences.clone().map(read_flag).collect::<Result<_, StorageError>>()?;
+        self.compare_answer(flags, |store| store.list_live_blobs(bucket, sequences))
+    }
+
+    fn list_deleting_sequences(
+        &self,
+        bucket: &BucketId,
+        sequences: Range<u64>,
+    ) -> Result<Vec<Option<u64>>, StorageError> {
+        let read_deleted_by = |sequence| Ok(self.read_entries(bucket, sequence..sequence + 1, 0)?[0].deleted_by);
+        let expected = sequences.clone().map(read_deleted_by).collect::<Result<_, StorageError>>()?;
+        self.compare_answer(expected, |store| store.list_deleting_sequences(bucket, sequences))
     }
 
     fn list_runs(&self, bucket: &BucketId, sequences: Range<u64>) -> Result<Vec<StoredRun>, StorageError> {
         let mut runs = self.read_bucket(bucket, |stored| Some(stored.runs.clone())).unwrap_or_default();
         runs.retain(|run| run.bounds.sequences.start < sequences.end && sequences.start < run.bounds.sequences.end);
-        Ok(runs)
+        self.compare_answer(runs, |store| store.list_runs(bucket, sequences))
     }
 
     fn get_byte_offset(&self, bucket: &BucketId, sequence: u64) -> Result<u64, StorageError> {
-        Ok(self.read_entries(bucket, sequence..sequence + 1, 0)?[0].byte_offset)
+        let byte_offset = self.read_entries(bucket, sequence..sequence + 1, 0)?[0].byte_offset;
+        self.compare_answer(byte_offset, |store| store.get_byte_offset(bucket, sequence))
     }
 
     fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
         let disk = self.0.borrow();
-        Ok(disk.current.staged.get(&staged.position).expect("storage contract: the staged ID is valid").to_vec())
+        let entries = disk.current.staged.get(&staged.position).expect("storage contract: the staged ID is valid");
+        self.compare_answer(entries.to_vec(), |store| store.read_staged(staged))
     }
 }
 
 impl Storage for SharedDisk {
-    fn stage_entries(&mut self, _bucket: &BucketId, entries: &[SignedEntry]) -> Result<StagedId, StorageError> {
-        let position = self.0.borrow_mut().append_record(JournalRecord::Staged(entries.into()));
-        Ok(StagedId { position, length: entries.len() as u32 })
+    fn stage_entries(&mut self, bucket: &BucketId, entries: &[SignedEntry]) -> Result<StagedId, StorageError> {
+        let mut disk = self.0.borrow_mut();
+        let mut staged = StagedId { position: disk.current.sequence + 1, length: entries.len() as u32 };
+        disk.write_real_store(|store| {
+            staged = store.stage_entries(bucket, entries)?;
+            Ok(staged.position + u64::from(staged.length))
+        });
+        disk.apply_record(JournalRecord::Staged(staged, entries.into()));
+        Ok(staged)
     }
 
     fn write_update(&mut self, update: BucketUpdate<'_>) -> Result<JournalSequence, StorageError> {
@@ -340,8 +476,9 @@ impl Storage for SharedDisk {
         };
         let (checkpoint, pending) = (update.checkpoint.cloned(), update.pending.cloned());
         self.0.borrow_mut().new_checkpoints.extend(checkpoint.clone());
+        self.0.borrow_mut().write_real_store(|store| store.write_update(update));
         let update = Update { info: update.info.clone(), entries, checkpoint, pending };
-        Ok(self.0.borrow_mut().append_record(JournalRecord::Update(Rc::new(update))))
+        Ok(self.0.borrow_mut().apply_record(JournalRecord::Update(Rc::new(update))))
     }
 
     fn collapse_run(
@@ -354,12 +491,18 @@ impl Storage for SharedDisk {
         let size = self.read_bucket(bucket, |stored| Some(stored.entries.len() as u64));
         self.0.borrow_mut().copied_run_count += u64::from(Some(run.bounds.sequences.end) > size);
         let record = JournalRecord::Run { bucket: *bucket, start: start.clone(), run: run.clone(), collapsed_by };
-        self.0.borrow_mut().append_record(record);
+        let mut disk = self.0.borrow_mut();
+        disk.write_real_store(|store| {
+            store.collapse_run(bucket, start, run, collapsed_by).map(|()| get_journal_end(store))
+        });
+        disk.apply_record(record);
         Ok(())
     }
 
     fn delete_log(&mut self, info: &BucketInfo) -> Result<(), StorageError> {
-        self.0.borrow_mut().append_record(JournalRecord::DeleteLog(Rc::new(info.clone())));
+        let mut disk = self.0.borrow_mut();
+        disk.write_real_store(|store| store.delete_log(info).map(|()| get_journal_end(store)));
+        disk.apply_record(JournalRecord::DeleteLog(Rc::new(info.clone())));
         Ok(())
     }
 
@@ -375,4 +518,8 @@ impl Storage for SharedDisk {
     fn has_capacity(&self) -> bool {
         !self.0.borrow().is_full
     }
+}
+
+fn get_journal_end(store: &Store) -> JournalSequence {
+    store.get_statistics().journal_bytes
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use bucketlog_sim::model::{EpochModel, RoundModel};
-use bucketlog_sim::{Summary, run_collapse_seed, run_migration_seed, run_seed, run_slow_link_seed};
+use bucketlog_sim::{Summary, run_collapse_seed, run_migration_seed, run_seed, run_slow_link_seed, with_real_stores};
 use clap::Parser;
 
 #[global_allocator]
@@ -86,11 +86,17 @@ struct Scenario {
     /// Adds large blobs, limited bandwidth and partitions from the ledger alone.
     #[arg(long, conflicts_with = "collapses")]
     slow_links: bool,
+    /// Also runs the real store on simulated disks, and compares every read.
+    #[arg(long)]
+    real_stores: bool,
 }
 
 impl Scenario {
     fn run_seed(self, seed: u64, is_tracing: bool) -> Summary {
         match self {
+            Self { real_stores: true, .. } => {
+                with_real_stores(seed, || Self { real_stores: false, ..self }.run_seed(seed, is_tracing))
+            }
             Self { slow_links: true, migrations, .. } => run_slow_link_seed(seed, migrations, is_tracing),
             Self { collapses: true, migrations, .. } => run_collapse_seed(seed, migrations, is_tracing),
             Self { migrations: true, .. } => run_migration_seed(seed, is_tracing),

@@ -60,7 +60,7 @@ impl Provider {
         let delay_us = env.random.draw_below(TICK_INTERVAL_US);
         env.schedule_event(delay_us, Event::Provider(index, ProviderEvent::Tick));
         Self {
-            disk: SharedDisk::default(),
+            disk: SharedDisk::create(),
             conditions: MachineConditions::default(),
             process: None,
             is_paused: false,
@@ -79,19 +79,14 @@ impl Provider {
 
     /// Returns a copy of what is durable now.
     pub fn create_backup(&self) -> Image {
-        self.disk.0.borrow().durable.clone()
+        self.disk.0.borrow_mut().create_backup()
     }
 
     /// Stops the process. The disk keeps a random prefix of its unsynced records, most often none.
     pub(crate) fn cut_power(&mut self, env: &mut Environment) {
         (self.process, self.is_powered, self.is_paused) = (None, false, false);
-        let mut disk = self.disk.0.borrow_mut();
-        let unsynced_count = disk.current.sequence - disk.durable.sequence;
-        let kept_count = if env.random.draw_bool(0.6) { 0 } else { env.random.draw_below(unsynced_count + 1) };
-        let sequence = disk.durable.sequence + kept_count;
-        disk.complete_sync(sequence);
-        let image = disk.durable.clone();
-        disk.load_image(image);
+        let count_kept = |count| if env.random.draw_bool(0.6) { 0 } else { env.random.draw_below(count + 1) };
+        self.disk.lose_power(count_kept);
     }
 
     /// Makes the next start register a new incarnation.
