@@ -155,8 +155,9 @@ impl Directory for NativeDirectory {
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
-        let statistics = rustix::fs::fstatvfs(&self.file)?;
-        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        // `rustix` bypasses libc, in which the benchmark injects a full disk.
+        let statistics = nix::sys::statvfs::fstatvfs(&self.file)?;
+        Ok((statistics.blocks_available() as u64).saturating_mul(statistics.fragment_size() as u64))
     }
 
     fn get_write_alignment(&self) -> io::Result<usize> {
