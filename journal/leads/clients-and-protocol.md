@@ -54,7 +54,7 @@ These attempts used debug builds on one machine of 32 cores, whose load average 
 
 | Suspicion | Attempt | Result |
 |---|---|---|
-| Two processes of one profile saved 15 queued edits twice | Two such processes and a second device edited three notes, with 476 kills and 30 pauses of providers. Two of four runs had a concurrent `gc`. | No duplicate among 4,668 saved edits, and no loss in the runs without `gc`, the only ones that can show it. The same load gave no duplicate on d96856e either, so **the cause of the 15 is still unknown**. [queue-late-attempt](../bugs/queue-late-attempt.md) and [superseded-edit-rewritten](../bugs/superseded-edit-rewritten.md) are fixed candidates. |
+| Two processes of one profile saved 15 queued edits twice | Two such processes and a second device edited three notes, with 476 kills and 30 pauses of providers. Two of four runs had a concurrent `gc`. | No duplicate among 4,668 saved edits, and no loss in the runs without `gc`, the only ones that can show it. The same load gave no duplicate on d96856e either, so **the cause of the 15 is still unknown**. [queue-late-attempt](../bugs/queue-late-attempt.md) and [superseded-edit-rewritten](../bugs/superseded-edit-rewritten.md) are fixed candidates. A repetition on 412eb11e, whose commits no longer expire, ran the same three editors for 150 s, killed each every 0.1 to 1.8 s, and paused one or two providers for up to 3 s. It had no duplicate among 4,719 saved edits with a concurrent `gc`, or among 4,377 without. It did not check for losses. |
 | `sync` of copied directories loses edits in other seeds | 2,000 seeds of the file simulation, from 300,000 | None failed. |
 | A saved write ends as `Expired` | A retry after a collapse | Reproduced: [collapsed-retry-has-no-position](../bugs/collapsed-retry-has-no-position.md) and [retry-restores-deleted-entry](../bugs/retry-restores-deleted-entry.md). |
 | A paused peer and a silent feed stall a bucket | Ten appends, each with one provider and one of five ledger nodes paused | Each was saved within 1.4 s. In the simulator, the stall lasts while the feed is late and the paused peer's link stays open. |
