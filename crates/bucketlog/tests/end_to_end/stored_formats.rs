@@ -78,6 +78,11 @@ fn stored_data_of_version_2_opens() {
     check_fixture("stored-formats-2.tar.gz", 0);
 }
 
+#[test]
+fn stored_data_of_version_3_opens() {
+    check_fixture("stored-formats-3.tar.gz", 0);
+}
+
 /// `key_entry_count` is the number of key entries that the next blob needs before it.
 fn check_fixture(name: &str, key_entry_count: u64) {
     let user = create_user();
