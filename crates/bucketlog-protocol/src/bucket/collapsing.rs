@@ -46,13 +46,13 @@ impl Bucket {
             || self.has_invalid_runs(context, entry)?)
     }
 
-    /// Returns true for a collapse entry unless the ledger's clock shows that its horizon is old enough.
+    /// Returns true for a collapse entry unless both the ledger's clock and the local one show that its horizon is old enough.
     ///
-    /// The local clock is no substitute: if it is ahead, one adversary could save a horizon that expires future writes.
+    /// Neither suffices: if it is ahead, one adversary could save a horizon that expires future writes.
     pub(super) fn has_premature_horizon(context: &Context<impl Storage>, header: &EntryHeader) -> bool {
         Horizon::from_header(header).is_some_and(|horizon| {
             let due_ms = horizon.write_time_us / 1000 + context.config.collapse_delay.as_millis() as u64;
-            !context.receipt_clock.has_reading() || context.get_ledger_time_ms() < due_ms
+            !context.receipt_clock.has_reading() || context.get_ledger_time_ms().min(context.now.unix_ms) < due_ms
         })
     }
 

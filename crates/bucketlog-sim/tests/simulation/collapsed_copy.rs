@@ -191,10 +191,14 @@ impl Source {
 
     /// Saves the collapse of the first 100 blobs, and returns its value and its proposal.
     fn propose_collapse(&mut self) -> (RoundValue, Input) {
+        self.propose_collapse_with_horizon(999)
+    }
+
+    fn propose_collapse_with_horizon(&mut self, write_time_us: u64) -> (RoundValue, Input) {
         let (parent, BucketRecord { bucket, .. }) = (self.get_state().checkpoint, self.record);
         let (key, proposer) = (self.topology.provider_keys[1].clone(), self.topology.get_provider_id(1));
         let collapse = Collapse { runs: vec![RunBounds { sequences: 0..100, bytes: 0..400 }] };
-        let entry = collapse.to_entry(bucket, proposer, Horizon { write_time_us: 999, collapse_count: 1 }).unwrap();
+        let entry = collapse.to_entry(bucket, proposer, Horizon { write_time_us, collapse_count: 1 }).unwrap();
         self.save_entries(vec![entry.clone()]);
         let (entries_root, round) = (entry::build_entry_tree([entry.header.id()].into_iter()).root(), parent.round + 1);
         let proposal = Proposal {
@@ -280,6 +284,18 @@ fn collapse_gets_a_vote_only_if_the_clock_of_the_ledger_shows_its_age() {
         source.run_shard(&disk, inputs);
         let has_voted = !disk.0.borrow().current.list_candidates(&source.record.bucket).is_empty();
         assert_eq!(has_voted, expected, "ledger time {time_ms:?}");
+    }
+}
+
+#[test]
+fn collapse_gets_no_vote_unless_the_local_clock_also_shows_its_age() {
+    const DAY_MS: u64 = 24 * 3_600_000;
+    for (horizon_ms, expected) in [(UNIX_MS - 8 * DAY_MS, true), (UNIX_MS - DAY_MS, false), (UNIX_MS + DAY_MS, false)] {
+        let (mut source, disk) = Source::with_deleted_blobs(100);
+        let proposal = source.propose_collapse_with_horizon(horizon_ms * 1000).1;
+        source.run_shard(&disk, vec![Input::LedgerTime { time_ms: UNIX_MS + 30 * DAY_MS }, proposal]);
+        let has_voted = !disk.0.borrow().current.list_candidates(&source.record.bucket).is_empty();
+        assert_eq!(has_voted, expected, "horizon_ms {horizon_ms}");
     }
 }
 
