@@ -23,5 +23,7 @@ through a peer, it backdates receipts by at most that difference. Beyond 30 s, a
 that shows no blame. A running provider notices an outage within 4 s, and can post-date a receipt by that much. The bug
 [remains](paused-provider-post-dates-receipts.md) for a provider that is paused during the outage or has a fast clock.
 
+**Later.** Version 4 of the rules [replaced this fix](../ledger-time.md) and its test.
+
 **Test.** `outage_post_dates_no_receipt_while_ledger_time_is_ahead_of_the_clocks`. On real processes, the save after 38 s now yields evidence, and
 one after 18 s yields none.

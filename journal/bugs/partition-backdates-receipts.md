@@ -1,6 +1,6 @@
 # A partitioned provider with a slow clock backdates its receipts
 
-Status: open. Rank 3. Promises: E7, E11.
+Status: fixed. Rank 3. Promises: E7, E11.
 
 **Found by** an independent model-run test of [the fix that caused it](outage-post-dates-receipts.md).
 
@@ -9,8 +9,11 @@ saved within 10 s. `dispute` writes evidence of a late save. The verdict has the
 
 **Cause.** After a failed reading, `get_receipt_time_ms` stays at the last one while the local clock is behind it. Ledger time runs meanwhile.
 
-**Attempts.** None was built. The provider sees the same readings, clock and silence as in an outage while ledger time is ahead, in which it must stop.
-Undoing the fix would restore that bug, which is worse: a late save yields no evidence, whereas a verdict on a late save always has an exemption. Telling the cases
-apart needs a reading that states whether ledger time is ahead, which is a new message.
+**Fix.** [Ledger time passes in an outage](../ledger-time.md), so a provider always extrapolates it. `get_receipt_time_ms` is deleted.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-rules/partition-backdates-receipts.py).
+**Failed attempts.** That file lists them.
+
+**Cost.** Version 4 of the rules, and [one remaining case](clock-correction-hides-outage.md).
+
+**Test.** `time_without_a_reading_misdates_no_receipt_whatever_the_local_clock`. In [the script](../../tests/known-bugs/fixed/partition-backdates-receipts.py),
+the receipt was backdated by 42 s before the fix and by 0 s after it.

@@ -159,14 +159,9 @@ impl<S: Storage> Context<S> {
         self.now.monotonic_us
     }
 
-    /// Returns the estimated ledger time, which ends paid terms.
+    /// Returns the estimated ledger time, which dates proposals and ends paid terms.
     pub fn get_ledger_time_ms(&self) -> u64 {
         self.receipt_clock.get_time_ms(self.now)
-    }
-
-    /// Returns the ledger time that a new proposal carries.
-    pub fn get_receipt_time_ms(&self) -> u64 {
-        self.receipt_clock.get_receipt_time_ms(self.now)
     }
 
     /// Returns this provider's incarnation at the feed's current position.

@@ -54,8 +54,6 @@ pub enum Input {
     LedgerLink { is_connected: bool },
     /// A recent reading of the ledger's clock, by which proposals are dated. One in 10 s is enough.
     LedgerTime { time_ms: u64 },
-    /// An attempt to read the ledger's clock has failed or timed out.
-    LedgerTimeUnavailable,
     /// A provider record from the ledger's feed. Records of the feed arrive in order, and this one must already be
     /// durable together with everything that the earlier ones wrote. After a restart, the stored ones come first.
     Provider(ProviderRecord),

@@ -11,6 +11,9 @@ const MAX_WORKING_GAP_MS: u64 = 3 * TICK_INTERVAL_MS;
 /// While ledger time is ahead of the nodes' clocks, it runs slower than uptime by this fraction. If it stopped instead,
 /// so would every deadline that counts in it.
 const SLEW_DIVISOR: u64 = 100;
+/// The most that outages add to ledger time while it is ahead of the nodes' clocks. A step of those clocks looks like an
+/// outage, so without a limit, clocks that alternate would advance ledger time, and the payments with it, without bound.
+const MAX_OUTAGE_ADVANCE_MS: u64 = 3_600_000;
 
 // One gap that counts as uptime must not make a provider offline.
 const _: () = assert!(2 * MAX_WORKING_GAP_MS < super::HEARTBEAT_TIMEOUT_MS);
@@ -22,28 +25,152 @@ pub struct Clock {
     pub time_ms: u64,
     /// The total time during which the ledger was working. Providers' deadlines use it.
     pub uptime_ms: u64,
-    /// The previous command's timestamp, or `None` after a change of leader.
-    previous_timestamp_ms: Option<u64>,
+    previous_command: PreviousCommand,
+}
+
+/// The first two variants are encoded like the `Option<u64>` that earlier releases stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+enum PreviousCommand {
+    /// There is none, or the leader has changed under rules before [`RulesVersion::V4`].
+    #[default]
+    Unknown,
+    BeforeV4 {
+        timestamp_ms: u64,
+    },
+    SinceV4 {
+        timestamp_ms: u64,
+        has_leader_changed: bool,
+        /// The used part of [`MAX_OUTAGE_ADVANCE_MS`]. It decreases by the uptime that slewing omits from ledger time.
+        outage_advance_ms: u64,
+    },
 }
 
 impl Clock {
     pub(super) fn advance(&mut self, timestamp_ms: u64, rules: RulesVersion) {
-        let get_slewed_ms = |uptime_ms: u64| uptime_ms - uptime_ms / SLEW_DIVISOR;
-        let previous_slewed_ms = get_slewed_ms(self.uptime_ms);
-        let previous_ms = self.previous_timestamp_ms.unwrap_or(timestamp_ms);
-        let gap_ms = timestamp_ms.abs_diff(previous_ms);
-        if gap_ms > MAX_WORKING_GAP_MS || timestamp_ms >= previous_ms {
-            self.previous_timestamp_ms = Some(timestamp_ms);
-            self.uptime_ms += if gap_ms > MAX_WORKING_GAP_MS { 0 } else { gap_ms };
-        }
+        let (previous_ms, has_leader_changed, outage_advance_ms) = match self.previous_command {
+            PreviousCommand::Unknown => (timestamp_ms, false, 0),
+            PreviousCommand::BeforeV4 { timestamp_ms } => (timestamp_ms, false, 0),
+            PreviousCommand::SinceV4 { timestamp_ms, has_leader_changed, outage_advance_ms } => {
+                (timestamp_ms, has_leader_changed, outage_advance_ms)
+            }
+        };
+        let (gap_ms, forward_ms) = (timestamp_ms.abs_diff(previous_ms), timestamp_ms.saturating_sub(previous_ms));
+        let (working_ms, outage_ms, latest_ms) = if has_leader_changed {
+            // If the clocks were set back during the outage, its length is unknown. An overestimate is downtime, which
+            // shortens no deadline, whereas an underestimate leaves the providers' receipts post-dated.
+            (0, gap_ms, timestamp_ms)
+        } else if gap_ms > MAX_WORKING_GAP_MS {
+            (0, forward_ms, timestamp_ms)
+        } else {
+            (forward_ms, 0, timestamp_ms.max(previous_ms))
+        };
+        let slew_ms = (self.uptime_ms + working_ms) / SLEW_DIVISOR - self.uptime_ms / SLEW_DIVISOR;
+        self.uptime_ms += working_ms;
         if rules >= RulesVersion::V3 {
-            self.time_ms += get_slewed_ms(self.uptime_ms) - previous_slewed_ms;
+            self.time_ms += working_ms - slew_ms;
         }
+        let outage_end_ms = self.time_ms.saturating_add(outage_ms);
         self.time_ms = self.time_ms.max(timestamp_ms);
+        self.previous_command = if rules >= RulesVersion::V4 {
+            // Providers extrapolate ledger time while they cannot read it, so it must also pass during an outage.
+            let used_ms = outage_advance_ms.saturating_sub(slew_ms);
+            let advance_ms = outage_end_ms.saturating_sub(self.time_ms).min(MAX_OUTAGE_ADVANCE_MS - used_ms);
+            self.time_ms += advance_ms;
+            let outage_advance_ms = used_ms + advance_ms;
+            PreviousCommand::SinceV4 { timestamp_ms: latest_ms, has_leader_changed: false, outage_advance_ms }
+        } else {
+            PreviousCommand::BeforeV4 { timestamp_ms: latest_ms }
+        };
     }
 
     /// Excludes the time until the next command from `uptime_ms`.
     pub(super) fn mark_outage(&mut self) {
-        self.previous_timestamp_ms = None;
+        match &mut self.previous_command {
+            PreviousCommand::SinceV4 { has_leader_changed, .. } => *has_leader_changed = true,
+            previous_command => *previous_command = PreviousCommand::Unknown,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bucketlog_proof::{decode, encode};
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const START_MS: u64 = 1_000_000_000_000;
+    const MINUTE_MS: u64 = 60_000;
+    const YEAR_MS: u64 = 365 * 24 * 60 * MINUTE_MS;
+
+    /// Returns a clock whose first command was stamped `lead_ms` after `START_MS`, and whose second at `START_MS`.
+    fn create_leading_clock(lead_ms: u64) -> Clock {
+        let mut clock = Clock::default();
+        clock.advance(START_MS + lead_ms, RulesVersion::V4);
+        clock.advance(START_MS, RulesVersion::V4);
+        clock
+    }
+
+    #[test]
+    fn alternating_clocks_keep_ledger_time_within_the_limit_of_the_fastest_one() {
+        for (seed, offset_ms) in [100, 5000, 10 * MINUTE_MS, YEAR_MS].into_iter().enumerate() {
+            let (mut random, mut clock) = (StdRng::seed_from_u64(seed as u64), Clock::default());
+            for real_ms in (START_MS..).step_by(TICK_INTERVAL_MS as usize).take(100_000) {
+                if random.random_bool(0.1) {
+                    clock.mark_outage();
+                }
+                let previous_ms = clock.time_ms;
+                clock.advance(real_ms + offset_ms * u64::from(random.random_bool(0.3)), RulesVersion::V4);
+                let max_time_ms = real_ms + offset_ms + MAX_OUTAGE_ADVANCE_MS;
+                assert!((previous_ms..=max_time_ms).contains(&clock.time_ms), "offset_ms {offset_ms}: {clock:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn outage_advances_ledger_time_by_its_length_whatever_the_lead() {
+        for lead_ms in [0, 10_000, 10 * MINUTE_MS, YEAR_MS] {
+            for has_leader_changed in [false, true] {
+                let mut clock = create_leading_clock(lead_ms);
+                if has_leader_changed {
+                    clock.mark_outage();
+                }
+                clock.advance(START_MS + 40_000, RulesVersion::V4);
+                assert_eq!((clock.time_ms, clock.uptime_ms), (START_MS + lead_ms + 40_000, 0), "lead_ms {lead_ms}");
+            }
+        }
+    }
+
+    #[test]
+    fn outage_in_which_the_clocks_are_set_back_advances_ledger_time_by_at_least_its_length() {
+        let mut clock = Clock::default();
+        clock.advance(START_MS + 10 * MINUTE_MS, RulesVersion::V4);
+        clock.mark_outage();
+        clock.advance(START_MS + 40_000, RulesVersion::V4);
+        assert!(clock.time_ms >= START_MS + 10 * MINUTE_MS + 40_000 && clock.uptime_ms == 0, "{clock:?}");
+    }
+
+    #[test]
+    fn uptime_renews_the_limit_on_outages() {
+        let (mut clock, mut timestamp_ms) = (create_leading_clock(YEAR_MS), START_MS + 2 * MAX_OUTAGE_ADVANCE_MS);
+        clock.advance(timestamp_ms, RulesVersion::V4);
+        assert_eq!(clock.time_ms, START_MS + YEAR_MS + MAX_OUTAGE_ADVANCE_MS);
+        for _ in 0..4000 {
+            timestamp_ms += 1000;
+            clock.advance(timestamp_ms, RulesVersion::V4);
+        }
+        let previous_ms = clock.time_ms;
+        clock.advance(timestamp_ms + MINUTE_MS, RulesVersion::V4);
+        assert_eq!(clock.time_ms - previous_ms, 40_000);
+    }
+
+    #[test]
+    fn clock_of_an_earlier_release_decodes_and_continues() {
+        for (previous_timestamp_ms, expected_uptime_ms) in [(Some(START_MS), 507), (None, 7)] {
+            let mut clock: Clock = decode(&encode(&(START_MS, 7u64, previous_timestamp_ms))).unwrap();
+            clock.advance(START_MS + 500, RulesVersion::V4);
+            assert_eq!((clock.time_ms, clock.uptime_ms), (START_MS + 500, expected_uptime_ms));
+        }
     }
 }

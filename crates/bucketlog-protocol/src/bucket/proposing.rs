@@ -180,7 +180,7 @@ impl Bucket {
             parent: self.checkpoint.digest(),
             entry_count: list.tree.size(),
             entries_root: list.tree.root(),
-            time_ms: context.get_receipt_time_ms(),
+            time_ms: context.get_ledger_time_ms(),
         };
         let staged = context.storage.stage_entries(&self.id(), &list.entries)?;
         let live_byte_count = self.count_live_bytes_after(context, &list)?;

@@ -86,19 +86,16 @@ async fn follow_ledger_clock(session: Arc<Session>) -> Result<(), SessionError> 
     loop {
         sleep(CLOCK_INTERVAL).await;
         // Several delayed readings in a row would backdate receipts.
-        if timeout(CLOCK_INTERVAL, read_ledger_clock(&session)).await != Ok(true) {
-            session.shards.broadcast_input(Input::LedgerTimeUnavailable);
-        }
+        _ = timeout(CLOCK_INTERVAL, read_ledger_clock(&session)).await;
     }
 }
 
-/// Passes the ledger's time to the shards, which date their receipts by it. Returns false if the query fails.
-async fn read_ledger_clock(session: &Session) -> bool {
-    let Some(time_ms) = fetch_ledger_time(&session.node).await else { return false };
+/// Passes the ledger's time to the shards, which date their receipts by it, unless the query fails.
+async fn read_ledger_clock(session: &Session) {
+    let Some(time_ms) = fetch_ledger_time(&session.node).await else { return };
     *session.ledger_confirmation.time.lock() = LedgerTime::new(time_ms);
     session.node.ledger_route.record_answer();
     session.shards.broadcast_input(Input::LedgerTime { time_ms });
-    true
 }
 
 pub(crate) async fn fetch_ledger_time(node: &Node) -> Option<u64> {

@@ -1,20 +1,11 @@
-"""While ledger time is ahead of the ledger's clocks, a receipt from just after an outage is saved late without evidence.
-
-TRIGGER=pause (default) pauses the providers during the outage. TRIGGER=fast leaves their clocks 20 minutes ahead.
-It needs faketime. CONTROL=1 omits TRIGGER.
-"""
-
-# Race: the receipt must be issued within about 4 s of the end of the outage.
+"""Late saves after an outage in which the ledger's clock is corrected."""
 
 import json
-import os
 import signal
 import subprocess
 import time
 
-from harness.migration import IS_CONTROL, Cluster, run_main
-
-TRIGGER = None if IS_CONTROL else os.environ.get("TRIGGER", "pause")
+from harness.migration import Cluster
 
 
 def restart_with_offset(cluster, offset, *nodes):
@@ -24,17 +15,18 @@ def restart_with_offset(cluster, offset, *nodes):
     cluster.start_nodes(*nodes, environment=environment)
 
 
-def run_test():
+def check_receipt_after_outage(clock_error_s, trigger):
+    """The ledger's clock is `clock_error_s` ahead, and is corrected during an outage of 40 s."""
     with Cluster(provider_count=3) as cluster:
-        restart_with_offset(cluster, "+10m", "ledger-0")
-        if TRIGGER == "fast":
+        restart_with_offset(cluster, f"+{clock_error_s}", "ledger-0")
+        if trigger == "fast":
             restart_with_offset(cluster, "+20m", 0, 1, 2)
         cluster.get_json("owner", "init")
         time.sleep(5)
-        paused = range(3) if TRIGGER == "pause" else ()
+        paused = range(3) if trigger == "pause" else ()
         cluster.send_signal(signal.SIGSTOP, *paused)
         cluster.kill_nodes("ledger-0")
-        stop_time_ms = (time.time() + 600) * 1000
+        stop_time_ms = (time.time() + clock_error_s) * 1000
         time.sleep(40)
         cluster.start_nodes("ledger-0")
         cluster.send_signal(signal.SIGCONT, *paused)
@@ -57,6 +49,3 @@ def run_test():
         offset = (receipt_time_ms - stop_time_ms) / 1000
         message = f"receipt dated {offset:.0f} s after ledger time stopped; the entry was unsaved for 40 s of ledger uptime; `dispute` gives {result}"
         return len(result["evidence"]) == 1, message
-
-
-run_main(run_test)
