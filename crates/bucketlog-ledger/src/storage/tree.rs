@@ -11,6 +11,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bucketlog_fs::{replace_locked_file, sync_directory};
 use bucketlog_proof::encode;
@@ -32,6 +33,10 @@ const CURRENT_NAME: &str = "current";
 const APPLIED_KEY: &[u8] = &[0];
 /// Compaction is not throttled while level 0 has this many runs, each of which costs a read one filter probe.
 const MAX_THROTTLED_RUN_COUNT: usize = 16;
+/// A flush waits for compaction while level 0 has this many runs. lsm-tree stores their count in one byte, and cannot
+/// reopen a tree with more than 255.
+const MAX_RUN_COUNT: usize = 128;
+const COMPACTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Each table is synced as a whole, which delays the other syncs on its disk.
 const TABLE_BYTES: u64 = 16 << 20;
 /// Level 0 is merged at this many tables. Level 1 holds as many.
@@ -170,6 +175,11 @@ impl TreeStore {
 
     /// Makes the sealed memtables durable, atomically.
     pub fn flush_memtables(&self) -> Result<(), StoreError> {
+        while self.shared.tree.l0_run_count() >= MAX_RUN_COUNT {
+            if !self.compact_tables()? {
+                std::thread::sleep(COMPACTION_POLL_INTERVAL);
+            }
+        }
         self.shared.tree.flush(&self.shared.tree.get_flush_lock(), self.get_lowest_read_sequence())?;
         if self.is_compaction_behind() {
             self.shared.throttle.set_enabled(false);
@@ -315,6 +325,22 @@ impl From<lsm_tree::Error> for StoreError {
 mod tests {
     use super::*;
     use crate::storage::lock_directory;
+
+    #[test]
+    fn tree_reopens_after_more_flushes_than_a_level_can_hold_runs() {
+        let directory = tempfile::tempdir().unwrap();
+        let (monitor, _failures) = Monitor::new(lock_directory(directory.path()).unwrap().into());
+        let cache = Arc::new(Cache::with_capacity_bytes(1 << 20));
+        let trees = TreeDirectory { path: directory.path().into(), cache, monitor };
+        let mut store = trees.open_current_tree().unwrap();
+        for run_index in 0..=256u16 {
+            store.put(&[1], &run_index.to_be_bytes());
+            store.seal_memtable();
+            store.flush_memtables().unwrap();
+        }
+        drop(store);
+        assert_eq!(trees.open_current_tree().unwrap().get(&[1]).unwrap(), Some(256u16.to_be_bytes().to_vec()));
+    }
 
     #[test]
     fn throttle_ends_with_its_guard_or_when_compaction_is_behind() {
