@@ -27,7 +27,7 @@ pub struct ProgressQuotas(Mutex<HashMap<ProviderId, Pacer>>);
 
 impl ConnectionHandler for Node {
     fn classify_caller(&self, caller: &PublicKey) -> CallerClass {
-        let is_provider = || self.get_replica()?.publisher.get_state().view().has_stake_or_custody(caller).ok();
+        let is_provider = || Some(self.get_replica()?.publisher.established_providers.read().contains(caller));
         if self.is_ledger_node(caller) {
             CallerClass::LedgerNode
         } else if is_provider() == Some(true) {

@@ -1,10 +1,10 @@
 //! The latest applied state, and the most recent feed records, shared with readers.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use bucketlog_proof::ProviderId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
 use crate::raft::types::LogId;
@@ -40,6 +40,9 @@ impl AppliedState {
 pub struct Publisher {
     /// Times the entries whose state is published next.
     pub apply_timer: StepTimer,
+    /// The providers with a stake or a bucket. The runtime's threads classify callers by it, and must not read the disk:
+    /// one that blocks can stop all of the node's timers and sockets.
+    pub established_providers: RwLock<HashSet<ProviderId>>,
     published: Mutex<Published>,
 }
 
@@ -60,10 +63,14 @@ pub enum RecentFeed {
 }
 
 impl Publisher {
-    pub fn new(ledger: &Ledger<BatchingStore>, id: LogId) -> Self {
+    pub fn new(ledger: &Ledger<BatchingStore>, id: LogId, established_providers: HashSet<ProviderId>) -> Self {
         let state = AppliedState::new(ledger, id);
         let published = Published { state, recent_records: VecDeque::new(), waiting_feeds: HashMap::new() };
-        Self { apply_timer: StepTimer::default(), published: Mutex::new(published) }
+        Self {
+            apply_timer: StepTimer::default(),
+            established_providers: established_providers.into(),
+            published: Mutex::new(published),
+        }
     }
 
     pub fn get_state(&self) -> Arc<AppliedState> {

@@ -85,9 +85,9 @@ impl Replica {
         initial_report: NodeReport,
         bound: PromiseBound,
     ) -> io::Result<Self> {
-        let Storage { log, trees, ledger, applied_id, .. } = storage;
+        let Storage { log, trees, ledger, applied_id, established_providers, .. } = storage;
         let monitor = trees.monitor.clone();
-        let publisher = Arc::new(Publisher::new(&ledger, applied_id));
+        let publisher = Arc::new(Publisher::new(&ledger, applied_id, established_providers));
         let machine = StateMachine::new(ledger, publisher.clone(), log.clone(), monitor.clone(), node.get_node_count());
         let transfer_time = Arc::new(Mutex::new(None));
         let purge_request_index = Arc::<AtomicU64>::default();

@@ -111,6 +111,12 @@ fn apply_group(
         records.append(&mut applied.records);
         responses.extend(responder.map(|responder| (responder, applied.result)));
     }
+    for provider in ledger.store_mut().take_changed_providers() {
+        match ledger.view().has_stake_or_custody(&provider)? {
+            true => publisher.established_providers.write().insert(provider),
+            false => publisher.established_providers.write().remove(&provider),
+        };
+    }
     ledger.store_mut().flush_writes();
     ledger.view().store.tree.put_applied_id(last_id);
     publisher.publish_state(ledger, last_id, Some(records));
@@ -161,7 +167,9 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
         let (ledger, publisher) = (self.ledger.clone(), self.publisher.clone());
         let replace_ledger = move || {
             let (id, new_ledger) = (store.get_applied_id()?, Ledger::open_replicated(BatchingStore::new(store))?);
+            let established_providers = new_ledger.view().list_established_providers()?;
             new_ledger.view().store.tree.make_current()?;
+            *publisher.established_providers.write() = established_providers;
             publisher.publish_state(&new_ledger, id, None);
             std::mem::replace(&mut *ledger.lock(), new_ledger).view().store.tree.retire();
             Ok(())

@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-use foldhash::HashMap;
+use bucketlog_proof::ProviderId;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::tree::TreeStore;
-use crate::state::{RowVisitor, Store, StoreError};
+use crate::state::{RowVisitor, Store, StoreError, View};
 
 /// Fewer rows than this are not worth waking another thread.
 const MIN_ROWS_PER_THREAD: usize = 64;
@@ -32,11 +33,23 @@ pub struct BatchingStore {
     prefetched: HashMap<Vec<u8>, Option<Vec<u8>>>,
     /// `None` deletes a row.
     writes: Mutex<BTreeMap<Vec<u8>, Option<Vec<u8>>>>,
+    /// The providers whose stake or custody has been written since the last [`Self::take_changed_providers`].
+    changed_providers: HashSet<ProviderId>,
 }
 
 impl BatchingStore {
     pub fn new(tree: TreeStore) -> Self {
-        Self { tree, prefetched: HashMap::default(), writes: Mutex::default() }
+        Self { tree, prefetched: HashMap::default(), writes: Mutex::default(), changed_providers: HashSet::default() }
+    }
+
+    pub fn take_changed_providers(&mut self) -> HashSet<ProviderId> {
+        std::mem::take(&mut self.changed_providers)
+    }
+
+    fn write_row(&mut self, key: &[u8], value: Option<&[u8]>) {
+        self.changed_providers.extend(View::<Self>::parse_stake_or_custody_key(key));
+        self.prefetched.remove(key);
+        self.writes.get_mut().insert(key.to_vec(), value.map(<[u8]>::to_vec));
     }
 
     /// Replaces the prefetched rows with those of `keys`.
@@ -63,13 +76,11 @@ impl Store for BatchingStore {
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.prefetched.remove(key);
-        self.writes.get_mut().insert(key.to_vec(), Some(value.to_vec()));
+        self.write_row(key, Some(value));
     }
 
     fn delete(&mut self, key: &[u8]) {
-        self.prefetched.remove(key);
-        self.writes.get_mut().insert(key.to_vec(), None);
+        self.write_row(key, None);
     }
 
     fn scan(&self, first_key: &[u8], last_key: &[u8], visit_row: &mut RowVisitor<'_>) -> Result<(), StoreError> {

@@ -19,13 +19,14 @@ mod tests;
 pub mod tree;
 mod tree_verification;
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bucketlog_fs::sync_directory;
-use bucketlog_proof::NetworkId;
+use bucketlog_proof::{NetworkId, ProviderId};
 use rustix::io::Errno;
 use tokio::sync::mpsc;
 
@@ -94,6 +95,8 @@ pub struct Storage {
     pub trees: TreeDirectory,
     pub ledger: Ledger<BatchingStore>,
     pub applied_id: LogId,
+    /// The providers that have a stake or a bucket in `ledger`.
+    pub established_providers: HashSet<ProviderId>,
     /// False if the files are new, or if the node has not yet caught up with them.
     pub has_been_voter: bool,
     /// True if corrupt files were set aside since the node last caught up.
@@ -116,10 +119,12 @@ impl Storage {
         log.reconcile_with_state(applied_id)?;
         store.delete_other_trees()?;
         let is_replacing_corrupt_data = directory.join(CORRUPT_NAME).try_exists()?;
+        let ledger = Ledger::open_replicated(BatchingStore::new(store))?;
         Ok(Self {
             log,
             trees,
-            ledger: Ledger::open_replicated(BatchingStore::new(store))?,
+            established_providers: ledger.view().list_established_providers()?,
+            ledger,
             applied_id,
             has_been_voter,
             is_replacing_corrupt_data,

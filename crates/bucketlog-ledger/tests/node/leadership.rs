@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bucketlog_proof::Operation;
 use bucketlog_rpc::{LedgerClient, LedgerError, TlsIdentity};
+use futures::StreamExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, JoinSet};
@@ -70,6 +71,24 @@ async fn a_leader_whose_heartbeats_arrive_without_its_entries_steps_down() {
 #[tokio::test]
 async fn a_leader_whose_reads_hang_steps_down() {
     check_hung_disk(HUNG_READ).await;
+}
+
+#[tokio::test]
+async fn a_call_to_a_node_whose_reads_hang_blocks_no_runtime_thread() {
+    let mut cluster = Cluster::new(1, 6);
+    let config = &mut cluster.configs[0];
+    (config.threads, config.cache_bytes, config.snapshot_interval_bytes, config.archive_bytes) = (1, 0, 1, 0);
+    cluster.start_network().await;
+    cluster.client.submit(&cluster.parties.sign_creation(0..6)).await.unwrap();
+    // A published state keeps the memtables of its time, so several ticks must follow the flush.
+    let min_index = cluster.read_metric(0, "applied_index").await.unwrap() + 4;
+    let is_flushed = async || cluster.read_metric(0, "purged_index").await.filter(|index| *index >= min_index);
+    wait_until("the providers' rows are on disk", is_flushed).await;
+    File::create(cluster.get_node_directory(0).join(HUNG_READ)).unwrap();
+    // The node serves a recent feed from memory, once it has classified the caller.
+    let mut feed = cluster.connect_as_provider(0).follow(cluster.parties.get_provider(0).public_key(), 0);
+    let batch = tokio::time::timeout(TIMEOUT, feed.next()).await.expect("the node's runtime is blocked");
+    assert!(!batch.unwrap().records.is_empty());
 }
 
 #[tokio::test]

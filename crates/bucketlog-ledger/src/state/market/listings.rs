@@ -3,12 +3,13 @@
 //! A provider's row holds the sum of its agreements' rates, and [`EXPIRIES`] holds when that sum falls. Settling a
 //! provider therefore reads no bucket. It happens when the row is used, so idle providers and buckets cost nothing.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::error::check_limit;
 use bucketlog_proof::market::{Finances, Listing, MAX_REGION_BYTES, MONTH_MS, Offer, Prices, TrackRecord};
-use bucketlog_proof::{Credits, ProviderId, PublicKey};
+use bucketlog_proof::{Credits, ProviderId, PublicKey, decode};
 
 use super::MarketRejection;
 use crate::state::providers::{ProviderRow, load_providers};
@@ -234,6 +235,23 @@ impl<S: Store> Ledger<S> {
 impl<S: Store> View<'_, S> {
     pub fn get_stake(&self, provider: &ProviderId) -> Result<Credits, StoreError> {
         Ok(LISTINGS.get(self.store, provider)?.unwrap_or_default().finances.stake)
+    }
+
+    /// Returns the providers that satisfy [`Self::has_stake_or_custody`].
+    pub(crate) fn list_established_providers(&self) -> Result<HashSet<ProviderId>, StoreError> {
+        let mut candidates = Vec::from_iter(self.list_providers()?.into_iter().map(|record| record.provider));
+        LISTINGS.scan_rows(self.store, &PublicKey([0; 32]), &PublicKey([u8::MAX; 32]), |provider, _| {
+            candidates.push(provider);
+            ControlFlow::Continue(())
+        })?;
+        let select_provider = |provider| Ok(self.has_stake_or_custody(&provider)?.then_some(provider));
+        candidates.into_iter().map(select_provider).filter_map(Result::transpose).collect()
+    }
+
+    /// Returns the provider whose [`Self::has_stake_or_custody`] depends on the row with `key`.
+    pub(crate) fn parse_stake_or_custody_key(key: &[u8]) -> Option<ProviderId> {
+        let (table, provider) = key.split_first()?;
+        [TableId::Listings as u8, TableId::Custody as u8].contains(table).then(|| decode(provider).ok())?
     }
 
     /// Returns the provider's offer, if it has the minimum stake.
