@@ -1,6 +1,8 @@
 //! The remaining fault actions and the scenarios.
 
-use crate::support::{Fixture, get_count, list_role_rows, run_load_with_faults, run_with_faults};
+use crate::support::{
+    Fixture, get_count, list_role_rows, run_delayed_writes_with_faults, run_load_with_faults, run_with_faults,
+};
 
 #[test]
 fn writes_are_saved_with_a_primary_down_through_a_ledger_election() {
@@ -11,13 +13,24 @@ fn writes_are_saved_with_a_primary_down_through_a_ledger_election() {
 
 #[test]
 fn writes_are_saved_with_the_whole_ledger_down() {
-    run_load_with_faults("--rate 300", &list_role_rows(500, "kill", "ledger", ""));
+    let report = run_delayed_writes_with_faults(2000, &list_role_rows(0, "kill", "ledger", ""));
+    assert_eq!(report["saved_count"], 1500, "{report}");
 }
 
 #[test]
 fn writes_are_saved_after_a_takeover_with_the_whole_ledger_down() {
-    let outage = list_role_rows(500, "kill", "ledger", "");
-    run_load_with_faults("--rate 300", &format!("{outage} 1500,pause,provider-0 2500,resume,provider-0"));
+    let outage = list_role_rows(0, "kill", "ledger", "");
+    run_delayed_writes_with_faults(2000, &format!("{outage} 3500,pause,provider-0 4500,resume,provider-0"));
+}
+
+/// A round that got two proposals before the failure waits for the ledger. The other buckets must not.
+#[test]
+fn writes_are_saved_if_the_whole_ledger_fails_under_load_and_returns() {
+    let schedule =
+        [(500, "kill"), (20_000, "start")].map(|(time_ms, action)| list_role_rows(time_ms, action, "ledger", ""));
+    let report = run_load_with_faults("--rate 300", &schedule.concat());
+    // The load ends 15 s before the ledger starts.
+    assert!(report["saved_p50_ms"].as_f64().unwrap() < 15_000.0, "most writes waited for the ledger: {report}");
 }
 
 #[test]

@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use std::process::{Command, Output};
 
 use parking_lot::{Condvar, Mutex};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -90,10 +92,26 @@ pub fn build_consent_setting(schedule: &str) -> String {
 }
 
 pub fn run_load_with_faults(load: &str, schedule: &str) -> Value {
-    let fixture = Fixture::new();
+    run_checked_load(&Fixture::new(), &format!("--buckets 40 --duration 5s {load}"), schedule)
+}
+
+/// Like `run_load_with_faults("--rate 300", schedule)`, but the load starts at `start_ms` of `schedule`.
+pub fn run_delayed_writes_with_faults(start_ms: u64, schedule: &str) -> Value {
+    let (fixture, mut random) = (Fixture::new(), StdRng::seed_from_u64(0));
+    let mut times_us = Vec::from_iter((0..1500).map(|_| start_ms * 1000 + random.random_range(0..5_000_000)));
+    times_us.sort_unstable();
+    let format_row = |time_us| {
+        let (bucket, device) = (random.random_range(0..40), random.random_range(0..2));
+        format!("{time_us},append,{bucket},{device},{}\n", random.random_range(6.0..12.0f64).exp2() as u32)
+    };
+    fixture.write_file("trace.csv", &String::from_iter(times_us.into_iter().map(format_row)));
+    run_checked_load(&fixture, "--trace trace.csv", schedule)
+}
+
+fn run_checked_load(fixture: &Fixture, load: &str, schedule: &str) -> Value {
     let rows: Vec<&str> = schedule.split_whitespace().collect();
     fixture.write_file("faults.csv", &format!("time_ms,action,target,argument\n{}", rows.join("\n")));
-    let shape = "--providers 3 --ledger-nodes 3 --buckets 40 --window 2s --duration 5s";
+    let shape = "--providers 3 --ledger-nodes 3 --window 2s";
     let setting = build_consent_setting(schedule);
     let report = fixture.run_bench(&format!("run {shape} {load} {setting} --faults faults.csv"));
     assert_eq!([&report["unsaved_count"], &report["failed_read_count"]], [0, 0], "{report}");
