@@ -47,7 +47,7 @@ A model wrote the arguments from the documents, the bug reports and parts of the
 - **Inherent:** while one primary issues a receipt before the round is decided, another can order a revocation or the last of the quota first.
   A verdict against the issuer would let any owner frame it.
 - **Not built:** a file that proves the cancellation without blame, or receipts that a majority has reserved.
-- **Unknown:** whether the fixes under 4 cover the 21 of 1,323 lapsed receipts that got no evidence. That run has not been repeated.
+- **Probably no fault:** the [21 of 1,323 lapsed receipts](receipt-disputes.md#lapsed-receipts-without-evidence) that got no evidence.
 
 ## 6. Blame for a lapsed receipt
 

@@ -76,3 +76,30 @@ one run each. The load average of 50 to 170 came mostly from other jobs, so the 
 
 The first tests paused two primaries and expected a receipt from the third within 4 s. In 9 of 20 runs the request never reached it: with
 two of three providers stalled, the client's failover sees general overload and waits 4 s. The tests now leave the leader running.
+
+## Lapsed receipts without evidence
+
+In the last run on separate machines, 21 of 1,323 lapsed receipts got no evidence. The checker calls a receipt lapsed after 30 s of wall time, whereas the
+ledger counts only its uptime, and that run cut the power of all ledger nodes. Four runs on one machine paused two of three providers under 300 writes/s:
+
+| Pause | Ledger outage within it | Lapsed receipts | With evidence | `missing_evidence` |
+|---|---|---|---|---|
+| 30.5 s | None | 74 | 74 | 0 |
+| 36 s | None | 170 | 170 | 0 |
+| 36 s | 12 s | 167 | **0** | 0 |
+| 52 s | 12 s | 169 | 169 | 0 |
+
+The third row reproduces the observation, and is correct: those entries were anchored after about 24 s of uptime. The original run had no `missing_evidence`
+either. Its records no longer exist, so the 21 themselves were not traced.
+
+## Two suspicions that are no faults
+
+Both verdicts are from reading.
+
+**A proposal that a full outbox dropped counts as withheld.** An outbox drops messages once it holds 16 MiB. Proposals and forwarded entries count toward the
+link's backlog, and above 512 KiB a proposer issues receipts only after a peer has voted, and so holds the entry. Otherwise a dropped proposal is marked as not in transit and
+repeated. A penalty needs both peers to lack it for the whole deadline. That is a failure of both links, which no witness can tell from withholding. Letting
+the proposer say what it transmitted would excuse every withholder.
+
+**`is_known_empty` takes a pending migration's decision for a seal.** It uses `SavedRounds::get_min_size`, which has been
+[corrected](bugs/pending-migration-hides-saved-round.md): a decision counts as a seal only if a copy returns an empty proposal with its digest.
