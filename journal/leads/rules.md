@@ -23,10 +23,7 @@ A model-run developer examined these. "By reading" means that nothing was run.
 | Unbonding does not restart at a release or closure | Present, by reading. The stake stays locked while the provider holds a copy, which it does while a challenge is overdue. |
 | Ledger time freezes after the clocks step back | Fixed with [corrected-clock-freezes-ledger-time](../bugs/corrected-clock-freezes-ledger-time.md). |
 | An index rebuild that exceeds `repair_delay_ms` starts repairs | Not run. The upgrade from `d96856e` rebuilds no index. |
-| A proposal that a full outbox dropped counts as withheld | Not run. By reading, `build_testimony` still cannot tell the two apart. |
 | Without direct I/O, the page cache hides a disk outage from `is_disk_readable` | Not run, for lack of such a file system on a device that fails. |
-| A refusal by the ledger's fence alone releases a stored receipt | Not run. By reading it does, and the ledger accepts only the log's fence as a defense. |
-| Ledger time and one primary's clock are both over 7 days ahead | Not run. By reading, that primary can set a collapse horizon in the future, and writes are then refused as `Expired`. |
 | Four receipts seemed late, but yielded no evidence | Seen in one model-run test under faults. They were probably anchored in time, which is not confirmed. |
 | A provider that restarts during a ledger outage dates receipts by its own clock | [Reproduced and fixed](../bugs/restart-in-outage-misdates-receipts.md). |
 | In a ledger outage, a follower sends no receipts for a leader whose clock is over 10 s slow | From reading; not run. |

@@ -121,7 +121,11 @@ impl Failure {
         match self {
             Self::Refused(Refusal::UnknownBucket) => Some(UNKNOWN_BUCKET_GRACE_PERIOD),
             Self::Refused(
-                Refusal::Unauthorized | Refusal::Invalid(_) | Refusal::Limit(_) | Refusal::Expired { .. },
+                Refusal::Unauthorized
+                | Refusal::Fenced
+                | Refusal::Invalid(_)
+                | Refusal::Limit(_)
+                | Refusal::Expired { .. },
             )
             | Self::Invalid(_)
             | Self::MissingPeaks => Some(REFUSAL_GRACE_PERIOD),
@@ -145,7 +149,9 @@ impl FailureLog {
         // A Byzantine primary can keep its peers a round behind much of the time.
         let unauthorized_at = previous.as_ref().and_then(|entry| entry.unauthorized_at);
         let (start_time, unauthorized_at) = match failure {
-            Failure::Refused(Refusal::Unauthorized) => (unauthorized_at.unwrap_or(now), unauthorized_at.or(Some(now))),
+            Failure::Refused(Refusal::Unauthorized | Refusal::Fenced) => {
+                (unauthorized_at.unwrap_or(now), unauthorized_at.or(Some(now)))
+            }
             Failure::Refused(Refusal::CatchingUp) => (now, unauthorized_at),
             _ => (now, None),
         };

@@ -57,6 +57,9 @@ pub enum Refusal {
          new, correct this device's clock and write it again"
     )]
     Expired { horizon_us: u64 },
+    /// Unlike [`Self::Unauthorized`], it cancels no receipt, because no checkpoint proves it.
+    #[error("the ledger has fenced the bucket for an import, and its log has no fence")]
+    Fenced,
 }
 
 /// A primary's request for the entries that it lacks.

@@ -108,8 +108,8 @@ impl Job {
         update: Option<CheckpointUpdate>,
         shared: &Arc<Shared>,
     ) {
-        // At least one honest primary has given such a refusal, so a dispute would only cost its deposit. The end of the
-        // term cancels no receipt.
+        // At least one honest primary has given such a refusal, so a dispute would only cost its deposit. Neither the end of
+        // the term nor the ledger's fence cancels a receipt.
         let is_invalid = matches!(
             result,
             Err(OperationError::Refused(
@@ -125,6 +125,11 @@ impl Job {
             self.watch_receipts(shared);
         }
         let timeout = shared.config.append_timeout;
+        // The caller handles the ledger's fence like the log's.
+        let result = result.map_err(|error| match error {
+            OperationError::Refused(Refusal::Fenced) => OperationError::Refused(Refusal::Unauthorized),
+            error => error,
+        });
         let result = match result {
             Ok(Answer::Saved(saved)) => Ok(saved),
             Ok(answer) => unreachable!("an append ended with {answer:?}"),

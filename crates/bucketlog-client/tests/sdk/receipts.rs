@@ -96,3 +96,17 @@ async fn refusal_releases_a_receipt_only_if_it_would_dismiss_a_dispute() {
         assert_eq!(bucket.list_receipts().await.unwrap().iter().any(|kept| kept.receipt == receipt), is_kept);
     }
 }
+
+#[tokio::test]
+async fn refusal_by_the_fence_of_the_ledger_keeps_a_receipt_that_a_refusal_by_the_policy_releases() {
+    for (refusal, is_kept) in [(Refusal::Fenced, true), (Refusal::Unauthorized, false)] {
+        let world = World::start();
+        let bucket = world.open_bucket(LONG_TIMEOUT).await;
+        world.set_all_behaviors(Behavior::Withholding);
+        let mut pending = bucket.submit(bucket.sign_blob(generate_write_id(), build_blob(0)).unwrap()).await.unwrap();
+        let receipt = pending.wait_for_receipt().await.unwrap();
+        world.set_all_behaviors(Behavior::Refusing(refusal));
+        assert_eq!(pending.await, Err(Error::Refused { bucket: bucket.id(), refusal: Refusal::Unauthorized }));
+        assert_eq!(bucket.list_receipts().await.unwrap().iter().any(|kept| kept.receipt == receipt), is_kept);
+    }
+}

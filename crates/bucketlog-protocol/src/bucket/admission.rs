@@ -157,7 +157,7 @@ impl Bucket {
             );
         }
         if !is_delegated && self.is_blocked_by_fence(&entry.entry) {
-            return Err(Refusal::Unauthorized);
+            return Err(if self.is_fenced_by_ledger() { Refusal::Fenced } else { Refusal::Unauthorized });
         }
         // A forwarded entry may have a receipt from before the end of the paid term.
         let time_ms = context.get_ledger_time_ms();

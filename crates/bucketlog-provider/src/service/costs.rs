@@ -47,7 +47,7 @@ pub(super) fn record_refusal(
             let cause = if is_disk_full { OverloadCause::Disk } else { full_queue };
             return budget.admission().record_refusal(cause, QUEUE_RETRY_DELAY).into();
         }
-        Refusal::Invalid(_) | Refusal::Unauthorized | Refusal::UnknownBucket => {
+        Refusal::Invalid(_) | Refusal::Unauthorized | Refusal::Fenced | Refusal::UnknownBucket => {
             budget.charge_work(INVALID_REQUEST_COST);
         }
         _ => {}

@@ -23,7 +23,7 @@ const REFUSAL_KEY: &str = "bucketlog-refusal-bin";
 pub fn encode_refusal(refusal: Refusal) -> Status {
     let code = match refusal {
         Refusal::UnknownBucket => Code::NotFound,
-        Refusal::Unauthorized => Code::PermissionDenied,
+        Refusal::Unauthorized | Refusal::Fenced => Code::PermissionDenied,
         Refusal::Invalid(_) => Code::InvalidArgument,
         Refusal::Overloaded => Code::ResourceExhausted,
         Refusal::NoQuorum | Refusal::CatchingUp | Refusal::Copying { .. } => Code::Unavailable,
@@ -66,6 +66,7 @@ impl Wire for Refusal {
             Self::Invalid(detail) => (Reason::Invalid, detail),
             Self::UnknownBucket => (Reason::UnknownBucket, String::new()),
             Self::Unauthorized => (Reason::Unauthorized, String::new()),
+            Self::Fenced => (Reason::Fenced, String::new()),
             Self::Overloaded => (Reason::Overloaded, String::new()),
             Self::NoQuorum => (Reason::NoQuorum, String::new()),
             Self::CatchingUp => (Reason::CatchingUp, String::new()),
@@ -101,6 +102,7 @@ impl Wire for Refusal {
             Reason::Invalid => Self::Invalid(sanitize_text(&message.detail)),
             Reason::UnknownBucket => Self::UnknownBucket,
             Reason::Unauthorized => Self::Unauthorized,
+            Reason::Fenced => Self::Fenced,
             Reason::Overloaded => Self::Overloaded,
             Reason::NoQuorum => Self::NoQuorum,
             Reason::CatchingUp => Self::CatchingUp,

@@ -45,6 +45,8 @@ pub enum Outcome {
     Acknowledged,
     /// Two primaries refused the writer's key.
     Unauthorized,
+    /// Two primaries refused the entry because of the ledger's fence alone.
+    Fenced,
     /// Two primaries refused the entry because of the bucket's paid limits.
     OverLimit,
     /// Two primaries refused the entry because the horizon covers it.
@@ -287,6 +289,7 @@ impl Request {
                 Some(Outcome::Read { size: head.checkpoint.size })
             }
             (Err(OperationError::Refused(Refusal::Unauthorized)), Operation::Write(_)) => Some(Outcome::Unauthorized),
+            (Err(OperationError::Refused(Refusal::Fenced)), Operation::Write(_)) => Some(Outcome::Fenced),
             (Err(OperationError::Refused(Refusal::Limit(_))), Operation::Write(_)) => Some(Outcome::OverLimit),
             (Err(OperationError::Refused(Refusal::Expired { .. })), Operation::Write(write))
                 if is_expired(&write.entry.entry, env) =>

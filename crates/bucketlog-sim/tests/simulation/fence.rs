@@ -49,3 +49,14 @@ fn deletion_that_follows_the_fence_in_the_log_is_not_confirmed() {
     script.run_for(5 * SECOND_US);
     assert_eq!((script.get_history().entries.len(), script.get_outcome(request_index)), (3, None));
 }
+
+#[test]
+fn fence_of_the_ledger_alone_has_its_own_refusal() {
+    let mut script = Script::start_honest();
+    let bucket = script.bucket;
+    [X, A, B].into_iter().for_each(|index| script.set_limits(index, bucket, FENCED_LIMITS));
+    script.run_for(SECOND_US);
+    let entry = script.create_entry();
+    let request_index = script.start_write(entry, WriteOptions::default());
+    assert_eq!(script.wait_for_outcome(request_index), Outcome::Fenced);
+}
