@@ -23,9 +23,10 @@ pub fn decode_edited_head(record: BucketRecord, edit_row: impl FnOnce(&mut Vec<u
     }
 }
 
-/// Decodes `bytes` as each of the other rows. A run's row contains its journal record.
+/// Decodes `bytes` as each of the other rows, and as a block of rows. A run's row contains its journal record.
 pub fn decode_rows(bytes: &[u8]) {
     let _ = (decode_row::<IndexedEntry>(bytes), decode_row::<Snapshot>(bytes));
+    crate::index::BlockCursor::new(bytes.to_vec().into()).seek(&crate::index::Key::MAX);
     let _ = crate::index::pages::PageBuilder::from_page(bytes, 0, &(1..2));
     let _ = decode_row::<RunRow>(bytes).map(|row| row.record.find_node(NodeId { level: 0, index: 0 }));
 }

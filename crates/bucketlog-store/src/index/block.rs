@@ -33,7 +33,7 @@ impl BlockBuilder {
 
 /// A position in a data block. It starts before the first row.
 #[derive(Default)]
-pub(super) struct BlockCursor {
+pub(crate) struct BlockCursor {
     bytes: Bytes,
     pub key: Key,
     value: Range<usize>,

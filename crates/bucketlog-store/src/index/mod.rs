@@ -15,10 +15,14 @@ mod parity;
 mod rows;
 mod run_writer;
 mod table;
+#[cfg(test)]
+mod tests;
 mod tiers;
 mod tree;
 pub(crate) mod varint;
 
+#[cfg(feature = "fuzzing")]
+pub(crate) use block::BlockCursor;
 pub(crate) use head::{Head, HeadPrefix, ProviderTable};
 pub(crate) use head_table::HeadTable;
 pub(crate) use memtable::{Memtable, Memtables};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bucketlog_proof::{BatchPosition, NetworkId, PublicKey};
 use bucketlog_protocol::{Storage, StorageError};
-use bucketlog_store::platform::{Fault, SimulatedPlatform};
+use bucketlog_store::platform::{Fault, Platform, SimulatedPlatform};
 use bucketlog_store::{BackgroundTask, OpenError, Store, StoreConfig, is_disk_full};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -12,6 +12,7 @@ use rand::{RngExt, SeedableRng};
 use crate::random_operations::Model;
 
 pub const DISK_NAMES: [&str; 2] = ["first", "second"];
+const SCRATCH_INDEX: &str = "/first/data/index.temporary";
 const OPERATION_COUNT: usize = 120;
 const THREAD_COUNT: usize = 4;
 
@@ -38,12 +39,21 @@ struct Run {
     /// The last durable position of each start.
     positions: Vec<BatchPosition>,
     compacted_bytes: u64,
+    /// True from a completed flush until the workload damages the index.
+    has_index: bool,
 }
 
 impl Run {
     fn new(seed: u64) -> Self {
         let (platform, random) = (SimulatedPlatform::new(seed, &DISK_NAMES), StdRng::seed_from_u64(seed));
-        Self { platform, random, history: vec![Model::new(3)], positions: Vec::new(), compacted_bytes: 0 }
+        Self {
+            platform,
+            random,
+            history: vec![Model::new(3)],
+            positions: Vec::new(),
+            compacted_bytes: 0,
+            has_index: false,
+        }
     }
 
     /// Opens the store without consent, and requires a state that includes every durable write.
@@ -52,6 +62,9 @@ impl Run {
         let store = Store::open_read_only(build_config(&self.platform)).map_err(convert_error)?;
         assert!(!store.has_lost_state(), "the fault was taken for damage");
         assert!(self.positions.iter().all(|position| store.covers_position(position)), "a durable position is lost");
+        let is_rebuilt =
+            store.get_statistics().index_bytes == 0 || self.platform.open_directory(SCRATCH_INDEX.as_ref()).is_ok();
+        assert!(!(self.has_index && is_rebuilt), "the fault has destroyed the index");
         let recovered = self.history.iter().rev().find(|model| model.is_state_of(&store));
         let mut model = recovered.expect("the state must be a prefix that includes every durable write").clone();
         store.activate(false).map_err(convert_error)?;
@@ -65,6 +78,7 @@ impl Run {
         let (mut store, mut model) = self.open_store()?;
         let result = (0..operation_count).try_for_each(|_| self.run_operation(&mut store, &mut model));
         self.compacted_bytes += store.get_statistics().compacted_bytes;
+        self.has_index |= store.get_statistics().index_bytes > 0;
         store.close();
         let journal_sequence = store.get_durable_sequence();
         self.positions.push(BatchPosition { incarnation: 1, boot_id: store.boot_id(), journal_sequence });
@@ -92,6 +106,7 @@ impl Run {
         self.platform.cut_power();
         self.run_process(OPERATION_COUNT / 12)?;
         self.platform.corrupt_file("/first/data/index/manifest".as_ref(), |bytes| bytes.fill(0));
+        self.has_index = false;
         self.run_process(OPERATION_COUNT / 12)
     }
 

@@ -14,7 +14,7 @@ use bucketlog_store::Store;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::disk::{TestDisk, wait_until};
+use crate::disk::{TestDisk, flip_bit, wait_until};
 use crate::model::{ModelBucket, fill_buckets};
 use crate::runs::apply_random_step;
 
@@ -76,19 +76,24 @@ fn check_answers(store: &Store, directory: &Path) {
 
 #[test]
 fn store_of_release_3_opens_whole() {
-    for has_index in [true, false] {
+    let keep_index: fn(&TestDisk) = |_| ();
+    let remove_index: fn(&TestDisk) = |disk| fs::remove_dir_all(disk.get_path("index")).unwrap();
+    let damage_index: fn(&TestDisk) = |disk| flip_bit(&disk.get_path("index/tables/93"), 20_000, 0);
+    for (change_index, is_converted) in [(keep_index, true), (remove_index, false), (damage_index, false)] {
         let mut disk = create_disks();
+        // A rebuilt index then stays in memory.
+        disk.config.memtable_bytes = 1 << 30;
         run_tar(&disk, &["-xzf", &format!("{DATA_DIRECTORY}/store-0.3.tar.gz")]);
         let directory = disk.config.directory.parent().unwrap().to_owned();
-        if !has_index {
-            fs::remove_dir_all(disk.get_path("index")).unwrap();
-        }
+        change_index(&disk);
         let mut store = Store::open_read_only(disk.config.clone()).unwrap();
+        assert_eq!(store.get_statistics().index_bytes > 0, is_converted);
         check_answers(&store, &directory);
         store.activate(false).unwrap();
         check_answers(&store, &directory);
         store.close();
         store = disk.open_store();
+        assert_eq!(store.get_statistics().index_bytes > 0, is_converted);
         check_answers(&store, &directory);
 
         let mut bucket = ModelBucket::new(100);
