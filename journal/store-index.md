@@ -12,7 +12,7 @@ The plan was fjall. Its write-ahead log can reach the disk whenever the kernel c
 back until their records are durable, and then be written twice. An earlier measurement on this VM, 180,000 inserts/s, gives
 17 µs for a write's three rows. It was rejected on those grounds, without a prototype.
 
-The store uses `lsm-tree`, fjall's engine, directly. Rows collect in hash maps; a thread waits for the journal, sorts
+Up to release 0.3 the store used `lsm-tree`, fjall's engine, directly; it now has [its own tables](index-tables.md). Rows collect in hash maps; a thread waits for the journal, sorts
 them and ingests them as one atomic run. That costs about 2 µs per write.
 
 Reading its source showed that `lsm-tree` 3.1.14 does not verify its manifest's checksum, so the store does. One flipped

@@ -18,12 +18,12 @@
 | `restore_runs` skips a collapse entry after `EIO` | [Fixed](../bugs/start-skips-unreadable-collapse-entry.md). |
 | A damaged update cuts later entries from a salvage | [Reproduced, and fixed](../bugs/damaged-update-truncates-salvage.md). |
 | A salvage calls an entry lost after `EIO` | Reproduced with two failed reads in a row, and fixed. A salvage calls an entry lost only if it stays unreadable while its disk answers other reads. It repeats a failed read for 1 s, and then fails the request. `salvage_calls_no_entry_lost_after_read_errors` tests that. |
-| Merges of the later tiers, tables over 64 MB, restarts with very many buckets | Not tested. |
+| Merges of the later tiers, tables over 64 MB, restarts with very many buckets | The first two pass `rows_survive_merges_through_every_tier` and `run_continues_in_a_second_table_and_a_merge_frees_its_inputs`. The third is not tested. |
 | A salvage skips a copy that answers `CatchingUp` | [Fixed](../bugs/salvage-skips-copy-being-indexed.md). |
 | Retirement drops the target of a partial catch-up | Not run. By reading, `enter_epoch` does, so a salvage no longer learns the size from that provider. With the ledger it gets the size from the activation. Without it, it says only that later entries may be missing. |
 | A volume is mounted over the directory of a running provider | Reproduced and fixed, for a provider that [waits for the ledger](../bugs/late-mount-marks-volume-lost.md) and for one that [serves](../bugs/late-mount-hides-boot-segment.md). The files of `lookups/` and `accept-disk` are written by path, just after a check of the directory. |
 | SIGTERM waits for an index rebuild | Not run. By reading it still does. |
-| One zeroed sector makes a lone survivor's salvage return nothing | Seen once by a model-run test. Not reproduced with the 4 KiB at offsets 0, 4,096 and 16,384 of a journal of 14 entries: the salvages got 14, 14 and 13. |
+| One zeroed sector makes a lone survivor's salvage return nothing | [Reproduced, and fixed for new logs](../bugs/lost-bucket-record-empties-salvage.md). |
 | Damage at the end of a data segment needs `accept-disk` | Seen once by a model-run test. An earlier build repaired itself. |
 | Removing the disk with the latest records needs no consent, contrary to docs/storage.md | Seen once by a model-run test. An earlier build did the same. |
 | Removing an extra disk needs `accept-disk` | Seen once by a model-run test. docs/storage.md now states when it does. |

@@ -11,3 +11,9 @@
 | `old_copy_is_refused_if_an_extra_disk_has_later_segments` | The same name. It also requires that each refused start changes no file. The former version compared the extra disk only after the refused starts had cut off its zero fill. The accepted start now does that, so the comparison allows for removed zeros. |
 | `first_segment_moves_to_the_emptiest_disk_once_that_is_enabled`, `full_first_disk_enables_the_extra_disk_only_if_the_journal_ends_there` | `full_first_disk_does_not_block_the_start`: the first segment goes to the emptiest disk at once, wherever the journal ends. |
 | `removal_of_one_of_two_extra_disks_is_not_taken_for_an_old_copy`, `segment_that_returns_after_a_refused_start_is_no_loss`, `loss_is_not_recorded_on_a_volume_that_replaced_the_open_directory` | Moved. `activate(false)` stands for `may_be_old_copy`. |
+
+## The index's own tables
+
+`WriteFault` replaces `pwrite64` in place of `write`, because the tables are written with that call. `flush_that_finds_the_disk_full_leaves_no_table` is unchanged, and still waits until the fault has hit.
+
+The simulator's store now stops a read at `max_bytes`, as the contract says. No seed, limit or assertion changed.
