@@ -4,16 +4,19 @@
 //! Nothing in this crate is sent to a provider except ciphertext. `docs/encryption.md` specifies the formats.
 
 pub mod files;
+#[cfg(not(target_family = "wasm"))]
 mod profile;
 
+#[cfg(not(target_family = "wasm"))]
 pub use bucketlog_fs as atomic_file;
 pub use bucketlog_vault_core::{
     BlobCipher, BucketAccess, CipherError, DataKey, ENVELOPE_OVERHEAD_BYTES, Invitation, InvitationError, Keys,
     MAX_PLAINTEXT_BYTES, PhraseError, RecoveryPhrase, VaultError,
 };
+#[cfg(not(target_family = "wasm"))]
 pub use profile::{LockedWrite, Profile, ProfileError, UnconfirmedWrite};
 
-/// Returns the `is_metadata` of [`bucketlog_client::Bucket::export_with_metadata`] for a bucket with files. It selects every
+/// Returns the `is_metadata` of `Bucket::export_with_metadata` for a bucket with files. It selects every
 /// entry that other entries may need.
 pub fn build_metadata_filter(keys: &Keys, access: &BucketAccess) -> impl Fn(&[u8]) -> bool + Send + use<> {
     use bucketlog_vault_core::envelope::BodyKind;

@@ -1,0 +1,264 @@
+//! Reads and writes one file from memory. A small edit is one entry, and takes one round trip.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::atomic::Ordering;
+
+use bucketlog_proof::Digest;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio_util::io::InspectWriter;
+
+use super::commit::{Change, CommitOptions};
+use super::envelope::{PACK_BYTES, compress_bytes};
+use super::error::{FileError, IoContext, MAX_ATTEMPTS, Result, retry_after_collection};
+use super::packs::{ClaimedChunks, PackBuilder, Upload, add_pack_overhead, fetch_free_bytes};
+use super::record::{Operation, hash_chunk};
+use super::vault::Shared;
+use super::window::run_transfers;
+use super::{Conflict, Content, ContentId, EditId, Item, Node, Timestamp, Vault, VaultPath, Version};
+
+/// The largest file that is stored in its record. Every device downloads such a file with the metadata.
+const MAX_INLINE_BYTES: usize = 64 << 10;
+const NEW_FILE_MODE: u32 = 0o644;
+
+/// A version as the base of a write. Its number alone may name other contents after an import.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileVersion {
+    /// The [`super::Version::number`].
+    pub number: u64,
+    /// Identifies the contents.
+    pub content_id: ContentId,
+}
+
+impl From<&Item> for FileVersion {
+    fn from(item: &Item) -> Self {
+        Self { number: item.version, content_id: item.node.content.compute_id() }
+    }
+}
+
+/// What [`Vault::write_file`] did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WriteReport {
+    /// The version with the contents. It is the base of the next write.
+    pub version: FileVersion,
+    /// The versions other than the base that were kept under another name.
+    pub conflicts: Vec<Conflict>,
+}
+
+impl Vault {
+    /// Stores `contents` as the regular file `path`, and creates its missing ancestors.
+    ///
+    /// `base` is the version that the user edited, or `None` for a new file. Any other current version
+    /// is kept as a conflict copy. Within a second of another request or [`Self::prepare_write`], a file of up to
+    /// 64 KiB takes one round trip.
+    pub async fn write_file(
+        &self,
+        path: &VaultPath,
+        contents: impl Into<Bytes>,
+        base: Option<FileVersion>,
+    ) -> Result<WriteReport> {
+        self.refresh_if_stale().await?;
+        if base.is_some_and(|base| base.number >= self.0.state.read().log_size) {
+            self.refresh().await?;
+        }
+        let (contents, modified, id) = (contents.into(), Timestamp::now(), self.lock_next_edit(path).await);
+        let base = base.filter(|base| self.is_current_version(path, base)).map(|base| base.number);
+        let report =
+            retry_after_collection(|| self.write_contents(path, &contents, base, *id, false, modified)).await?;
+        if let Err(error) = self.persist_cache().await {
+            tracing::warn!(%error, "cannot cache a saved write");
+        }
+        Ok(report)
+    }
+
+    /// Returns the contents of the regular file `path`, as of the version number `version` or now.
+    pub async fn read_file(&self, path: &VaultPath, version: Option<u64>) -> Result<Vec<u8>> {
+        Ok(self.read_versioned_file(path, version).await?.0)
+    }
+
+    /// Like [`Self::read_file`], and also returns the version, which is the base of an edit.
+    pub async fn read_versioned_file(&self, path: &VaultPath, version: Option<u64>) -> Result<(Vec<u8>, FileVersion)> {
+        let mut contents = Vec::new();
+        let item = self.copy_file(path, version, &mut contents).await?;
+        Ok((contents, FileVersion::from(&item)))
+    }
+
+    /// Writes the contents of the regular file `path` to `output`, in bounded memory.
+    pub async fn stream_file(
+        &self,
+        path: &VaultPath,
+        version: Option<u64>,
+        output: &mut (impl AsyncWrite + Unpin),
+    ) -> Result<()> {
+        self.copy_file(path, version, output).await.map(drop)
+    }
+
+    /// Starts again if the current version is replaced and collected before `output` has any of it.
+    async fn copy_file(
+        &self,
+        path: &VaultPath,
+        version: Option<u64>,
+        output: &mut (impl AsyncWrite + Unpin),
+    ) -> Result<Item> {
+        for _ in 0..MAX_ATTEMPTS {
+            let (item, mut has_output) = (self.find_file(path, version).await?, false);
+            let result = self.copy_contents(&item, &mut InspectWriter::new(&mut *output, |_| has_output = true)).await;
+            let last_number = self.0.state.read().catalog.get_versions(path).last().map(|last| last.number);
+            match result {
+                Err(FileError::ContentDeleted { .. })
+                    if version.is_none() && !has_output && last_number != Some(item.version) => {}
+                result => return result.map(|()| item),
+            }
+        }
+        Err(FileError::ConcurrentCollection)
+    }
+
+    /// Reads a file of one chunk through the cache, and a larger one from the log.
+    #[doc(hidden)]
+    pub async fn copy_contents(&self, item: &Item, output: &mut (impl AsyncWrite + Unpin)) -> Result<()> {
+        let Content::File { size, chunks } = &item.node.content else { return Err(reject_type(&item.path)) };
+        self.0.total_bytes.fetch_add(*size, Ordering::Relaxed);
+        let mut chunks = run_transfers((0..chunks.len()).map(|index| self.clone().read_chunk(item.clone(), index)));
+        let output_name = Path::new("the output stream");
+        while let Some(chunk) = chunks.try_next().await? {
+            output.write_all(&chunk).await.with_path(output_name)?;
+            self.0.completed_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+        }
+        output.flush().await.with_path(output_name)
+    }
+
+    async fn find_file(&self, path: &VaultPath, version: Option<u64>) -> Result<Item> {
+        let item = self.list_tree(path, version).await?.into_iter().next();
+        item.filter(|item| item.path == *path).ok_or_else(|| reject_type(path))
+    }
+
+    async fn read_chunk(self, item: Item, index: usize) -> Result<Vec<u8>> {
+        let chunks = item.node.chunks();
+        retry_after_collection(|| async {
+            let location = self.0.state.read().catalog.chunks.get_location(&chunks[index]);
+            let location =
+                location.ok_or_else(|| FileError::ContentDeleted { path: item.path.clone(), version: item.version })?;
+            self.clone().read_located_chunk(chunks[index], location, chunks.len() == 1).await
+        })
+        .await
+    }
+
+    /// Makes one attempt to apply the commit `id`, unless it is applied. Requires a recent [`Self::refresh`].
+    ///
+    /// With `is_document`, the write replaces the earlier ones of its editor without a conflict.
+    pub(super) async fn write_contents(
+        &self,
+        path: &VaultPath,
+        contents: &Bytes,
+        base: Option<u64>,
+        id: EditId,
+        is_document: bool,
+        modified: Timestamp,
+    ) -> Result<WriteReport> {
+        if let Some(applied) = self.0.find_applied_edit(id) {
+            let version = FileVersion { number: applied.sequence, content_id: compute_content_id(contents) };
+            return Ok(WriteReport { version, conflicts: self.list_conflicts(path, applied.sequence) });
+        }
+        let mode = self.select_file_mode(path)?;
+        let upload = self.upload_contents(contents).await?;
+        let content = Content::File { size: contents.len() as u64, chunks: upload.outputs };
+        let content_id = content.compute_id();
+        let change = Change::Write { path: path.clone(), base, node: Node { content, mode, modified } };
+        // The base is current, so a copy of that number is of another long name. An edit ID would remove it.
+        let is_base_copy = |(_, copy): (_, &Version)| copy.source_number == base;
+        let has_foreign_copy = self.0.state.read().catalog.list_conflict_copies(path).any(is_base_copy);
+        let options = CommitOptions {
+            id: Some(id),
+            version_edit: (is_document && !has_foreign_copy).then_some(id),
+            is_atomic: true,
+        };
+        let mut commit = self.commit_edit(upload.operations, vec![change.clone()], options).await?;
+        // Replay has found no later commit of this key, so another writer has copied the editor's ID into a version.
+        if commit.has_superseded_edit {
+            commit =
+                self.commit_edit(Vec::new(), vec![change], CommitOptions { version_edit: None, ..options }).await?;
+        }
+        upload.refusal.map_or(Ok(()), |refusal| Err(FileError::clone(&refusal)))?;
+        let number = commit.outcomes.remove(0).into_result()?.expect("a write is never outdated");
+        if self.0.state.read().is_snapshot_due() {
+            let vault = self.clone();
+            bucketlog_runtime::spawn(async move { vault.store_snapshot_if_due().await });
+        }
+        Ok(WriteReport { version: FileVersion { number, content_id }, conflicts: commit.conflicts })
+    }
+
+    /// Lists the remaining conflict copy of `path` that the record `sequence` has created.
+    pub(super) fn list_conflicts(&self, path: &VaultPath, sequence: u64) -> Vec<Conflict> {
+        let copy = path.to_conflict_path(&sequence.to_string());
+        let exists = self.0.state.read().catalog.get_current(&copy).is_some();
+        Vec::from_iter(exists.then(|| Conflict { path: path.clone(), copy }))
+    }
+
+    fn is_current_version(&self, path: &VaultPath, version: &FileVersion) -> bool {
+        self.0.state.read().catalog.get_current(path).is_some_and(|(current, node)| {
+            (current.write_number..=current.number).contains(&version.number)
+                && node.content.compute_id() == version.content_id
+        })
+    }
+
+    fn select_file_mode(&self, path: &VaultPath) -> Result<u32> {
+        let catalog = &self.0.state.read().catalog;
+        if catalog.is_directory(path) {
+            return Err(FileError::InvalidInput(format!("{path} is a directory; choose another path for the file")));
+        }
+        let current = catalog.get_current(path).filter(|(_, node)| matches!(node.content, Content::File { .. }));
+        Ok(current.map_or(NEW_FILE_MODE, |(_, node)| node.mode))
+    }
+
+    /// Fails if `contents` have several chunks and do not fit, because their first packs would fill the bucket.
+    async fn check_free_space(&self, contents: &Bytes) -> Result<()> {
+        if contents.len() <= PACK_BYTES {
+            return Ok(());
+        }
+        let (contents, free_bytes) = (contents.clone(), fetch_free_bytes(self.clone()).await);
+        let mut needed_bytes = add_pack_overhead(contents.len() as u64);
+        if needed_bytes > free_bytes {
+            let measure_chunks = move |shared: &Shared| {
+                let chunks: HashMap<_, _> =
+                    contents.chunks(PACK_BYTES).map(|chunk| (hash_chunk(chunk), chunk)).collect();
+                let missing = chunks.iter().filter(|(hash, _)| !shared.state.read().catalog.chunks.is_reusable(hash));
+                missing.map(|(_, chunk)| compress_bytes(chunk).len() as u64).sum()
+            };
+            needed_bytes = add_pack_overhead(self.run_blocking(measure_chunks).await);
+        }
+        if needed_bytes > free_bytes { Err(FileError::ExceedsFreeSpace { needed_bytes, free_bytes }) } else { Ok(()) }
+    }
+
+    async fn upload_contents(&self, contents: &Bytes) -> Result<Upload<Digest>> {
+        if (1..=MAX_INLINE_BYTES).contains(&contents.len()) {
+            self.store_reserve().await?;
+            let (outputs, operations) = (vec![hash_chunk(contents)], vec![Operation::InlineChunk(contents.to_vec())]);
+            return Ok(Upload { outputs, operations, byte_count: 0, refusal: None });
+        }
+        self.check_free_space(contents).await?;
+        self.0.total_bytes.fetch_add(contents.len() as u64, Ordering::Relaxed);
+        let claimed = ClaimedChunks::default();
+        let create_job = |offset: usize| {
+            let (vault, claimed) = (self.clone(), claimed.clone());
+            let chunk = contents.slice(offset..contents.len().min(offset + PACK_BYTES));
+            let build_pack = move |shared: &Shared| {
+                let mut pack = PackBuilder::default();
+                (claimed.add_chunk(shared, &mut pack, &chunk), pack, chunk.len())
+            };
+            async move { Ok(vault.run_blocking(build_pack).await) }
+        };
+        self.upload_packs((0..contents.len()).step_by(PACK_BYTES).map(create_job)).await
+    }
+}
+
+pub(super) fn reject_type(path: &VaultPath) -> FileError {
+    FileError::InvalidInput(format!("{path} is not a regular file"))
+}
+
+/// Returns the ID of a regular file with `contents`.
+pub(super) fn compute_content_id(contents: &Bytes) -> ContentId {
+    let chunks = contents.chunks(PACK_BYTES).map(hash_chunk).collect();
+    Content::File { size: contents.len() as u64, chunks }.compute_id()
+}

@@ -1,0 +1,151 @@
+//! Errors of file operations.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use super::VaultPath;
+use crate::VaultError;
+
+/// The reason for which a file operation failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the fields")]
+pub enum FileError {
+    /// The bucket could not be read or written. Repeating the operation continues it.
+    #[error(transparent)]
+    Client(bucketlog_client::Error),
+    /// A local file or directory could not be accessed.
+    #[error("cannot access {}", path.display())]
+    Io { path: PathBuf, source: io::Error },
+    /// The store of the queued edits and the cache has failed.
+    #[error(transparent)]
+    Store(#[from] bucketlog_state::StateError),
+    /// A path, or a combination of arguments, is invalid.
+    #[error("{0}")]
+    InvalidInput(String),
+    /// The vault has nothing at the path.
+    #[error(
+        "{path} does not exist in the bucket; `bucketlog ls` lists the files, and `bucketlog history` old versions"
+    )]
+    NotFound { path: VaultPath },
+    /// The contents of the version were deleted from the providers.
+    #[error("the contents of version {version} of {path} were deleted; `bucketlog history` lists the other versions")]
+    ContentDeleted { path: VaultPath, version: u64 },
+    /// The entry is encrypted under a key that was created after this profile's revocation, or not shared yet.
+    #[error("this profile has no key for entry {sequence}; ask the bucket's owner to run `bucketlog grant` again")]
+    MissingKey { sequence: u64 },
+    /// A writer of the bucket stored an entry that does not match its description.
+    #[error("entry {sequence} is not valid file data: {reason}; `bucketlog history` lists other versions")]
+    Malformed { sequence: u64, reason: String },
+    /// A file is larger than the rest of the quota or of the write allowance.
+    #[error(
+        "the file needs {needed_bytes} bytes, and the bucket has {free_bytes} left of its quota and write allowance; \
+         free space with `bucketlog rm` or `bucketlog gc --unfinished`, or raise them with `bucketlog fund`"
+    )]
+    ExceedsFreeSpace { needed_bytes: u64, free_bytes: u64 },
+    /// A blob is too large, or does not decrypt.
+    #[error(transparent)]
+    Cipher(#[from] crate::CipherError),
+    /// The operation would destroy history, and this key's grant does not allow that.
+    #[error(
+        "this key is not authorized to delete permanently, which takes the owner or `bucketlog grant --delete`; \
+         `bucketlog rm --keep-history` removes a file and keeps its versions"
+    )]
+    DeletionNotGranted,
+    /// The owner has imported an archive, and the files continue in its bucket `bucket_index`.
+    #[error(
+        "an import has replaced this bucket with its owner's bucket {bucket_index}; run `bucketlog switch` to use that one"
+    )]
+    BucketReplaced { bucket_index: u32 },
+    /// Other devices repeatedly moved or deleted chunks that the operation uses.
+    #[error("another device freed space concurrently in each of {MAX_ATTEMPTS} attempts; retry when it has finished")]
+    ConcurrentCollection,
+}
+
+/// One cause can fail many paths. The copy of an I/O error has only its kind and message.
+impl Clone for FileError {
+    fn clone(&self) -> Self {
+        match *self {
+            Self::Client(ref error) => Self::Client(error.clone()),
+            Self::Io { ref path, ref source } => {
+                Self::Io { path: path.clone(), source: io::Error::new(source.kind(), source.to_string()) }
+            }
+            Self::Store(ref error) => Self::Store(error.clone()),
+            Self::InvalidInput(ref message) => Self::InvalidInput(message.clone()),
+            Self::NotFound { ref path } => Self::NotFound { path: path.clone() },
+            Self::ContentDeleted { ref path, version } => Self::ContentDeleted { path: path.clone(), version },
+            Self::MissingKey { sequence } => Self::MissingKey { sequence },
+            Self::Malformed { sequence, ref reason } => Self::Malformed { sequence, reason: reason.clone() },
+            Self::ExceedsFreeSpace { needed_bytes, free_bytes } => Self::ExceedsFreeSpace { needed_bytes, free_bytes },
+            Self::Cipher(ref error) => Self::Cipher(error.clone()),
+            Self::DeletionNotGranted => Self::DeletionNotGranted,
+            Self::BucketReplaced { bucket_index } => Self::BucketReplaced { bucket_index },
+            Self::ConcurrentCollection => Self::ConcurrentCollection,
+        }
+    }
+}
+
+impl From<VaultError> for FileError {
+    fn from(error: VaultError) -> Self {
+        match error {
+            VaultError::InvalidInput(message) => Self::InvalidInput(message),
+            VaultError::NotFound { path } => Self::NotFound { path },
+            VaultError::ContentDeleted { path, version } => Self::ContentDeleted { path, version },
+            VaultError::MissingKey { sequence } => Self::MissingKey { sequence },
+            VaultError::Malformed { sequence, reason } => Self::Malformed { sequence, reason },
+        }
+    }
+}
+
+impl From<bucketlog_client::Error> for FileError {
+    fn from(error: bucketlog_client::Error) -> Self {
+        use bucketlog_client::{Error, InputError};
+        match error {
+            Error::InvalidInput(InputError::BucketReplaced { bucket_index }) => Self::BucketReplaced { bucket_index },
+            error => Self::Client(error),
+        }
+    }
+}
+
+impl FileError {
+    /// Returns true if the providers refused one entry, for its size or its writer. Other requests may succeed.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Client(bucketlog_client::Error::Refused { .. }))
+    }
+
+    /// Returns true if the bucket is full.
+    pub fn is_quota_exceeded(&self) -> bool {
+        use bucketlog_client::{Error, Refusal};
+        use bucketlog_proof::market::LimitError;
+        matches!(self, Self::Client(Error::Refused { refusal: Refusal::Limit(LimitError::QuotaExceeded { .. }), .. }))
+    }
+}
+
+/// How often an operation runs if another device's garbage collection invalidates it.
+#[doc(hidden)]
+pub const MAX_ATTEMPTS: usize = 5;
+
+#[doc(hidden)]
+pub type Result<T, E = FileError> = std::result::Result<T, E>;
+
+#[doc(hidden)]
+pub trait IoContext<T> {
+    /// Names the path that caused the error.
+    fn with_path(self, path: &Path) -> Result<T>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn with_path(self, path: &Path) -> Result<T> {
+        self.map_err(|source| FileError::Io { path: path.into(), source })
+    }
+}
+
+/// Runs `attempt` again while it fails with [`FileError::ConcurrentCollection`].
+pub(super) async fn retry_after_collection<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+    for _ in 1..MAX_ATTEMPTS {
+        match attempt().await {
+            Err(FileError::ConcurrentCollection) => {}
+            result => return result,
+        }
+    }
+    attempt().await
+}

@@ -1,0 +1,55 @@
+//! Encrypted files in a bucket, on every platform. Applications use it through `bucketlog_vault::files`.
+//! `docs/files.md` describes the behavior, and `docs/file-format.md` the bytes.
+//!
+//! Contents are stored in *packs* of chunks, and everything else in *records*. Every device replays the records in log
+//! order and so computes the same catalog, with the same conflicts. No clock affects the result.
+#![warn(missing_docs)]
+
+#[cfg(not(target_family = "wasm"))]
+mod archive_log;
+mod authority;
+mod blobs;
+mod cache;
+mod commit;
+mod contents;
+mod discovery;
+mod document;
+mod error;
+mod garbage;
+#[cfg(not(target_family = "wasm"))]
+mod import;
+#[doc(hidden)]
+pub mod internal;
+mod log;
+mod losses;
+mod options;
+mod packs;
+mod queue;
+mod refresh;
+mod request;
+mod reserve;
+mod snapshots;
+mod source;
+mod vault;
+mod window;
+mod writer;
+
+pub use blobs::EncryptedBlob;
+use bucketlog_vault_core::{
+    BlobCipher, BucketAccess, CipherError, ENVELOPE_OVERHEAD_BYTES, Keys, MAX_PLAINTEXT_BYTES, VaultError, catalog,
+    envelope, keyring, path, record, replica,
+};
+pub use catalog::{Conflict, ContentId, Item, NodeSummary, Version, VersionState, VersionSummary};
+pub use contents::{FileVersion, WriteReport};
+pub use document::{Document, FlushedEdit};
+pub use envelope::is_file_entry;
+pub use error::FileError;
+pub use garbage::{GarbageOptions, GarbageReport};
+#[cfg(not(target_family = "wasm"))]
+pub use import::import_files;
+pub use log::{EntryLog, LogHead};
+pub use options::VaultOptions;
+pub use path::VaultPath;
+pub use record::{Content, EditId, Node, Timestamp};
+pub use replica::{Author, StoredEntry};
+pub use vault::{Progress, Vault};

@@ -1,0 +1,283 @@
+//! The handle of a vault, and the state that its clones share.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bucketlog_proof::random::generate_u64;
+use bucketlog_proof::{BucketId, SigningKey, decode, encode};
+use bucketlog_runtime::time::{Instant, sleep_until};
+use bucketlog_state::{Durability, StateError, StateStore};
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+
+use super::cache::Cache;
+use super::catalog::RecordOutcome;
+use super::discovery::ReplayDepth;
+use super::error::{FileError, Result};
+use super::internal::RemovalHooks;
+use super::keyring::Keyring;
+use super::losses::ImportedPacks;
+use super::queue::Queue;
+use super::replica::Replica;
+use super::request::SharedRequest;
+use super::writer::{KeyConfirmation, OwnEntries};
+use super::{EditId, EntryLog, Item, StoredEntry, VaultOptions, VaultPath, Version, VersionState};
+use crate::{BlobCipher, BucketAccess, Keys};
+
+/// A successor on the ledger adds no entry to the log, so an idle device asks for a fresh head this often.
+const SUCCESSOR_CHECK_INTERVAL: Duration = Duration::from_secs(300);
+const DEVICE_KEY: &str = "device";
+
+/// The files of one bucket. Clones share their state. Natively it needs a tokio runtime.
+///
+/// A read starts from a fresh checkpoint, so it reflects all changes that any device saw saved. The exceptions are
+/// [`Self::open_document`] and [`Self::list_documents`], which use the cache.
+#[derive(Clone)]
+pub struct Vault(#[doc(hidden)] pub Arc<Shared>);
+
+/// The file bytes that a [`Vault`] has processed and planned since it was opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// Bytes that are uploaded, downloaded or found unchanged.
+    pub completed_bytes: u64,
+    /// The same with the remaining bytes of running operations.
+    pub total_bytes: u64,
+}
+
+#[doc(hidden)]
+pub struct Shared {
+    pub log: Box<dyn EntryLog>,
+    pub options: VaultOptions,
+    pub removal_hooks: OnceLock<Box<dyn RemovalHooks>>,
+    pub(crate) signing_key: SigningKey,
+    /// This profile's [`Version::device`].
+    pub device: u64,
+    /// The cipher of [`BucketAccess::data_key`].
+    pub(crate) data_cipher: BlobCipher,
+    pub bucket: BucketId,
+    pub(crate) queue: Option<Queue>,
+    /// The last ID that this handle has used for each path, outside documents.
+    pub(crate) editors: Mutex<BTreeMap<VaultPath, Arc<tokio::sync::Mutex<EditId>>>>,
+    /// The keyring of an empty log.
+    pub(crate) initial_keyring: Keyring,
+    /// True if a metadata entry of the log is known to have the owner key.
+    pub(crate) has_owner_key: AtomicBool,
+    pub cache: Cache,
+    pub(crate) version_2_cache: Cache,
+    /// True once `state` is from a replay or from the cache. Until then, its empty catalog says nothing about the bucket.
+    pub(crate) has_catalog: AtomicBool,
+    /// True once this handle has removed what earlier releases cached and the index has replaced.
+    pub(crate) is_cache_migrated: AtomicBool,
+    /// It outlasts a call of [`Vault::wait_for_change`], so that restarts do not delay the check.
+    successor_check_time: Mutex<Instant>,
+    /// True while `state` is from `version_2_cache`. It serves offline reads, and the next replay starts anew.
+    pub(crate) is_unverified: AtomicBool,
+    /// The record of the latest snapshot whose entries are known to be cached.
+    pub(crate) cached_snapshot: Mutex<Option<u64>>,
+    pub state: RwLock<Replica>,
+    /// See [`Vault::allow_lost_entries`].
+    pub(crate) allows_lost_entries: AtomicBool,
+    pub(crate) imported_packs: tokio::sync::Mutex<Option<ImportedPacks>>,
+    pub(crate) depth: Mutex<ReplayDepth>,
+    pub(crate) key_confirmation: Mutex<Option<KeyConfirmation>>,
+    pub(crate) own_entries: Mutex<OwnEntries>,
+    /// The outcomes of this device's records, by sequence number.
+    pub(crate) outcomes: Mutex<BTreeMap<u64, RecordOutcome>>,
+    /// While it is positive, another device seems to be uploading, so a scan asks for lengths before blobs.
+    pub(crate) length_request_credit: AtomicI64,
+    /// The [`EntryLog::get_known_byte_count`] of a log size that the replica has reached.
+    pub(crate) replayed_byte_count: AtomicU64,
+    pub completed_bytes: AtomicU64,
+    pub total_bytes: AtomicU64,
+    /// Held while [`Replica::log_size`] advances.
+    pub(crate) replay_lock: tokio::sync::Mutex<()>,
+    /// These four make parallel operations share one key request, reserve, snapshot or collection.
+    pub(crate) key_lock: SharedRequest,
+    pub(crate) reserve_lock: SharedRequest,
+    pub(crate) snapshot_lock: tokio::sync::Mutex<()>,
+    pub(crate) collection_lock: tokio::sync::Mutex<()>,
+    /// Each running deletion holds a clone.
+    pub(crate) deletion_token: Arc<()>,
+}
+
+impl Vault {
+    /// Opens the files in `log`, which is a `Bucket` or an `Archive` of the SDK. It reads only the local cache.
+    pub async fn open(log: impl EntryLog, keys: &Keys, access: &BucketAccess, options: VaultOptions) -> Result<Self> {
+        let bucket = log.get_bucket_id().unwrap_or(access.bucket());
+        let mut keyring = match log.get_network_id() {
+            Some(network) => Keyring::for_bucket(keys, access, &network, bucket),
+            None => Keyring::new(keys, access),
+        };
+        if let Some(blob) = options.file_keys.clone() {
+            keyring.add_shared_keys(blob.into());
+        }
+        let store = if log.is_archive() { None } else { options.open_cache_store().await? };
+        let cache = Cache::new(store.clone(), log.get_network_id(), &bucket);
+        let version_2_cache = Cache::new_version_2(store.clone(), &bucket);
+        let queue = Queue::new(&options, keys, access, log.get_network_id()).filter(|_| !log.is_archive());
+        let (device, has_owner_key) = tokio::join!(load_device(store.as_deref()), cache.has_owner_key());
+        let vault = Self(Arc::new(Shared {
+            removal_hooks: OnceLock::new(),
+            log: Box::new(log),
+            bucket,
+            queue,
+            editors: Mutex::default(),
+            options,
+            signing_key: keys.signing_key().clone(),
+            device,
+            data_cipher: BlobCipher::new(access),
+            state: RwLock::new(Replica::new(keyring.clone())),
+            initial_keyring: keyring,
+            has_owner_key: has_owner_key.into(),
+            cache,
+            version_2_cache,
+            has_catalog: AtomicBool::new(false),
+            is_cache_migrated: AtomicBool::new(false),
+            successor_check_time: Mutex::new(Instant::now() + SUCCESSOR_CHECK_INTERVAL),
+            is_unverified: AtomicBool::new(false),
+            cached_snapshot: Mutex::default(),
+            allows_lost_entries: AtomicBool::new(false),
+            imported_packs: tokio::sync::Mutex::default(),
+            depth: Mutex::new(ReplayDepth::Current),
+            key_confirmation: Mutex::default(),
+            own_entries: Mutex::default(),
+            outcomes: Mutex::default(),
+            length_request_credit: AtomicI64::new(0),
+            replayed_byte_count: AtomicU64::new(0),
+            completed_bytes: AtomicU64::new(0),
+            total_bytes: AtomicU64::new(0),
+            replay_lock: tokio::sync::Mutex::default(),
+            key_lock: SharedRequest::default(),
+            reserve_lock: SharedRequest::default(),
+            snapshot_lock: tokio::sync::Mutex::default(),
+            collection_lock: tokio::sync::Mutex::default(),
+            deletion_token: Arc::default(),
+        }));
+        // The next refresh repairs a damaged cache. Until then, the reads that depend on it fail.
+        vault.load_cache().await.ok();
+        Ok(vault)
+    }
+
+    /// Lists `path` and everything below it, parents first, as of the version number `version` or now.
+    pub async fn list_tree(&self, path: &VaultPath, version: Option<u64>) -> Result<Vec<Item>> {
+        self.refresh().await?;
+        let is_current_file =
+            |items: &Vec<Item>| matches!(&items[..], [item] if item.path == *path && !item.node.is_directory());
+        let items = self.0.state.read().list_tree(path, version);
+        if version.is_none() || items.as_ref().is_ok_and(is_current_file) {
+            return Ok(items?);
+        }
+        self.refresh_history().await?;
+        let state = self.0.state.read();
+        if let Some(version) = version
+            && let Some(path) = state.catalog.list_incomplete_directories(path, version).pop()
+        {
+            return Err(FileError::ContentDeleted { path, version });
+        }
+        Ok(state.list_tree(path, version)?)
+    }
+
+    /// Lists the versions of `path` and of everything that was ever below it, oldest first.
+    pub async fn list_history(&self, path: &VaultPath) -> Result<Vec<(VaultPath, Version)>> {
+        self.refresh_history().await?;
+        let mut history = Vec::new();
+        let catalog = &self.0.state.read().catalog;
+        for (path, versions) in catalog.walk_tree(path) {
+            for (index, mut version) in versions.iter().cloned().enumerate() {
+                // A delete entry is valid even if the record that discarded these versions is not.
+                if index + 1 < versions.len() && version.node().is_some_and(|node| !catalog.chunks.has_content(node)) {
+                    version.state = VersionState::Discarded;
+                }
+                history.push((path.clone(), version));
+            }
+        }
+        if history.is_empty() && !path.is_root() {
+            return Err(FileError::NotFound { path: path.clone() });
+        }
+        history.sort_by_key(|(_, version)| version.number);
+        Ok(history)
+    }
+
+    /// Returns once the log has an entry that no operation of this handle has reflected yet, or the ledger names a
+    /// successor of the bucket.
+    pub async fn wait_for_change(&self) -> Result<()> {
+        let (log, log_size) = (&self.0.log, self.0.state.read().log_size);
+        let wait_for_successor = async {
+            loop {
+                let check_time = *self.0.successor_check_time.lock();
+                sleep_until(check_time).await;
+                let head = log.fetch_head().await;
+                *self.0.successor_check_time.lock() = Instant::now() + SUCCESSOR_CHECK_INTERVAL;
+                if head.is_ok_and(|head| head.successor_index.is_some()) {
+                    return None;
+                }
+            }
+        };
+        let entry = tokio::select! {
+            biased;
+            entry = log.receive_entry(log_size) => entry?,
+            entry = wait_for_successor => entry,
+        };
+        if let Some(entry) = entry {
+            self.cache_entry(entry).await;
+        }
+        Ok(())
+    }
+
+    /// Returns the progress of all transfers.
+    pub fn get_progress(&self) -> Progress {
+        let [completed_bytes, total_bytes] =
+            [&self.0.completed_bytes, &self.0.total_bytes].map(|counter| counter.load(Ordering::Relaxed));
+        Progress { completed_bytes, total_bytes }
+    }
+
+    /// Lists the metadata entries that an import omitted or an application deleted. Their changes may be missing.
+    pub fn list_unreadable_entries(&self) -> Vec<u64> {
+        let state = self.0.state.read();
+        let chunks = &state.catalog.chunks;
+        let may_be_metadata =
+            |item: &u64| !chunks.closed.contains(item) && chunks.list_packs(&(*item..item + 1)).is_empty();
+        state.lost_entries.iter().copied().filter(may_be_metadata).collect()
+    }
+
+    /// Waits until all clones are dropped and the tasks of failed or cancelled operations have removed their
+    /// temporary files, and a snapshot in progress is stored. Call it before the process exits.
+    pub async fn close(self) {
+        while Arc::strong_count(&self.0) > 1 {
+            bucketlog_runtime::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+
+    pub(super) async fn run_blocking<T: Send + 'static>(&self, task: impl FnOnce(&Shared) -> T + Send + 'static) -> T {
+        let shared = self.0.clone();
+        bucketlog_runtime::run_blocking(move || task(&shared)).await
+    }
+}
+
+impl Shared {
+    pub async fn load_cached_pack(&self, sequence: u64) -> Option<StoredEntry> {
+        match self.cache.load_entry(sequence).await {
+            None if self.is_unverified.load(Ordering::Relaxed) => self.version_2_cache.load_entry(sequence).await,
+            entry => entry,
+        }
+    }
+
+    pub fn may_delete(&self) -> bool {
+        self.state.read().keyring.may_delete(&self.signing_key.public_key())
+    }
+}
+
+/// Returns the stored device ID, or else a new one. The ID is for display only, so it is not synced, and an error of the
+/// store is ignored.
+async fn load_device(store: Option<&dyn StateStore>) -> u64 {
+    let decode_device = |value: Result<Option<Bytes>, StateError>| decode(&value.ok()??).ok();
+    let new_device = generate_u64().max(1);
+    let Some(store) = store else { return new_device };
+    if let Some(device) = decode_device(store.read_value(DEVICE_KEY).await) {
+        return device;
+    }
+    let keep_stored = |value| Ok(Some(encode(&decode_device(value).unwrap_or(new_device)).into()));
+    decode_device(store.update_value(DEVICE_KEY, Durability::Relaxed, keep_stored).await).unwrap_or(new_device)
+}

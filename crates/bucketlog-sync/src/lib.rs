@@ -1,0 +1,15 @@
+//! `put`, `get` and `sync` between a vault and local directories, on Unix. Applications use it through
+//! `bucketlog_vault::files`, and `docs/files.md` describes the behavior.
+#![warn(missing_docs)]
+
+mod frames;
+mod local;
+mod removal_hooks;
+mod tree;
+mod vault;
+
+pub use local::{SkipReason, Skipped};
+#[cfg(feature = "fuzzing")]
+pub use tree::decode_sync_state;
+pub use tree::{GetReport, LocalCopy, PutReport, SyncReport, SyncSession, Transfer};
+pub use vault::Vault;

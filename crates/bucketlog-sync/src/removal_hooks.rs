@@ -1,0 +1,49 @@
+//! What the removal of a path changes in the state of `put` and `sync`.
+
+use std::sync::Arc;
+
+use bucketlog_files::VaultPath;
+use bucketlog_files::internal::{RemovalHooks, Result};
+use futures::future::BoxFuture;
+
+use crate::Vault;
+use crate::tree::StateStore;
+
+pub(crate) struct Hooks(pub Arc<StateStore>);
+
+impl RemovalHooks for Hooks {
+    fn prepare_removal<'a>(
+        &'a self,
+        files: &'a bucketlog_files::Vault,
+        root: &'a VaultPath,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move { Vault::from_parts(files.clone(), self.0.clone()).cancel_pending_passes(root).await })
+    }
+
+    fn finish_removal<'a>(&'a self, files: &'a bucketlog_files::Vault, root: &'a VaultPath) -> BoxFuture<'a, ()> {
+        Box::pin(async move { Vault::from_parts(files.clone(), self.0.clone()).clear_put_state(root).await })
+    }
+}
+
+impl Vault {
+    /// Keeps an interrupted `put` or `sync` from restoring `root` after its removal.
+    async fn cancel_pending_passes(&self, root: &VaultPath) -> Result<()> {
+        let root = root.clone();
+        for id in self.run_blocking(move |shared| shared.tree_states.list_pending_commits(&root)).await? {
+            self.cancel_edit(id).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes the next `put` store `root` and the paths below it again, after this profile has removed them.
+    async fn clear_put_state(&self, root: &VaultPath) {
+        let root = root.clone();
+        // The put state may be that of an unrelated log.
+        if self.run_blocking(|shared| shared.tree_states.has_put_state()).await && self.record_lineage().await.is_err()
+        {
+            return;
+        }
+        // Otherwise that `put` lists the paths as outdated.
+        self.run_blocking(move |shared| shared.tree_states.clear_put_state(&root)).await.ok();
+    }
+}

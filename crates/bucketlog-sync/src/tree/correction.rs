@@ -1,0 +1,166 @@
+//! Applies the corrections of `bases`, `copies`, `disks` and `lost` to the synced tree, in their order.
+
+use std::collections::BTreeSet;
+
+use bucketlog_files::VaultPath;
+use bucketlog_files::internal::{IoContext, Result};
+use bucketlog_vault_core::catalog::Catalog;
+use itertools::iproduct;
+
+use super::Command;
+use super::bases::{apply_other_log_bases, infer_bases, remove_unknown_bases};
+use super::copies::{check_mounts, inherit_bases, mark_missing_paths, resolve_missing_paths, update_uncompared_paths};
+use super::disks::{find_older_images, has_files, is_replaced_directory, may_be_other_disk, precedes_base};
+use super::lost::recover_lost_bases;
+use super::pass::Trees;
+use super::synced::{Base, Intent, SyncedTree};
+use crate::SkipReason;
+use crate::local::{DirectoryId, read_clock};
+use crate::vault::Shared;
+
+impl Trees {
+    pub fn correct_bases(&mut self, shared: &Shared) -> Result<()> {
+        self.flush_changes_before_save();
+        let replica = shared.state.read();
+        let (remote, root) = (&replica.catalog, self.local.mapping.remote.clone());
+        self.state.tree.has_history = replica.has_history;
+        // This comes first, because another disk shows nothing about the intents below it.
+        let mut copies = self.find_copies(remote)?;
+        self.remove_ignored_bases();
+        self.resolve_intents(remote);
+        let is_put_state = self.state.is_put_state();
+        let (local, synced) = (&self.local, &mut self.state.tree);
+        apply_other_log_bases(remote, local, synced);
+        remove_unknown_bases(remote, local, synced);
+        let has_remote_tree = root.is_root() || remote.get_current(&root).is_some();
+        let is_first_pass = synced.get_first_unsynced_version(&root) == 0;
+        // A subtree that was a target before is no copy.
+        let (mut compared_roots, mut compared_tree) = (Vec::new(), SyncedTree::default());
+        if is_first_pass && matches!(self.command, Command::Sync | Command::Get) && copies.is_empty() {
+            compared_roots = synced.list_roots_above(&root, 0);
+            compared_roots.iter().for_each(|root| compared_tree.copy_tree(synced, root));
+        }
+        let restore_compared_roots =
+            |synced: &mut SyncedTree| compared_roots.iter().for_each(|root| synced.copy_tree(&compared_tree, root));
+        let compare_copies = |synced: &mut SyncedTree, copies: &BTreeSet<VaultPath>| {
+            infer_bases(remote, local, synced, self.command, copies);
+            if !copies.is_empty() && local.items.len() > 1 {
+                let others = shared.tree_states.load_synchronized_trees(&self.state.root.mapping.remote);
+                for ((other, _), copy) in iproduct!(others.iter().filter(|other| other.1), copies) {
+                    inherit_bases(remote, local, synced, other, copy);
+                }
+                for copy in copies {
+                    let others = others.iter().map(|other| &other.0);
+                    mark_missing_paths(remote, local, synced, others, copy, read_clock());
+                }
+            }
+        };
+        match self.command {
+            Command::Put | Command::Sync if has_remote_tree => {
+                copies.extend((is_first_pass && self.command == Command::Sync).then_some(root));
+                copies.append(&mut update_uncompared_paths(local, synced, &copies));
+                compare_copies(synced, &copies);
+                restore_compared_roots(synced);
+                // A `get` may have left a part of those uncompared.
+                let nested_copies = update_uncompared_paths(local, synced, &BTreeSet::new());
+                if !nested_copies.is_empty() {
+                    compare_copies(synced, &nested_copies);
+                }
+                resolve_missing_paths(remote, local, synced, self.command);
+            }
+            Command::Put => synced.clear_tree(&root),
+            // The directory may be an outdated copy, whose other paths the next `sync` must not store as new.
+            Command::Get if is_first_pass => {
+                update_uncompared_paths(local, synced, &[root].into());
+                restore_compared_roots(synced);
+            }
+            _ => {}
+        }
+        // A first `sync` to a tree that does not exist stores everything.
+        if !is_put_state
+            && self.command != Command::GetVersion
+            && (has_remote_tree || synced.get_base(&local.mapping.remote).is_some())
+        {
+            recover_lost_bases(remote, local, synced);
+        }
+        if matches!(self.command, Command::Put | Command::Sync) {
+            synced.end_marks(local);
+        }
+        // The vault's root has no versions, and its base only records the change time.
+        if let Some(item) =
+            local.items.get(&VaultPath::default()).filter(|_| self.command == Command::Sync && replica.log_size > 0)
+        {
+            synced.set_base(&VaultPath::default(), Some(Base::new(0, item.node.to_summary(), item)));
+        }
+        Ok(())
+    }
+
+    /// Returns the directories whose bases describe another directory. One for which that cannot be decided fails.
+    fn find_copies(&mut self, remote: &Catalog) -> Result<BTreeSet<VaultPath>> {
+        let is_put_state = self.state.is_put_state();
+        let (local, synced, state_root) = (&mut self.local, &mut self.state.tree, &self.state.root);
+        let (root, is_restore) =
+            (local.mapping.remote.clone(), matches!(self.command, Command::Get | Command::GetVersion));
+        let mut copies = check_mounts(remote, local, synced, self.command);
+        let images = find_older_images(remote, local, synced, &state_root.mapping);
+        let is_image = images.contains(&root);
+        for image in images {
+            if is_restore {
+                synced.clear_tree(&image);
+                synced.lower_first_unsynced_version(&image, 0);
+            }
+            copies.insert(image);
+        }
+        if is_restore {
+            // The restore sets the change times by which the rest of an image would be detected.
+            let parents: Vec<_> =
+                root.list_ancestors().skip(1).filter(|path| *path >= state_root.mapping.remote).collect();
+            if is_image || parents.iter().any(|path| precedes_base(synced, &state_root.mapping, path)) {
+                parents.iter().for_each(|path| synced.set_intent(path, Some(Intent::Compare)));
+            }
+            let has_id = state_root.directory_id.is_unique();
+            if !has_id && !has_files(&state_root.directory) {
+                synced.clear_tree(&state_root.mapping.remote);
+            }
+            // A path that the user wants back is no removal, even if its download fails.
+            if self.command == Command::Get
+                || (!has_id || root != state_root.mapping.remote)
+                    && local.items.contains_key(&root)
+                    && may_be_other_disk(remote, local, synced, &root)
+            {
+                let is_missing =
+                    |path: &&VaultPath| !local.items.contains_key(path) && local.is_known_absent(path, false);
+                let missing: Vec<_> =
+                    synced.walk_bases(&root).map(|(path, _)| path).filter(is_missing).cloned().collect();
+                missing.iter().for_each(|path| synced.set_base(path, None));
+            }
+        }
+        if is_restore || !local.items.get(&root).is_some_and(|item| item.node.is_directory()) {
+            return Ok(copies);
+        }
+        let mounts = local.items.range(root.get_descendant_range()).filter(|(path, item)| {
+            item.mount.as_ref().is_some_and(|id| !id.is_unique())
+                && !copies.contains(path)
+                && may_be_other_disk(remote, local, synced, path)
+        });
+        for path in mounts.map(|(path, _)| path.clone()).collect::<Vec<_>>() {
+            local.skip_path(path, SkipReason::Unmounted);
+        }
+        let id = DirectoryId::read(&local.mapping.local).with_path(&local.mapping.local)?;
+        // The put state accepts a rebuilt directory, and only needs an inode number to tell it from another disk.
+        let mut is_identified = id.is_unique() || is_put_state && id.inode.is_some();
+        // The state's key does not identify a subdirectory.
+        if self.command == Command::Sync && root != state_root.mapping.remote && is_identified {
+            match is_replaced_directory(&local.mapping, synced, id) {
+                Some(is_replaced) => copies.extend(is_replaced.then(|| root.clone())),
+                None => is_identified = false,
+            }
+        }
+        if !is_identified && may_be_other_disk(remote, local, synced, &root) {
+            let message = "it lacks most of its synchronized files, and may be on another disk; mount the right one, \
+                restore the files with `bucketlog get`, or remove them with `bucketlog rm --keep-history`";
+            return Err(std::io::Error::other(message)).with_path(&local.mapping.local);
+        }
+        Ok(copies)
+    }
+}

@@ -1,0 +1,144 @@
+//! Reads packs, and writes their chunks into staged files. Each pack is downloaded once per pass.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bucketlog_files::FileError;
+use bucketlog_files::internal::{IoContext, MAX_ATTEMPTS, Pack, Result, run_transfers};
+use bucketlog_proof::Digest;
+use bucketlog_vault_core::catalog::ChunkLocation;
+use bucketlog_vault_core::envelope::PACK_BYTES;
+use futures::StreamExt;
+use tokio::sync::mpsc::UnboundedSender;
+
+use super::plan::PlannedDownload;
+use crate::Vault;
+use crate::local::StagedFile;
+use crate::vault::Shared;
+
+pub(super) struct Download {
+    pub plan: PlannedDownload,
+    pub file: StagedFile,
+    pub subtree_index: Option<usize>,
+}
+
+/// A download that is completely staged, or has failed.
+pub(super) type DownloadResult = (Arc<Download>, Result<()>);
+
+struct ChunkWrite {
+    download: Arc<Download>,
+    file_offset: u64,
+    hash: Digest,
+    location: ChunkLocation,
+}
+
+impl Download {
+    fn fail(self: &Arc<Self>, results: &UnboundedSender<DownloadResult>, error: FileError) {
+        if self.file.discard() {
+            results.send((self.clone(), Err(error))).ok();
+        }
+    }
+
+    fn fail_as_deleted(self: &Arc<Self>, results: &UnboundedSender<DownloadResult>) {
+        let item = &self.plan.item;
+        self.fail(results, FileError::ContentDeleted { path: item.path.clone(), version: item.version });
+    }
+}
+
+impl Vault {
+    /// Stages `downloads`, which are regular files with contents, and sends the result of each.
+    ///
+    /// A pack that cannot be read fails only its files. It returns an error if the bucket is unavailable.
+    pub(super) async fn download_files(
+        &self,
+        downloads: Vec<Arc<Download>>,
+        results: UnboundedSender<DownloadResult>,
+    ) -> Result<()> {
+        let sender = results.clone();
+        let mut writes = self.run_blocking(move |shared| list_writes(shared, &downloads, &sender)).await;
+        for attempt in 1..=MAX_ATTEMPTS {
+            let write_pack = |writes| self.clone().write_pack(writes, results.clone());
+            let mut failures = run_transfers(group_writes(std::mem::take(&mut writes)).into_iter().map(write_pack));
+            while let Some(result) = failures.next().await {
+                let Err((error, failed_writes)) = result else { continue };
+                self.refresh().await?;
+                for write in failed_writes.iter() {
+                    let location = self.0.state.read().catalog.chunks.get_location(&write.hash);
+                    match (&error, location.filter(|location| location.length == write.location.length)) {
+                        (FileError::ConcurrentCollection, None) => write.download.fail_as_deleted(&results),
+                        (FileError::ConcurrentCollection, Some(location)) if attempt < MAX_ATTEMPTS => {
+                            writes.push(ChunkWrite { download: write.download.clone(), location, ..*write });
+                        }
+                        _ => write.download.fail(&results, error.clone()),
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `writes` with the error if their pack cannot be read.
+    async fn write_pack(
+        self,
+        writes: Arc<[ChunkWrite]>,
+        results: UnboundedSender<DownloadResult>,
+    ) -> Result<(), (FileError, Arc<[ChunkWrite]>)> {
+        if writes.iter().all(|write| write.download.file.is_discarded()) {
+            return Ok(());
+        }
+        let pack_writes = writes.clone();
+        let write_chunks = move |shared: &bucketlog_files::internal::Shared, pack: Pack| {
+            for equal_writes in pack_writes.chunk_by(|left, right| left.hash == right.hash) {
+                let chunk = pack.get_chunk(&equal_writes[0].hash, equal_writes[0].location);
+                for ChunkWrite { download, file_offset, location, .. } in equal_writes {
+                    let Download { plan, file, .. } = &**download;
+                    let write_chunk =
+                        |chunk| file.write_chunk(&plan.item.node, *file_offset, chunk).with_path(&file.path);
+                    match chunk.clone().and_then(write_chunk) {
+                        Ok(true) => drop(results.send((download.clone(), Ok(())))),
+                        Ok(false) => {}
+                        Err(error) => download.fail(&results, error),
+                    }
+                    shared.completed_bytes.fetch_add(location.length.into(), Ordering::Relaxed);
+                }
+            }
+            Ok(())
+        };
+        self.0.files.read_pack(writes[0].location.pack, write_chunks).await.map_err(|error| (error, writes))
+    }
+}
+
+fn list_writes(
+    shared: &Shared,
+    downloads: &[Arc<Download>],
+    results: &UnboundedSender<DownloadResult>,
+) -> Vec<ChunkWrite> {
+    let (index, mut writes) = (&shared.state.read().catalog.chunks, Vec::new());
+    for download in downloads {
+        let node = &download.plan.item.node;
+        if !index.has_content(node) {
+            download.fail_as_deleted(results);
+            continue;
+        }
+        let mut file_offset = 0;
+        for &hash in node.chunks() {
+            let Some(location) = index.get_location(&hash).filter(|location| location.length > 0) else { continue };
+            writes.push(ChunkWrite { download: download.clone(), file_offset, hash, location });
+            file_offset += u64::from(location.length);
+        }
+        shared.total_bytes.fetch_add(file_offset, Ordering::Relaxed);
+    }
+    writes
+}
+
+/// Groups `writes` by pack. The packs of the largest files come last, so that those cannot fill the disk before the
+/// others are written.
+fn group_writes(writes: Vec<ChunkWrite>) -> Vec<Arc<[ChunkWrite]>> {
+    let mut packs = BTreeMap::<u64, Vec<ChunkWrite>>::new();
+    writes.into_iter().for_each(|write| packs.entry(write.location.pack).or_default().push(write));
+    let mut packs: Vec<Arc<[ChunkWrite]>> = packs.into_values().map(Arc::from).collect();
+    let get_size = |write: &ChunkWrite| write.download.plan.item.node.size().max(PACK_BYTES as u64);
+    packs.sort_by_cached_key(|writes| writes.iter().map(get_size).min());
+    packs
+}

@@ -1,0 +1,67 @@
+//! A vault together with the state of its local directories.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use bucketlog_files::internal::{Result, get_version_2_name};
+use bucketlog_files::{EntryLog, VaultOptions};
+use bucketlog_vault_core::{BucketAccess, Keys};
+
+use crate::removal_hooks::Hooks;
+use crate::tree::StateStore;
+
+/// The files of one bucket, and their transfer to and from local directories. Clones share their state.
+///
+/// It has all methods of [`bucketlog_files::Vault`], and needs a tokio runtime.
+#[derive(Clone)]
+pub struct Vault(pub(crate) Shared);
+
+#[derive(Clone)]
+pub(crate) struct Shared {
+    pub files: bucketlog_files::Vault,
+    pub tree_states: Arc<StateStore>,
+}
+
+impl Vault {
+    /// Opens the files in `log`, which is a `Bucket` or an `Archive` of the SDK. It reads only the local cache.
+    pub async fn open(log: impl EntryLog, keys: &Keys, access: &BucketAccess, options: VaultOptions) -> Result<Self> {
+        let files = bucketlog_files::Vault::open(log, keys, access, options).await?;
+        let bucketlog_files::internal::Shared { log, options, bucket, removal_hooks, .. } = &*files.0;
+        let state_directory = options.state_directory.as_deref().filter(|_| !log.is_archive());
+        let may_have_version_2_state = access.owner == keys.signing_key().public_key()
+            || state_directory.is_some_and(|directory| directory.join(get_version_2_name(bucket)).exists());
+        let tree_states = Arc::new(StateStore::new(options, &**log, &access.owner, may_have_version_2_state));
+        removal_hooks.get_or_init(|| Box::new(Hooks(tree_states.clone())));
+        Ok(Self::from_parts(files, tree_states))
+    }
+
+    /// Calls [`bucketlog_files::Vault::close`].
+    pub async fn close(self) {
+        self.0.files.close().await;
+    }
+
+    pub(crate) fn from_parts(files: bucketlog_files::Vault, tree_states: Arc<StateStore>) -> Self {
+        Self(Shared { files, tree_states })
+    }
+
+    pub(crate) async fn run_blocking<T: Send + 'static>(&self, task: impl FnOnce(&Shared) -> T + Send + 'static) -> T {
+        let shared = self.0.clone();
+        bucketlog_runtime::run_blocking(move || task(&shared)).await
+    }
+}
+
+impl Deref for Vault {
+    type Target = bucketlog_files::Vault;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0.files
+    }
+}
+
+impl Deref for Shared {
+    type Target = bucketlog_files::internal::Shared;
+
+    fn deref(&self) -> &Self::Target {
+        &self.files.0
+    }
+}

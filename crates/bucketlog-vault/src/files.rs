@@ -1,0 +1,14 @@
+//! Files and directory trees in a bucket. `docs/sdk-files.md` introduces them.
+//!
+//! Every platform has the files, documents and history of `bucketlog-files`. On Unix, [`Vault`] also transfers local
+//! directories, which is `bucketlog-sync`.
+
+pub use bucketlog_files::*;
+#[cfg(all(unix, feature = "fuzzing"))]
+pub use bucketlog_sync::decode_sync_state;
+#[cfg(unix)]
+pub use bucketlog_sync::{
+    GetReport, LocalCopy, PutReport, SkipReason, Skipped, SyncReport, SyncSession, Transfer, Vault,
+};
+#[cfg(feature = "fuzzing")]
+pub use bucketlog_vault_core::fuzzing;
