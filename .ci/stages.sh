@@ -119,6 +119,8 @@ run_examples() {
   run_step python examples/test_verify_file.py
   run_step python examples/test_examples.py
   run_step python crates/bucketlog/tests/browser/explorer.py "$CARGO_TARGET_DIR/debug/bucketlog"
+  run_step python crates/bucketlog-browser-tests/driver/check_vault.py "$CARGO_TARGET_DIR/portability/browser-tests" \
+    "$CARGO_TARGET_DIR/debug/bucketlog"
 }
 
 run_expected_failures() {

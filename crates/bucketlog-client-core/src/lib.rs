@@ -1,7 +1,7 @@
 //! Bucketlog's client as one state machine: appends, reads, subscriptions, failover and epochs.
 //!
 //! [`ClientCore`] has no socket, file, clock or thread. A driver passes it operations, received bytes and the time,
-//! and executes its [`Output`]s. `bucketlog-client` is the driver for tokio, and the simulator is another.
+//! and executes its [`Output`]s. `bucketlog-client` is the driver for devices, and the simulator is another.
 //! Every answer is verified here, so a driver needs no trust in what it transports.
 #![warn(missing_docs)]
 

@@ -1,4 +1,4 @@
-//! `put`, `get` and `sync` between a vault and local directories, on Unix. Applications use it through
+//! `put`, `get` and `sync` between a vault and local directories, on Linux. Applications use it through
 //! `bucketlog_vault::files`, and `docs/files.md` describes the behavior.
 #![warn(missing_docs)]
 

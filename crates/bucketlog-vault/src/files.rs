@@ -1,12 +1,12 @@
 //! Files and directory trees in a bucket. `docs/sdk-files.md` introduces them.
 //!
-//! Every platform has the files, documents and history of `bucketlog-files`. On Unix, [`Vault`] also transfers local
+//! Every platform has the files, documents and history of `bucketlog-files`. On Linux, [`Vault`] also transfers local
 //! directories, which is `bucketlog-sync`.
 
 pub use bucketlog_files::*;
-#[cfg(all(unix, feature = "fuzzing"))]
+#[cfg(all(target_os = "linux", feature = "fuzzing"))]
 pub use bucketlog_sync::decode_sync_state;
-#[cfg(unix)]
+#[cfg(target_os = "linux")]
 pub use bucketlog_sync::{
     GetReport, LocalCopy, PutReport, SkipReason, Skipped, SyncReport, SyncSession, Transfer, Vault,
 };

@@ -9,11 +9,13 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use bucketlog_client::Archive;
+use bucketlog_client::{Archive, Client, ClientConfig, DiskStore};
 use bucketlog_vault::files::{EntryLog, GarbageOptions, Vault, VaultOptions};
 use bucketlog_vault::{Keys, Profile};
 use futures::TryStreamExt;
+use futures::future::BoxFuture;
 
 use crate::documents::flush_queue;
 use crate::support::{Device, TestBucket, parse_path};
@@ -98,4 +100,28 @@ async fn snapshot_of_release_0_2_after_a_lost_page_hides_no_file() {
     device.vault.allow_lost_entries();
     device.vault.collect_garbage(&GarbageOptions::default()).await.unwrap();
     assert!(bucket.open_device().await.read_remote("kept").await == expected);
+}
+
+#[tokio::test]
+async fn checkpoint_and_receipt_open_without_the_network() {
+    let (bucket, device) = extract_fixture("profile-3", "profile/recovery-phrase").await;
+    let genesis: bucketlog_proof::Genesis =
+        serde_json::from_slice(&fs::read(device.get_path("network.json")).unwrap()).unwrap();
+    let directory = Profile::new(device.get_path("profile")).create_state_directory(&bucket.network).unwrap();
+    let config = ClientConfig { connector: Arc::new(OfflineConnector), ..ClientConfig::default() };
+    let client = Client::new(genesis.clone(), config, Arc::new(DiskStore::open(directory).unwrap())).unwrap();
+    let opened = client.open_owned_bucket(Keys::derive(&bucket.phrase).signing_key(), 0).await.unwrap();
+    assert_eq!(opened.get_known_checkpoint().size, bucket.entries.lock().len() as u64);
+    let receipts = opened.list_receipts().await.unwrap();
+    opened.export_receipt(&receipts[0]).await.unwrap().verify(&genesis).unwrap();
+}
+
+/// The fixture's ports may belong to other programs by now.
+#[derive(Debug)]
+struct OfflineConnector;
+
+impl bucketlog_client::Connector for OfflineConnector {
+    fn open_stream<'a>(&'a self, _address: &'a str) -> BoxFuture<'a, std::io::Result<tokio::net::TcpStream>> {
+        Box::pin(std::future::pending())
+    }
 }
