@@ -49,10 +49,10 @@ run_cargo build 1 --target $wasm_target --package bucketlog-browser-tests
 # A library needs no linker.
 CC_x86_64_pc_windows_msvc=clang AR_x86_64_pc_windows_msvc=llvm-lib \
   CFLAGS_x86_64_pc_windows_msvc=--target=x86_64-w64-windows-gnu \
-  run_cargo build 0 --target $windows_target --package bucketlog-vault
+  run_cargo build 0 --target $windows_target --package bucketlog-vault --package bucketlog-api
 
 # Nor can Apple's, so that C code is skipped, and only the Rust code is checked.
 CC_aarch64_apple_darwin=true AR_aarch64_apple_darwin=true \
-  run_cargo check 0 --target $macos_target --package bucketlog-vault
+  run_cargo check 0 --target $macos_target --package bucketlog-vault --package bucketlog-api
 
 python crates/bucketlog-browser-tests/driver/check_storage.py "$CARGO_TARGET_DIR/browser-tests"

@@ -36,6 +36,10 @@ The cost is that `bucketlog-files` exports about 30 hidden items, which sync use
 driver is generic over a `Host` trait, so `client.rs` imports neither its users nor anything that imports it. A boxed handler per operation would have been
 shorter, but needs a clone of the client's `Arc` for each append.
 
+**The API below the bindings.** The notes example needs 100 lines to flush, refresh, retry and follow an import, and each binding would have repeated
+them, so `bucketlog-api` runs that loop. It reports through one status with a revision. A stream of events would have needed a bound, and a
+callback in each language; a status cannot overflow, and a slow reader loses nothing.
+
 ## Not done
 
 - Archives are files, so a browser cannot export or import. Without them it also cannot prove that an unreachable bucket of release 0.2's imports is empty, and treats it as a possible import.

@@ -118,6 +118,20 @@ def check_notes(browser: Browser, network: Network) -> None:
     network.get_json("verify", "proof.json")
 
 
+def check_session(browser: Browser, network: Network) -> None:
+    tab = browser.open_tab()
+    parameters = (network.genesis, network.phrase, network.relay.url)
+    tab.run_script("globalThis.session = await tests.Session.sign_in(...parameters)", *parameters)
+    network.relay.set_online(False)
+    tab.run_script("await session.set_text('session-note', 'text')")
+    network.relay.set_online(True)
+    tab.run_script("await session.wait_until_saved('session-note')")
+    assert network.run_command("get", "session-note", "-") == b"text"
+    network.put_file("other-note", b"text")
+    tab.run_script("await session.wait_until_saved('other-note')")
+    assert tab.run_script("return session.count_passed_audits()") == 3
+
+
 def check_large_file(browser: Browser, network: Network) -> None:
     contents = os.urandom(LARGE_FILE_BYTES)
     network.put_file("large", contents)
@@ -158,7 +172,14 @@ def check_offline_edits(browser: Browser, network: Network) -> None:
 
 
 def main() -> None:
-    checks = (check_full_quota, check_notes, check_large_file, check_silent_ledger_connection, check_offline_edits)
+    checks = (
+        check_full_quota,
+        check_notes,
+        check_session,
+        check_large_file,
+        check_silent_ledger_connection,
+        check_offline_edits,
+    )
     with tempfile.TemporaryDirectory() as home:
         network = Network(os.path.abspath(sys.argv[2]), Path(home))
         try:

@@ -3,6 +3,7 @@
 
 mod device;
 mod runtime;
+mod session;
 mod store;
 
 #[wasm_bindgen::prelude::wasm_bindgen(start)]

@@ -90,7 +90,7 @@ pub struct Skipped {
 pub enum SkipReason {
     /// It is a socket, pipe or device.
     UnsupportedType,
-    /// It is [`super::VaultOptions::excluded_directory`].
+    /// It is [`bucketlog_files::VaultOptions::excluded_directory`].
     Excluded,
     /// It changed while it was being read.
     Changing,

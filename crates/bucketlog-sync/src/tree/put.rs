@@ -13,7 +13,7 @@ use crate::local::{PathMapping, Selection};
 use crate::vault::Shared;
 use crate::{Skipped, Vault};
 
-/// What [`Vault::put_tree`] or [`Vault::write_file`] did.
+/// What [`Vault::put_tree`] did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PutReport {
     /// Where the file or tree is stored.

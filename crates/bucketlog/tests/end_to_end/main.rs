@@ -1,6 +1,7 @@
 //! Tests that run the real `bucketlog` binary against real node processes.
 
 mod access;
+mod api;
 mod append_retries;
 mod archive;
 mod archive_damage;

@@ -1,0 +1,27 @@
+//! The SDK for a notes app, as the one layer below all language bindings. `docs/sdk-api.md` introduces it.
+//!
+//! Arguments and results are strings, bytes, integers and records of them, and there is one error type. Every object is
+//! `Send` and `Sync`, every method takes `&self`, and every future is `Send` and may be dropped. A binding therefore
+//! only converts values. Natively, the methods need a tokio runtime.
+#![warn(missing_docs)]
+
+mod account;
+mod document;
+mod error;
+mod network;
+mod providers;
+mod session;
+mod synchronizer;
+mod types;
+
+pub use bucketlog_client::ClientConfig;
+#[cfg(not(target_family = "wasm"))]
+pub use bucketlog_client::DiskStore;
+#[cfg(target_family = "wasm")]
+pub use bucketlog_client::{IndexedDbStore, WebSocketConnector};
+pub use bucketlog_state::{MemoryStore, StateStore};
+pub use document::Document;
+pub use error::{Error, ErrorKind, Result};
+pub use network::{Network, generate_phrase};
+pub use session::Session;
+pub use types::*;

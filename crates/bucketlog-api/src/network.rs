@@ -1,0 +1,68 @@
+//! What an application does before it has a session.
+
+use std::sync::Arc;
+
+use bucketlog_client::{Client, ClientConfig};
+use bucketlog_proof::Genesis;
+use bucketlog_proof::market::{Delegation, SignUpRequest};
+use bucketlog_state::StateStore;
+use bucketlog_vault_core::{Keys, RecoveryPhrase};
+
+use crate::account::Account;
+use crate::{Error, ErrorKind, Result, Session};
+
+/// One network, as a device reaches it. It has no connection of its own.
+pub struct Network {
+    genesis: Genesis,
+    config: ClientConfig,
+    store: Arc<dyn StateStore>,
+}
+
+/// Returns the 24 words of a new recovery phrase. The application keeps it, because no store does.
+pub fn generate_phrase() -> String {
+    RecoveryPhrase::generate().expose_words()
+}
+
+impl Network {
+    /// `genesis` is the text of the network's genesis file. `store` keeps the state of all accounts on this device.
+    pub fn new(genesis: &str, config: ClientConfig, store: Arc<dyn StateStore>) -> Result<Self> {
+        let genesis = serde_json::from_str(genesis.trim_start_matches('\u{feff}'));
+        Ok(Self { genesis: genesis.map_err(|error| Error::from_argument("genesis", error))?, config, store })
+    }
+
+    /// Returns the owner's consent to its first bucket, which a company submits and pays for. [`Self::sign_in`] works
+    /// after that. `manager` is the key of an account that may renew the bucket and move it.
+    pub async fn create_sign_up_request(&self, phrase: &str, manager: Option<&str>) -> Result<String> {
+        let manager = manager.map(str::parse).transpose().map_err(|error| Error::from_argument("manager", error))?;
+        let delegation = manager.map(|manager| Delegation { manager, operators: None });
+        let Account { client, keys, .. } = self.create_account(phrase)?;
+        let primaries = client.select_primaries().await?;
+        Ok(SignUpRequest::sign(keys.signing_key(), client.network_id(), 0, primaries, delegation).to_string())
+    }
+
+    /// Creates the owner's first bucket with the owner's own credits, unless it has one, and signs in.
+    pub async fn sign_up(&self, phrase: &str) -> Result<Session> {
+        let Account { client, keys, .. } = self.create_account(phrase)?;
+        if client.find_current_bucket_index(keys.signing_key()).await?.is_none() {
+            client.create_bucket(keys.signing_key(), 0, None).await?;
+        }
+        self.sign_in(phrase).await
+    }
+
+    /// Opens the owner's current bucket. Only the first sign-in on a device needs the network.
+    pub async fn sign_in(&self, phrase: &str) -> Result<Session> {
+        Session::open(self.create_account(phrase)?).await
+    }
+
+    /// Verifies a proof, receipt or evidence file offline, and returns what it proves in sentences.
+    pub fn verify_file(&self, contents: &[u8]) -> Result<String> {
+        let result = bucketlog_proof::file::verify_file(contents, &self.genesis);
+        result.map(|summary| summary.to_string()).map_err(|error| Error::new(ErrorKind::Verification, error))
+    }
+
+    fn create_account(&self, phrase: &str) -> Result<Account> {
+        let keys = Keys::derive(&phrase.parse().map_err(|error| Error::from_argument("phrase", error))?);
+        let client = Client::new(self.genesis.clone(), self.config.clone(), self.store.clone())?;
+        Ok(Account { client, keys, store: self.store.clone() })
+    }
+}

@@ -1,0 +1,56 @@
+//! Audits of a session's providers, and the move to others.
+
+use bucketlog_client::{AuditOutcome, AuditScope, ProviderAudit};
+use bucketlog_proof::{Primaries, ProviderId};
+
+use crate::{AuditResult, Error, Goal, ProviderInfo, Result, Session};
+
+impl Session {
+    /// Lists the providers of the network.
+    pub async fn list_providers(&self) -> Result<Vec<ProviderInfo>> {
+        let bucket = self.get_bucket();
+        let (record, providers) = tokio::try_join!(bucket.refresh_record(), bucket.client().list_providers())?;
+        let describe_provider = |provider: bucketlog_client::ProviderInfo| ProviderInfo {
+            id: provider.record.provider.to_string(),
+            operator: provider.record.operator.to_string(),
+            is_primary: record.primaries.0.contains(&provider.record.provider),
+            is_healthy: provider.is_healthy,
+        };
+        Ok(providers.into_iter().map(describe_provider).collect())
+    }
+
+    /// Returns the IDs of the three best providers for `goal`, which may be the current ones. It changes nothing.
+    pub async fn select_providers(&self, goal: Goal) -> Result<Vec<String>> {
+        let goal = match goal {
+            Goal::Cheapest => bucketlog_client::Goal::Cheapest,
+            Goal::Fastest => bucketlog_client::Goal::Fastest,
+        };
+        let bucket = self.get_bucket();
+        let plan = bucket.client().plan_migration(bucket.id(), goal).await?;
+        Ok(plan.proposed.primaries.0.iter().map(ToString::to_string).collect())
+    }
+
+    /// Moves the bucket to three `providers`, and returns once the move is verified. It continues if the call ends.
+    pub async fn migrate_bucket(&self, providers: Vec<String>) -> Result<()> {
+        let parse_id = |id: &String| id.parse::<ProviderId>().map_err(|error| Error::from_argument("providers", error));
+        let ids = providers.iter().map(parse_id).collect::<Result<Vec<_>>>()?;
+        let report_count = |ids: Vec<_>| Error::from_argument("providers", format!("it has {} IDs, not 3", ids.len()));
+        let primaries = Primaries(ids.try_into().map_err(report_count)?);
+        Ok(self.get_bucket().migrate(primaries, |_| {}).await.map(drop)?)
+    }
+
+    /// Checks random samples of the bucket at each of its providers, or with `is_full` every byte. A failure is
+    /// challenged on the ledger, which takes about 35 s.
+    pub async fn audit_providers(&self, is_full: bool) -> Result<Vec<AuditResult>> {
+        let report = self.get_bucket().audit(if is_full { AuditScope::Full } else { AuditScope::default() }).await?;
+        let describe_audit = |ProviderAudit { provider, outcome, .. }| {
+            let (failure, evidence) = match outcome {
+                AuditOutcome::Passed => (None, None),
+                AuditOutcome::Failed { reason, evidence } => (Some(reason), Some(evidence.to_json())),
+                AuditOutcome::Inconclusive { reason } => (Some(reason), None),
+            };
+            AuditResult { provider: provider.to_string(), failure, evidence }
+        };
+        Ok(report.providers.into_iter().map(describe_audit).collect())
+    }
+}

@@ -1,0 +1,147 @@
+//! The documents, files and history of a signed-in owner.
+
+use std::sync::Arc;
+
+use bucketlog_client::Bucket;
+use bucketlog_files::{Content, ContentId, Vault, VaultPath, Version, VersionState};
+use bucketlog_runtime::{AbortOnDropHandle, spawn};
+
+use crate::account::Account;
+use crate::synchronizer::Synchronizer;
+use crate::{
+    Document, DocumentInfo, Error, FileContents, FileVersion, Result, Status, VersionInfo, VersionKind, WrittenFile,
+};
+
+/// An owner's vault on this device.
+///
+/// Until it is dropped, a background task saves the queued edits, receives the changes of other devices, disputes
+/// lapsed receipts, and follows an import. Paths are relative to the vault's root, which is `/`. Listings omit paths that
+/// are not UTF-8.
+pub struct Session {
+    synchronizer: Arc<Synchronizer>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Session {
+    pub(crate) async fn open(account: Account) -> Result<Self> {
+        let synchronizer = Arc::new(Synchronizer::open(account).await?);
+        Ok(Self { _task: AbortOnDropHandle::new(spawn(synchronizer.clone().run())), synchronizer })
+    }
+
+    /// Returns the ID of the bucket, which changes with an import.
+    pub fn get_bucket_id(&self) -> String {
+        self.get_bucket().id().to_string()
+    }
+
+    /// Returns the current status.
+    pub fn get_status(&self) -> Status {
+        self.synchronizer.status.borrow().clone()
+    }
+
+    /// Returns the status once its revision exceeds `revision`.
+    pub async fn wait_for_status(&self, revision: u64) -> Status {
+        let mut receiver = self.synchronizer.status.subscribe();
+        receiver.wait_for(|status| status.revision > revision).await.expect("the session has the sender").clone()
+    }
+
+    /// Lists the regular files in the tree `root` by path. It works offline.
+    pub async fn list_documents(&self, root: &str) -> Result<Vec<DocumentInfo>> {
+        let describe_document = |(path, (content_id, is_queued)): (VaultPath, (ContentId, bool))| {
+            Some(DocumentInfo { path: to_text(&path)?, content_id: hex::encode(content_id.0), is_saved: !is_queued })
+        };
+        let documents = self.get_vault().list_document_states(&root.parse()?).await?;
+        Ok(documents.into_iter().filter_map(describe_document).collect())
+    }
+
+    /// Opens the regular file `path`, which need not exist. For a file of up to 1 MB it works offline.
+    pub async fn open_document(&self, path: &str) -> Result<Document> {
+        Ok(Document::new(self.get_vault().open_document(&path.parse()?).await?, self.synchronizer.clone()))
+    }
+
+    /// Starts a file that the user believes to be new. If `path` exists when it is saved, both versions are kept.
+    pub fn create_document(&self, path: &str) -> Result<Document> {
+        Ok(Document::new(self.get_vault().create_document(&path.parse()?), self.synchronizer.clone()))
+    }
+
+    /// Drops the queued edits of `path`, such as one of [`Status::failed_edits`].
+    pub async fn discard_edits(&self, path: &str) -> Result<()> {
+        self.get_vault().discard_queued_edits(&path.parse()?).await?;
+        self.synchronizer.report_queue_change();
+        Ok(())
+    }
+
+    /// Confirms the encryption key in advance, so that the next save takes one round trip. Call it on each keystroke.
+    pub async fn prepare_write(&self) -> Result<()> {
+        Ok(self.get_vault().prepare_write().await?)
+    }
+
+    /// Reads the regular file `path` from the bucket, as of the version number `version` or now.
+    pub async fn read_file(&self, path: &str, version: Option<u64>) -> Result<FileContents> {
+        let (contents, version) = self.get_vault().read_versioned_file(&path.parse()?, version).await?;
+        Ok(FileContents { contents, version: convert_version(version) })
+    }
+
+    /// Stores a file without the queue, and returns once it is saved. `base` is the version that it replaces, if any.
+    pub async fn write_file(&self, path: &str, contents: Vec<u8>, base: Option<FileVersion>) -> Result<WrittenFile> {
+        let parse_base = |FileVersion { number, content_id }| {
+            let content_id = hex::FromHex::from_hex(content_id).map(ContentId);
+            content_id.map(|content_id| bucketlog_files::FileVersion { number, content_id })
+        };
+        let base = base.map(parse_base).transpose().map_err(|error| Error::from_argument("base.content_id", error))?;
+        let report = self.get_vault().write_file(&path.parse()?, contents, base).await?;
+        let conflict_copies = report.conflicts.iter().map(|conflict| conflict.copy.to_string()).collect();
+        Ok(WrittenFile { version: convert_version(report.version), conflict_copies })
+    }
+
+    /// Removes `path` and everything below it, and keeps their history.
+    pub async fn remove_tree(&self, path: &str) -> Result<()> {
+        Ok(self.get_vault().remove_tree(&path.parse()?).await.map(drop)?)
+    }
+
+    /// Deletes `path` and everything below it with all their versions. It cannot be undone.
+    pub async fn delete_tree(&self, path: &str) -> Result<()> {
+        Ok(self.get_vault().delete_tree(&path.parse()?).await.map(drop)?)
+    }
+
+    /// Lists the saved versions of `path` and of everything that was ever below it, oldest first.
+    pub async fn list_history(&self, path: &str) -> Result<Vec<VersionInfo>> {
+        let history = self.get_vault().list_history(&path.parse()?).await?;
+        Ok(history.iter().filter_map(|(path, version)| describe_version(path, version)).collect())
+    }
+
+    /// Returns the proof file that the entry of the version `number` is saved.
+    pub async fn prove_version(&self, number: u64) -> Result<String> {
+        Ok(self.get_bucket().prove(number).await?.to_json())
+    }
+
+    pub(crate) fn get_bucket(&self) -> Bucket {
+        self.synchronizer.get_current().bucket
+    }
+
+    fn get_vault(&self) -> Vault {
+        self.synchronizer.get_current().vault
+    }
+}
+
+fn to_text(path: &VaultPath) -> Option<String> {
+    str::from_utf8(path.as_bytes()).is_ok().then(|| path.to_string())
+}
+
+fn convert_version(version: bucketlog_files::FileVersion) -> FileVersion {
+    FileVersion { number: version.number, content_id: hex::encode(version.content_id.0) }
+}
+
+fn describe_version(path: &VaultPath, version: &Version) -> Option<VersionInfo> {
+    let (kind, byte_count) = match &version.state {
+        VersionState::Stored(node) => match node.content {
+            Content::File { size, .. } => (VersionKind::File, size),
+            _ if node.is_directory() => (VersionKind::Directory, 0),
+            _ => (VersionKind::Link, 0),
+        },
+        VersionState::Discarded => (VersionKind::Discarded, 0),
+        VersionState::Removed => (VersionKind::Removed, 0),
+    };
+    let time_ms =
+        version.time.seconds.saturating_mul(1000).saturating_add((version.time.nanoseconds / 1_000_000).into());
+    Some(VersionInfo { path: to_text(path)?, number: version.number, time_ms, kind, byte_count })
+}

@@ -1,0 +1,130 @@
+//! The records that calls take and return. IDs and keys are lowercase hex, and proofs and evidence are JSON files.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+
+/// What a session's background task has done. See [`crate::Session::wait_for_status`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Status {
+    /// It increases whenever this status or the result of [`crate::Session::list_documents`] may have changed.
+    pub revision: u64,
+    /// Why the last exchange with the bucket failed. The session retries by itself.
+    pub error: Option<Error>,
+    /// The queued edits whose last attempt failed. The session retries them until they are discarded.
+    pub failed_edits: Vec<FailedEdit>,
+    /// The evidence files of the broken promises that this session has detected and disputed.
+    pub evidence: Vec<String>,
+}
+
+/// A queued edit that could not be saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct FailedEdit {
+    /// The edited file, or `/` if the edit is too damaged to tell.
+    pub path: String,
+    /// The cause.
+    pub error: Error,
+}
+
+/// A regular file, including this device's queued edits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct DocumentInfo {
+    /// The path from the vault's root.
+    pub path: String,
+    /// It is equal for equal contents.
+    pub content_id: String,
+    /// False while an edit of the file is only on this device.
+    pub is_saved: bool,
+}
+
+/// The version of a file that a write is based on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileVersion {
+    /// The sequence number of its entry.
+    pub number: u64,
+    /// See [`DocumentInfo::content_id`].
+    pub content_id: String,
+}
+
+/// The result of [`crate::Session::read_file`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FileContents {
+    /// The verified and decrypted bytes.
+    pub contents: Vec<u8>,
+    /// The base for a write that replaces them.
+    pub version: FileVersion,
+}
+
+/// The result of [`crate::Session::write_file`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct WrittenFile {
+    /// The base for the next write.
+    pub version: FileVersion,
+    /// The paths under which versions other than the base were kept.
+    pub conflict_copies: Vec<String>,
+}
+
+/// One version in the history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct VersionInfo {
+    /// The path from the vault's root.
+    pub path: String,
+    /// The sequence number of its entry, for [`crate::Session::read_file`] and [`crate::Session::prove_version`].
+    pub number: u64,
+    /// The writer's clock, in milliseconds since the Unix epoch.
+    pub time_ms: i64,
+    /// What the path held.
+    pub kind: VersionKind,
+    /// The length of a [`VersionKind::File`], and otherwise 0.
+    pub byte_count: u64,
+}
+
+/// What a path held in one version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum VersionKind {
+    /// A regular file that can be read.
+    File,
+    /// A directory.
+    Directory,
+    /// A symbolic link.
+    Link,
+    /// A file whose contents were deleted.
+    Discarded,
+    /// Nothing.
+    Removed,
+}
+
+/// A provider of the network.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ProviderInfo {
+    /// Its ID.
+    pub id: String,
+    /// The key of its operator. A bucket's three providers have different ones.
+    pub operator: String,
+    /// True if it stores the session's bucket.
+    pub is_primary: bool,
+    /// False while it is offline, or avoided because it failed or was late.
+    pub is_healthy: bool,
+}
+
+/// What [`crate::Session::select_providers`] minimizes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Goal {
+    /// The monthly cost.
+    Cheapest,
+    /// The round-trip time from this device.
+    Fastest,
+}
+
+/// The audit of one of the bucket's providers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct AuditResult {
+    /// The provider's ID.
+    pub provider: String,
+    /// `None` if the provider passed.
+    pub failure: Option<String>,
+    /// The evidence file of a failure. Without one, the audit is worth repeating.
+    pub evidence: Option<String>,
+}
