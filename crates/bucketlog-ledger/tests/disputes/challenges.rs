@@ -380,3 +380,14 @@ fn lag_period_follows_a_recovery_only_if_the_provider_was_offline_during_it() {
         assert!(recovery.is_none_or(|recovery| recovery.age_ms > 1000 * offline_seconds));
     }
 }
+
+#[test]
+fn challenges_that_skip_the_queue_take_none_of_its_slots() {
+    let mut audits = AuditHarness::new();
+    for index in [1, 2] {
+        audits.execute_audit(index, AuditOperation::OpenChallenges(vec![audits.build_request(ACCUSED, 1)])).unwrap();
+    }
+    audits.submit_requests((0..17).map(|_| audits.build_request(ACCUSED, 1)).collect());
+    let status = audits.get_status(ACCUSED);
+    assert_eq!((status.challenges.len(), status.queued_count), (18, 1));
+}

@@ -31,6 +31,8 @@ const ENTRY_SAMPLE_COUNT: u8 = 4;
 const BUCKET_SAMPLE_COUNT: u8 = 28;
 /// The most stored checkpoints that are searched for a peer's co-signature.
 const MAX_SEARCHED_CHECKPOINTS: u64 = 64;
+/// A peer with this many open challenges, or with a queued one, gets only one more.
+const BUSY_CHALLENGE_COUNT: usize = 8;
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_POLL_COUNT: usize = 60;
 /// How long the buckets of a peer's votes are audited after a failure that none of its co-signatures covers.
@@ -148,7 +150,11 @@ async fn open_challenges(
     let all_bytes = ByteRange::from_checkpoint(&checkpoint.checkpoint);
     let ranges =
         entries.iter().map(|(_, bytes)| (*bytes, ENTRY_SAMPLE_COUNT)).chain([(all_bytes, BUCKET_SAMPLE_COUNT)]);
-    let requests = ranges.filter(|(bytes, _)| bytes.get_length() > 0).map(|(bytes, sample_count)| ChallengeRequest {
+    // Only the first challenge skips the queue. The others of all its peers would make clients wait for minutes.
+    let status = session.node.ledger.get_audit_status(peer, None).await.ok()?;
+    let is_busy = status.queued_count > 0 || status.challenges.len() >= BUSY_CHALLENGE_COUNT;
+    let ranges = ranges.filter(|(bytes, _)| bytes.get_length() > 0).take(if is_busy { 1 } else { usize::MAX });
+    let requests = ranges.map(|(bytes, sample_count)| ChallengeRequest {
         provider: peer,
         checkpoint: checkpoint.clone(),
         bytes,

@@ -1,5 +1,7 @@
 //! Accepts challenges, and starts each provider's in order, at a bounded rate.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::audit::{AuditRecord, Challenge, ChallengeRequest, MAX_SAMPLE_COUNT};
 use bucketlog_proof::error::{check_field, check_limit};
@@ -155,10 +157,8 @@ impl<S: Store> Ledger<S> {
 
     pub(super) fn advance_queue(&mut self, audits: &mut ProviderAudits, queue_index: usize) -> Result<(), StoreError> {
         let (clock, mut postponed_count) = (self.summary.clock, 0);
-        let is_counted =
-            |running: &&RunningChallenge| !running.is_reported && get_queue_index(running.challenger) == queue_index;
         for _ in 0..audits.row.queues[queue_index].get_length().min(MAX_DEQUEUED_CHALLENGES as u64) {
-            if audits.row.running.iter().filter(is_counted).count() >= MAX_RUNNING_CHALLENGES
+            if self.count_used_slots(audits, queue_index) >= MAX_RUNNING_CHALLENGES
                 || postponed_count == MAX_POSTPONED_CHALLENGES
             {
                 break;
@@ -182,6 +182,20 @@ impl<S: Store> Ledger<S> {
             audits.row.queues[queue_index].first_index += 1;
         }
         Ok(())
+    }
+
+    /// Each provider has one slot beside the queue. If those counted, 16 peers would keep every queued challenge waiting.
+    fn count_used_slots(&self, audits: &ProviderAudits, queue_index: usize) -> usize {
+        let mut peers = BTreeSet::new();
+        let mut has_own_slot = |key: PublicKey| {
+            self.summary.rules >= RulesVersion::V4
+                && key != audits.provider
+                && self.get_provider_row(&key).is_ok()
+                && peers.insert(key)
+        };
+        let running = audits.row.running.iter().filter(|running| !running.is_reported);
+        let challengers = running.map(|running| running.challenger).filter(|key| get_queue_index(*key) == queue_index);
+        challengers.filter(|key| !key.is_some_and(&mut has_own_slot)).count()
     }
 
     fn start_challenge(
