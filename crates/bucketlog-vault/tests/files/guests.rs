@@ -387,6 +387,19 @@ async fn edit_that_has_not_seen_the_edit_table_dropped_applies_in_its_first_reco
     assert_eq!(laptop.vault.read_versioned_file(&parse_path("note"), None).await.unwrap().1.number, sequence);
 }
 
+#[tokio::test]
+async fn collection_of_unfinished_uploads_deletes_an_unlisted_part_of_full_length() {
+    let bucket = TestBucket::new();
+    let ([guest], owner) = (Guest::invite(&bucket).await, bucket.open_device().await);
+    save_note(&owner, "text").await;
+    let (keyring, body) = (guest.load_keyring(&bucket), generate_bytes(PACK_BYTES));
+    let part = guest.append_entry(&keyring, Link::default(), BodyKind::Part, &body).await;
+    for includes_unfinished in [false, true] {
+        owner.vault.collect_garbage(&GarbageOptions { includes_unfinished, ..Default::default() }).await.unwrap();
+        assert_eq!(bucket.entries.lock()[part as usize].blob.is_empty(), includes_unfinished);
+    }
+}
+
 /// Release d96856e writes such records.
 #[tokio::test]
 async fn inline_chunk_of_a_long_record_is_readable_and_survives_a_collection() {

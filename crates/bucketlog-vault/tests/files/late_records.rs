@@ -27,7 +27,10 @@ async fn store_note(device: &Device, command: &str, text: &'static str) -> Resul
 
 #[tokio::test]
 async fn late_record_of_a_pass_is_rejected() {
-    for (command, loses_cache, event_count) in iproduct!(["sync", "put"], [false, true], [0, 40]) {
+    let flags = [false, true];
+    for (command, is_reopened, loses_cache, is_refused, event_count) in
+        iproduct!(["sync", "put"], flags, flags, flags, [0, 40])
+    {
         let bucket = TestBucket::new();
         let device = bucket.open_device().await;
         store_note(&device, command, "first").await.unwrap();
@@ -36,12 +39,16 @@ async fn late_record_of_a_pass_is_rejected() {
         if loses_cache {
             std::fs::remove_dir_all(bucket.get_cache_directory(&device)).unwrap();
         }
-        let (interrupted_log, device) = (device.log.clone(), bucket.reopen_device(device).await);
+        let interrupted_log = device.log.clone();
+        let device = if is_reopened { bucket.reopen_device(device).await } else { device };
+        device.log.resume();
         for _ in 0..event_count {
             device.log.append_blob("event".into()).await.unwrap();
         }
-        device.log.control.send_modify(|control| control.quota_bytes = Some(0));
-        store_note(&device, command, "refused").await.unwrap_err();
+        if is_refused {
+            device.log.control.send_modify(|control| control.quota_bytes = Some(0));
+            store_note(&device, command, "refused").await.unwrap_err();
+        }
         let quota_bytes = Some(bucket.count_stored_bytes() + 5000);
         device.log.control.send_replace(Control { quota_bytes, reports_quota: true, ..Control::default() });
         store_note(&device, command, "confirmed").await.unwrap();
@@ -61,10 +68,12 @@ async fn late_record_of_the_queue_is_rejected() {
     device.vault.flush_queue().await.unwrap().remove(0).result.unwrap_err();
     let (interrupted_log, device) = (device.log.clone(), bucket.reopen_device(device).await);
     device.vault.flush_queue().await.unwrap().remove(0).result.unwrap();
-    store_note(&device, "put", "later").await.unwrap();
-    let expected = (read_texts(&bucket).await, count_versions(&bucket).await);
+    // With other contents, the late record would cause a conflict.
+    let mut document = device.vault.open_document(&parse_path("note.md")).await.unwrap();
+    document.queue_contents("later").await.unwrap();
+    device.vault.flush_queue().await.unwrap().remove(0).result.unwrap();
     interrupted_log.save_failed_blobs();
-    assert_eq!((read_texts(&bucket).await, count_versions(&bucket).await), expected);
+    assert_eq!((read_texts(&bucket).await, count_versions(&bucket).await), (vec!["later".into()], 3));
 }
 
 #[tokio::test]
