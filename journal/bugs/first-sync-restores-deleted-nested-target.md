@@ -10,7 +10,7 @@ unchanged one stays deleted. No data is lost.
 **Cause.** By reading, `merge_nested_states` merges no state of an absent directory, so the device's own edit looks like another device's.
 
 **Fix.** A pass that has changed the state of a directory inside a source of `put` also writes its bases into the put state, while both identities are
-readable (`SyncState::update_enclosing_source`). It uses the merge that a later `put` would have made. An enclosing target of `sync` or `get` never had
+readable (`tree/nested.rs`). It uses the merge that a later `put` would have made. An enclosing target of `sync` or `get` never had
 the bug, since nested commands use its state. The new test showed the same bug for a directory that was added after the `put`.
 
 A directory that only `get` has added is left out, because deleting a temporary download must remove nothing.
@@ -19,8 +19,8 @@ A directory that only `get` has added is left out, because deleting a temporary 
 from the bucket, also if the directory was only [moved](moved-nested-target-removes-unseen-file.md). Also rejected: handing the bases over to the put state
 after each pass. `sync --watch` would copy them twice a second, and the put state loses bases to `rm`.
 
-**Cost.** Such a pass loads the put state once. An idle pass does not. By reading, if a pass is killed between its last save and that write, and the directory
-is deleted before another pass changes the state, the files of that pass are downloaded again. Nothing is lost or removed.
+**Cost.** Such a pass loads the put state once. An idle pass does not. An interrupted or concurrent pass needed
+[another fix](interrupted-nested-pass-restores-files.md).
 
 **Test.** `sources::deleted_nested_target_is_removed_with_the_files_that_it_has_stored` and the simulation's `deleted_nested_target_does_not_return`, which
 failed without the fix, and `sources::deleted_download_into_a_source_of_put_causes_no_removal`.

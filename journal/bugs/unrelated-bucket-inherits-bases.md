@@ -21,8 +21,7 @@ Status: fixed. Rank 2. Promises: F4.
 | A random ID in the catalog | Existing logs have none, and the import of an earlier archive would drop it. |
 
 **Cost.** One read per profile and log, unless the entry is cached. The first version also read it in every `rm`, which an existing test caught as 1 MiB of extra
-reads. The lineage is unknown if the first blob is deleted or lost, or if the profile has not used the earlier log since its upgrade to 0.4. The owner alone then
-decides, as before, because refusing would drop the bases of a real import. A file that is removed in that case stays in the history.
+reads. A lineage that is unknown needed [another fix](unknown-lineage-propagates-deletion.md).
 
 **Test.** `switches::first_use_of_an_unrelated_bucket_removes_nothing`, which failed without the fix, and
 `switches::import_takes_the_bases_of_its_source_after_a_use_of_an_unrelated_bucket`.

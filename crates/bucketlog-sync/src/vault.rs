@@ -28,9 +28,10 @@ impl Vault {
         let files = bucketlog_files::Vault::open(log, keys, access, options).await?;
         let bucketlog_files::internal::Shared { log, options, bucket, removal_hooks, .. } = &*files.0;
         let state_directory = options.state_directory.as_deref().filter(|_| !log.is_archive());
-        let may_have_version_2_state = access.owner == keys.signing_key().public_key()
-            || state_directory.is_some_and(|directory| directory.join(get_version_2_name(bucket)).exists());
-        let tree_states = Arc::new(StateStore::new(options, &**log, &access.owner, may_have_version_2_state));
+        let is_owner = access.owner == keys.signing_key().public_key();
+        let has_version_2_cache =
+            state_directory.is_some_and(|directory| directory.join(get_version_2_name(bucket)).exists());
+        let tree_states = Arc::new(StateStore::new(options, &**log, &access.owner, is_owner, has_version_2_cache));
         removal_hooks.get_or_init(|| Box::new(Hooks(tree_states.clone())));
         Ok(Self::from_parts(files, tree_states))
     }

@@ -103,6 +103,7 @@ pub enum SkipReason {
     /// It equals a version that was deleted from the vault, in a directory that never synchronized that version.
     Deleted,
     /// A copy of a synchronized directory lacks it, so it was either deleted or not copied.
+    /// It may also have been deleted before the first use of a bucket that may be unrelated to the previous one.
     MissingFromCopy,
     /// In such a copy, it equals an old version and also a missing file, so it is either outdated or renamed.
     PossiblyRenamed,
@@ -144,8 +145,8 @@ impl fmt::Display for SkipReason {
             }
             Self::Deleted => "it was deleted from the bucket; remove it, or store it again with `bucketlog put`",
             Self::MissingFromCopy => {
-                "this copy of a synchronized directory lacks it; if you deleted it, run `bucketlog rm --keep-history` \
-                 on it, and otherwise restore it with `bucketlog get`"
+                "this copy of a synchronized directory lacks it, or it was deleted before the first sync with this bucket; \
+                 run `bucketlog rm --keep-history` on it, or restore it with `bucketlog get`"
             }
             Self::PossiblyRenamed => {
                 "it equals an old version; if you renamed a file to it, run `bucketlog put` on its directory, and \

@@ -189,6 +189,37 @@ pub(super) fn remove_unknown_bases(remote: &Catalog, local: &LocalTree, synced: 
     }
 }
 
+/// Keeps the bases of a possibly unrelated log from causing a removal on either side.
+///
+/// A missing path may have been deleted for the other log only. It loses its base, and if `marks_missing_paths` it stays
+/// as it is on both sides until the user runs `get` or `rm`. As in a copy, a removal in the vault applies only to a file
+/// with the time of the removed version.
+pub(super) fn resolve_unconfirmed_bases(
+    remote: &Catalog,
+    local: &LocalTree,
+    synced: &mut SyncedTree,
+    marks_missing_paths: bool,
+) {
+    let unconfirmed = synced.walk_bases(&local.mapping.remote).filter(|(_, base)| base.is_unconfirmed);
+    for (path, base) in Vec::from_iter(unconfirmed.map(|(path, base)| (path.clone(), base.clone()))) {
+        if local.items.contains_key(&path) {
+            synced.confirm_base(&path);
+            let node = find_summary(remote, &path, &base).and_then(|summary| summary.node);
+            if remote.get_current(&path).is_none()
+                && synced.get_intent(&path).is_none()
+                && node.is_some_and(|node| !is_same_time(node.modified, base.local_modified))
+            {
+                synced.set_intent(&path, Some(Intent::ConfirmRemoval));
+            }
+        } else if local.is_known_absent(&path, false) {
+            synced.set_base(&path, None);
+            if marks_missing_paths {
+                synced.add_update(Update::SourceContent(path, Some(base.content_id)));
+            }
+        }
+    }
+}
+
 /// Returns the [`Base::content_version`] of the version number `version` of `path`.
 pub(super) fn find_content_version(remote: &Catalog, synced: &SyncedTree, path: &VaultPath, version: u64) -> u64 {
     let mut summaries = remote.list_summaries(path);

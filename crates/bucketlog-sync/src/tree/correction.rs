@@ -8,7 +8,7 @@ use bucketlog_vault_core::catalog::Catalog;
 use itertools::iproduct;
 
 use super::Command;
-use super::bases::{apply_other_log_bases, infer_bases, remove_unknown_bases};
+use super::bases::{apply_other_log_bases, infer_bases, remove_unknown_bases, resolve_unconfirmed_bases};
 use super::copies::{check_mounts, inherit_bases, mark_missing_paths, resolve_missing_paths, update_uncompared_paths};
 use super::disks::{find_older_images, has_files, is_replaced_directory, may_be_other_disk, precedes_base};
 use super::lost::recover_lost_bases;
@@ -32,6 +32,7 @@ impl Trees {
         let (local, synced) = (&self.local, &mut self.state.tree);
         apply_other_log_bases(remote, local, synced);
         remove_unknown_bases(remote, local, synced);
+        resolve_unconfirmed_bases(remote, local, synced, !is_put_state);
         let has_remote_tree = root.is_root() || remote.get_current(&root).is_some();
         let is_first_pass = synced.get_first_unsynced_version(&root) == 0;
         // A subtree that was a target before is no copy.

@@ -18,9 +18,13 @@ use crate::frames::{encode_frame, parse_frame};
 pub(super) enum Lineage {
     /// The log had no entry besides policies.
     Empty,
-    /// The first blob is deleted or unreadable, or only a release before 0.4 has used the log on this device.
+    /// The first blob is deleted or lost.
     Unknown,
     FirstBlob(Digest),
+    /// No pass of release 0.4 or later has read the first blob on this device.
+    Unread,
+    /// An application has appended the first blob without the vault. It may append the same bytes to other logs.
+    ForeignBlob(Digest),
 }
 
 impl Lineage {
@@ -29,12 +33,15 @@ impl Lineage {
         Some(parse_frame(&std::fs::read(path).ok()?)?.0)
     }
 
-    /// Returns false if neither log can be an import of the other one, or of a common source.
-    pub fn may_be_related(self, other: Self) -> bool {
+    /// Returns whether one log is an import of the other one or of a common source, if that is known.
+    pub fn is_related(self, other: Self) -> Option<bool> {
         match (self, other) {
-            (Self::Empty, _) | (_, Self::Empty) => false,
-            (Self::FirstBlob(left), Self::FirstBlob(right)) => left == right,
-            (Self::Unknown, _) | (_, Self::Unknown) => true,
+            (Self::Empty, _) | (_, Self::Empty) => Some(false),
+            (Self::FirstBlob(left), Self::FirstBlob(right)) => Some(left == right),
+            (Self::FirstBlob(left) | Self::ForeignBlob(left), Self::FirstBlob(right) | Self::ForeignBlob(right)) => {
+                (left != right).then_some(false)
+            }
+            _ => None,
         }
     }
 }
@@ -50,7 +57,7 @@ impl Vault {
         let path = self.0.tree_states.get_lineage_path().filter(|_| self.0.log.get_bucket_id().is_some());
         let Some(path) = path else { return Ok(()) };
         let (stored, path) = self.run_blocking(|_| (Lineage::load(&path), path)).await;
-        if stored.is_some_and(|stored| stored != Lineage::Empty) {
+        if stored.is_some_and(|stored| !matches!(stored, Lineage::Empty | Lineage::Unread)) {
             return Ok(());
         }
         let lineage = self.fetch_lineage().await?;
@@ -71,11 +78,15 @@ impl Vault {
                 None => read_entry(&*self.0.log, sequence).await,
             };
             // One unreadable entry must stop no transfer.
-            let Ok(entry) = result else { return Ok(self.0.log.fetch_size().await.map(|_| Lineage::Unknown)?) };
+            let Ok(entry) = result else { return Ok(self.0.log.fetch_size().await.map(|_| Lineage::Unread)?) };
             match entry.kind {
                 // An import rewrites these.
                 EntryKind::Policy => {}
-                EntryKind::Blob if !entry.blob.is_empty() => return Ok(Lineage::FirstBlob(hash_chunk(&entry.blob))),
+                EntryKind::Blob if !entry.blob.is_empty() => {
+                    let (header, hash) =
+                        (self.0.state.read().keyring.open_header(&entry.blob), hash_chunk(&entry.blob));
+                    return Ok(header.map_or(Lineage::ForeignBlob(hash), |_| Lineage::FirstBlob(hash)));
+                }
                 _ => return Ok(Lineage::Unknown),
             }
         }

@@ -66,7 +66,14 @@ pub(super) fn describes_log(path: &Path, state: &SyncState, catalog: &Catalog) -
 }
 
 /// Adds the bases of the file at `path` to `state`. A damaged file, or that of a replaced directory, has none.
-pub(super) fn migrate_state(path: &Path, state: &mut SyncState, catalog: &Catalog) -> io::Result<()> {
+///
+/// `is_unconfirmed` is true for the file of another bucket.
+pub(super) fn migrate_state(
+    path: &Path,
+    state: &mut SyncState,
+    catalog: &Catalog,
+    is_unconfirmed: bool,
+) -> io::Result<()> {
     let versions = if state.is_put_state() {
         list_seen_versions(path, catalog)?
     } else {
@@ -77,7 +84,10 @@ pub(super) fn migrate_state(path: &Path, state: &mut SyncState, catalog: &Catalo
     first_unsynced_version.inspect(|version| state.tree.add_update(Update::FirstUnsyncedVersion(root, *version)));
     for (path, version) in versions {
         let summary = catalog.list_summaries(&path).into_iter().rfind(|summary| summary.number == version);
-        state.tree.set_base(&path, summary.and_then(|summary| Some(Base::from_version(version, summary.node?))));
+        state.tree.set_base(
+            &path,
+            summary.and_then(|summary| Some(Base { is_unconfirmed, ..Base::from_version(version, summary.node?) })),
+        );
     }
     Ok(())
 }

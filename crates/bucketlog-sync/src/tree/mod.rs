@@ -13,6 +13,7 @@ mod get;
 mod lineage;
 mod lost;
 mod migration;
+mod nested;
 mod pass;
 mod plan;
 mod pull;

@@ -67,6 +67,7 @@ impl Pass {
         let open_state = move |shared: &Shared| SyncState::open(&shared.tree_states, &root, is_directory, command);
         let mut state = vault.run_blocking(open_state).await?;
         state.tree.compared_root = mapping.remote.clone();
+        state.start_pass(command);
         // Another process may have advanced the state while this one waited for its lock.
         vault.update_catalog().await?;
         vault.check_imported_packs().await?;
@@ -95,7 +96,8 @@ impl Pass {
         let scan_tree = move |shared: &Shared| {
             let is_usable = |path: &PathBuf| describes_log(path, &state, &shared.state.read().catalog);
             if let Some(path) = shared.find_version_1_file(&state, is_usable) {
-                migrate_state(&path, &mut state, &shared.state.read().catalog).with_path(&path)?;
+                let is_of_other_bucket = path.parent() != shared.options.state_directory.as_deref();
+                migrate_state(&path, &mut state, &shared.state.read().catalog, is_of_other_bucket).with_path(&path)?;
                 state.save()?;
                 std::fs::remove_file(&path).ok();
             }
@@ -215,8 +217,7 @@ impl Trees {
 
     /// Saves the state, and returns the results. `skipped` is from the last plan.
     pub fn finish(&mut self, skipped: Vec<(VaultPath, SkipReason)>) -> Result<(SyncReport, Option<FileError>)> {
-        self.state.save()?;
-        self.state.update_enclosing_source(self.command)?;
+        self.state.finish_pass()?;
         self.state.remove_nested_bases(&self.report.removed_remotely)?;
         self.needs_next_pass |= self.displacer.has_returned_file && self.command == Command::Sync;
         self.report.kept.append(&mut self.displacer.kept_files);

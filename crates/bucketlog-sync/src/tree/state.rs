@@ -14,6 +14,7 @@ use bucketlog_vault_core::record::hash_chunk;
 
 use super::Command;
 use super::disks::is_replaced_directory;
+use super::nested::{NestedPass, finish_interrupted_pass, finish_interrupted_passes};
 use super::store::{PUT_STATE_NAME, StateFile, StateStore, get_state_name};
 use super::synced::{Base, Intent, PutSource, SyncedTree, Update};
 use crate::local::{DirectoryId, LocalTree, PathMapping, UnflushedPaths, correct_case, is_alias};
@@ -132,11 +133,23 @@ pub(super) struct SyncState {
     file: StateFile,
     /// Local paths whose changes the tree describes, and that may not be durable.
     unflushed_paths: UnflushedPaths,
+    pass_stage: PassStage,
+}
+
+/// Whether the put state needs the changes of a [`SyncState`].
+#[derive(Default)]
+enum PassStage {
+    #[default]
+    Independent,
+    /// The pass has saved nothing yet.
+    Unchanged(Command),
+    Nested(NestedPass),
 }
 
 impl SyncState {
     /// Opens the state of the outermost directory that has one and includes `mapping`, or else that of `mapping`.
     pub fn open(store: &StateStore, mapping: &PathMapping, is_directory: bool, command: Command) -> Result<Self> {
+        finish_interrupted_passes(store, &mapping.remote)?;
         let mut roots = vec![StateRoot::read(mapping.clone(), is_directory)?];
         for parent in std::iter::successors(mapping.parent(), PathMapping::parent) {
             roots.push(StateRoot::read(parent, true)?);
@@ -182,7 +195,14 @@ impl SyncState {
         };
         if command == Command::Put {
             let is_new = !store.contains(PUT_STATE_NAME)?;
-            return Ok(Self { tree: put_tree, root, is_new, file, unflushed_paths: UnflushedPaths::default() });
+            return Ok(Self {
+                tree: put_tree,
+                root,
+                is_new,
+                file,
+                unflushed_paths: UnflushedPaths::default(),
+                pass_stage: PassStage::default(),
+            });
         }
         // A nested target leaves the source in the put state, so that a rebuild still replaces it.
         let mut state = Self::load(store, roots[0].clone(), command)?;
@@ -298,30 +318,46 @@ impl SyncState {
         Ok(())
     }
 
-    /// If this state's directory is inside a source of `put`, gives the put state its bases. The state's name derives
-    /// from the directory's identity, so [`Self::merge_nested_states`] cannot find it once the directory is deleted.
-    pub fn update_enclosing_source(&self, command: Command) -> Result<()> {
+    /// Returns the pass's [`NestedPass`], if the state's directory is part of a source of `put`.
+    fn find_enclosing_source(&self, command: Command) -> Result<Option<NestedPass>> {
         let (store, StateRoot { mapping, directory, .. }) = (&self.file.store, &self.root);
         let is_nested_directory = !self.is_put_state() && *directory == mapping.local && mapping.parent().is_some();
-        if !self.file.has_saved_updates || !is_nested_directory || !store.contains(PUT_STATE_NAME)? {
-            return Ok(());
+        if !is_nested_directory || !store.contains(PUT_STATE_NAME)? {
+            return Ok(None);
         }
-        let (mut file, mut put_tree) = StateFile::load_put_state(store)?;
+        let put_tree = StateFile::load_put_state(store)?.1;
         let mut parents = std::iter::successors(mapping.parent(), PathMapping::parent);
-        let Some(parent) = parents.find(|parent| put_tree.get_put_source(&parent.remote).is_some()) else {
-            return Ok(());
+        let Some((parent, stored)) = parents.find_map(|parent| {
+            let stored = put_tree.get_put_source(&parent.remote)?;
+            Some((parent, stored))
+        }) else {
+            return Ok(None);
         };
         let source = StateRoot::read(parent, true)?;
         // A directory that only `get` has added may be temporary, and its deletion must remove nothing.
-        let is_part_of_source = command == Command::Sync || put_tree.get_base(&mapping.remote).is_some();
-        if is_part_of_source
+        let is_part_of_source = (command == Command::Sync || put_tree.get_base(&mapping.remote).is_some())
             && source.is_put_source(&put_tree)
             && !source.has_alias(&mapping.local)?
-            && source.find_changed_mount(&put_tree, &mapping.remote)?.is_none()
-        {
-            merge_nested_tree(&mut put_tree, &self.tree, &mapping.remote);
+            && source.find_changed_mount(&put_tree, &mapping.remote)?.is_none();
+        let (root, source_root, source_key) = (mapping.remote.clone(), source.mapping.remote, stored.state_key);
+        Ok(is_part_of_source.then_some(NestedPass { root, source_root, source_key }))
+    }
+
+    /// Makes the saves until [`Self::finish_pass`] those of a pass of `command`.
+    pub fn start_pass(&mut self, command: Command) {
+        self.pass_stage = PassStage::Unchanged(command);
+    }
+
+    /// Saves the tree. If the pass has changed it, an enclosing source of `put` gets its bases.
+    pub fn finish_pass(&mut self) -> Result<()> {
+        self.save()?;
+        let store = &self.file.store;
+        match std::mem::take(&mut self.pass_stage) {
+            PassStage::Nested(pass) => {
+                pass.update_put_state(store, &self.tree).and_then(|()| store.set_nested_pass(&self.file.name, None))
+            }
+            _ => Ok(()),
         }
-        file.save(&mut put_tree)
     }
 
     /// Lets `root`, which has no state, find its bases in this one after a rename.
@@ -365,6 +401,15 @@ impl SyncState {
     /// The stored tree never describes a local change that a power loss could revert.
     pub fn save(&mut self) -> Result<()> {
         self.unflushed_paths.flush().with_path(&self.root.mapping.local)?;
+        if let PassStage::Unchanged(command) = self.pass_stage
+            && self.tree.has_unsaved_updates()
+        {
+            // The pass for whose lock this one has waited may have been interrupted.
+            finish_interrupted_pass(&self.file.store, &self.file.name)?;
+            let pass = self.find_enclosing_source(command)?;
+            pass.iter().try_for_each(|pass| self.file.store.set_nested_pass(&self.file.name, Some(pass)))?;
+            self.pass_stage = pass.map_or(PassStage::Independent, PassStage::Nested);
+        }
         self.file.save(&mut self.tree)
     }
 
@@ -387,6 +432,7 @@ impl SyncState {
                 return Err(create_unmounted_error(path));
             }
         }
+        let keeps_location = self.tree.list_put_roots(remote).is_empty() || self.root.replaces_put_source(&self.tree);
         // A directory replaces the previous source of the same remote path and file system. It removes nothing else
         // that it never had. The bases of version 1 have no source.
         let file_system = self.root.read_location().0;
@@ -424,6 +470,10 @@ impl SyncState {
         }
         if is_root && self.tree.get_put_source(remote) != Some(&source) {
             self.tree.add_update(Update::PutSource(remote.clone(), Some(source)));
+            // A nested pass during the upload must find the source. One at another path replaces it only with its commit.
+            if keeps_location && self.root.directory == *path {
+                self.save()?;
+            }
         }
         Ok(other_roots)
     }
@@ -436,14 +486,21 @@ impl SyncState {
         }
         // Without an origin, the state is merely never inherited or removed.
         store.set_origin(&file.name, &root.directory, command == Command::Sync).ok();
-        Ok(Self { tree, is_new: !store.contains(&file.name)?, root, file, unflushed_paths: UnflushedPaths::default() })
+        Ok(Self {
+            tree,
+            is_new: !store.contains(&file.name)?,
+            root,
+            file,
+            unflushed_paths: UnflushedPaths::default(),
+            pass_stage: PassStage::default(),
+        })
     }
 }
 
 /// Gives `tree` the part of `nested` at and below `root`, unless its own is later.
 ///
 /// Another source of `put` there keeps its bases, unless `nested` has downloaded its tree.
-fn merge_nested_tree(tree: &mut SyncedTree, nested: &SyncedTree, root: &VaultPath) {
+pub(super) fn merge_nested_tree(tree: &mut SyncedTree, nested: &SyncedTree, root: &VaultPath) {
     // In version 2, a command on any path raised the first unsynced version of all others.
     let get_progress = |tree: &SyncedTree| {
         (tree.walk_bases(root).map(|(_, base)| base.version).max(), tree.get_first_unsynced_version(root))

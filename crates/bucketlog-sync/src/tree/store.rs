@@ -2,10 +2,10 @@
 //!
 //! Version numbers have a meaning only in one log, so a state has one file per log. The first use with another log, as
 //! after an import, starts from a copy of the file that was used last with a log of the same owner and [`Lineage`]. A later
-//! use only notes the downloads and uploads in that file.
+//! use only notes the downloads and uploads in that file. If a lineage is unknown, the copy's bases are unconfirmed.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
@@ -18,13 +18,14 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_files::internal::{IoContext, Result};
 use bucketlog_files::{EditId, EntryLog, VaultOptions, VaultPath};
-use bucketlog_fs::{PRIVATE_MODE, create_private_directory, replace_file};
+use bucketlog_fs::{PRIVATE_MODE, create_private_directory, replace_file, sync_directory};
 use bucketlog_proof::{Digest, PublicKey, encode};
 use bucketlog_vault_core::record::hash_chunk;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::lineage::{Lineage, get_lineage_path};
+use super::nested::NestedPass;
 use super::synced::{SyncedTree, Update};
 use crate::frames::{append_frame, encode_frame, open_locked, parse_frame, read_frames};
 use crate::local::{DirectoryId, check_fault, flush_file};
@@ -40,6 +41,8 @@ const VERSION_2_EXTENSION: &str = "v2";
 const UPGRADED_EXTENSION: &str = "upgraded";
 /// Of the file that holds the extension of the state's last used file.
 const LAST_USED_EXTENSION: &str = "last";
+/// Of the file that exists while the put state lacks the changes of a pass. It holds a [`NestedPass`].
+const NESTED_PASS_EXTENSION: &str = "nested";
 const LOCK_EXTENSION: &str = "lock";
 /// A file is rewritten once it has this many updates more than three per entry.
 const COMPACTION_SLACK: usize = 256;
@@ -51,19 +54,26 @@ pub(crate) enum StateStore {
     Memory(Arc<Mutex<HashMap<String, Vec<Update>>>>),
 }
 
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LogIdentity {
     /// The extension of the log's files.
     extension: String,
-    /// False for a guest whose profile shows no use of the bucket with version 2.
-    may_have_version_2_state: bool,
+    is_owner: bool,
+    /// True if the profile shows a use of the bucket with version 2.
+    has_version_2_cache: bool,
 }
 
 impl StateStore {
-    pub fn new(options: &VaultOptions, log: &dyn EntryLog, owner: &PublicKey, may_have_version_2_state: bool) -> Self {
+    pub fn new(
+        options: &VaultOptions,
+        log: &dyn EntryLog,
+        owner: &PublicKey,
+        is_owner: bool,
+        has_version_2_cache: bool,
+    ) -> Self {
         let log_hash = hash_chunk(&encode(&(log.get_network_id(), log.get_bucket_id())));
         let extension = format!("v3-{log_hash:.16}-{:.16}", hash_chunk(&encode(owner)));
-        let log = LogIdentity { extension, may_have_version_2_state };
+        let log = LogIdentity { extension, is_owner, has_version_2_cache };
         let default_directory = options.state_directory.as_ref().map(|directory| directory.join("trees"));
         let directory = options.tree_state_directory.clone().or(default_directory);
         directory.map_or_else(|| Self::Memory(Arc::default()), |directory| Self::Directory(directory, log))
@@ -169,7 +179,7 @@ impl StateStore {
         let Some(path) = find_file(&directory.join(name), log).with_path(directory)? else {
             return Ok(SyncedTree::default());
         };
-        Ok(load_tree(&path).with_path(&path)?.0)
+        load_tree_for_log(&path, log).with_path(&path)
     }
 
     /// Removes the state `name` of all logs.
@@ -228,7 +238,41 @@ impl StateStore {
         }
     }
 
-    fn lock(&self, name: &str) -> Result<Option<File>> {
+    /// Stores or removes the [`NestedPass`] of the state `name`, whose lock the caller holds.
+    pub(super) fn set_nested_pass(&self, name: &str, pass: Option<&NestedPass>) -> Result<()> {
+        let Self::Directory(directory, log) = self else { return Ok(()) };
+        let path = directory.join(name).with_extension(NESTED_PASS_EXTENSION);
+        let change_file = |()| match pass {
+            Some(pass) => replace_file(&path, &encode_frame(&(log, pass)), PRIVATE_MODE),
+            None => fs::remove_file(&path).and_then(|()| sync_directory(directory)),
+        };
+        check_fault().and_then(change_file).with_path(&path)
+    }
+
+    /// Returns the [`NestedPass`] of the state `name`, and the store of the log with which it ran.
+    pub(super) fn load_nested_pass(&self, name: &str) -> Option<(Self, NestedPass)> {
+        let Self::Directory(directory, _) = self else { return None };
+        let bytes = fs::read(directory.join(name).with_extension(NESTED_PASS_EXTENSION)).ok()?;
+        let ((log, pass), _) = parse_frame(&bytes)?;
+        Some((Self::Directory(directory.clone(), log), pass))
+    }
+
+    /// Lists the states that have a [`NestedPass`].
+    pub(super) fn list_nested_states(&self) -> Vec<String> {
+        let Self::Directory(directory, _) = self else { return Vec::new() };
+        let paths = directory.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
+        let paths = paths.filter(|path| get_extension(path) == Some(NESTED_PASS_EXTENSION));
+        paths.filter_map(|path| Some(path.file_stem()?.to_str()?.to_owned())).collect()
+    }
+
+    /// Returns the lock of the existing state `name`, unless a pass holds it.
+    pub(super) fn try_lock(&self, name: &str) -> Option<File> {
+        let Self::Directory(directory, _) = self else { return None };
+        let lock = File::options().write(true).open(directory.join(name).with_extension(LOCK_EXTENSION)).ok()?;
+        lock.try_lock().is_ok().then_some(lock)
+    }
+
+    pub(super) fn lock(&self, name: &str) -> Result<Option<File>> {
         let Self::Directory(directory, _) = self else { return Ok(None) };
         let path = directory.join(name).with_extension(LOCK_EXTENSION);
         create_private_directory(directory).and_then(|()| open_locked(&path)).map(Some).with_path(&path)
@@ -241,14 +285,21 @@ pub(super) struct StateFile {
     pub name: String,
     /// `None` for the put and ignore states, which are locked only while they are loaded or saved.
     lock: Option<File>,
-    /// True once [`Self::save`] has stored a change.
-    pub has_saved_updates: bool,
+    /// The [`read_file_version`] up to which the loaded tree reflects the file.
+    loaded_version: Option<(u64, u64)>,
+    /// In an unlocked state, the paths with an intent in the last save.
+    intent_paths: BTreeSet<VaultPath>,
 }
 
 impl StateFile {
     pub fn load(store: &StateStore, name: &str) -> Result<(Self, SyncedTree)> {
-        let file =
-            Self { store: store.clone(), name: name.to_owned(), lock: store.lock(name)?, has_saved_updates: false };
+        let mut file = Self {
+            store: store.clone(),
+            name: name.to_owned(),
+            lock: store.lock(name)?,
+            loaded_version: None,
+            intent_paths: BTreeSet::new(),
+        };
         let mut tree = SyncedTree::default();
         match store {
             _ if !store.contains(name)? => {}
@@ -256,6 +307,7 @@ impl StateFile {
             StateStore::Directory(directory, log) => {
                 let path = directory.join(name).with_extension(&log.extension);
                 tree = select_file(&path, log).and_then(|()| load_and_compact(&path)).with_path(&path)?;
+                file.loaded_version = read_file_version(&path);
             }
         }
         Ok((file, tree))
@@ -288,16 +340,28 @@ impl StateFile {
     }
 
     /// Returns once the changes of `tree` are durable. After an error, all or none of them are stored.
+    ///
+    /// It keeps the later bases that another pass has stored in an unlocked state since this one loaded it.
     pub fn save(&mut self, tree: &mut SyncedTree) -> Result<()> {
-        let updates = tree.take_updates();
-        self.has_saved_updates |= !updates.is_empty();
+        let mut updates = tree.take_updates();
         match &self.store {
             _ if updates.is_empty() => {}
             StateStore::Memory(trees) => trees.lock().entry(self.name.clone()).or_default().extend(updates),
             StateStore::Directory(directory, log) => {
                 let _lock = if self.lock.is_none() { self.store.lock(&self.name)? } else { None };
                 let path = directory.join(&self.name).with_extension(&log.extension);
+                let has_other_writer = self.lock.is_none() && read_file_version(&path) != self.loaded_version;
+                if has_other_writer && path.exists() {
+                    let stored = load_tree(&path).with_path(&path)?.0;
+                    updates.retain(|update| !stored.supersedes_update(update, &self.intent_paths));
+                }
                 append_updates(&path, log, &updates).with_path(&path)?;
+                if self.lock.is_none() {
+                    self.intent_paths = updates.iter().filter_map(Update::get_intent_path).cloned().collect();
+                }
+                if !has_other_writer {
+                    self.loaded_version = read_file_version(&path);
+                }
             }
         }
         Ok(())
@@ -310,17 +374,13 @@ fn find_file(path: &Path, log: &LogIdentity) -> io::Result<Option<PathBuf>> {
     let is_usable = |extension: &&str| {
         let is_shared = *extension == UPGRADED_EXTENSION
             || *extension == VERSION_2_EXTENSION && path.file_stem() == Some(PUT_STATE_NAME.as_ref());
-        log.may_have_version_2_state || !is_shared
+        log.is_owner || log.has_version_2_cache || !is_shared
     };
     let own_path = path.with_extension(&log.extension);
     if is_state_file(&own_path)? {
         return Ok(Some(own_path));
     }
-    let directory = path.parent().expect("the path is inside the store's directory");
-    let load_lineage =
-        |extension: &str| Lineage::load(&get_lineage_path(directory, extension)).unwrap_or(Lineage::Unknown);
-    let lineage = load_lineage(&log.extension);
-    let is_related = |extension: &&str| lineage.may_be_related(load_lineage(extension));
+    let is_related = |extension: &&str| is_related_file(&path.with_extension(extension), log) != Some(false);
     let mut extensions = vec![read_last_used_extension(path, &log.extension)?];
     if !is_related(&extensions[0].as_str()) {
         extensions =
@@ -337,6 +397,29 @@ fn find_file(path: &Path, log: &LogIdentity) -> io::Result<Option<PathBuf>> {
     Ok(None)
 }
 
+/// Returns whether the state file at `path` describes `log` or a related log, if that is known.
+fn is_related_file(path: &Path, log: &LogIdentity) -> Option<bool> {
+    let (directory, extension) = (path.parent()?, get_extension(path)?);
+    let load_lineage = |extension| Lineage::load(&get_lineage_path(directory, extension)).unwrap_or(Lineage::Unread);
+    let is_own_version_2_file =
+        [VERSION_2_EXTENSION, UPGRADED_EXTENSION].contains(&extension) && log.has_version_2_cache;
+    match extension == log.extension {
+        true => Some(true),
+        false => {
+            load_lineage(&log.extension).is_related(load_lineage(extension)).or(is_own_version_2_file.then_some(true))
+        }
+    }
+}
+
+/// Loads the result of [`find_file`].
+fn load_tree_for_log(path: &Path, log: &LogIdentity) -> io::Result<SyncedTree> {
+    let mut tree = load_tree(path)?.0;
+    if is_related_file(path, log) != Some(true) {
+        tree.mark_unconfirmed_bases();
+    }
+    Ok(tree)
+}
+
 /// Lists the files that the state file `own_path` has for the other logs of its owner, last modified first.
 fn list_owner_files(own_path: &Path) -> io::Result<Vec<PathBuf>> {
     let get_owner = |path: &Path| Some(get_extension(path)?.strip_prefix("v3-")?.rsplit('-').next()?.to_owned());
@@ -349,6 +432,11 @@ fn list_owner_files(own_path: &Path) -> io::Result<Vec<PathBuf>> {
     }
     paths.sort_by_cached_key(|path| Reverse(path.metadata().and_then(|metadata| metadata.modified()).ok()));
     Ok(paths)
+}
+
+/// Returns the inode number and the length, of which each save changes one.
+fn read_file_version(path: &Path) -> Option<(u64, u64)> {
+    path.metadata().ok().map(|metadata| (metadata.ino(), metadata.len()))
 }
 
 fn get_extension(path: &Path) -> Option<&str> {
@@ -377,7 +465,7 @@ fn read_last_used_extension(path: &Path, extension: &str) -> io::Result<String> 
 fn select_file(path: &Path, log: &LogIdentity) -> io::Result<()> {
     let extension = &log.extension;
     if let Some(previous_path) = find_file(path, log)?.filter(|found| found != path) {
-        replace_tree(path, &load_tree(&previous_path)?.0)?;
+        replace_tree(path, &load_tree_for_log(&previous_path, log)?)?;
     }
     let last_used_path = path.with_extension(read_last_used_extension(path, extension)?);
     if last_used_path != path {

@@ -28,6 +28,8 @@ pub(super) struct Base {
     pub is_inferred: bool,
     /// True if a pass has written the contents, and not the user.
     pub is_downloaded: bool,
+    /// True if the base is from a log that may be unrelated to this one, and no pass has seen the local item since.
+    pub is_unconfirmed: bool,
     /// The local item's inode number and change time.
     pub local_identity: Option<(u64, Timestamp)>,
 }
@@ -38,6 +40,7 @@ pub(super) const OTHER_LOG_UPLOAD_VERSION: u64 = u64::MAX;
 /// The byte of `is_inferred` also has these flags, so that a base of version 2 decodes unchanged.
 const HAS_LOCAL_IDENTITY: u8 = 2;
 const IS_DOWNLOADED: u8 = 4;
+const IS_UNCONFIRMED: u8 = 8;
 
 impl BorshSerialize for Base {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -50,11 +53,13 @@ impl BorshSerialize for Base {
             local_modified,
             is_inferred,
             is_downloaded,
+            is_unconfirmed,
             local_identity,
         } = self;
         let flags = u8::from(*is_inferred)
             | local_identity.map_or(0, |_| HAS_LOCAL_IDENTITY)
-            | if *is_downloaded { IS_DOWNLOADED } else { 0 };
+            | if *is_downloaded { IS_DOWNLOADED } else { 0 }
+            | if *is_unconfirmed { IS_UNCONFIRMED } else { 0 };
         (version, content_version, content_id, remote_mode, local_mode, local_modified, flags).serialize(writer)?;
         local_identity.map_or(Ok(()), |identity| identity.serialize(writer))
     }
@@ -77,6 +82,7 @@ impl BorshDeserialize for Base {
             local_modified,
             is_inferred,
             is_downloaded: flags & IS_DOWNLOADED != 0,
+            is_unconfirmed: flags & IS_UNCONFIRMED != 0,
             local_identity,
         })
     }
@@ -106,6 +112,7 @@ impl Base {
             local_modified: modified,
             is_inferred: false,
             is_downloaded: false,
+            is_unconfirmed: false,
             local_identity: None,
         }
     }
@@ -192,6 +199,14 @@ pub(crate) enum Update {
     IgnoreFile(Vec<u8>, bool),
     #[allow(private_interfaces, reason = "other modules only store and decode updates")]
     OtherLogBase(VaultPath, Option<Box<Base>>),
+}
+
+impl Update {
+    /// Returns the path to which this update gives an intent.
+    pub(super) fn get_intent_path(&self) -> Option<&VaultPath> {
+        let Self::Path(path, state) = self else { return None };
+        state.intent.as_ref().map(|_| path)
+    }
 }
 
 #[derive(Default)]
@@ -369,6 +384,23 @@ impl SyncedTree {
         self.change_state(path, |state| state.intent = intent.map(Box::new));
     }
 
+    /// Sets [`Base::is_unconfirmed`] in every base of a tree that has no unsaved updates. The change is no update.
+    pub fn mark_unconfirmed_bases(&mut self) {
+        let unmounted = self.unmounted_states.values_mut().flatten().map(|(_, state)| state);
+        for state in self.paths.values_mut().chain(unmounted) {
+            let uploaded = match state.intent.as_deref_mut() {
+                Some(Intent::Upload { base, .. }) => Some(base),
+                _ => None,
+            };
+            state.base.iter_mut().chain(uploaded).for_each(|base| base.is_unconfirmed = true);
+        }
+    }
+
+    /// Clears [`Base::is_unconfirmed`], and keeps the path's intent.
+    pub fn confirm_base(&mut self, path: &VaultPath) {
+        self.change_state(path, |state| state.base.iter_mut().for_each(|base| base.is_unconfirmed = false));
+    }
+
     pub fn set_cache(&mut self, path: &VaultPath, cache: Option<(Fingerprint, Content)>) {
         self.change_state(path, |state| state.cache = cache);
     }
@@ -480,6 +512,21 @@ impl SyncedTree {
             Update::SourceContent(path, None) => drop(self.source_contents.remove(&path)),
             Update::SourceContent(path, Some(id)) => drop(self.source_contents.insert(path, id)),
         }
+    }
+
+    /// Returns true if this stored tree has a later base than `update`, or if another pass has already ended the intent that
+    /// `update` ends. Its writer has stored intents at `intent_paths`.
+    pub fn supersedes_update(&self, update: &Update, intent_paths: &BTreeSet<VaultPath>) -> bool {
+        let Update::Path(path, state) = update else { return false };
+        let has_later_base = |stored: &Base| match &state.base {
+            Some(base) => stored.version > base.version,
+            None => intent_paths.contains(path) && self.get_intent(path).is_none(),
+        };
+        state.intent.is_none() && self.get_base(path).is_some_and(has_later_base)
+    }
+
+    pub fn has_unsaved_updates(&self) -> bool {
+        !self.unsaved_updates.is_empty()
     }
 
     /// Returns the changes since the last call.

@@ -113,6 +113,7 @@ async fn put_state_of_version_2_survives_the_use_of_another_owners_bucket() {
     device.run_script("mkdir notes; echo text | tee notes/{plan,deleted} other");
     device.put_path("notes").await;
     device.run_script("rm notes/deleted; cd profile/trees; rm put.last*; mv put.v3* put.v2");
+    device.run_script(&format!("mkdir profile/cache-{:.16}", bucket.get_access().bucket()));
     let device = TestBucket::new().reopen_device(device).await;
     device.put_path("other").await;
     assert_eq!(bucket.reopen_device(device).await.put_path("notes").await.removed_count, 1);
@@ -337,4 +338,39 @@ async fn deleted_download_into_a_source_of_put_causes_no_removal() {
     device.get_path_as("home/scans", "home/scans").await;
     device.run_script("rm -r home/scans");
     assert_eq!(device.put_path("home").await.removed_count, 0);
+}
+
+/// Stores the enclosing source, and then runs a nested `sync` whose commit is saved after it has failed.
+async fn interrupt_nested_pass(bucket: &TestBucket) -> Device {
+    let device = bucket.open_device().await;
+    device.run_script("mkdir -p home/notes; echo old | tee home/kept home/notes/plan");
+    device.put_path("home").await;
+    device.write_local("home/notes/plan", "edit");
+    device.log.fail_after(0);
+    device.vault.sync_directory(&device.get_path(NOTES), &parse_path(NOTES)).await.unwrap_err();
+    device.log.save_failed_blobs();
+    device.log.resume();
+    device
+}
+
+#[tokio::test]
+async fn deleted_target_of_an_interrupted_nested_pass_is_removed() {
+    for is_import in [false, true] {
+        let bucket = TestBucket::new();
+        let device = interrupt_nested_pass(&bucket).await;
+        device.run_script("rm -r home/notes");
+        let device = if is_import { bucket.copy_bucket() } else { bucket }.reopen_device(device).await;
+        device.sync_path("home").await;
+        assert_eq!(device.read_remote_files().await, ["home/kept=old"], "is_import {is_import}");
+    }
+}
+
+#[tokio::test]
+async fn download_into_the_moved_target_of_an_interrupted_nested_pass_is_not_removed() {
+    let device = interrupt_nested_pass(&TestBucket::new()).await;
+    device.run_script("mv home/notes moved");
+    device.vault.write_file(&parse_path("home/notes/scan"), "scan", None).await.unwrap();
+    device.vault.sync_directory(&device.get_path("moved"), &parse_path(NOTES)).await.unwrap();
+    device.put_path("home").await;
+    assert_eq!(device.read_remote("home/notes/scan").await, b"scan");
 }

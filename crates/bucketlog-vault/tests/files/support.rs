@@ -55,6 +55,8 @@ pub struct Control {
     pub read_bytes: usize,
     pub request_count: usize,
     pub is_offline: bool,
+    /// A read that includes this entry fails.
+    pub unreadable_entry: Option<u64>,
     /// The number of further appends and deletions that succeed, or `None` for all.
     pub allowed_append_count: Option<usize>,
     /// True if the others wait instead of failing.
@@ -264,6 +266,9 @@ impl EntryLog for MemoryLog {
     fn read_entries(&self, range: Range<u64>) -> BoxStream<'static, Result<StoredEntry, Error>> {
         if let Err(error) = self.admit_request() {
             return stream::iter([Err(error)]).boxed();
+        }
+        if self.control.borrow().unreadable_entry.is_some_and(|sequence| range.contains(&sequence)) {
+            return stream::iter([Err(create_outage_error())]).boxed();
         }
         let entries = self.entries.lock()[range.start as usize..range.end as usize].to_vec();
         self.control

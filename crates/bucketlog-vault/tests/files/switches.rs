@@ -1,6 +1,8 @@
 //! A directory that returns to an earlier bucket does not take its downloads from another one for edits.
 
 use bucketlog_proof::NetworkId;
+use bucketlog_vault::files::{EntryLog, SkipReason, Skipped, SyncReport};
+use itertools::iproduct;
 
 use crate::support::{Device, TestBucket, parse_path};
 
@@ -211,4 +213,101 @@ async fn import_takes_the_bases_of_its_source_after_a_use_of_an_unrelated_bucket
     let laptop = sync_with(&other, laptop).await;
     laptop.run_script("rm notes/plan");
     assert_eq!(sync_with(&bucket.copy_bucket(), laptop).await.list_remote().await, ["notes"]);
+}
+
+/// Why a profile cannot tell whether one log is an import of another.
+#[derive(Clone, Copy, Debug)]
+enum UnknownLineage {
+    DeletedFirstBlob,
+    /// An application has started both logs with the same bytes.
+    EqualFirstBlob,
+    /// The earlier log was last used with that release.
+    Release03,
+    Release02,
+}
+
+/// Returns a new bucket of the owner of `owner_bucket`, and a device that has stored `notes` and `photos` there.
+async fn fill_bucket(owner_bucket: &TestBucket, bucket_index: u32, cause: UnknownLineage) -> (TestBucket, Device) {
+    let bucket = TestBucket { entries: Default::default(), bucket_index, ..owner_bucket.copy_bucket() };
+    let device = bucket.open_device().await;
+    if let UnknownLineage::DeletedFirstBlob = cause {
+        let sequence = device.log.append_blob("event".into()).await.unwrap();
+        device.log.delete_entries(Vec::from_iter(Some(sequence..sequence + 1))).await.unwrap();
+    }
+    if let UnknownLineage::EqualFirstBlob = cause {
+        device.log.append_blob("event".into()).await.unwrap();
+    }
+    device.run_script("mkdir -p {notes,photos}/tax; echo text | tee {notes,photos}/{edited,late,tax/deleted}");
+    device.run_script(&format!("touch -d @{bucket_index}000 notes/*"));
+    device.put_path("photos").await;
+    device.sync_path("notes").await;
+    device.run_script(match cause {
+        UnknownLineage::DeletedFirstBlob | UnknownLineage::EqualFirstBlob => "true",
+        UnknownLineage::Release03 => "rm -r profile/trees/lineages",
+        UnknownLineage::Release02 => {
+            "cd profile/trees; rm -r lineages *.last-*; for name in *.v3-*; do mv $name ${name%.*}.v2; done"
+        }
+    });
+    (bucket, device)
+}
+
+const UNKNOWN_LINEAGES: [UnknownLineage; 4] = [
+    UnknownLineage::EqualFirstBlob,
+    UnknownLineage::DeletedFirstBlob,
+    UnknownLineage::Release03,
+    UnknownLineage::Release02,
+];
+
+#[tokio::test]
+async fn deletion_before_the_first_use_of_a_possible_import_removes_nothing() {
+    for (cause, is_import, has_nested_pass) in iproduct!(UNKNOWN_LINEAGES, [false, true], [false, true]) {
+        let (bucket, device) = fill_bucket(&TestBucket::new(), 1, cause).await;
+        let other = if is_import { bucket.copy_bucket() } else { fill_bucket(&bucket, 2, cause).await.0 };
+        device.run_script("rm -r {notes,photos}/tax; echo edit | tee {notes,photos}/edited");
+        let device = other.reopen_device(device).await;
+        if has_nested_pass {
+            device.put_path("notes/late").await;
+            device.put_path("photos/late").await;
+        }
+        for script in ["true", "rm {notes,photos}/late"] {
+            device.run_script(script);
+            device.put_path("photos").await;
+            let skipped = device.sync_path("notes").await.skipped;
+            let expected = Skipped { path: device.get_path("notes/tax"), reason: SkipReason::MissingFromCopy };
+            assert_eq!(skipped, [expected], "{cause:?}, is_import {is_import}");
+        }
+        let expected = ["notes/edited=edit", "notes/tax/deleted=text", "photos/edited=edit", "photos/tax/deleted=text"];
+        assert_eq!(device.read_remote_files().await, expected, "{cause:?}, is_import {is_import}");
+        match is_import {
+            true => drop(device.vault.remove_tree(&parse_path("notes/tax")).await.unwrap()),
+            false => drop(device.get_path_as("notes/tax", "notes/tax").await),
+        }
+        assert_eq!(device.sync_path("notes").await, SyncReport::default());
+    }
+}
+
+#[tokio::test]
+async fn removal_in_a_possible_import_applies_only_to_a_file_with_the_time_of_its_version() {
+    for (cause, is_import) in iproduct!(UNKNOWN_LINEAGES, [false, true]) {
+        let (bucket, device) = fill_bucket(&TestBucket::new(), 1, cause).await;
+        let other = if is_import { bucket.copy_bucket() } else { fill_bucket(&bucket, 2, cause).await.0 };
+        other.open_device().await.vault.remove_tree(&parse_path("notes/late")).await.unwrap();
+        let device = sync_with(&other, device).await;
+        assert_eq!(device.get_path("notes/late").exists(), !is_import, "{cause:?}");
+    }
+}
+
+#[tokio::test]
+async fn failed_read_of_the_first_blob_is_repeated() {
+    let bucket = TestBucket::new();
+    create_devices(&bucket).await;
+    let device = bucket.open_device().await;
+    device.vault.refresh().await.unwrap();
+    std::fs::remove_dir_all(bucket.get_cache_directory(&device)).unwrap();
+    device.log.control.send_modify(|control| control.unreadable_entry = Some(0));
+    device.sync_path("notes").await;
+    device.log.resume();
+    device.sync_path("notes").await;
+    device.run_script("rm notes/plan");
+    assert_eq!(sync_with(&bucket.copy_bucket(), device).await.list_remote().await, ["notes"]);
 }

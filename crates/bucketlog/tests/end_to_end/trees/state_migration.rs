@@ -49,13 +49,21 @@ fn changes_since_the_last_pass_of_version_1_cause_no_conflict() {
     assert_eq!(other.read_remote_files("backup"), ["edited=new"]);
 }
 
+/// The fixture's `sync` stored each file as `first`, and then as `second version`.
 #[test]
 fn import_before_the_first_pass_after_version_1_causes_no_conflict() {
     let cluster = TestCluster::start_minimal();
-    let device = install_fixture(&cluster, "sync-state-1.tar.gz");
+    let device = install_fixture(&cluster, "edited-sync-state-1.tar.gz");
     device.run_script("bucketlog export current.archive; bucketlog import current.archive");
-    device.run_script("cd notes; echo new > edited-locally; rm removed-*; bucketlog sync . notes");
-    assert_eq!(device.read_remote_files("notes"), ["edited-locally=new", "edited-remotely=old", "kept=old"]);
+    device.run_script("cd notes; echo third > edited; echo first > reverted; rm deleted");
+    // The state does not show that the bucket is an import, so the user decides the deletion.
+    let output = device.run_script("bucketlog sync notes notes 2>&1 || echo exit $?");
+    assert!(output.contains("before the first sync with this bucket") && output.contains("exit 1"), "{output}");
+    let expected = ["deleted=second version", "edited=third", "kept=second version", "reverted=first"];
+    assert_eq!(device.read_remote_files("notes"), expected);
+    device.run_script("bucketlog rm --keep-history notes/deleted; bucketlog sync notes notes");
+    assert_eq!(device.read_remote_files("notes"), expected[1..]);
+    assert_eq!(device.read_files("notes"), expected[1..]);
 }
 
 /// After the fixture's `sync`, another device edited two files, removed one of them, and ran `gc --keep 0`.

@@ -98,3 +98,47 @@ fn deleted_nested_target_does_not_return() {
         assert_eq!(devices.list_remote_paths(), ["kept"]);
     }
 }
+
+#[test]
+fn deleted_nested_target_does_not_return_after_a_kill() {
+    for (is_put, is_moved) in iproduct!([false, true], [false, true]) {
+        for step_count in 0.. {
+            let devices = Devices::new();
+            ["kept", "d/edited", "d/unchanged"].into_iter().for_each(|name| devices.write_file(0, name, name));
+            devices.run_program(0, Program::Put);
+            ["d/edited", "d/added"].into_iter().for_each(|name| devices.write_file(0, name, "edit"));
+            let mut pass = devices.start_program(0, Program::SyncPath("d".into()));
+            devices.machine.scheduled_action.replace(Some((step_count, Box::new(|item| item.is_killed.set(true)))));
+            drop(pass.run_steps(ALL_MESSAGES).unwrap());
+            let is_complete = devices.machine.scheduled_action.take().is_some();
+            drop(pass);
+            match is_moved {
+                true => fs::rename(devices.get_path(0, "d"), devices.directory.path().join("moved")).unwrap(),
+                false => fs::remove_dir_all(devices.get_path(0, "d")).unwrap(),
+            }
+            devices.run_program(0, if is_put { Program::Put } else { SYNC });
+            assert_eq!(devices.list_remote_paths(), ["kept"], "is_put {is_put}, step_count {step_count}");
+            if is_complete {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn deleted_nested_target_does_not_return_after_a_pass_beside_the_first_put() {
+    for message_count in 0.. {
+        let devices = Devices::new();
+        ["kept", "d/edited"].into_iter().for_each(|name| devices.write_file(0, name, name));
+        let mut put = devices.start_program(0, Program::Put);
+        if put.run_steps(message_count).is_some() {
+            break;
+        }
+        ["d/edited", "d/added"].into_iter().for_each(|name| devices.write_file(0, name, "edit"));
+        devices.run_program(0, Program::SyncPath("d".into()));
+        put.run_steps(ALL_MESSAGES).unwrap().unwrap();
+        fs::remove_dir_all(devices.get_path(0, "d")).unwrap();
+        devices.run_passes(&[0]);
+        assert_eq!(devices.list_remote_paths(), ["kept"], "message_count {message_count}");
+    }
+}
