@@ -159,18 +159,21 @@ impl<S: Store> Ledger<S> {
         let Some(BucketRecord { epoch, .. }) = record else { return Ok(()) };
         self.record_paid_loss(&provider, loss)?;
         audits.row.declarations.add_loss(*loss, true, &self.summary.clock);
+        let is_v4 = self.summary.rules >= RulesVersion::V4;
+        // Each loss postpones the release challenge, for which the former primaries wait.
+        if is_v4 && self.is_copy_proof_overdue(&loss.bucket, &provider)? {
+            self.schedule_replacement(provider, loss.bucket, epoch);
+        }
         for running in std::mem::take(&mut audits.row.running) {
-            let is_v4 = self.summary.rules >= RulesVersion::V4;
             let is_due = running.epoch == epoch || (is_v4 && self.is_answer_due(audits, &running)?);
             if is_due && is_overlapping(&STARTED.get_required(&self.store, &running.case)?, loss) {
                 self.fail_or_repeat_challenge(audits, &running, ChallengeFailure::DeclaredLoss)?;
-            } else if is_v4 && running.challenger.is_none() && running.bucket == loss.bucket {
-                // The loss may cover a position that replaces a deleted one.
-                self.repeat_release_challenge(audits, &running)?;
             } else {
                 audits.row.running.push(running);
             }
         }
+        // The loss may cover a position that replaces a deleted one.
+        self.postpone_release_challenges(audits)?;
         Ok(self.count_challenged_loss(&provider, loss)?)
     }
 
@@ -342,6 +345,8 @@ impl<S: Store> Ledger<S> {
                     let record_index = ledger.append_recovery_record(provider, period.kind);
                     let since_time_ms = period.since_time_ms.min(heartbeat_time_ms);
                     audits.row.declarations.period = Some(RecoveryPeriod { record_index, since_time_ms, ..period });
+                    // A disk loss with the new index permits copying the buckets that the provider has joined since.
+                    ledger.postpone_release_challenges(audits)?;
                 }
             }
             Ok(())

@@ -63,6 +63,18 @@ impl<S: Store> Ledger<S> {
             && (has_lost_copy || declarations.list_losses(clock).any(|declared| declared.loss.bucket == *bucket)))
     }
 
+    /// Queues the running release challenges again whose samples the provider's peers would now supply.
+    pub(super) fn postpone_release_challenges(&mut self, audits: &mut ProviderAudits) -> Result<(), StoreError> {
+        for running in std::mem::take(&mut audits.row.running) {
+            if running.challenger.is_none() && self.may_fetch_confirmed_copy(audits, &running.bucket)? {
+                self.repeat_release_challenge(audits, &running)?;
+            } else {
+                audits.row.running.push(running);
+            }
+        }
+        Ok(())
+    }
+
     /// Issues the verdict on `running`, or queues it again if it is a release challenge that has attempts left.
     pub(super) fn fail_or_repeat_challenge(
         &mut self,

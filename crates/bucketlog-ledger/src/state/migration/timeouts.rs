@@ -137,13 +137,28 @@ impl<S: Store> Ledger<S> {
             // The ledger cancels an expired bucket's challenges, and a bucket cannot be closed while `retained` is not empty.
             (migration.row.unconfirmed, migration.row.unproven) = Default::default();
         }
-        let is_overdue = age_ms >= self.summary.market.config.repair_delay_ms.max(MIN_CONFIRMATION_TIMEOUT_MS);
+        let is_overdue = self.is_copy_overdue(migration);
         match migration.row.unconfirmed.first() {
             Some(&provider) if is_overdue && migration.row.open.is_none() && self.can_open_repairs(1) => {
                 self.open_repair(migration, provider)
             }
             _ => Ok(()),
         }
+    }
+
+    /// Returns true if `provider` has had as long to pass its release challenge as it gets to confirm its copy.
+    pub(in crate::state) fn is_copy_proof_overdue(
+        &self,
+        bucket: &BucketId,
+        provider: &ProviderId,
+    ) -> Result<bool, StoreError> {
+        let migration = self.view().load_migration(bucket)?;
+        Ok(migration.is_some_and(|item| item.row.unproven.contains(provider) && self.is_copy_overdue(&item)))
+    }
+
+    fn is_copy_overdue(&self, migration: &Migration) -> bool {
+        let age_ms = self.summary.clock.uptime_ms - migration.row.activation_uptime_ms;
+        age_ms >= self.summary.market.config.repair_delay_ms.max(MIN_CONFIRMATION_TIMEOUT_MS)
     }
 }
 
