@@ -34,7 +34,9 @@ def run_test():
         profiles = [f"owner-{index}" for index in range(4)]
         for profile in profiles:
             cluster.get_json(profile, "init", "--providers", cluster.join_ids(0, 1, 2))
-            for _ in range(5):
+            # Until it confirms its copy, it may fetch the blobs that its peers audit, and it keeps them for a second.
+            # They must be too few to answer the challenge.
+            for _ in range(40):
                 cluster.get_json(profile, "append", "-", stdin=os.urandom(50_000))
         time.sleep(15)
         initial_bytes = cluster.read_metric(0, r"\w*blob_bytes")

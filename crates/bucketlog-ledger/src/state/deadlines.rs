@@ -35,6 +35,8 @@ pub(super) enum Deadline {
     Replacement(BucketId, u32, ProviderId),
     /// The row with this encoded key has expired.
     RowDeletion(Vec<u8>),
+    /// A provider, a generation of its possession claims, and the claimed bucket.
+    ClaimExpiry((ProviderId, u64, BucketId)),
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -90,6 +92,7 @@ impl<S: Store> Ledger<S> {
             Deadline::DemotionEnd(provider, demotion) => self.end_demotion(&provider, demotion),
             Deadline::Replacement(bucket, epoch, provider) => self.replace_primary(&bucket, epoch, provider)?,
             Deadline::RowDeletion(key) => self.store.delete(&key),
+            Deadline::ClaimExpiry(key) => self.expire_claim(key)?,
             Deadline::Dispute(case) => self.uphold_dispute(&case)?,
         }
         Ok(())

@@ -110,6 +110,7 @@ pub(crate) enum TableId {
     ExcusedLags = 77,
     ProvisionalEvictions = 68,
     PossessionClaims = 69,
+    PossessionClaimSets = 75,
     LiableChallenges = 76,
     Faults = 100,
     FaultOperators = 101,

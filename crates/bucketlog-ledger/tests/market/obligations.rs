@@ -187,3 +187,41 @@ fn possession_claim_lasts_until_a_declared_loss_a_restart_or_its_expiry() {
     harness.apply_command(&Command::PostAnchor(anchor)).unwrap();
     assert_eq!(claim_bytes(&mut harness, POSITION, 100), None);
 }
+
+#[test]
+fn later_claims_end_no_earlier_one_and_only_a_complete_list_permits_a_lease() {
+    let mut harness = Harness::with_offers();
+    (0..3).for_each(|index| harness.publish_offer(index, create_offer(1, 1025)).unwrap());
+    assert_eq!(harness.create_buckets(PAYER, 0..1025, [0, 1, 2]).into_iter().flatten().next(), None);
+    let claim_buckets = |harness: &mut Harness, indexes: std::ops::Range<u32>| {
+        let byte_counts = indexes.map(|index| (get_bucket_id(index), 100)).collect();
+        harness.execute_audit(get_provider(0), AuditAction::ClaimPossession { position: POSITION, byte_counts });
+    };
+    let count_claims = |harness: &mut Harness| {
+        harness.execute_audit(get_provider(0), AuditAction::DeclareLag);
+        let status = get_status(harness, 0);
+        (status.claims.len(), status.has_all_claims)
+    };
+    harness.run_heartbeats(1_000, &[]);
+    claim_buckets(&mut harness, 0..1024);
+    // The provider is not a primary of this bucket.
+    claim_buckets(&mut harness, 2000..2001);
+    assert_eq!(count_claims(&mut harness), (1024, true));
+    harness.run_heartbeats(60_000, &[]);
+    claim_buckets(&mut harness, 1023..1025);
+    assert_eq!(count_claims(&mut harness), (1, false));
+    for (duration_ms, expected_count) in [(3_550_000, 2), (60_000, 0)] {
+        harness.run_heartbeats(duration_ms, &[]);
+        assert_eq!(count_claims(&mut harness), (expected_count, true));
+    }
+}
+
+#[test]
+fn exonerated_former_primary_is_released_without_a_verdict() {
+    let mut harness = exit_during_challenges(1, 0);
+    let (case, challenge) = get_status(&harness, 0).challenges.remove(0);
+    harness.execute_audit(get_provider(0), AuditAction::Exonerate { case, challenge: challenge.digest() });
+    harness.run_heartbeats(60_000, &[]);
+    assert_eq!((count_verdicts(&harness), harness.get_custody(0).retained_count), (0, 0));
+    assert_eq!(harness.view().get_supply().unwrap().held, bucketlog_proof::Credits::ZERO);
+}

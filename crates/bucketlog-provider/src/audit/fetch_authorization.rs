@@ -160,10 +160,11 @@ async fn query_permissions(
     let Ok(status) = session.node.ledger.with_timeout(QUERY_TIMEOUT).get_audit_status(peer, Some(bucket)).await else {
         return if session.feed.is_late(Instant::now()) { Ok(None) } else { Err(Refusal::NoQuorum) };
     };
-    let (permissions, mut leases) = (FetchPermissions::from(status), session.audits.leases.0.lock());
-    match permissions.lease.recovery {
-        Some(_) => leases.insert(peer, (permissions.lease.clone(), expiry_time)),
-        None => leases.remove(&peer),
+    let (has_lease, permissions) = (status.has_all_claims, FetchPermissions::from(status));
+    let mut leases = session.audits.leases.0.lock();
+    match has_lease {
+        true => leases.insert(peer, (permissions.lease.clone(), expiry_time)),
+        false => leases.remove(&peer),
     };
     Ok(Some(permissions))
 }

@@ -17,8 +17,10 @@ pub struct AuditStatus {
     pub silence_ms: u64,
     /// True if the provider's first copy of the requested bucket is not confirmed yet.
     pub is_joining: bool,
-    /// The provider's possession claims: all of them during a recovery period, and else that of the requested bucket.
+    /// The provider's possession claims: all of them if `has_all_claims`, and else that of the requested bucket.
     pub claims: Vec<PossessionClaim>,
+    /// True during a recovery period, unless the provider has too many claims to list. A lease requires it.
+    pub has_all_claims: bool,
     /// The bytes that precede the requested bucket's active epoch, if the provider has confirmed its copy of them and
     /// is not recovering from a later disk loss.
     pub confirmed_byte_count: u64,

@@ -155,7 +155,7 @@ impl<S: Store> Ledger<S> {
     pub(super) fn declare_loss(&mut self, audits: &mut ProviderAudits, loss: &Loss) -> Result<(), ApplyError> {
         let provider = audits.provider;
         let record = self.check_new_loss(audits, loss)?;
-        self.end_claims(&provider, Some(loss.bucket))?;
+        self.end_claim(&provider, loss.bucket)?;
         let Some(BucketRecord { epoch, .. }) = record else { return Ok(()) };
         self.record_paid_loss(&provider, loss)?;
         audits.row.declarations.add_loss(*loss, true, &self.summary.clock);
@@ -197,7 +197,7 @@ impl<S: Store> Ledger<S> {
         if let Some(running) = audits.row.running.iter().chain(&overdue).find(|running| running.bucket == loss.bucket) {
             return Err(Rejection::ChallengeRunning { case: running.case }.into());
         }
-        self.end_claims(&provider, Some(loss.bucket))?;
+        self.end_claim(&provider, loss.bucket)?;
         audits.row.declarations.add_loss(*loss, false, &self.summary.clock);
         self.append_record(Record::Audit(AuditRecord::UndeliveredReported { provider, loss: *loss }), Audience::Nobody);
         self.schedule_replacement(provider, loss.bucket, epoch);
@@ -314,7 +314,7 @@ impl<S: Store> Ledger<S> {
             self.record_return(&current.provider, previous.heartbeat_time_ms)?;
         }
         if (current.incarnation, current.boot_id) != (previous.incarnation, previous.boot_id) {
-            self.end_claims(&current.provider, None)?;
+            self.end_all_claims(&current.provider)?;
         }
         if current.incarnation > previous.incarnation {
             self.record_disk_loss(&current.provider, current.incarnation)?;

@@ -177,9 +177,10 @@ impl<S: Store> View<'_, S> {
         let clock = &self.summary.clock;
         let losses = row.declarations.list_losses(clock).filter(|declared| Some(declared.loss.bucket) == bucket);
         let recovery = row.declarations.describe_recovery(clock);
-        let claims = self.load_claims(provider)?.into_iter().map(|(claim, _)| claim);
+        let (claims, has_all_claims) = self.list_claims(provider, bucket, recovery.is_some())?;
         Ok(AuditStatus {
-            claims: claims.filter(|claim| recovery.is_some() || Some(claim.bucket) == bucket).collect(),
+            claims,
+            has_all_claims,
             confirmed_byte_count: bucket.map_or(Ok(0), |bucket| self.get_confirmed_byte_count(provider, &bucket))?,
             challenges: self.load_challenges(provider, &row)?,
             queued_count: row.count_queued(),

@@ -8,6 +8,7 @@ use bucketlog_client::{AuditOutcome, AuditScope};
 use bucketlog_proof::audit::AuditOperation;
 use bucketlog_proof::{BucketId, Checkpoint, Operation, SigningKey, Transaction};
 use bucketlog_provider::{BlobHook, RepairMode};
+use futures::{StreamExt, stream};
 
 use crate::audits::{Adversary, OLD_ENTRY_AGE, start_with_adversary, start_without_audits};
 use crate::bucket::Bucket;
@@ -166,4 +167,32 @@ async fn lag_does_not_permit_an_entry_of_a_confirmed_copy() {
         .await;
     let read_entry = async || drop(bucket.pin_provider(primaries.0[0]).unwrap().read(0).await);
     run_during_lag(&cluster, assert_fetch_is_refused(&cluster, &adversary, read_entry)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_of_more_buckets_than_a_lease_lists_passes_beside_a_silent_peer() {
+    let mut cluster = start_without_audits(|_| ()).await;
+    let (client, owner, primaries) = (create_client(&cluster), SigningKey::generate(), cluster.get_primaries());
+    let fill_bucket = async |index| {
+        client.create_bucket(&owner, index, Some(primaries)).await.unwrap().append(vec![1; 100]).await.unwrap();
+    };
+    stream::iter(0..1500).for_each_concurrent(64, fill_bucket).await;
+    cluster.stop_provider(2);
+    // The samples reach about 1,200 buckets.
+    let audit = client.audit_provider(&owner, primaries.0[0], 2500, |_| ()).await.unwrap();
+    assert_eq!((audit.errors.len(), audit.passed_sample_count), (0, 2500), "{:?}", audit.errors.first());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn account_audit_of_a_lagging_primary_that_fetches_on_demand_yields_evidence() {
+    let hook = Arc::new(Outsourcer::default());
+    let cluster = start_without_audits(|cluster| cluster.configs[0].blob_hook = Some(hook.clone())).await;
+    let (client, owner, primaries) = (create_client(&cluster), SigningKey::generate(), cluster.get_primaries());
+    let bucket = client.create_bucket(&owner, 0, Some(primaries)).await.unwrap();
+    bucket.append(vec![1; 3000]).await.unwrap();
+    let pinned = bucket.pin_provider(primaries.0[0]).unwrap();
+    wait_until("the primary has the entry", async || pinned.read(0).await.ok()).await;
+    hook.is_armed.store(true, Ordering::Relaxed);
+    let audit = run_during_lag(&cluster, client.audit_provider(&owner, primaries.0[0], 8, |_| ())).await.unwrap();
+    assert_eq!((audit.evidence.len(), audit.passed_sample_count), (1, 0), "{audit:?}");
 }
