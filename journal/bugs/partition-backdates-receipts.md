@@ -13,7 +13,7 @@ saved within 10 s. `dispute` writes evidence of a late save. The verdict has the
 
 **Failed attempts.** That file lists them.
 
-**Cost.** Version 4 of the rules, and [one remaining case](clock-correction-hides-outage.md).
+**Cost.** Version 4 of the rules, and [one remaining case](reboot-with-clock-correction-hides-outage.md).
 
 **Test.** `time_without_a_reading_misdates_no_receipt_whatever_the_local_clock`. In [the script](../../tests/known-bugs/fixed/partition-backdates-receipts.py),
 the receipt was backdated by 42 s before the fix and by 0 s after it.

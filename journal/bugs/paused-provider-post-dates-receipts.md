@@ -14,7 +14,7 @@ reading, so it uses those from before the outage for about 6 s more.
 
 **Failed attempts.** That file lists them.
 
-**Cost.** Version 4 of the rules, and [one remaining case](clock-correction-hides-outage.md).
+**Cost.** Version 4 of the rules, and [one remaining case](reboot-with-clock-correction-hides-outage.md).
 
 **Test.** `outage_advances_ledger_time_by_its_length_whatever_the_lead` and `outage_in_which_the_clocks_are_set_back_advances_ledger_time_by_at_least_its_length`
 fail without the advance. [The script](../../tests/known-bugs/fixed/paused-provider-post-dates-receipts.py) showed the bug in 4 of 4 runs of `d99df104`, and in

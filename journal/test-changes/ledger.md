@@ -4,9 +4,10 @@
 |---|---|---|
 | `writes_are_saved_with_the_whole_ledger_down` killed the ledger 500 ms into its load, and required every write. | The same name kills it 2 s before an equal load, and requires all 1,500 writes without it. `writes_are_saved_if_the_whole_ledger_fails_under_load_and_returns` keeps the former load and kill, and starts the ledger 15 s after the load. It requires every write, no lapsed receipt, and that most writes did not wait. | As strict as the guarantee. **Weaker** than the former test in one case: a bucket may wait for the ledger if that failed under load. |
 | `writes_are_saved_after_a_takeover_with_the_whole_ledger_down` had the same kill. | The ledger is killed 2 s before the load. The pause has the same length and time within the load. | The same. It was not seen to fail, but had the same first 500 ms. |
-| `outage_post_dates_no_receipt_while_ledger_time_is_ahead_of_the_clocks` | `outage_advances_ledger_time_by_its_length_whatever_the_lead` and `outage_in_which_the_clocks_are_set_back_advances_ledger_time_by_at_least_its_length`. [The ledger now has this duty](../ledger-time.md). | **Weaker** in [one case](../bugs/clock-correction-hides-outage.md), and stricter for paused providers and fast clocks. The script `outage-post-dates-receipts` passes unchanged. |
+| `outage_post_dates_no_receipt_while_ledger_time_is_ahead_of_the_clocks` | `outage_advances_ledger_time_by_its_length_whatever_the_lead` and `outage_in_which_the_clocks_are_set_back_advances_ledger_time_by_at_least_its_length`. [The ledger now has this duty](../ledger-time.md). | **Weaker** in [one case](../bugs/reboot-with-clock-correction-hides-outage.md), and stricter for paused providers and fast clocks. The script `outage-post-dates-receipts` passes unchanged. |
 | `neither_a_partition_with_a_correct_or_fast_clock_nor_a_pause_misdates_a_receipt` | `time_without_a_reading_misdates_no_receipt_whatever_the_local_clock` | Stricter: it includes a slow clock in a partition. |
 | The script `paused-provider-post-dates-receipts` | Its body moved to `harness/clocks.py`. | Unchanged |
+| `outage_advances_ledger_time_by_its_length_whatever_the_lead` and `uptime_renews_the_limit_on_outages` had unmeasured outages without a change of leader. | Such an outage is now measured, and an unmeasured one follows a change of leader. Their assertions are unchanged. | The same. Only a reboot leaves an outage unmeasured, and it always causes an election. |
 | The mutations `receipt_has_local_time` and `horizon_is_premature` | They match the new source. | Unchanged |
 
 ## Why the outage test was wrong

@@ -54,6 +54,8 @@ pub enum Input {
     LedgerLink { is_connected: bool },
     /// A recent reading of the ledger's clock, by which proposals are dated. One in 10 s is enough.
     LedgerTime { time_ms: u64 },
+    /// The ledger has answered `time_ms` to a query that was sent after `request_us`, on the shard's monotonic clock.
+    LedgerTimeBound { time_ms: u64, request_us: u64 },
     /// A provider record from the ledger's feed. Records of the feed arrive in order, and this one must already be
     /// durable together with everything that the earlier ones wrote. After a restart, the stored ones come first.
     Provider(ProviderRecord),

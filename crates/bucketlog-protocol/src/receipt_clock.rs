@@ -8,6 +8,8 @@ use crate::Now;
 
 /// The estimate follows this many readings, so that a delayed one does not move it back, but slower ledger time does.
 const READING_COUNT: usize = 3;
+/// The ledger's answer is at most 2.3 s older than the query.
+const MAX_ANSWER_AGE_MS: u64 = 3000;
 
 #[derive(Default)]
 pub(crate) struct ReceiptClock {
@@ -20,6 +22,12 @@ impl ReceiptClock {
     pub fn record_ledger_time(&mut self, time_ms: u64, now: Now) {
         self.origins_ms.rotate_right(1);
         self.origins_ms[0] = Some(time_ms.saturating_sub(now.monotonic_us / 1000));
+    }
+
+    /// Lowers the readings that the answer `time_ms` to a query sent after `request_us` shows to be too high.
+    pub fn limit_estimate(&mut self, time_ms: u64, request_us: u64) {
+        let max_origin_ms = time_ms.saturating_add(MAX_ANSWER_AGE_MS).saturating_sub(request_us / 1000);
+        self.origins_ms.iter_mut().flatten().for_each(|origin_ms| *origin_ms = max_origin_ms.min(*origin_ms));
     }
 
     pub fn has_reading(&self) -> bool {
@@ -56,6 +64,18 @@ mod tests {
             clock.record_ledger_time(time_ms, at(seconds));
         }
         assert_eq!(clock.get_time_ms(at(30)), 505_000);
+    }
+
+    #[test]
+    fn only_a_prompt_answer_lowers_the_estimate_at_once() {
+        let create_now = |seconds: u64| Now { monotonic_us: seconds * 1_000_000, unix_ms: 7 };
+        for (request_us, expected_ms) in [(1_000_000, 540_000), (40_000_000, 501_000 + MAX_ANSWER_AGE_MS)] {
+            let mut clock = ReceiptClock::default();
+            clock.record_ledger_time(500_000, create_now(0));
+            clock.record_ledger_time(501_000, create_now(40));
+            clock.limit_estimate(501_000, request_us);
+            assert_eq!(clock.get_time_ms(create_now(40)), expected_ms, "request_us {request_us}");
+        }
     }
 
     #[test]

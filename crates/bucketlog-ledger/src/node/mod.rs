@@ -172,7 +172,7 @@ impl Node {
         if config.max_recovery_time.is_some() && !genesis.market.is_test_network() {
             return Err(NodeError::InvalidRecoveryLimit);
         }
-        let clock = Arc::new(ClusterClock::new(keys.len()));
+        let clock = Arc::new(ClusterClock::new(keys.len(), Some(index)));
         Ok(Self {
             network: identity.network(),
             peers: Peer::list_all(identity, &genesis, &load_genesis, &clock)

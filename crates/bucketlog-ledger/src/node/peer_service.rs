@@ -16,7 +16,7 @@ use super::read_barrier::confirm_read_index;
 use super::replica::Replica;
 use super::{Node, Phase};
 use crate::raft::MAX_LOG_BYTES;
-use crate::raft::clock::read_system_clock_ms;
+use crate::raft::clock::ClockReading;
 use crate::raft::machine::describe_snapshot;
 use crate::raft::messages::{Append, AppendReply, PROTOCOL_VERSION, Request, SnapshotChunk, VoteKind, VoteReply};
 use crate::raft::snapshot::SnapshotData;
@@ -140,7 +140,7 @@ async fn handle_vote(
 }
 
 fn encode_reply(reply: impl BorshSerialize) -> Bytes {
-    encode_bytes(&(read_system_clock_ms(), reply))
+    encode_bytes(&(ClockReading::read(), reply))
 }
 
 #[cfg(test)]

@@ -240,7 +240,8 @@ impl Replica {
 
     pub fn stamp_command(&self, command: Command) -> StampedCommand {
         *self.proposal_time.lock() = Instant::now();
-        StampedCommand { timestamp_ms: self.clock.get_median_ms(), command: Arc::new(command) }
+        let (timestamp_ms, boot_clocks) = (self.clock.get_median_ms(), self.clock.get_boot_clocks());
+        StampedCommand { timestamp_ms, command: Arc::new(command), boot_clocks }
     }
 
     /// Returns once the published state includes every command acknowledged before this call.

@@ -53,7 +53,7 @@ pub async fn resume_ledger(
     genesis: &Genesis,
     is_data_loss_accepted: bool,
 ) -> Result<Resumption, ResumeError> {
-    let clock = Arc::new(ClusterClock::new(genesis.ledger_nodes.len()));
+    let clock = Arc::new(ClusterClock::new(genesis.ledger_nodes.len(), None));
     let load_genesis: GenesisLoader = Arc::new(|| None);
     let nodes = Peer::list_all(&TlsIdentity::new(key, genesis.network_id()), genesis, &load_genesis, &clock);
     let start_time = Instant::now();

@@ -11,7 +11,7 @@ use bucketlog_rpc::ledger::AuditStatus;
 use bucketlog_rpc::ledger::LedgerStatus;
 use bucketlog_rpc::{CallerClass, ConnectionBudget, LedgerError, LedgerService};
 use futures::stream::BoxStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Node;
 use super::admission::{Query, estimate_cost};
@@ -20,7 +20,9 @@ use super::classes::ReadClass::{self, Lookup, Report};
 use super::feed::stream_feed;
 use super::replica::Replica;
 use crate::raft::types::NodeIndex;
-use crate::state::{BucketEntry, Command, FeedBatch, FeedRecord, Outcome, ProviderEntry, RulesVersion, View};
+use crate::state::{
+    BucketEntry, Command, FeedBatch, FeedRecord, Outcome, ProviderEntry, RulesVersion, TICK_INTERVAL_MS, View,
+};
 use crate::storage::tree::TreeStore;
 
 /// How long a transaction may wait for verification and for a majority.
@@ -138,6 +140,19 @@ impl Node {
 }
 
 impl Service {
+    /// Returns the current ledger time. The state's own can be late by a whole outage, which would backdate receipts.
+    async fn read_ledger_time(&self) -> Result<u64, LedgerError> {
+        loop {
+            let (reader, clock) = (self.create_reader(Report), self.node.clock.clone());
+            let query = move |view: View<'_, TreeStore>| Ok(view.summary.estimate_time_ms(&clock.get_boot_clocks()));
+            match self.node.query_state(&reader, Consistency::Linearizable, query).await? {
+                Some(time_ms) => return Ok(time_ms),
+                // The next tick carries readings of the current boots.
+                None => sleep(Duration::from_millis(TICK_INTERVAL_MS / 4)).await,
+            }
+        }
+    }
+
     /// Returns a reader of `client_class`, unless the caller is a provider.
     fn create_reader(&self, client_class: ReadClass) -> Reader {
         match &self.budget {
@@ -242,6 +257,9 @@ impl LedgerService for Service {
 
     async fn query_market(&self, query: MarketQuery) -> Result<MarketAnswer, LedgerError> {
         self.node.configure_ledger().await?;
+        if matches!(query, MarketQuery::Time) {
+            return self.read_ledger_time().await.map(MarketAnswer::Time);
+        }
         self.node
             .query_state(&self.create_reader(Report), Consistency::Linearizable, move |view| {
                 view.answer_market_query(&query)

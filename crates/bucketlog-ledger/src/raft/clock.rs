@@ -1,36 +1,78 @@
-//! The source of ledger time: the median of the nodes' clocks.
+//! The source of ledger time: the median of the nodes' system clocks, and their clocks since boot.
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::types::NodeIndex;
+use crate::state::{BootClocks, BootTime};
 
 /// A node is polled each second. An older reading than this would only repeat the rate of this node's own clock.
 const MAX_READING_AGE: Duration = Duration::from_secs(3);
+/// A reading is late by up to its round trip. With this limit, a late one and an idle tick do not look like an outage.
+const MAX_BOOT_TIME_ROUND_TRIP: Duration = Duration::from_millis(800);
 /// A larger forward step of the system clock is not trusted at once, because ledger time and payments cannot move back.
 const MAX_TRUSTED_STEP_MS: i64 = 3_600_000;
 /// How long such a step must persist. It may be a correction, as after the pause of a virtual machine.
 const STEP_CONFIRMATION_MS: i64 = 3_600_000;
 
-/// The latest reading of each other node's clock. Every response between nodes carries one.
-pub struct ClusterClock(Mutex<Vec<Option<(u64, Instant)>>>);
+/// A node's clocks. Every response between nodes carries them.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ClockReading {
+    pub unix_ms: u64,
+    pub boot_time: BootTime,
+}
+
+impl ClockReading {
+    pub fn read() -> Self {
+        Self { unix_ms: read_system_clock_ms(), boot_time: read_boot_time() }
+    }
+}
+
+/// The latest readings of each other node's clocks, with the times of their arrival.
+pub struct ClusterClock {
+    own_index: Option<NodeIndex>,
+    unix_times_ms: Mutex<Vec<Option<(u64, Instant)>>>,
+    boot_times: Mutex<Vec<Option<(BootTime, Instant)>>>,
+}
 
 impl ClusterClock {
-    pub fn new(node_count: usize) -> Self {
-        Self(Mutex::new(vec![None; node_count]))
+    pub fn new(node_count: usize, own_index: Option<NodeIndex>) -> Self {
+        Self { own_index, unix_times_ms: vec![None; node_count].into(), boot_times: vec![None; node_count].into() }
+    }
+
+    pub fn record_boot_time(&self, node: NodeIndex, boot_time: BootTime, round_trip: Duration) {
+        if round_trip <= MAX_BOOT_TIME_ROUND_TRIP {
+            self.boot_times.lock()[usize::from(node)] = Some((boot_time, Instant::now()));
+        }
+    }
+
+    /// Returns the current time since boot of this node, and of each one with a recent reading.
+    pub fn get_boot_clocks(&self) -> BootClocks {
+        let extrapolate = |reading: &Option<(BootTime, Instant)>| {
+            let (boot_time, age) = reading.map(|(boot_time, instant)| (boot_time, instant.elapsed()))?;
+            let time_ms = boot_time.time_ms.saturating_add(age.as_millis() as u64);
+            (age <= MAX_READING_AGE).then_some(BootTime { time_ms, ..boot_time })
+        };
+        let mut readings: Vec<_> = self.boot_times.lock().iter().map(extrapolate).collect();
+        if let Some(own_index) = self.own_index {
+            readings[usize::from(own_index)] = Some(read_boot_time());
+        }
+        BootClocks(readings)
     }
 
     pub fn record_reading(&self, node: NodeIndex, unix_ms: u64) {
-        self.0.lock()[usize::from(node)] = Some((unix_ms, Instant::now()));
+        self.unix_times_ms.lock()[usize::from(node)] = Some((unix_ms, Instant::now()));
     }
 
     /// Returns the median clock. Of two middle values it takes the lower, because ledger time cannot move back.
     ///
     /// Without recent readings of a majority, the latest old ones complete it, unchanged.
     pub fn get_median_ms(&self) -> u64 {
-        let mut latest = self.0.lock().clone();
+        let mut latest = self.unix_times_ms.lock().clone();
         latest.sort_unstable_by_key(|reading| std::cmp::Reverse(reading.map(|(_, instant)| instant)));
         let select_reading = |(index, &(unix_ms, instant)): (usize, &(u64, Instant))| match instant.elapsed() {
             age if age <= MAX_READING_AGE => Some(unix_ms.saturating_add(age.as_millis() as u64)),
@@ -44,14 +86,24 @@ impl ClusterClock {
 }
 
 /// Returns the system clock, without the large forward steps that it has recently made while this process ran.
-pub fn read_system_clock_ms() -> u64 {
+fn read_system_clock_ms() -> u64 {
     static FILTER: Mutex<Option<StepFilter>> = Mutex::new(None);
     let mut filter = FILTER.lock();
     let unix_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |duration| duration.as_millis() as i64);
-    // Unlike `Instant`, this clock includes the time in which the machine was suspended.
-    let boot_time = clock_gettime(ClockId::Boottime);
-    let boot_time_ms = boot_time.tv_sec * 1000 + boot_time.tv_nsec / 1_000_000;
-    filter.get_or_insert_default().filter_reading(unix_ms, boot_time_ms).try_into().unwrap_or(0)
+    filter.get_or_insert_default().filter_reading(unix_ms, read_boot_time().time_ms as i64).try_into().unwrap_or(0)
+}
+
+/// Unlike `Instant`, this clock includes the time in which the machine was suspended.
+fn read_boot_time() -> BootTime {
+    static BOOT_ID: LazyLock<u64> = LazyLock::new(|| {
+        let text = std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot read the kernel's boot_id, so this node measures no outage across a restart");
+            rand::random::<[u8; 16]>().into()
+        });
+        u64::from_le_bytes(std::array::from_fn(|index| blake3::hash(&text).as_bytes()[index]))
+    });
+    let time = clock_gettime(ClockId::Boottime);
+    BootTime { boot_id: *BOOT_ID, time_ms: (time.tv_sec * 1000 + time.tv_nsec / 1_000_000) as u64 }
 }
 
 #[derive(Default)]
@@ -110,10 +162,21 @@ mod tests {
     }
 
     #[test]
+    fn delayed_and_old_boot_times_are_omitted() {
+        let (clock, boot_time) = (ClusterClock::new(4, Some(0)), BootTime { boot_id: 1, time_ms: 5 });
+        clock.record_boot_time(1, boot_time, 2 * MAX_BOOT_TIME_ROUND_TRIP);
+        clock.boot_times.lock()[2] = Some((boot_time, Instant::now() - 2 * MAX_READING_AGE));
+        clock.record_boot_time(3, boot_time, Duration::ZERO);
+        let boot_ids: Vec<_> =
+            clock.get_boot_clocks().0.iter().map(|reading| Some(reading.as_ref()?.boot_id)).collect();
+        assert_eq!(boot_ids, [Some(read_boot_time().boot_id), None, None, Some(1)]);
+    }
+
+    #[test]
     fn stopped_nodes_do_not_support_a_fast_clock() {
         const AGE_MS: u64 = 20_000;
-        let (clock, own_ms) = (ClusterClock::new(5), read_system_clock_ms());
-        clock.0.lock()[3..].fill(Some((own_ms - AGE_MS, Instant::now() - Duration::from_millis(AGE_MS))));
+        let (clock, own_ms) = (ClusterClock::new(5, Some(0)), read_system_clock_ms());
+        clock.unix_times_ms.lock()[3..].fill(Some((own_ms - AGE_MS, Instant::now() - Duration::from_millis(AGE_MS))));
         (1..3).for_each(|node| clock.record_reading(node, own_ms - HOUR_MS));
         assert!(clock.get_median_ms() < own_ms - HOUR_MS / 2);
     }
@@ -124,7 +187,7 @@ mod tests {
         // In the last two cases the wrong clock is this node's.
         let cases = [(now_ms, u64::MAX), (now_ms, 0), (now_ms + HOUR_MS, now_ms + HOUR_MS), (HOUR_MS, HOUR_MS)];
         for (correct_ms, other_ms) in cases {
-            let clock = ClusterClock::new(5);
+            let clock = ClusterClock::new(5, Some(0));
             clock.record_reading(1, correct_ms);
             clock.record_reading(2, other_ms);
             assert!(clock.get_median_ms().abs_diff(correct_ms) < HOUR_MS / 2);

@@ -101,7 +101,9 @@ fn apply_group(
     for (entry, responder) in group {
         let Entry { id, command } = entry.try_into()?;
         let mut applied = match command {
-            Some(stamped) => ledger.apply(&stamped.command, stamped.timestamp_ms)?,
+            Some(stamped) => {
+                ledger.apply_with_boot_clocks(&stamped.command, stamped.timestamp_ms, &stamped.boot_clocks)?
+            }
             None => {
                 ledger.mark_outage();
                 Applied { result: Ok(Outcome::Applied), records: Vec::new() }

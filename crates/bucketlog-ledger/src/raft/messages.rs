@@ -1,4 +1,4 @@
-//! The requests between ledger nodes. A response is this node's clock followed by the type that the request names.
+//! The requests between ledger nodes. A response is this node's clocks followed by the type that the request names.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::Transaction;

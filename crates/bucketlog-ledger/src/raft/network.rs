@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::addresses::{GenesisLoader, NodeConnector};
-use super::clock::ClusterClock;
+use super::clock::{ClockReading, ClusterClock};
 use super::messages::{Append, AppendReply, PROTOCOL_VERSION, Request, VoteKind, VoteReply};
 use super::rejoin::NodeReport;
 use super::snapshot::{SnapshotData, send_snapshot};
@@ -135,10 +135,12 @@ impl Peer {
         request: &Request,
         limit: Duration,
     ) -> io::Result<T> {
+        let start_time = Instant::now();
         let result = timeout(limit, client.exchange(encode_bytes(&(PROTOCOL_VERSION, request)))).await?;
         let response = result.map_err(|status| io::Error::other(describe_status(&status)))?;
-        let (unix_ms, reply) = decode::<(u64, T)>(&response).map_err(io::Error::other)?;
-        self.clock.record_reading(self.index, unix_ms);
+        let (reading, reply) = decode::<(ClockReading, T)>(&response).map_err(io::Error::other)?;
+        self.clock.record_reading(self.index, reading.unix_ms);
+        self.clock.record_boot_time(self.index, reading.boot_time, start_time.elapsed());
         Ok(reply)
     }
 }

@@ -183,7 +183,7 @@ mod tests {
             Genesis { ledger_nodes: vec![node], window: Default::default(), market: MarketConfig::for_test_network() };
         let identity = TlsIdentity::new(&key, genesis.network_id());
         let load_genesis: GenesisLoader = Arc::new(|| None);
-        let peer = Peer::list_all(&identity, &genesis, &load_genesis, &Arc::new(ClusterClock::new(1))).remove(0);
+        let peer = Peer::list_all(&identity, &genesis, &load_genesis, &Arc::new(ClusterClock::new(1, None))).remove(0);
         let routes = Routes::new(create_raft_server(Arc::new(DelayedService)));
         tokio::spawn(async move { serve(&listener, &identity, routes).await });
         let measure_round_trip = async { while peer.request_report().await.is_err() {} };

@@ -9,7 +9,7 @@ use openraft::impls::leader_id_adv::LeaderId;
 use openraft::type_config::alias::{LogIdOf, VoteOf};
 use openraft::{EmptyNode, EntryPayload, Membership};
 
-use crate::state::{Command, Outcome, Rejection};
+use crate::state::{BootClocks, Command, Outcome, Rejection};
 
 /// A node's index in the genesis file.
 pub type NodeIndex = u8;
@@ -26,6 +26,7 @@ openraft::declare_raft_types!(
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct StampedCommand {
     pub timestamp_ms: u64,
+    pub boot_clocks: BootClocks,
     pub command: Arc<Command>,
 }
 
@@ -91,7 +92,28 @@ pub type RaftEntry =
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Entry {
     pub id: LogId,
+    #[borsh(serialize_with = "serialize_command", deserialize_with = "deserialize_command")]
     pub command: Option<StampedCommand>,
+}
+
+/// The tags 0 and 1 are those of the `Option` in the log's versions 1 to 3, whose commands have no `boot_clocks`.
+fn serialize_command(command: &Option<StampedCommand>, writer: &mut impl io::Write) -> io::Result<()> {
+    match command {
+        None => 0u8.serialize(writer),
+        Some(stamped) => (2u8, stamped).serialize(writer),
+    }
+}
+
+fn deserialize_command(reader: &mut impl io::Read) -> io::Result<Option<StampedCommand>> {
+    match u8::deserialize_reader(reader)? {
+        0 => Ok(None),
+        1 => {
+            let (timestamp_ms, command) = BorshDeserialize::deserialize_reader(reader)?;
+            Ok(Some(StampedCommand { timestamp_ms, command, boot_clocks: BootClocks::default() }))
+        }
+        2 => StampedCommand::deserialize_reader(reader).map(Some),
+        tag => Err(io::Error::new(io::ErrorKind::InvalidData, format!("a log entry has the unknown tag {tag}"))),
+    }
 }
 
 impl TryFrom<RaftEntry> for Entry {

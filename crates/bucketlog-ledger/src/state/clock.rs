@@ -7,12 +7,12 @@ use super::RulesVersion;
 /// The longest that a working ledger goes without a command.
 pub const TICK_INTERVAL_MS: u64 = 500;
 /// A longer gap between two commands is an outage.
-const MAX_WORKING_GAP_MS: u64 = 3 * TICK_INTERVAL_MS;
+pub(super) const MAX_WORKING_GAP_MS: u64 = 3 * TICK_INTERVAL_MS;
 /// While ledger time is ahead of the nodes' clocks, it runs slower than uptime by this fraction. If it stopped instead,
 /// so would every deadline that counts in it.
 const SLEW_DIVISOR: u64 = 100;
-/// The most that outages add to ledger time while it is ahead of the nodes' clocks. A step of those clocks looks like an
-/// outage, so without a limit, clocks that alternate would advance ledger time, and the payments with it, without bound.
+/// The most that unmeasured outages add to ledger time while it is ahead of the nodes' clocks. Without a limit, machines
+/// that boot with wrong clocks would advance ledger time, and the payments with it, without bound.
 const MAX_OUTAGE_ADVANCE_MS: u64 = 3_600_000;
 
 // One gap that counts as uptime must not make a provider offline.
@@ -46,7 +46,8 @@ enum PreviousCommand {
 }
 
 impl Clock {
-    pub(super) fn advance(&mut self, timestamp_ms: u64, rules: RulesVersion) {
+    /// `elapsed_ms` is the measured time since the previous command. It is `None` if every machine has rebooted.
+    pub(super) fn advance(&mut self, timestamp_ms: u64, elapsed_ms: Option<u64>, rules: RulesVersion) {
         let (previous_ms, has_leader_changed, outage_advance_ms) = match self.previous_command {
             PreviousCommand::Unknown => (timestamp_ms, false, 0),
             PreviousCommand::BeforeV4 { timestamp_ms } => (timestamp_ms, false, 0),
@@ -55,24 +56,22 @@ impl Clock {
             }
         };
         let (gap_ms, forward_ms) = (timestamp_ms.abs_diff(previous_ms), timestamp_ms.saturating_sub(previous_ms));
-        let (working_ms, outage_ms, latest_ms) = if has_leader_changed {
-            // If the clocks were set back during the outage, its length is unknown. An overestimate is downtime, which
-            // shortens no deadline, whereas an underestimate leaves the providers' receipts post-dated.
-            (0, gap_ms, timestamp_ms)
-        } else if gap_ms > MAX_WORKING_GAP_MS {
-            (0, forward_ms, timestamp_ms)
-        } else {
-            (forward_ms, 0, timestamp_ms.max(previous_ms))
-        };
+        let is_outage = has_leader_changed || gap_ms.max(elapsed_ms.unwrap_or(0)) > MAX_WORKING_GAP_MS;
+        let (working_ms, latest_ms) =
+            if is_outage { (0, timestamp_ms) } else { (forward_ms, timestamp_ms.max(previous_ms)) };
         let slew_ms = (self.uptime_ms + working_ms) / SLEW_DIVISOR - self.uptime_ms / SLEW_DIVISOR;
         self.uptime_ms += working_ms;
         if rules >= RulesVersion::V3 {
             self.time_ms += working_ms - slew_ms;
         }
-        let outage_end_ms = self.time_ms.saturating_add(outage_ms);
+        // Providers extrapolate ledger time while they cannot read it, so it must also pass during an outage.
+        self.time_ms = self.time_ms.saturating_add(elapsed_ms.filter(|_| is_outage).unwrap_or(0));
+        // If the clocks were set back during a reboot, the outage's length is unknown. An overestimate is downtime, which
+        // shortens no deadline, whereas an underestimate leaves the providers' receipts post-dated.
+        let unmeasured_ms = if has_leader_changed && elapsed_ms.is_none() { gap_ms } else { 0 };
+        let outage_end_ms = self.time_ms.saturating_add(unmeasured_ms);
         self.time_ms = self.time_ms.max(timestamp_ms);
         self.previous_command = if rules >= RulesVersion::V4 {
-            // Providers extrapolate ledger time while they cannot read it, so it must also pass during an outage.
             let used_ms = outage_advance_ms.saturating_sub(slew_ms);
             let advance_ms = outage_end_ms.saturating_sub(self.time_ms).min(MAX_OUTAGE_ADVANCE_MS - used_ms);
             self.time_ms += advance_ms;
@@ -107,8 +106,8 @@ mod tests {
     /// Returns a clock whose first command was stamped `lead_ms` after `START_MS`, and whose second at `START_MS`.
     fn create_leading_clock(lead_ms: u64) -> Clock {
         let mut clock = Clock::default();
-        clock.advance(START_MS + lead_ms, RulesVersion::V4);
-        clock.advance(START_MS, RulesVersion::V4);
+        clock.advance(START_MS + lead_ms, None, RulesVersion::V4);
+        clock.advance(START_MS, None, RulesVersion::V4);
         clock
     }
 
@@ -121,7 +120,7 @@ mod tests {
                     clock.mark_outage();
                 }
                 let previous_ms = clock.time_ms;
-                clock.advance(real_ms + offset_ms * u64::from(random.random_bool(0.3)), RulesVersion::V4);
+                clock.advance(real_ms + offset_ms * u64::from(random.random_bool(0.3)), None, RulesVersion::V4);
                 let max_time_ms = real_ms + offset_ms + MAX_OUTAGE_ADVANCE_MS;
                 assert!((previous_ms..=max_time_ms).contains(&clock.time_ms), "offset_ms {offset_ms}: {clock:?}");
             }
@@ -131,13 +130,51 @@ mod tests {
     #[test]
     fn outage_advances_ledger_time_by_its_length_whatever_the_lead() {
         for lead_ms in [0, 10_000, 10 * MINUTE_MS, YEAR_MS] {
-            for has_leader_changed in [false, true] {
+            for (has_leader_changed, elapsed_ms) in [(false, Some(40_000)), (true, Some(40_000)), (true, None)] {
                 let mut clock = create_leading_clock(lead_ms);
                 if has_leader_changed {
                     clock.mark_outage();
                 }
-                clock.advance(START_MS + 40_000, RulesVersion::V4);
+                clock.advance(START_MS + 40_000, elapsed_ms, RulesVersion::V4);
                 assert_eq!((clock.time_ms, clock.uptime_ms), (START_MS + lead_ms + 40_000, 0), "lead_ms {lead_ms}");
+            }
+        }
+    }
+
+    #[test]
+    fn measured_outage_advances_ledger_time_by_its_length_whatever_the_correction() {
+        for outage_ms in [2000, 40_000, 3 * MAX_OUTAGE_ADVANCE_MS] {
+            for correction_ms in [0, outage_ms / 2, outage_ms, 3 * outage_ms / 2, YEAR_MS] {
+                for has_leader_changed in [false, true] {
+                    let mut clock = create_leading_clock(YEAR_MS);
+                    if has_leader_changed {
+                        clock.mark_outage();
+                    }
+                    clock.advance(START_MS + outage_ms - correction_ms, Some(outage_ms), RulesVersion::V4);
+                    let expected = (START_MS + YEAR_MS + outage_ms, 0);
+                    assert_eq!((clock.time_ms, clock.uptime_ms), expected, "correction_ms {correction_ms}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn with_measurements_steps_and_elections_keep_ledger_time_behind_the_fastest_clock_and_lose_no_time() {
+        for (seed, offset_ms) in [5000, 10 * MINUTE_MS, YEAR_MS].into_iter().enumerate() {
+            let (mut random, mut clock) = (StdRng::seed_from_u64(seed as u64), create_leading_clock(0));
+            let mut real_ms = START_MS;
+            for _ in 0..100_000 {
+                if random.random_bool(0.1) {
+                    clock.mark_outage();
+                }
+                let max_elapsed_ms = if random.random_bool(0.1) { 60_000 } else { 600 };
+                let elapsed_ms = random.random_range(0..max_elapsed_ms);
+                real_ms += elapsed_ms;
+                let (previous, timestamp_ms) = (clock, real_ms + offset_ms * u64::from(random.random_bool(0.3)));
+                clock.advance(timestamp_ms, Some(elapsed_ms), RulesVersion::V4);
+                let min_time_ms = previous.time_ms + elapsed_ms - elapsed_ms.div_ceil(SLEW_DIVISOR);
+                assert!((min_time_ms..=real_ms + offset_ms).contains(&clock.time_ms), "{previous:?} to {clock:?}");
+                assert!(clock.uptime_ms - previous.uptime_ms <= elapsed_ms, "{previous:?} to {clock:?}");
             }
         }
     }
@@ -145,23 +182,25 @@ mod tests {
     #[test]
     fn outage_in_which_the_clocks_are_set_back_advances_ledger_time_by_at_least_its_length() {
         let mut clock = Clock::default();
-        clock.advance(START_MS + 10 * MINUTE_MS, RulesVersion::V4);
+        clock.advance(START_MS + 10 * MINUTE_MS, None, RulesVersion::V4);
         clock.mark_outage();
-        clock.advance(START_MS + 40_000, RulesVersion::V4);
+        clock.advance(START_MS + 40_000, None, RulesVersion::V4);
         assert!(clock.time_ms >= START_MS + 10 * MINUTE_MS + 40_000 && clock.uptime_ms == 0, "{clock:?}");
     }
 
     #[test]
     fn uptime_renews_the_limit_on_outages() {
         let (mut clock, mut timestamp_ms) = (create_leading_clock(YEAR_MS), START_MS + 2 * MAX_OUTAGE_ADVANCE_MS);
-        clock.advance(timestamp_ms, RulesVersion::V4);
+        clock.mark_outage();
+        clock.advance(timestamp_ms, None, RulesVersion::V4);
         assert_eq!(clock.time_ms, START_MS + YEAR_MS + MAX_OUTAGE_ADVANCE_MS);
         for _ in 0..4000 {
             timestamp_ms += 1000;
-            clock.advance(timestamp_ms, RulesVersion::V4);
+            clock.advance(timestamp_ms, None, RulesVersion::V4);
         }
         let previous_ms = clock.time_ms;
-        clock.advance(timestamp_ms + MINUTE_MS, RulesVersion::V4);
+        clock.mark_outage();
+        clock.advance(timestamp_ms + MINUTE_MS, None, RulesVersion::V4);
         assert_eq!(clock.time_ms - previous_ms, 40_000);
     }
 
@@ -169,7 +208,7 @@ mod tests {
     fn clock_of_an_earlier_release_decodes_and_continues() {
         for (previous_timestamp_ms, expected_uptime_ms) in [(Some(START_MS), 507), (None, 7)] {
             let mut clock: Clock = decode(&encode(&(START_MS, 7u64, previous_timestamp_ms))).unwrap();
-            clock.advance(START_MS + 500, RulesVersion::V4);
+            clock.advance(START_MS + 500, None, RulesVersion::V4);
             assert_eq!((clock.time_ms, clock.uptime_ms), (START_MS + 500, expected_uptime_ms));
         }
     }

@@ -6,6 +6,7 @@
 mod allowances;
 mod anchors;
 mod audits;
+mod boot_clocks;
 mod buckets;
 mod clock;
 mod command;
@@ -35,6 +36,7 @@ use bucketlog_proof::{Frontier, ProviderId, VerifyError};
 pub use bucketlog_rpc::ledger::{BucketEntry, FeedBatch, FeedRecord, Outcome, ProviderEntry};
 
 pub use self::audits::{AuditAction, AuditCommand, MAX_RUNNING_CHALLENGES, SAMPLE_DEPOSIT, SAMPLES_PER_SECOND};
+pub use self::boot_clocks::{BootClocks, BootTime};
 pub(crate) use self::buckets::list_bucket_keys;
 pub use self::clock::{Clock, TICK_INTERVAL_MS};
 pub use self::command::{Command, InvalidOwner, VerifiedBucketRequest, VerifiedRegistration, VerifiedSubmission};
@@ -83,6 +85,8 @@ pub struct Summary {
     pub rules: RulesVersion,
     pub frontier: Frontier,
     pub clock: Clock,
+    /// The readings at the latest command.
+    pub boot_clocks: BootClocks,
     /// The encoded size of all records and their times.
     pub history_bytes: u64,
     pub decision_count: u64,
@@ -137,8 +141,18 @@ impl<S: Store> Ledger<S> {
         let (size, clock, history_bytes, decision_count) = SUMMARY.get(&store, &())?.unwrap_or_default();
         let (frontier, market) = (history::load_frontier(&store, size)?, MarketSummary::load(&store)?);
         let (pruning, max_recovery_ms) = (Pruning::load(&store)?, audits::RECOVERY_LIMIT.get(&store, &())?.flatten());
-        let summary =
-            Summary { rules, frontier, clock, history_bytes, decision_count, market, pruning, max_recovery_ms };
+        let boot_clocks = boot_clocks::BOOT_CLOCKS.get(&store, &())?.unwrap_or_default();
+        let summary = Summary {
+            rules,
+            frontier,
+            clock,
+            boot_clocks,
+            history_bytes,
+            decision_count,
+            market,
+            pruning,
+            max_recovery_ms,
+        };
         let (providers, deadlines) = (providers::load_providers(&store)?, DeadlineQueue::load(&store)?);
         Ok(Self {
             providers,
@@ -151,12 +165,22 @@ impl<S: Store> Ledger<S> {
         })
     }
 
-    /// Executes `command`, which the leader received at `timestamp_ms` since the Unix epoch.
+    /// Like [`Self::apply_with_boot_clocks`], without any reading.
+    pub fn apply(&mut self, command: &Command, timestamp_ms: u64) -> Result<Applied, StoreError> {
+        self.apply_with_boot_clocks(command, timestamp_ms, &BootClocks::default())
+    }
+
+    /// Executes `command`, which the leader received at `timestamp_ms` since the Unix epoch, and at `boot_clocks`.
     ///
     /// After an error the store holds part of the command's writes, and must be discarded.
-    pub fn apply(&mut self, command: &Command, timestamp_ms: u64) -> Result<Applied, StoreError> {
+    pub fn apply_with_boot_clocks(
+        &mut self,
+        command: &Command,
+        timestamp_ms: u64,
+        boot_clocks: &BootClocks,
+    ) -> Result<Applied, StoreError> {
         let previous_uptime_ms = self.summary.clock.uptime_ms;
-        self.advance_clock(timestamp_ms);
+        self.advance_clock(timestamp_ms, boot_clocks);
         let liveness = self.get_liveness(command);
         let result = split_error(self.execute_command(command))?;
         self.start_due_recovery(command, liveness)?;
@@ -223,6 +247,16 @@ impl<S: Store> Ledger<S> {
 }
 
 impl Summary {
+    /// Returns the ledger time at `boot_clocks`, including an outage that no command has ended yet, or `None` if they
+    /// cannot measure the time since the latest command.
+    pub fn estimate_time_ms(&self, boot_clocks: &BootClocks) -> Option<u64> {
+        if self.rules < RulesVersion::V4 {
+            return Some(self.clock.time_ms);
+        }
+        let elapsed_ms = self.boot_clocks.measure_elapsed_ms(boot_clocks)?;
+        Some(self.clock.time_ms.saturating_add(if elapsed_ms > clock::MAX_WORKING_GAP_MS { elapsed_ms } else { 0 }))
+    }
+
     pub fn get_head(&self) -> LedgerHead {
         LedgerHead { size: self.frontier.size(), root: self.frontier.root() }
     }

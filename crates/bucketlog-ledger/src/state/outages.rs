@@ -2,8 +2,9 @@
 
 use std::ops::{ControlFlow, Range};
 
+use super::boot_clocks::BOOT_CLOCKS;
 use super::store::{OrderedIndex, Table, TableId};
-use super::{Clock, Ledger, RulesVersion, Store, StoreError, View};
+use super::{BootClocks, Clock, Ledger, RulesVersion, Store, StoreError, View};
 
 /// Each outage's end and length in milliseconds, by its end.
 type OutageTable = Table<OrderedIndex, (u64, u64)>;
@@ -16,9 +17,14 @@ const MIN_LONG_OUTAGE_MS: u64 = 3_600_000;
 
 impl<S: Store> Ledger<S> {
     /// Advances the clock, and records the part of the step that is not uptime.
-    pub(super) fn advance_clock(&mut self, timestamp_ms: u64) {
+    pub(super) fn advance_clock(&mut self, timestamp_ms: u64, boot_clocks: &BootClocks) {
         let previous = self.summary.clock;
-        self.summary.clock.advance(timestamp_ms, self.summary.rules);
+        let mut elapsed_ms = None;
+        if self.summary.rules >= RulesVersion::V4 && !boot_clocks.0.is_empty() {
+            elapsed_ms = self.summary.boot_clocks.advance(boot_clocks);
+            BOOT_CLOCKS.put(&mut self.store, &(), &self.summary.boot_clocks);
+        }
+        self.summary.clock.advance(timestamp_ms, elapsed_ms, self.summary.rules);
         let Clock { time_ms, uptime_ms, .. } = self.summary.clock;
         let length_ms = (time_ms - previous.time_ms).saturating_sub(uptime_ms - previous.uptime_ms);
         if length_ms > 0 {

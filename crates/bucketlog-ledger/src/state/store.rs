@@ -115,6 +115,7 @@ pub(crate) enum TableId {
     Faults = 100,
     FaultOperators = 101,
     AvoidedProviders = 102,
+    BootClocks = 220,
     PayerTerms = 103,
     Managers = 104,
     Delegations = 105,

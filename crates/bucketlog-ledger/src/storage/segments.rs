@@ -18,7 +18,7 @@ use super::files::{append_frame, list_numbered_files, read_frame};
 use crate::raft::types::{Entry, LogId, Vote};
 use crate::state::{RulesVersion, StoreError};
 
-/// All versions have one layout. The version keeps an earlier release, which would take later commands for corruption,
+/// All versions have one decoder. The version keeps an earlier release, which would take later entries for corruption,
 /// from opening the log.
 const FORMAT_VERSION: u32 = RulesVersion::LATEST as u32;
 /// The header has its own block, so rewriting it cannot tear a record.

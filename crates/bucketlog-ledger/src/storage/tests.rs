@@ -33,8 +33,14 @@ async fn append_entries(log: &mut Log, indexes: std::ops::RangeInclusive<u64>, i
         requests: vec![Err(InvalidOwner(PublicKey([7; 32]))); item_count],
     });
     for index in indexes {
-        let entry =
-            Entry { id: build_id(index), command: Some(StampedCommand { timestamp_ms: 1, command: command.clone() }) };
+        let entry = Entry {
+            id: build_id(index),
+            command: Some(StampedCommand {
+                timestamp_ms: 1,
+                command: command.clone(),
+                boot_clocks: Default::default(),
+            }),
+        };
         log.append([entry.into()], IOFlushed::noop()).await.unwrap();
         log.sync_records().await.unwrap();
     }

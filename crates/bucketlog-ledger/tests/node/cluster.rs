@@ -29,6 +29,8 @@ pub struct Cluster {
     pub configs: Vec<LedgerConfig>,
     /// Whether nodes that start from now on support disk faults, which slows their writes.
     pub has_disk_faults: bool,
+    /// What nodes that start from now on add to their system clocks.
+    pub clock_offset_seconds: i64,
     /// Replaces the address at which the first node calls the second.
     pub peer_addresses: HashMap<(usize, usize), SocketAddr>,
     seeds: Vec<[u8; 32]>,
@@ -40,9 +42,16 @@ pub struct Cluster {
 #[ignore = "the entry point of the node processes that other tests start"]
 fn run_node_process() {
     let Ok(specification) = std::env::var(SPECIFICATION_VARIABLE) else { return };
-    let (config, bootstrap_file, seed, genesis, has_disk_faults): (LedgerConfig, _, [u8; 32], Genesis, bool) =
-        serde_json::from_str(&specification).unwrap();
+    let (config, bootstrap_file, seed, genesis, has_disk_faults, offset_seconds): (
+        LedgerConfig,
+        _,
+        [u8; 32],
+        Genesis,
+        bool,
+        i64,
+    ) = serde_json::from_str(&specification).unwrap();
     let config = LedgerConfig { bootstrap_file, ..config };
+    crate::clocks::CLOCK_OFFSET_SECONDS.store(offset_seconds, std::sync::atomic::Ordering::Relaxed);
     // Standard input closes when the test process ends.
     std::thread::spawn(|| {
         _ = std::io::stdin().read(&mut [0]);
@@ -84,6 +93,7 @@ impl Cluster {
             parties,
             configs,
             has_disk_faults: true,
+            clock_offset_seconds: 0,
             peer_addresses: HashMap::new(),
             seeds,
             children,
@@ -123,7 +133,14 @@ impl Cluster {
             for ((_, target), address) in self.peer_addresses.iter().filter(|((source, _), _)| *source == index) {
                 genesis.ledger_nodes[*target].address = address.to_string();
             }
-            let specification = (config, &config.bootstrap_file, self.seeds[index], genesis, self.has_disk_faults);
+            let specification = (
+                config,
+                &config.bootstrap_file,
+                self.seeds[index],
+                genesis,
+                self.has_disk_faults,
+                self.clock_offset_seconds,
+            );
             let child = Command::new(std::env::current_exe().unwrap())
                 .args(["--exact", "cluster::run_node_process", "--ignored", "--nocapture"])
                 .env(SPECIFICATION_VARIABLE, serde_json::to_string(&specification).unwrap())

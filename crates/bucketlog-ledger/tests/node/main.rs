@@ -1,6 +1,7 @@
 //! Tests of real ledger nodes. Each node is a child process of this executable.
 
 mod admission;
+mod clocks;
 mod cluster;
 mod disk_faults;
 #[path = "../fixtures/mod.rs"]

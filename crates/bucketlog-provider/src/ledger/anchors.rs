@@ -92,10 +92,12 @@ async fn follow_ledger_clock(session: Arc<Session>) -> Result<(), SessionError> 
 
 /// Passes the ledger's time to the shards, which date their receipts by it, unless the query fails.
 async fn read_ledger_clock(session: &Session) {
+    let request_us = session.shards.clock_origin.elapsed().as_micros() as u64;
     let Some(time_ms) = fetch_ledger_time(&session.node).await else { return };
     *session.ledger_confirmation.time.lock() = LedgerTime::new(time_ms);
     session.node.ledger_route.record_answer();
     session.shards.broadcast_input(Input::LedgerTime { time_ms });
+    session.shards.broadcast_input(Input::LedgerTimeBound { time_ms, request_us });
 }
 
 pub(crate) async fn fetch_ledger_time(node: &Node) -> Option<u64> {

@@ -1,0 +1,27 @@
+# A reboot of all ledger machines that sets their clocks back can post-date receipts
+
+Status: open. Rank 2. Promises: B6, E1, E3, E11.
+
+**Found by** the developer of [the fix for outages without a reboot](clock-correction-hides-outage.md), as the case that it leaves.
+
+**Symptom.** The ledger's clocks are 40 s ahead. Every machine with which the ledger resumes reboots, and returns after 40 s with a correct clock. A receipt from the
+outage is dated up to 40 s after ledger time, so a late save can yield no evidence. No honest provider gets a verdict from it.
+
+**Cause.** No clock has run through the outage, so its length is estimated from the stamps. For a correction `s` and an outage `g`, receipts are post-dated by up to
+`g - |g - s|`, which is positive only if `s < 2g`. The same happens once such estimates exceed their limit of one hour while ledger time is ahead.
+
+**No fix exists** without a further trusted clock. Compare two runs:
+
+| | This run | The other |
+|---|---|---|
+| The ledger's machines | Off for 40 s, with clocks set back by 40 s | Reboot at once, with unchanged clocks |
+| The provider | Waits for the ledger | Is cut off from it, and issues the same receipt 40 s later |
+
+When the ledger resumes, each node has the same disk, system clock and time since boot in both runs, so it must resume at the same ledger time. Until the provider reaches the
+ledger, it observes the same in both runs, so it must sign the same date. In the other run that date must be 40 s after the resumed ledger time, or the provider is
+[fined for an honored receipt](partition-backdates-receipts.md). So in this run it is 40 s ahead, wherever the ledger resumes. The provider's own clock does not help, because a slow one makes the runs equal again.
+The providers could report the outage's length, but they are not trusted, and they are paid for each second that they add.
+
+**Limited.** A provider lowers its estimate to within 3 s at its first prompt reading after the outage. It used to take three readings, which is 6 s.
+
+**Test.** [An expected failure](../../tests/known-bugs/2-rules/reboot-with-clock-correction-hides-outage.py), which gives the node a new boot ID. Its receipt was 35 s ahead, and 2 s behind without the reboot.
