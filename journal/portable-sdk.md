@@ -18,7 +18,7 @@ round trips, but its certificates expire after 14 days, which a genesis file can
 tonic's transport needs tokio's sockets, so the ledger's channel is hyper's HTTP/2 client. Two libraries call `std::time::Instant::now`, which panics in a
 browser, and no build shows that:
 
-- h2 does for each cancelled call that it remembers. The ledger client cancels calls whenever it hedges. `max_concurrent_reset_streams(0)` avoids it.
+- h2 does for each cancelled call that it remembers. The ledger client cancels calls whenever it hedges. `max_concurrent_reset_streams(0)` avoids it. Without that setting, the browser test of a silent connection panics.
 - hyper's pings do. The channel instead closes a connection that is silent for 8 s after a call.
 
 **Crates.** Directory sync needs Linux: `openat2`, `statx` and `syncfs` do not exist on macOS.
