@@ -17,8 +17,7 @@ static ACCESS: LazyLock<BucketAccess> = LazyLock::new(|| Keys::derive(&PHRASE).d
 libfuzzer_sys::fuzz_target!(|edits: [Vec<Edit>; 3]| {
     let directory = tempfile::tempdir().unwrap();
     let profile = Profile::new(directory.path().into());
-    let write =
-        UnconfirmedWrite { write_id: WriteId([3; 16]), blob: vec![4; 20], origin: None, members_at_refusal: None };
+    let write = UnconfirmedWrite { write_id: WriteId([3; 16]), blob: vec![4; 20], origin: None, members: None };
     profile.save_phrase(&PHRASE).unwrap();
     profile.save_access(&NETWORK, &ACCESS).unwrap();
     profile.store_unconfirmed_write(&NETWORK, &FINGERPRINT, write.clone()).unwrap();
@@ -37,6 +36,6 @@ libfuzzer_sys::fuzz_target!(|edits: [Vec<Edit>; 3]| {
         profile
             .lock_unconfirmed_write(&NETWORK, &FINGERPRINT)
             .unwrap()
-            .is_none_or(|kept| kept.write.blob == write.blob)
+            .is_none_or(|kept| kept.writes.iter().all(|stored| stored.blob == write.blob))
     );
 });
