@@ -28,3 +28,25 @@ A rebuild at the upgrade would be the least code. But it reads the journal twice
 interface. With 30 KB blobs that reads 0.4% of the journal's size. This is the only I/O outside the trait.
 
 `store_of_release_3_opens_whole` opens a store that 0.3 wrote: three disks, compacted segments, packs, runs, deleted logs, a repair, open votes and an index of five tables. It compares a hash of every answer with 0.3's own, with the index converted, deleted and damaged.
+
+## Speed
+
+`cargo bench -p bucketlog-store --bench write_path`, three alternating runs of 0.3 and of `37ffcb25` on an otherwise idle 32-core EPYC VM. Each cell is the median and the range.
+
+| Options and measurement | 0.3 | Own tables |
+|---|---|---|
+| **A:** `--directory /dev/shm --writes 1000000 --blob-bytes 64 --pipelined --buckets 10000 --history 500 --untimed --rebuild` | | |
+| Thousand writes/s | 60 (54 to 60) | 84 (73 to 89) |
+| CPU per write, µs | 20.5 (20.4 to 28.9) | 14.0 (13.4 to 16.1) |
+| Of that, flushes and merges | 2.8 (2.7 to 3.9) | 1.2 (1.1 to 1.2) |
+| Inclusion proof, µs | 105 (103 to 140) | 71 (65 to 91) |
+| Rebuild of 2.8 GB, s | 19.7 (18.6 to 20.2) | 12.5 (12.3 to 13.5) |
+| **B:** `--directory /dev/shm --writes 1000000 --blob-bytes 64 --pipelined`, with 150,000 buckets | | |
+| Thousand writes/s | 196 (181 to 200) | 181 (163 to 192) |
+| CPU per write, µs | 8.9 (8.6 to 9.6) | 7.9 (7.7 to 8.5) |
+| **C:** `--writes 300000 --batch 128 --batch-interval-us 4000 --blob-bytes 970`, on ext4 | | |
+| Batch latency p99, ms | 4.6 (3.8 to 5.0) | 4.4 (4.2 to 5.2) |
+| CPU per write, µs | 10.0 (9.9 to 10.9) | 10.8 (10.1 to 12.0) |
+
+The index is faster wherever it matters. B's rate and C's CPU were worse, and in both many writes are a bucket's first. That commit wrote the [second copy of the info](bugs/lost-bucket-record-empties-salvage.md)
+as a full update with two index rows. It is now only appended to the journal.

@@ -1,6 +1,6 @@
 # One damaged sector makes a lone survivor's salvage return nothing
 
-Status: fixed for logs that begin with release 0.4. Rank 3. Promises: X11.
+Status: open for logs that release 0.3 or earlier began; fixed for new ones. Rank 3. Promises: X11.
 
 **Found by** a model-run test, once. Three chosen offsets did not reproduce it. Damaging every offset of a journal of 12 rounds on a simulated disk did.
 
@@ -10,7 +10,7 @@ Status: fixed for logs that begin with release 0.4. Rank 3. Promises: X11.
 No other offset cost more than one entry, with 8 inverted bytes or a zeroed 512-byte sector. So the earlier report of up to 23 entries after one damaged record is
 [fixed](damaged-update-truncates-salvage.md) apart from this case.
 
-**Fix.** The first update of a log is preceded by a copy of the bucket's info. A vote's sync lies between the two copies, so they are in different sectors. It costs one small update per log.
+**Fix.** The first update of a log is preceded by a copy of the bucket's info. A vote's sync lies between the two copies, so they are in different sectors. It costs one record of about 600 bytes per log, and no index row.
 
 **Failed attempt.** Putting the info into the first update itself saves that record. But an update with info is never packed or collapsed, so each log's first entry would have stayed forever.
 
@@ -18,3 +18,4 @@ No other offset cost more than one entry, with 8 inverted bytes or a zeroed 512-
 its request carried the bucket's index, from which the provider can check the owner. That was not built, because the case needs two lost primaries and that one sector.
 
 **Test.** `eight_damaged_bytes_cost_a_salvage_at_most_one_entry` and `zeroed_sector_costs_a_salvage_at_most_one_entry`. Both failed before the fix.
+`log_of_release_3_is_salvaged_without_its_first_record` is the expected failure of the remaining case.

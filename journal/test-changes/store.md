@@ -17,3 +17,8 @@
 `WriteFault` replaces `pwrite64` in place of `write`, because the tables are written with that call. `flush_that_finds_the_disk_full_leaves_no_table` is unchanged, and still waits until the fault has hit.
 
 The simulator's store now stops a read at `max_bytes`, as the contract says. No seed, limit or assertion changed.
+
+## A race in a new test
+
+`rebuild_that_exceeds_the_memory_keeps_the_old_index_until_the_activation` failed once on a loaded machine. A replay flushes only at the record of an earlier flush, and the setup did not wait for
+the flush thread to write one. It now does. The assertions are unchanged.

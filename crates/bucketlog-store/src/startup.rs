@@ -105,8 +105,7 @@ impl Store {
         let store = Self::new(Shared::new(config, directory, journal, tree, state, boot_id), Some(activation));
         store.shared.add_truncations(&truncated_buckets, end)?;
         store.shared.add_known_gaps(gaps)?;
-        // These updates make every later replay skip the records beyond the reduced sizes.
-        truncated_buckets.iter().try_for_each(|(bucket, _)| store.repeat_info(bucket))?;
+        truncated_buckets.iter().try_for_each(|(bucket, _)| store.record_truncation(bucket))?;
         store.drop_damaged_pending()?;
         store.restore_lost_runs()?;
         Ok(store)

@@ -14,7 +14,7 @@ use bucketlog_store::Store;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::disk::{TestDisk, flip_bit, wait_until};
+use crate::disk::{TestDisk, flip_bit, flip_two_bits, wait_until};
 use crate::model::{ModelBucket, fill_buckets};
 use crate::runs::apply_random_step;
 
@@ -106,6 +106,24 @@ fn store_of_release_3_opens_whole() {
         assert!(!store.has_lost_state());
         bucket.verify(&store).unwrap();
     }
+}
+
+/// An expected failure: see `journal/bugs/lost-bucket-record-empties-salvage.md`.
+#[test]
+#[should_panic(expected = "the salvage has no checkpoint")]
+fn log_of_release_3_is_salvaged_without_its_first_record() {
+    let (disk, bucket) = (create_disks(), ModelBucket::new(0).id);
+    run_tar(&disk, &["-xzf", &format!("{DATA_DIRECTORY}/store-0.3.tar.gz")]);
+    fs::remove_dir_all(disk.get_path("index")).unwrap();
+    let path = disk.get_path("../third/journal/0000000000000000.segment");
+    // Only the update that creates the bucket has its ID twice, the second time before its owner.
+    let (bytes, pattern) = (fs::read(&path).unwrap(), [bucket.0, [9; 32]].concat());
+    let offset = bytes.windows(pattern.len()).position(|window| window == pattern).unwrap();
+    flip_two_bits(&path, offset + 40, 0);
+    let store = Store::open_read_only(disk.config.clone()).unwrap();
+    assert!(store.has_lost_state());
+    let copy = store.open_for_salvage(&bucket, Duration::from_secs(120)).unwrap().unwrap();
+    assert!(copy.get_checkpoint(&bucket).unwrap().is_some(), "the salvage has no checkpoint");
 }
 
 /// Saves and deletes `count` blobs one by one, which compaction turns into packs.

@@ -105,9 +105,13 @@ fn activation_makes_the_changes_of_a_read_only_store_durable() {
 
 #[test]
 fn rebuild_that_exceeds_the_memory_keeps_the_old_index_until_the_activation() {
-    let mut disk = TestDisk::new();
-    disk.config.memtable_bytes = 4 << 10;
+    let mut disk = TestDisk::without_flushes();
     let buckets = fill_buckets(&mut disk.open_store(), 8, 40);
+    // A replay flushes only at the record of an earlier flush.
+    disk.config.memtable_bytes = 4 << 10;
+    let store = disk.open_store();
+    wait_until(|| store.get_statistics().index_bytes > 0);
+    drop(store);
     fs::write(disk.get_path("rebuild-index"), b"").unwrap();
     let old_files = disk.list_files("index");
     for is_activated in [false, true] {
