@@ -1,6 +1,6 @@
 //! An in-memory [`Storage`] that loses its unsynced suffix at a crash and asserts the storage contract.
 //!
-//! It can also drive a [real store](crate::real_store), and compare every answer.
+//! Inside [`crate::with_real_stores`] it also drives a real store, to compare every answer.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
