@@ -65,3 +65,30 @@ attempts together with 2.3%; 4 samples missed it almost surely. Repairs and a ma
 - With the ledger and the third primary both down, a primary no longer supplies old entries. The bucket cannot save writes then anyway, but a damaged blob is repaired later.
 - A disk-loss recovery of migrated buckets takes one ledger query per bucket and peer, where it took one per 5 s. That cost was not measured.
 - A primary that refuses the claim is inconclusive, not failed: an honest one that lacks the checkpoint must refuse too.
+
+## Measurements
+
+`benchmarks/audits/run.sh` on an idle 32-vCPU machine: 60 providers, 30,000 buckets, 10,000 writes/s and 300 audits. One provider drops 10% of its blobs, one does so and
+fetches them on demand, one is killed, and one withholds. All runs had the same seed, no violation and no false evidence. Each had 384 unsaved writes, which was not
+examined; about that many go to the buckets of both the killed and the withholding provider. The first two columns alternated, and the third is from a later session.
+
+| | `6b8c180e` | With claims (`5108bd81`) | And the queue's fix |
+|---|--:|--:|--:|
+| Healthy primaries that passed, of 844 | 816, 816 | 844, 844 | 844, 844, 844 |
+| Those beside a faulty primary, of 109 | 81, 81 | 109, 109 | 109, 109, 109 |
+| Inconclusive audits of the two that drop blobs, of 24 | 23, 20 | 21, 20 | 0, 0, 0 |
+| Audits with evidence against them | 0, 0 | 0, 0 | 20, 19, 21 |
+| First verdict against the one that drops, s | 34.7, 35.5 | 34.6, 34.8 | 37.0, 34.3, 38.4 |
+| The same if it fetches on demand, s | 36.5, 37.3 | 35.3, 40.6 | 39.8, 40.2, 35.6 |
+| Slowest audit, s | 95, 177 | 108, 108 | 49, 39, 52 |
+
+The old code already met the required 95% and 60 s in this mix, because only one of its four faults is silence. With the same faults on 12 providers and an overloaded
+machine, the healthy primaries' share rose from 84.0% to 97.2%, and the reasons that the report listed for the rest were buckets with two faulty primaries.
+
+**The second cause was a surprise.** The claims did nothing for the audits of a provider that had dropped blobs: all ended with "still open after 90s". Each of its 59 peers
+had a challenge that skipped the queue, and those counted against the queue's 16 slots, so no client's challenge ever started. From version 4 of the rules they do not
+count, and a peer adds no queued challenges to a busy provider. The two changes were measured only together. With 12 providers there were too few peers to stop the queue.
+
+A provider still fails at most 16 queued challenges per 30 s. On 12 providers, before that fix, each got 2.5 audits a second, and most audits of the two were inconclusive.
+
+The two passed their other audits. About 12% of these small buckets contain no dropped blob, but the benchmark does not check that for each pass.
