@@ -91,4 +91,5 @@ count, and a peer adds no queued challenges to a busy provider. The two changes 
 
 A provider still fails at most 16 queued challenges per 30 s. On 12 providers, before that fix, each got 2.5 audits a second, and most audits of the two were inconclusive.
 
-The two passed their other audits. About 12% of these small buckets contain no dropped blob, but the benchmark does not check that for each pass.
+The two passed their other audits: 9% and 23% in the last three runs. About 12% of these small buckets contain no dropped blob, but the benchmark does not check that for each pass.
+In one run on 8 providers in which the provider fetched half of its blobs on demand, it passed none of 8 audits: 7 had evidence, and one timed out in the queue.
