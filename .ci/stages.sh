@@ -58,7 +58,7 @@ lint_scripts() {
   local shell_files python_files typed_python_files
   mapfile -t shell_files < <(git ls-files '*.sh' .ci/run .ci/merge-check)
   mapfile -t python_files < <(git ls-files '*.py')
-  mapfile -t typed_python_files < <(git ls-files '*.py' ':!tests/known-bugs/*/*')
+  mapfile -t typed_python_files < <(git ls-files '*.py' ':!tests/known-bugs/*/*' ':!*/tests/data/*')
   run_step shellcheck "${shell_files[@]}"
   run_step ruff format --check "${python_files[@]}"
   run_step ruff check "${python_files[@]}"
@@ -111,7 +111,7 @@ run_all_tests() {
 
 # The unit tests, the simulator, the replay of released ledger logs, and the released formats on real processes.
 run_quick_tests() {
-  run_step cargo test --workspace --lib --test proof --test simulation --test replay --test state
+  run_step cargo test --workspace --lib --test proof --test simulation --test replay --test state --test conformance
   run_step cargo test --workspace --test end_to_end -- demo stored_formats
 }
 
