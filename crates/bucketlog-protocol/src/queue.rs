@@ -42,6 +42,10 @@ impl EntryQueue {
         self.byte_count
     }
 
+    pub fn has_promised_entry(&self) -> bool {
+        self.entries.values().any(|queued| queued.is_promised)
+    }
+
     pub fn get_oldest(&self) -> Option<&QueuedEntry> {
         self.entries.values().next()
     }

@@ -83,7 +83,8 @@ impl Bucket {
             }
             MigrationRecord::Closed { .. } => {
                 self.retire(context);
-                (self.queue, self.lost_proposals) = Default::default();
+                self.queue = Default::default();
+                self.retention.discard_proposals();
                 return self.delete_copy(context);
             }
             _ => return Ok(()),
@@ -164,7 +165,7 @@ impl Bucket {
 
     /// Deletes the copy of a released provider, unless entries with receipts are stored with it.
     pub(super) fn delete_released_copy(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
-        if self.lost_proposals.is_empty() && std::mem::take(&mut self.is_released) {
+        if self.retention.list_proposals().is_empty() && std::mem::take(&mut self.is_released) {
             self.delete_copy(context)?;
         }
         Ok(())

@@ -72,15 +72,13 @@ impl Bucket {
 
             ballot_sequence: 0,
             queue: Default::default(),
-            lost_proposals: Vec::new(),
-            has_deferred_entries: false,
             leadership: Default::default(),
 
             early_proposals: Vec::new(),
             read_waiters: Vec::new(),
             catch_up: None,
             handover: None,
-            transfer: None,
+            retention: Default::default(),
         };
         for staged in pending.staged.iter().skip(pending.candidates.len()) {
             bucket.restore_lost_proposal(context, *staged)?;
@@ -220,7 +218,7 @@ impl Bucket {
             }
         }
         // They follow the candidates' entries, and have no candidates of their own.
-        pending.staged.extend(&self.lost_proposals);
+        pending.staged.extend(self.retention.list_proposals());
         (pending != Pending::default()).then_some(pending)
     }
 }

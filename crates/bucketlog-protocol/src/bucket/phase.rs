@@ -65,7 +65,10 @@ impl Bucket {
             "{bucket} keeps {:?} at round {stored_round}",
             self.decision
         );
-        assert!(self.transfer.is_none() || !self.is_active(), "an active primary of {bucket} transfers its entries");
+        assert!(
+            !self.retention.is_transferring() || !self.is_active(),
+            "an active primary of {bucket} transfers its entries"
+        );
         assert!(!self.is_released || self.info.role == Role::Retired, "{bucket} is released, but not retired");
         match &self.phase {
             Phase::Idle => {}

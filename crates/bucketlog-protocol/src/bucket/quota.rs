@@ -77,7 +77,9 @@ impl Bucket {
         }
         self.queue.retain(|_, queued| {
             let Err(error) = { allowance }.add_entry(&queued.entry.entry.header) else { return true };
-            self.has_deferred_entries |= queued.is_promised && !context.has_current_limits();
+            if queued.is_promised && !context.has_current_limits() {
+                self.retention.defer_entry();
+            }
             queued.tokens.iter().for_each(|token| context.refuse_append(*token, error.into()));
             false
         });
