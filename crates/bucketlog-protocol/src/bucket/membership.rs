@@ -89,7 +89,7 @@ impl Bucket {
             }
             _ => return Ok(()),
         }
-        self.handover = None;
+        self.handover = Default::default();
         self.write_change(context, Change::INFO_AND_PENDING).map(drop)
     }
 
@@ -187,7 +187,7 @@ impl Bucket {
         self.info.set_role(record, role, context.get_feed_incarnation());
         self.keep_lost_proposal(None);
         (self.phase, self.decision, self.abandoned_checkpoint) = (Phase::Idle, None, None);
-        (self.handover, self.is_released) = (None, false);
+        (self.handover, self.is_released) = (Default::default(), false);
         self.end_catch_up(context);
         self.leadership = Default::default();
         self.queue.values_mut().for_each(|queued| queued.is_forwarded = [false; 3]);

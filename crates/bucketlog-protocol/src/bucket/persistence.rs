@@ -77,7 +77,7 @@ impl Bucket {
             early_proposals: Vec::new(),
             read_waiters: Vec::new(),
             catch_up: None,
-            handover: None,
+            handover: Default::default(),
             retention: Default::default(),
         };
         for staged in pending.staged.iter().skip(pending.candidates.len()) {
