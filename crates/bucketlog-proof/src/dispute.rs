@@ -29,12 +29,12 @@ pub enum DisputeOperation {
     Open(Vec<Dispute>),
     Answer(Vec<DisputeAnswer>),
     ReportEquivocation(Box<Equivocation>),
-    Testify(Vec<Testimony>),
+    Testify(Vec<NonInclusionStatement>),
 }
 
 /// A primary's statement, after a receipt's deadline, that its log lacks the disputed entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Testimony {
+pub struct NonInclusionStatement {
     pub case: Digest,
     /// True if the sender was also ready to vote and had no unfinished round, so the entry was never offered to it.
     pub is_withheld: bool,
@@ -50,18 +50,18 @@ pub struct Dispute {
 /// What a dispute is about: one entry of one proposal.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Promise {
+pub struct DisputedEntry {
     pub proposal: Proposal,
     pub entry: EntryHeader,
 }
 
 impl Dispute {
-    pub fn to_promise(&self) -> Promise {
-        Promise { proposal: self.receipt.proposal, entry: self.entry.clone() }
+    pub fn to_disputed_entry(&self) -> DisputedEntry {
+        DisputedEntry { proposal: self.receipt.proposal, entry: self.entry.clone() }
     }
 }
 
-impl Promise {
+impl DisputedEntry {
     /// Returns the ID of the ledger's case.
     pub fn id(&self) -> Digest {
         hash_tagged("bucketlog/dispute/1", &(self.proposal.digest(), self.entry.id()))
@@ -72,7 +72,7 @@ impl Promise {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum DisputeRecord {
-    Opened(Box<Promise>),
+    Opened(Box<DisputedEntry>),
     Dismissed { case: Digest, reason: DismissalReason },
 }
 
@@ -87,7 +87,7 @@ pub enum DismissalReason {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DisputeAnswer {
-    pub promise: Promise,
+    pub promise: DisputedEntry,
     pub checkpoint: SignedCheckpoint,
     pub defense: Defense,
 }
@@ -133,7 +133,7 @@ impl DisputeAnswer {
 
     /// Checks the proofs and signatures. The caller checks that the signers are primaries of the checkpoint's epoch.
     pub fn verify(&self, network: &NetworkId, verifier: &impl SignatureVerifier) -> Result<Finding, VerifyError> {
-        let Promise { proposal, entry } = &self.promise;
+        let DisputedEntry { proposal, entry } = &self.promise;
         let [first, second] = self.list_signers();
         let signers = Primaries([first, second, second]);
         let verified = self.checkpoint.clone().verify(network, &entry.bucket, &signers, verifier)?;

@@ -115,7 +115,7 @@ impl Bucket {
 
     async fn dispute_receipt(&self, kept: &KeptReceipt) -> Result<ReceiptOutcome, Error> {
         let dispute = Dispute { entry: kept.header.clone(), receipt: kept.receipt.clone() };
-        let (case, ledger) = (dispute.to_promise().id(), self.client.ledger());
+        let (case, ledger) = (dispute.to_disputed_entry().id(), self.client.ledger());
         let permit = self.shared().watcher.acquire_permit().await;
         if timeout(SEARCH_TIMEOUT, self.confirm_honored(kept)).await.is_ok_and(|result| result.is_ok()) {
             return Ok(ReceiptOutcome::Honored);

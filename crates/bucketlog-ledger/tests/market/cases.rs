@@ -4,7 +4,7 @@ use bucketlog_ledger::state::{
     AuditAction, AuditCommand, Command, DisputeCommand, DisputeRequest, VerifiedAnswer, VerifiedSubmission,
 };
 use bucketlog_proof::audit::{AuditRecord, ByteRange, ChallengeRequest, Loss};
-use bucketlog_proof::dispute::{Finding, Promise};
+use bucketlog_proof::dispute::{DisputedEntry, Finding};
 use bucketlog_proof::equivocation::{ConflictingVotes, Equivocation};
 use bucketlog_proof::{
     BucketRecord, Canonical, Checkpoint, Digest, EntryHeader, EntryKind, Proposal, ProviderId, PublicKey, Record,
@@ -30,7 +30,7 @@ pub fn apply_random_case(harness: &mut Harness, random: &mut StdRng, record: Buc
     let build_audit = |sender, action| Command::Audit(AuditCommand { sender, entropy, action });
     let command = match random.random_range(0..40) {
         0..10 => {
-            let promise = create_promise(value, provider, harness.time_ms - 40_000);
+            let promise = create_disputed_entry(value, provider, harness.time_ms - 40_000);
             let item = if random.random_bool(0.9) { Ok(promise.clone()) } else { Err("invalid".to_owned()) };
             _ = harness.apply_command(&Command::Dispute(DisputeCommand::Open(vec![DisputeRequest {
                 sender,
@@ -67,10 +67,10 @@ pub fn apply_random_case(harness: &mut Harness, random: &mut StdRng, record: Buc
     _ = harness.apply_command(&command);
 }
 
-pub fn create_promise(value: RoundValue, proposer: ProviderId, time_ms: u64) -> Promise {
+pub fn create_disputed_entry(value: RoundValue, proposer: ProviderId, time_ms: u64) -> DisputedEntry {
     let RoundValue { bucket, epoch, round, proposal: digest } = value;
     let (kind, write_id, writer) = (EntryKind::Blob, WriteId([0; 16]), PublicKey([200; 32]));
-    Promise {
+    DisputedEntry {
         proposal: Proposal {
             bucket,
             epoch,

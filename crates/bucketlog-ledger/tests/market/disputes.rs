@@ -1,12 +1,12 @@
 //! Receipt disputes in a bucket that migrates.
 
 use bucketlog_ledger::state::{Command, DisputeCommand, DisputeRequest, Outcome, VerifiedAnswer};
-use bucketlog_proof::dispute::{ANSWER_TIMEOUT_MS, DisputeRecord, Finding, Testimony};
+use bucketlog_proof::dispute::{ANSWER_TIMEOUT_MS, DisputeRecord, Finding, NonInclusionStatement};
 use bucketlog_proof::market::GIB;
 use bucketlog_proof::verdict::{Exemption, Fault, LapsedReceipt};
 use bucketlog_proof::{Digest, PublicKey, Record, RoundValue};
 
-use crate::cases::create_promise;
+use crate::cases::create_disputed_entry;
 use crate::harness::*;
 use crate::migration::create_seal;
 
@@ -15,12 +15,12 @@ const GUEST: PublicKey = PublicKey([200; 32]);
 /// Disputes a lapsed receipt of epoch 0 for a blob of `writer`, which a current primary testifies to be missing.
 fn open_dispute(harness: &mut Harness, writer: PublicKey) -> Digest {
     let value = RoundValue { bucket: get_bucket_id(0), epoch: 0, round: 1, proposal: Digest([1; 32]) };
-    let mut promise = create_promise(value, get_provider(0), harness.time_ms - 40_000);
+    let mut promise = create_disputed_entry(value, get_provider(0), harness.time_ms - 40_000);
     promise.entry.writer = writer;
     let (case, sender) = (promise.id(), harness.get_entry(0).record.primaries.0[1]);
     for command in [
         DisputeCommand::Open(vec![DisputeRequest { sender: OWNER, id: case, item: Ok(promise) }]),
-        DisputeCommand::Testify { sender, testimonies: vec![Testimony { case, is_withheld: false }] },
+        DisputeCommand::Testify { sender, testimonies: vec![NonInclusionStatement { case, is_withheld: false }] },
     ] {
         assert_eq!(harness.apply_command(&Command::Dispute(command)), Ok(Outcome::Items(vec![Ok(())])));
     }

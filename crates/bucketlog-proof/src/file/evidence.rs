@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{FileFormat, ReceiptFile, format_json, format_time, to_malformed};
 use crate::audit::ChallengeFailure;
-use crate::dispute::Promise;
+use crate::dispute::DisputedEntry;
 use crate::equivocation::Equivocation;
 use crate::error::check_field;
 use crate::limits::RECEIPT_DEADLINE_MS;
@@ -113,7 +113,7 @@ impl Evidence {
 impl LapsedReceiptEvidence {
     fn verify(&self, genesis: &Genesis) -> Result<EvidenceSummary, VerifyError> {
         let Self { entry, receipt, bucket_record, .. } = self.clone();
-        let case = Promise { proposal: receipt.proposal, entry: entry.clone() }.id();
+        let case = DisputedEntry { proposal: receipt.proposal, entry: entry.clone() }.id();
         let summary = ReceiptFile::new(genesis.network_id(), entry, receipt, bucket_record).verify(genesis)?;
         let (provider, bucket) = (summary.provider, summary.bucket);
         let verdict = verify_verdict(&self.verdict, genesis, &provider)?;

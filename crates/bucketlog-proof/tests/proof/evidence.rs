@@ -1,6 +1,6 @@
 //! Evidence files and equivocation.
 
-use bucketlog_proof::dispute::Promise;
+use bucketlog_proof::dispute::DisputedEntry;
 use bucketlog_proof::equivocation::{ConflictingCheckpoints, ConflictingVotes, Equivocation, PrefixProof};
 use bucketlog_proof::file::{EquivocationEvidence, Evidence, EvidenceFile, LapsedReceiptEvidence};
 use bucketlog_proof::verdict::{Exemption, Fault, LapsedReceipt, Sanction, Verdict};
@@ -22,7 +22,7 @@ const STORED_FILES: [&str; 4] = [
 fn build_lapse_evidence(fixture: &Fixture, index: usize, exemption: Option<Exemption>) -> LapsedReceiptEvidence {
     let ReceiptFile { entry, receipt, bucket_record, .. } = fixture.build_receipt_file(index);
     let verdict = Verdict {
-        case: Promise { proposal: receipt.proposal, entry: entry.clone() }.id(),
+        case: DisputedEntry { proposal: receipt.proposal, entry: entry.clone() }.id(),
         provider: receipt.proposal.proposer,
         fault: Fault::LapsedReceipt(LapsedReceipt { start_time_ms: TIME_MS - 40_000, is_saved_late: false, exemption }),
         amount: if exemption.is_none() { Credits::from_millis(10) } else { Credits::ZERO },

@@ -121,15 +121,18 @@ impl Fixture {
 
     fn wait_for_closure(&self, dispute: &Dispute) -> Record {
         wait_until("the dispute is closed", || {
-            let record =
-                self.runtime.block_on(self.client.ledger().prove_case(dispute.to_promise().id())).unwrap()?.record;
+            let record = self
+                .runtime
+                .block_on(self.client.ledger().prove_case(dispute.to_disputed_entry().id()))
+                .unwrap()?
+                .record;
             (!matches!(record, Record::Dispute(DisputeRecord::Opened(_)))).then_some(record)
         })
     }
 
     fn assert_dismissed(&self, disputes: &[Dispute], expected: DismissalReason) {
         for dispute in disputes {
-            let dismissal = DisputeRecord::Dismissed { case: dispute.to_promise().id(), reason: expected };
+            let dismissal = DisputeRecord::Dismissed { case: dispute.to_disputed_entry().id(), reason: expected };
             assert_eq!(self.wait_for_closure(dispute), Record::Dispute(dismissal));
         }
     }

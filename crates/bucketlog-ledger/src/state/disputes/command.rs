@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::dispute::{
-    Dispute, DisputeAnswer, DisputeOperation, Finding, MAX_DISPUTES_PER_TRANSACTION, Promise, Testimony,
+    Dispute, DisputeAnswer, DisputeOperation, DisputedEntry, Finding, MAX_DISPUTES_PER_TRANSACTION,
+    NonInclusionStatement,
 };
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::equivocation::Equivocation;
@@ -12,7 +13,7 @@ use bucketlog_proof::{CachingVerifier, Digest, NetworkId, Primaries, ProviderId,
 /// An item that failed verification holds the reason, so that the state machine can charge its sender.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum DisputeCommand {
-    Open(Vec<Request<Promise>>),
+    Open(Vec<Request<DisputedEntry>>),
     Answer {
         sender: ProviderId,
         answers: Vec<Result<VerifiedAnswer, String>>,
@@ -20,10 +21,10 @@ pub enum DisputeCommand {
     ReportEquivocation(Request<Box<Equivocation>>),
     Testify {
         sender: ProviderId,
-        testimonies: Vec<Testimony>,
+        testimonies: Vec<NonInclusionStatement>,
     },
     /// Replaces `Open`, and lets the ledger give anyone the evidence file of a verdict.
-    OpenWithReceipts(Vec<(Request<Promise>, Receipt)>),
+    OpenWithReceipts(Vec<(Request<DisputedEntry>, Receipt)>),
 }
 
 /// An item that costs its sender a fee if it is refused.
@@ -84,12 +85,16 @@ impl<T> Request<T> {
 }
 
 /// The state machine checks that the proposer is a primary.
-fn verify_dispute(dispute: &Dispute, network: &NetworkId, verifier: &CachingVerifier) -> Result<Promise, VerifyError> {
+fn verify_dispute(
+    dispute: &Dispute,
+    network: &NetworkId,
+    verifier: &CachingVerifier,
+) -> Result<DisputedEntry, VerifyError> {
     // A primary could make the receipt of its own collapse entry lapse by saving another one first.
     let is_collapse_entry = dispute.entry.kind == bucketlog_proof::EntryKind::Collapse;
     bucketlog_proof::error::check_field("is_collapse_entry", false, is_collapse_entry)?;
     let proposer = Primaries([dispute.receipt.proposal.proposer; 3]);
-    dispute.receipt.verify(&dispute.entry, network, &proposer, verifier).map(|()| dispute.to_promise())
+    dispute.receipt.verify(&dispute.entry, network, &proposer, verifier).map(|()| dispute.to_disputed_entry())
 }
 
 fn verify_answer(

@@ -1,6 +1,6 @@
 //! The signed receipts that turn a verdict on a dispute into an evidence file.
 
-use bucketlog_proof::dispute::Promise;
+use bucketlog_proof::dispute::DisputedEntry;
 use bucketlog_proof::{Digest, EntryHeader, Receipt};
 
 use crate::state::store::{Table, TableId};
@@ -9,7 +9,7 @@ use crate::state::{Ledger, Store, StoreError, View};
 const RECEIPTS: Table<Digest, (EntryHeader, Receipt)> = Table::new(TableId::Receipts);
 
 impl<S: Store> Ledger<S> {
-    pub(super) fn store_receipt(&mut self, promise: &Promise, receipt: &Receipt) {
+    pub(super) fn store_receipt(&mut self, promise: &DisputedEntry, receipt: &Receipt) {
         RECEIPTS.put(&mut self.store, &promise.id(), &(promise.entry.clone(), receipt.clone()));
     }
 

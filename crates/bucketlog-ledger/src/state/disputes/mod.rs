@@ -72,7 +72,7 @@ impl<S: Store> Ledger<S> {
             }
             DisputeCommand::Testify { sender, testimonies } => {
                 let apply_testimony = |testimony| {
-                    Ok(split_error(self.record_testimony(sender, testimony))?.map_err(|error| error.to_string()))
+                    Ok(split_error(self.record_non_inclusion(sender, testimony))?.map_err(|error| error.to_string()))
                 };
                 testimonies.iter().map(apply_testimony).collect()
             }

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::dispute::{
-    ANSWER_TIMEOUT_MS, DISPUTE_DEPOSIT, DISPUTE_FEE, DISPUTE_WINDOW_MS, DismissalReason, DisputeRecord, Finding,
-    Promise, Testimony,
+    ANSWER_TIMEOUT_MS, DISPUTE_DEPOSIT, DISPUTE_FEE, DISPUTE_WINDOW_MS, DismissalReason, DisputeRecord, DisputedEntry,
+    Finding, NonInclusionStatement,
 };
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::market::Limits;
@@ -57,7 +57,7 @@ struct DisputeRow {
     open_time_ms: u64,
     /// The bucket's primaries when the dispute opened.
     primaries: Primaries,
-    /// Each of `primaries`' [`Testimony::is_withheld`].
+    /// Each of `primaries`' [`NonInclusionStatement::is_withheld`].
     testimonies: [Option<bool>; 3],
     postponement_count: u8,
     is_saved_late: bool,
@@ -65,7 +65,7 @@ struct DisputeRow {
 }
 
 impl<S: Store> Ledger<S> {
-    pub(super) fn open_dispute(&mut self, disputer: &PublicKey, promise: &Promise) -> Result<(), ApplyError> {
+    pub(super) fn open_dispute(&mut self, disputer: &PublicKey, promise: &DisputedEntry) -> Result<(), ApplyError> {
         let (case, proposal, clock) = (promise.id(), &promise.proposal, self.summary.clock);
         let provider = proposal.proposer;
         self.get_epoch_primaries(&proposal.bucket, proposal.epoch)?.get_index(&provider)?;
@@ -169,8 +169,12 @@ impl<S: Store> Ledger<S> {
         Ok(self.dismiss_dispute(&case, row, DismissalReason::Saved, refund)?)
     }
 
-    pub(super) fn record_testimony(&mut self, sender: &ProviderId, testimony: &Testimony) -> Result<(), ApplyError> {
-        let Testimony { case, is_withheld } = *testimony;
+    pub(super) fn record_non_inclusion(
+        &mut self,
+        sender: &ProviderId,
+        testimony: &NonInclusionStatement,
+    ) -> Result<(), ApplyError> {
+        let NonInclusionStatement { case, is_withheld } = *testimony;
         let mut row = DISPUTES.get(&self.store, &case)?.ok_or(DisputeRejection::UnknownCase { case })?;
         let recorded = &mut row.testimonies[row.primaries.get_index(sender)?];
         if !row.is_closed && *recorded < Some(is_withheld) {
@@ -236,7 +240,7 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Returns true if the dispute of `promise` was dismissed. Its row then goes, once the receipt is too old to dispute.
-    pub(in crate::state) fn delete_dismissed_dispute(&mut self, promise: &Promise) -> Result<bool, StoreError> {
+    pub(in crate::state) fn delete_dismissed_dispute(&mut self, promise: &DisputedEntry) -> Result<bool, StoreError> {
         let case = promise.id();
         let latest = self.view().find_case(&case)?.map(|index| get_record(&self.store, index)).transpose()?;
         let is_dismissed =

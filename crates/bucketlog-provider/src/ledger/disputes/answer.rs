@@ -1,6 +1,6 @@
 //! Finds the checkpoint that answers a dispute.
 
-use bucketlog_proof::dispute::{Defense, DisputeAnswer, Promise, is_revoked_by};
+use bucketlog_proof::dispute::{Defense, DisputeAnswer, DisputedEntry, is_revoked_by};
 use bucketlog_proof::{BucketId, DeletionProof, EntryKind, SignedCheckpoint};
 use bucketlog_protocol::api::{prove_deletion, prove_entry};
 use bucketlog_protocol::storage::BucketState;
@@ -20,7 +20,7 @@ const OFFERED_ROUND_COUNT: usize = 8;
 pub(super) const MAX_ANSWERS_PER_DISPUTE: usize = OFFERED_ROUND_COUNT + 2;
 
 /// Returns what the log offers in defense of `promise`, which may be nothing. Blocks.
-pub(super) fn build_answers(store: &Store, promise: &Promise) -> Result<Vec<DisputeAnswer>, StorageError> {
+pub(super) fn build_answers(store: &Store, promise: &DisputedEntry) -> Result<Vec<DisputeAnswer>, StorageError> {
     let bucket = &promise.entry.bucket;
     let Some(state) = store.load_bucket(bucket)? else { return Ok(Vec::new()) };
     let defenses = match store.prove_saved_entry(bucket, &promise.entry.id())? {
@@ -49,7 +49,7 @@ fn prove_expired(store: &Store, bucket: &BucketId) -> Result<Option<(SignedCheck
 /// those with the most live bytes and with the most written bytes.
 fn prove_invalid(
     store: &Store,
-    promise: &Promise,
+    promise: &DisputedEntry,
     BucketState { info, checkpoint, .. }: &BucketState,
 ) -> Result<Vec<(SignedCheckpoint, Defense)>, StorageError> {
     let bucket = &promise.entry.bucket;

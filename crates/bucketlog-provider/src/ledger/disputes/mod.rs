@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::dispute::{
-    ANSWER_TIMEOUT_MS, Defense, DisputeOperation, DisputeRecord, MAX_DISPUTES_PER_TRANSACTION, Promise,
+    ANSWER_TIMEOUT_MS, Defense, DisputeOperation, DisputeRecord, DisputedEntry, MAX_DISPUTES_PER_TRANSACTION,
 };
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use self::answer::{MAX_ANSWERS_PER_DISPUTE, build_answers};
-use self::testimony::build_testimony;
+use self::testimony::build_non_inclusion_statement;
 use super::submit_operation;
 use crate::error::SessionError;
 use crate::node::run_blocking;
@@ -59,7 +59,7 @@ struct DisputeTable {
 }
 
 struct OpenDispute {
-    promise: Promise,
+    promise: DisputedEntry,
     /// The hash of the answers that the ledger has judged, which are not sent again.
     answers_digest: Mutex<Option<Digest>>,
     /// True once the ledger has judged an answer with its anchor. No better one can be built.
@@ -83,7 +83,7 @@ impl OpenDisputes {
                         let due_time = Instant::now() + if is_own { Duration::ZERO } else { PEER_DELAY };
                         let age_ms = item.time_ms.saturating_sub(promise.proposal.time_ms);
                         let dispute = OpenDispute {
-                            promise: Promise::clone(promise),
+                            promise: DisputedEntry::clone(promise),
                             answers_digest: Mutex::default(),
                             is_answer_final: AtomicBool::new(false),
                             lapse_time: Instant::now()
@@ -199,7 +199,8 @@ async fn post_testimonies(session: &Arc<Session>, mut disputes: Vec<Arc<OpenDisp
     let task_session = session.clone();
     let build_new_testimony = move |dispute: Arc<OpenDispute>| {
         let report_error = |error: &StorageError| tracing::warn!(%error, "cannot read the bucket of a dispute");
-        let testimony = build_testimony(&task_session, &dispute.promise).inspect_err(report_error).ok()??;
+        let testimony =
+            build_non_inclusion_statement(&task_session, &dispute.promise).inspect_err(report_error).ok()??;
         let is_new = *dispute.testimony.lock() < Some(testimony.is_withheld);
         is_new.then_some((dispute, testimony))
     };

@@ -1,13 +1,16 @@
 //! What this provider can say about a disputed entry that is not in its log.
 
-use bucketlog_proof::dispute::{Promise, Testimony};
+use bucketlog_proof::dispute::{DisputedEntry, NonInclusionStatement};
 use bucketlog_protocol::storage::Role;
 use bucketlog_protocol::{LogReader, Storage, StorageError};
 
 use crate::session::Session;
 
 /// Returns `None` if the log has the entry, or may lack it only because this provider is behind. Blocks.
-pub(super) fn build_testimony(session: &Session, promise: &Promise) -> Result<Option<Testimony>, StorageError> {
+pub(super) fn build_non_inclusion_statement(
+    session: &Session,
+    promise: &DisputedEntry,
+) -> Result<Option<NonInclusionStatement>, StorageError> {
     let (store, bucket) = (&session.store, &promise.entry.bucket);
     let Some(state) = store.load_bucket(bucket)? else { return Ok(None) };
     let is_behind = state.pending.as_ref().is_some_and(|pending| pending.get_target().is_some())
@@ -22,5 +25,5 @@ pub(super) fn build_testimony(session: &Session, promise: &Promise) -> Result<Op
         && store.has_capacity()
         && session.feed.is_current()
         && promise.proposal.proposer != session.id();
-    Ok(Some(Testimony { case: promise.id(), is_withheld }))
+    Ok(Some(NonInclusionStatement { case: promise.id(), is_withheld }))
 }
