@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bucketlog_proof::{Digest, ProviderId, ProviderRecord};
+use bucketlog_proof::{Digest, ProviderId, ProviderRecord, ProviderStatus};
 use foldhash::HashMap;
 
 use crate::fetch_progress::FetchProgress;
@@ -21,6 +21,8 @@ pub(crate) struct Peer {
     pub connected_us: u64,
     /// True if the ledger lists the provider as active.
     pub is_active: bool,
+    /// True if the provider has reported that it accepts no connection. Fetches from it then fail, even with a link.
+    pub is_unreachable: bool,
     /// True from a vote timeout during which the peer sent no timely vote in any bucket, until its next timely vote.
     /// Rounds do not wait for a slow peer.
     is_slow: bool,
@@ -117,6 +119,7 @@ impl PeerTable {
         let peer = self.get_mut(record.provider);
         peer.incarnation = peer.incarnation.max(record.incarnation);
         peer.is_active = record.status.is_serving();
+        peer.is_unreachable = record.status == ProviderStatus::Unreachable;
     }
 
     pub fn get_key(&mut self, provider: ProviderId) -> PeerKey {

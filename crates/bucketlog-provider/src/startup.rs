@@ -21,6 +21,9 @@ use crate::{RunError, metadata};
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause between two polls of the peers, and between two checks of the directories.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Every start waits for the first poll. Each later one has twice the timeout, so that distant peers also answer.
+const FIRST_POLL_TIMEOUT: Duration = Duration::from_millis(800);
+const MAX_POLL_TIMEOUT: Duration = Duration::from_secs(13);
 
 /// Returns the incarnation in which `store`, which is active on return, may serve.
 ///
@@ -34,9 +37,10 @@ pub(crate) async fn activate_store(
     let has_consent = disk.has_consent;
     let mut startup = Startup::new(disk, |position| store.covers_position(position));
     let providers = &metadata::load_providers(store).unwrap_or_default();
-    let mut polls = pin!(stream::unfold(Duration::ZERO, async |delay| {
+    let mut polls = pin!(stream::unfold((Duration::ZERO, FIRST_POLL_TIMEOUT), async |(delay, poll_timeout)| {
         sleep(delay).await;
-        Some((poll_peers(node, providers).await, POLL_INTERVAL))
+        let answers = poll_peers(node, providers, poll_timeout).await;
+        Some((answers, (POLL_INTERVAL, MAX_POLL_TIMEOUT.min(2 * poll_timeout))))
     }));
     let mut ledger_call = pin!(async { tokio::join!(get_own_entry(node), fetch_clock_offset(node)) }.fuse());
     let mut ledger_timeout = pin!(sleep(LEDGER_TIMEOUT).fuse());

@@ -18,7 +18,6 @@ use crate::startup::get_clock_offset;
 /// The first byte of a frame that holds the sender's [`BatchPosition`]. No protocol message starts with it.
 pub(super) const POSITION_FRAME_TAG: u8 = u8::MAX - 1;
 const MAX_HELLO_BYTES: usize = 1024;
-const POLL_TIMEOUT: Duration = Duration::from_millis(800);
 
 /// The first frame of a link in each direction. Neither side waits for the other's before it sends its own.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -65,10 +64,10 @@ pub(super) fn announce_position(session: &Session, outbox: &Outbox, last_positio
     }
 }
 
-/// Reads the [`Hello`] of each of `providers` that answers in time. It sends none, so no link opens.
-pub(crate) async fn poll_peers(node: &Node, providers: &[ProviderRecord]) -> Vec<PeerAnswer> {
+/// Reads the [`Hello`] of each of `providers` that answers within `poll_timeout`. It sends none, so no link opens.
+pub(crate) async fn poll_peers(node: &Node, providers: &[ProviderRecord], poll_timeout: Duration) -> Vec<PeerAnswer> {
     let peers = providers.iter().filter(|record| record.provider != node.key.public_key());
-    let results = join_all(peers.map(|record| timeout(POLL_TIMEOUT, poll_peer(node, record)))).await;
+    let results = join_all(peers.map(|record| timeout(poll_timeout, poll_peer(node, record)))).await;
     results.into_iter().flatten().flatten().collect()
 }
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bucketlog_client::{Client, ClientConfig, Connector, MemoryStore};
 use bucketlog_proof::{ProviderStatus, SigningKey};
@@ -15,11 +16,15 @@ use tokio::task::JoinHandle;
 use crate::cluster::{Cluster, wait_until};
 use crate::sdk::create_client;
 
-fn forward_port(address: SocketAddr, target: SocketAddr) -> JoinHandle<()> {
+/// Forwards each connection after `delay`.
+pub fn forward_port(address: SocketAddr, target: SocketAddr, delay: Duration) -> JoinHandle<()> {
     let listener = bind_listener(address).unwrap();
     tokio::spawn(async move {
         while let Ok((mut socket, _)) = listener.accept().await {
-            tokio::spawn(async move { copy_bidirectional(&mut socket, &mut TcpStream::connect(target).await?).await });
+            tokio::spawn(async move {
+                tokio::time::sleep(delay).await;
+                copy_bidirectional(&mut socket, &mut TcpStream::connect(target).await?).await
+            });
         }
     })
 }
@@ -51,7 +56,7 @@ async fn provider_gets_new_buckets_only_while_its_port_is_forwarded() {
     let error = client.create_bucket(&owner, 0, Some(primaries)).await.err().unwrap();
     assert!(error.to_string().contains("its status is unreachable"), "{error}");
 
-    let forwarder = forward_port(public_address, listen_address);
+    let forwarder = forward_port(public_address, listen_address, Duration::ZERO);
     cluster.stop_provider(1);
     cluster.configs[1].advertised_address = cluster.configs[1].listen_address.to_string();
     cluster.start_provider(1).await;
@@ -65,6 +70,27 @@ async fn provider_gets_new_buckets_only_while_its_port_is_forwarded() {
     wait_for_state(&cluster, 0, ProviderStatus::Unreachable, &cause).await;
     assert!(client.select_primaries().await.is_err());
     bucket.append("blob").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bucket_with_an_unreachable_and_a_stopped_primary_migrates() {
+    let mut cluster = Cluster::new();
+    let listen_address = cluster.configs[0].listen_address;
+    let public_address = SocketAddr::new(listen_address.ip(), 11_030);
+    cluster.configs[0].advertised_address = public_address.to_string();
+    let forwarder = forward_port(public_address, listen_address, Duration::ZERO);
+    cluster.start_all().await;
+    let (spare, _thread) = cluster.start_spare_provider(None).await;
+    let (client, mut primaries) = (create_client(&cluster), cluster.get_primaries());
+    let bucket = client.create_bucket(&SigningKey::generate(), 0, Some(primaries)).await.unwrap();
+    bucket.append("blob").await.unwrap();
+    forwarder.abort();
+    wait_for_state(&cluster, 0, ProviderStatus::Unreachable, "no peer can connect").await;
+    cluster.stop_provider(1);
+
+    primaries.0[1] = spare;
+    bucket.migrate(primaries, |_| ()).await.unwrap();
+    assert_eq!(bucket.pin_provider(spare).unwrap().read(0).await.unwrap().blob, "blob");
 }
 
 /// A device's network that cannot reach one address.

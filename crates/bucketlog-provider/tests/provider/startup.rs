@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
@@ -16,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::bucket::Bucket;
 use crate::cluster::{Cluster, TIMEOUT, copy_directory, wait_until};
+use crate::reachability::forward_port;
 use crate::sdk::create_client;
 
 /// Exceeds the time after which witnesses can replace the ledger.
@@ -191,6 +193,23 @@ async fn serving_provider_exits_without_changing_a_volume_that_is_mounted_over_i
     swap_snapshot(&cluster, 0);
     cluster.spawn_provider(0);
     assert_bucket_continues(&cluster, &bucket, &[&blob]).await;
+}
+
+#[tokio::test]
+async fn witnesses_with_slow_connection_setup_confirm_a_disk() {
+    let mut cluster = Cluster::new();
+    for (config, port) in cluster.configs[1..].iter_mut().zip(11_030..) {
+        let public_address = SocketAddr::new(config.listen_address.ip(), port);
+        config.advertised_address = public_address.to_string();
+        forward_port(public_address, config.listen_address, Duration::from_secs(2));
+    }
+    cluster.start_all().await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket.append_blob(&cluster.connect_provider(0), "before").await;
+    cluster.stop_ledger();
+    cluster.stop_provider(0);
+    cluster.start_provider(0).await;
+    assert_eq!(bucket.append_blob(&cluster.connect_provider(0), "after").await, 1);
 }
 
 /// Records the ledger time in the inputs of a shard's first step.
