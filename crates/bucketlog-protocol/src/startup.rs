@@ -9,6 +9,8 @@ use crate::Losses;
 
 /// The number of witnesses that replace the ledger's answer. One of them may lie.
 const MIN_WITNESS_COUNT: usize = 2;
+/// A witness confirms the local clock if its estimate of ledger time is at most this far from it.
+const MAX_CONFIRMING_OFFSET_MS: u64 = 2000;
 
 /// What a read-only open has found.
 #[derive(Clone, Debug, Default)]
@@ -178,6 +180,11 @@ impl<F: Fn(&BatchPosition) -> bool> Startup<F> {
         if offsets_ms.len() < MIN_WITNESS_COUNT {
             return None;
         }
+        // Registration is free, so liars can be the majority. They must not override a clock that others confirm.
+        let is_confirming = |offset_ms: &i64| offset_ms.unsigned_abs() <= MAX_CONFIRMING_OFFSET_MS;
+        if offsets_ms.iter().copied().filter(is_confirming).count() >= MIN_WITNESS_COUNT {
+            offsets_ms.retain(is_confirming);
+        }
         // With the local clock there are at least three values, so one wrong value does not determine the median.
         offsets_ms.push(0);
         offsets_ms.sort_unstable();
@@ -302,6 +309,18 @@ mod tests {
             let peers = offsets_ms.map(|clock_offset_ms| PeerAnswer { clock_offset_ms, ..build_witness(COVERED) });
             let decision = compute_decision(build_disk(), [Peers(peers.into()), LedgerTimeout]);
             assert_eq!(decision, build_serve(false, expected_ms));
+        }
+    }
+
+    #[test]
+    fn majority_of_witnesses_overrides_the_local_clock_unless_two_confirm_it() {
+        for false_ms in [-3_600_000, 3_600_000] {
+            for (first_ms, expected_ms) in [(3, 3), (false_ms, false_ms)] {
+                let offsets_ms = [first_ms, 5].into_iter().chain([false_ms; 60]);
+                let peers = offsets_ms.map(|clock_offset_ms| PeerAnswer { clock_offset_ms, ..build_witness(COVERED) });
+                let decision = compute_decision(build_disk(), [Peers(peers.collect()), LedgerTimeout]);
+                assert_eq!(decision, build_serve(false, expected_ms));
+            }
         }
     }
 }
