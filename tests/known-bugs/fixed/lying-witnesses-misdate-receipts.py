@@ -1,9 +1,9 @@
-"""A primary with a correct clock restarts in a ledger outage, and most witnesses report a false time.
+"""A provider with a correct clock restarts during a ledger outage, and most witnesses report a false time.
 
-Its receipts must carry ledger time. It needs faketime. CONTROL=1 makes every witness report the correct time.
+Its receipts must carry ledger time. It needs faketime. CONTROL=1 leaves every clock correct.
 """
 
 from harness.ledger import run_main
-from harness.witnesses import restart_among_lying_witnesses
+from harness.witnesses import check_receipt_time
 
-run_main(lambda network: restart_among_lying_witnesses(network, is_clock_slow=False))
+run_main(lambda network: check_receipt_time(network, clock_offset="+0", liar_count=4))
