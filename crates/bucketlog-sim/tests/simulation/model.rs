@@ -11,6 +11,7 @@ fn check_model(model: RoundModel) {
 #[test]
 fn byzantine_primary_neither_forks_nor_blocks_a_round() {
     check_model(RoundModel {
+        entry_rule: Default::default(),
         round_count: 1,
         has_byzantine_primary: true,
         disk_loss_count: 0,
@@ -22,6 +23,7 @@ fn byzantine_primary_neither_forks_nor_blocks_a_round() {
 #[test]
 fn disk_loss_neither_forks_nor_blocks_a_round() {
     check_model(RoundModel {
+        entry_rule: Default::default(),
         round_count: 1,
         has_byzantine_primary: false,
         disk_loss_count: 1,
@@ -33,6 +35,7 @@ fn disk_loss_neither_forks_nor_blocks_a_round() {
 #[test]
 fn byzantine_primary_neither_forks_nor_blocks_two_rounds() {
     check_model(RoundModel {
+        entry_rule: Default::default(),
         round_count: 2,
         has_byzantine_primary: true,
         disk_loss_count: 0,
@@ -44,6 +47,7 @@ fn byzantine_primary_neither_forks_nor_blocks_two_rounds() {
 #[test]
 fn byzantine_primary_gains_nothing_from_a_disk_loss() {
     check_model(RoundModel {
+        entry_rule: Default::default(),
         round_count: 1,
         has_byzantine_primary: true,
         disk_loss_count: 1,
@@ -55,6 +59,7 @@ fn byzantine_primary_gains_nothing_from_a_disk_loss() {
 #[test]
 fn one_returned_disk_neither_forks_nor_blocks_a_round() {
     check_model(RoundModel {
+        entry_rule: Default::default(),
         round_count: 1,
         has_byzantine_primary: false,
         disk_loss_count: 3,
