@@ -11,7 +11,6 @@ fn check_model(model: RoundModel) {
 #[test]
 fn byzantine_primary_neither_forks_nor_blocks_a_round() {
     check_model(RoundModel {
-        entry_rule: Default::default(),
         round_count: 1,
         has_byzantine_primary: true,
         disk_loss_count: 0,
@@ -23,7 +22,6 @@ fn byzantine_primary_neither_forks_nor_blocks_a_round() {
 #[test]
 fn disk_loss_neither_forks_nor_blocks_a_round() {
     check_model(RoundModel {
-        entry_rule: Default::default(),
         round_count: 1,
         has_byzantine_primary: false,
         disk_loss_count: 1,
@@ -35,7 +33,6 @@ fn disk_loss_neither_forks_nor_blocks_a_round() {
 #[test]
 fn byzantine_primary_neither_forks_nor_blocks_two_rounds() {
     check_model(RoundModel {
-        entry_rule: Default::default(),
         round_count: 2,
         has_byzantine_primary: true,
         disk_loss_count: 0,
@@ -47,7 +44,6 @@ fn byzantine_primary_neither_forks_nor_blocks_two_rounds() {
 #[test]
 fn byzantine_primary_gains_nothing_from_a_disk_loss() {
     check_model(RoundModel {
-        entry_rule: Default::default(),
         round_count: 1,
         has_byzantine_primary: true,
         disk_loss_count: 1,
@@ -59,7 +55,6 @@ fn byzantine_primary_gains_nothing_from_a_disk_loss() {
 #[test]
 fn one_returned_disk_neither_forks_nor_blocks_a_round() {
     check_model(RoundModel {
-        entry_rule: Default::default(),
         round_count: 1,
         has_byzantine_primary: false,
         disk_loss_count: 3,
