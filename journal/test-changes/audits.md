@@ -9,3 +9,29 @@ Each asserted a behavior that [conclusive-audits.md](../conclusive-audits.md) re
 | `audit_is_inconclusive_if_a_peer_restarts_or_does_not_answer`, now `audit_is_inconclusive_only_if_both_peers_restart_or_do_not_answer` | One stopped or restarted peer voids the audit. | It takes both. `supplier_that_stops_does_not_hide_a_fetch_in_a_ledger_outage` covers the fetch that the stopped peer could hide. |
 | `interrupted_audit_resumes_and_pays_for_each_sample_once` | The result may be inconclusive if the ledger shows a recovery period. | It must pass. An audit before the kill ensures that the provider has nothing to copy after its restart. |
 | The ledger tests' helper `migrate_blobs`, and so `schedule_10_former_primary_is_not_blamed_for_a_challenge_before_or_after_its_release` | A former primary ignores a liable challenge, which the new epoch cancels. | That was [the bug](../bugs/exit-cancels-running-challenges.md). The helper asserts that the challenge is still open, and answers it. |
+
+## Independent check
+
+A model that wrote none of these changes compared each with its predecessor.
+
+| Test | Verdict |
+|---|---|
+| The killed primary | Stricter: it requires two passes where it required none. |
+| The lagging primary | Not as strict at first. It had covered `account audit` too, and the named replacement covers only `audit`. `account_audit_of_a_lagging_primary_that_fetches_on_demand_yields_evidence` closes that gap. |
+| Both peers | As strict. It still requires an inconclusive result for a stopped and for a restarted peer, now as the second one. |
+| The interrupted audit | Stricter in its assertions, and the payment is still exact. The added audit removes a catch-up after the restart, for which the old test accepted either result. |
+| `migrate_blobs` | Not as strict at first. It had been the test of a former primary that does not answer, and gets no verdict and no lost deposit. That remains right if it is not liable, which `exonerated_former_primary_is_released_without_a_verdict` now asserts. |
+
+## Replaced by that check
+
+`tests/known-bugs/fixed/last-joiner-passes-release-challenge.py` has 40 blobs per bucket in place of 5. With 5 it reported the bug in 3 of 29 runs of the fixed code. A traced
+one showed why: the joining provider fetched all 5 blobs while it was still permitted to, 80 ms before its challenge started, and its hook keeps a fetched blob for a second. So it held the
+bucket, and the pass was right. The other two runs were not traced.
+
+| Script | Release 0.3 | Fixed code |
+|---|---|---|
+| 5 blobs | The bug in 4 of 6 runs | 3 of 29 |
+| 40 blobs | 4 of 6 | 0 of 32 |
+| 5 blobs, without peer audits and scrubbing (rejected) | 0 of 4 | Not counted |
+
+No second model has checked this replacement.
