@@ -16,3 +16,18 @@
 | The vault's `damaged_local_state_is_rebuilt` | The same name | It flips a byte of each file, and the cache now has an empty lock file, which first gets one byte. |
 | The sync simulation's power loss | The same | It empties the index and the device ID under their new file names. |
 | The fuzz target of the stored state | The same | It no longer calls the decoder of a copy, which is private to `bucketlog-state`. That decoder has only checked slicing, and the test of torn writes runs it on every prefix. |
+
+## Independent check
+
+A model-run check compared each row with the former test.
+
+| Row | Verdict |
+|---|---|
+| Concurrent updates | Weaker. It compared only the length of the value. It now expects each writer's 10 bytes. |
+| Torn writes, a damaged copy, an unreadable copy | Weaker. They compared only lengths, so wrong bytes passed. `read_length` now checks the bytes too. |
+| The lock of a suspended process | Weaker. It had lost its timeout, so an unlimited wait would hang it instead of failing it. It has one again. |
+| The plain value of 0.1, and the marker | As strict for stored data. The assertion that a marker is written is correctly deleted, since nodes refuse programs of 0.1. |
+| `FaultyStore` | As strict. It counts and fails transactions and cache writes, which are all the writes of a store. |
+| The vault's two tests | As strict. Their assertions are unchanged, and they still damage every copy. |
+| The simulated power loss | As strict. The device ID is a relaxed write, so `device.0` is its only copy. |
+| The fuzz target | Weaker. A torn write yields no arbitrary length field. The new `copy_with_any_flipped_bit_is_rejected` covers each bit of a copy, but the decoder is still not fuzzed. |

@@ -29,9 +29,16 @@ With `EditTable::is_new` accepting every commit of a known editor, both `late_re
 
 ## Changes for unconfirmed bases
 
-The reason is in [unknown-lineage-propagates-deletion](../bugs/unknown-lineage-propagates-deletion.md). These two changes have had no independent check.
+The reason is in [unknown-lineage-propagates-deletion](../bugs/unknown-lineage-propagates-deletion.md).
 
 | Test | Change | Reason |
 |---|---|---|
 | `state_migration::import_before_the_first_pass_after_version_1_causes_no_conflict` | It expects that `sync` keeps the deleted file in the bucket and exits 1, and that `rm --keep-history` decides it. It expected the removal. | The same state and versions can belong to an unrelated bucket. |
 | `sources::put_state_of_version_2_survives_the_use_of_another_owners_bucket` | Its setup also creates the cache directory of 0.2. The assertion is unchanged. | A profile that 0.2 has used has one, and it now confirms the bases. |
+
+A model-run check compared both with the former tests.
+
+| Test | Verdict |
+|---|---|
+| The first | The changed guarantee justifies the new expectation. It still rejects a conflict copy, and `changes_since_the_last_pass_of_version_1_cause_no_conflict` still requires the removal in the state's own bucket. Its check for `exit 1` also accepted 101, which is a panic, and is now exact. |
+| The second | As strict, and the source of 0.2 gives its cache that name. The former setup had lost its test, so it now runs too, and expects no removal. |

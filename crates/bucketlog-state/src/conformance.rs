@@ -62,8 +62,10 @@ async fn check_concurrent_updates(stores: [&dyn StateStore; 2], durability: Dura
         }
     };
     join_all((0..WRITER_COUNT).map(append_bytes)).await;
-    let length = stores[0].read_value("counter").await.unwrap().unwrap().len();
-    assert_eq!(length, WRITER_COUNT * WRITES_PER_WRITER, "concurrent updates must not be lost");
+    let mut bytes = stores[0].read_value("counter").await.unwrap().unwrap().to_vec();
+    bytes.sort_unstable();
+    let expected = Vec::from_iter((0..WRITER_COUNT as u8).flat_map(|index| [index; WRITES_PER_WRITER]));
+    assert_eq!(bytes, expected, "concurrent updates must not be lost");
     set_value(stores[0], "counter", None).await.unwrap();
 }
 

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bucketlog_state::conformance::{check_store, set_value};
 use bucketlog_state::{DiskStore, Durability, MemoryStore, StateError, StateStore};
@@ -37,8 +38,11 @@ impl Fixture {
         self.store.update_value("key", durability, append_byte).await.map(drop)
     }
 
+    /// Also checks that the value has only the bytes of [`Self::append_byte`].
     async fn read_length(&self) -> Result<Option<usize>, StateError> {
-        Ok(self.store.read_value("key").await?.map(|value| value.len()))
+        let value = self.store.read_value("key").await?;
+        assert!(value.iter().flatten().all(|byte| *byte == 1), "{value:?}");
+        Ok(value.map(|value| value.len()))
     }
 }
 
@@ -83,7 +87,20 @@ async fn damage_to_either_copy_loses_nothing_and_is_repaired() {
     assert!(matches!(fixture.read_length().await, Err(StateError::Damaged { .. })));
     assert!(matches!(fixture.append_byte(Durability::Strict).await, Err(StateError::Damaged { .. })));
     set_value(&*fixture.store, "key", Some("new".into())).await.unwrap();
-    assert_eq!(fixture.read_length().await, Ok(Some(3)));
+    assert_eq!(fixture.store.read_value("key").await, Ok(Some("new".into())));
+}
+
+#[tokio::test]
+async fn copy_with_any_flipped_bit_is_rejected() {
+    let fixture = Fixture::new();
+    fixture.append_byte(Durability::Strict).await.unwrap();
+    let [intact, _] = fixture.read_copies();
+    for bit_index in 0..intact.len() * 8 {
+        let mut flipped = intact.clone();
+        flipped[bit_index / 8] ^= 1 << (bit_index % 8);
+        fixture.write_copies([&flipped, &flipped]);
+        assert!(matches!(fixture.read_length().await, Err(StateError::Damaged { .. })), "bit {bit_index}");
+    }
 }
 
 #[cfg(unix)]
@@ -160,7 +177,8 @@ async fn lock_of_a_suspended_process_is_neither_awaited_forever_nor_broken() {
     set_value(&*fixture.store, "other", Some("value".into())).await.unwrap();
     let (condition, durability) = (bucketlog_state::Condition::Equals(vec![1].into()), Durability::Strict);
     let removal = bucketlog_state::Transaction { key: "key".into(), condition, value: None, durability };
-    let (read, commit) = tokio::join!(fixture.read_length(), fixture.store.commit_transaction(removal));
+    let calls = async { tokio::join!(fixture.read_length(), fixture.store.commit_transaction(removal)) };
+    let (read, commit) = tokio::time::timeout(Duration::from_secs(60), calls).await.unwrap();
     for error in [read.unwrap_err(), commit.unwrap_err()] {
         assert!(matches!(error, StateError::Locked { .. }) && error.to_string().contains("key.lock"), "{error}");
     }

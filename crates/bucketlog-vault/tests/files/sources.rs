@@ -108,15 +108,20 @@ async fn first_sync_does_not_upload_a_deleted_source_of_put() {
 
 #[tokio::test]
 async fn put_state_of_version_2_survives_the_use_of_another_owners_bucket() {
-    let bucket = TestBucket::new();
-    let device = bucket.open_device().await;
-    device.run_script("mkdir notes; echo text | tee notes/{plan,deleted} other");
-    device.put_path("notes").await;
-    device.run_script("rm notes/deleted; cd profile/trees; rm put.last*; mv put.v3* put.v2");
-    device.run_script(&format!("mkdir profile/cache-{:.16}", bucket.get_access().bucket()));
-    let device = TestBucket::new().reopen_device(device).await;
-    device.put_path("other").await;
-    assert_eq!(bucket.reopen_device(device).await.put_path("notes").await.removed_count, 1);
+    // Only the bucket's cache of release 0.2 confirms the bases.
+    for (has_cache, expected_count) in [(true, 1), (false, 0)] {
+        let bucket = TestBucket::new();
+        let device = bucket.open_device().await;
+        device.run_script("mkdir notes; echo text | tee notes/{plan,deleted} other");
+        device.put_path("notes").await;
+        device.run_script("rm notes/deleted; cd profile/trees; rm put.last*; mv put.v3* put.v2");
+        if has_cache {
+            device.run_script(&format!("mkdir profile/cache-{:.16}", bucket.get_access().bucket()));
+        }
+        let device = TestBucket::new().reopen_device(device).await;
+        device.put_path("other").await;
+        assert_eq!(bucket.reopen_device(device).await.put_path("notes").await.removed_count, expected_count);
+    }
 }
 
 #[tokio::test]

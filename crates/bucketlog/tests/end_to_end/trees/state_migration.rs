@@ -58,7 +58,10 @@ fn import_before_the_first_pass_after_version_1_causes_no_conflict() {
     device.run_script("cd notes; echo third > edited; echo first > reverted; rm deleted");
     // The state does not show that the bucket is an import, so the user decides the deletion.
     let output = device.run_script("bucketlog sync notes notes 2>&1 || echo exit $?");
-    assert!(output.contains("before the first sync with this bucket") && output.contains("exit 1"), "{output}");
+    assert!(
+        output.contains("before the first sync with this bucket") && output.lines().last() == Some("exit 1"),
+        "{output}"
+    );
     let expected = ["deleted=second version", "edited=third", "kept=second version", "reverted=first"];
     assert_eq!(device.read_remote_files("notes"), expected);
     device.run_script("bucketlog rm --keep-history notes/deleted; bucketlog sync notes notes");
