@@ -44,10 +44,11 @@ impl Session {
         receiver.wait_for(|status| status.revision > revision).await.expect("the session has the sender").clone()
     }
 
-    /// Lists the regular files in the tree `root` by path. It works offline.
+    /// Lists the regular files in the tree `root` by path, and those whose removal is not yet saved. It works offline.
     pub async fn list_documents(&self, root: &str) -> Result<Vec<DocumentInfo>> {
-        let describe_document = |(path, (content_id, is_queued)): (VaultPath, (ContentId, bool))| {
-            Some(DocumentInfo { path: to_text(&path)?, content_id: hex::encode(content_id.0), is_saved: !is_queued })
+        let describe_document = |(path, (content_id, is_queued)): (VaultPath, (Option<ContentId>, bool))| {
+            let content_id = content_id.map(|id| hex::encode(id.0));
+            Some(DocumentInfo { path: to_text(&path)?, content_id, is_saved: !is_queued })
         };
         let documents = self.get_vault().list_document_states(&root.parse()?).await?;
         Ok(documents.into_iter().filter_map(describe_document).collect())

@@ -31,9 +31,9 @@ pub struct FailedEdit {
 pub struct DocumentInfo {
     /// The path from the vault's root.
     pub path: String,
-    /// It is equal for equal contents.
-    pub content_id: String,
-    /// False while an edit of the file is only on this device.
+    /// It is equal for equal contents, and `None` while the file's removal is queued.
+    pub content_id: Option<String>,
+    /// False while an edit or the removal of the file is only on this device.
     pub is_saved: bool,
 }
 

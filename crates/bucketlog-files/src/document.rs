@@ -131,11 +131,14 @@ impl Vault {
     /// It sends a request only if the cache is new or damaged.
     pub async fn list_documents(&self, root: &VaultPath) -> Result<BTreeMap<VaultPath, ContentId>> {
         let states = self.list_document_states(root).await?;
-        Ok(states.into_iter().map(|(path, (content_id, _))| (path, content_id)).collect())
+        Ok(states.into_iter().filter_map(|(path, (content_id, _))| Some((path, content_id?))).collect())
     }
 
-    /// Like [`Self::list_documents`], and adds true for each file whose contents are those of a queued edit.
-    pub async fn list_document_states(&self, root: &VaultPath) -> Result<BTreeMap<VaultPath, (ContentId, bool)>> {
+    /// Like [`Self::list_documents`], and adds true for each path with a queued edit. A queued removal has no content ID.
+    pub async fn list_document_states(
+        &self,
+        root: &VaultPath,
+    ) -> Result<BTreeMap<VaultPath, (Option<ContentId>, bool)>> {
         // An edit leaves the queue after it has reached the cache, so this order misses none.
         let queued = self.0.load_edits(None).await?;
         self.update_catalog().await?;
@@ -143,12 +146,12 @@ impl Vault {
         for (path, versions) in self.0.state.read().catalog.walk_tree(root) {
             let node =
                 versions.last().and_then(Version::node).filter(|node| matches!(node.content, Content::File { .. }));
-            documents.extend(node.map(|node| (path.clone(), (node.content.compute_id(), false))));
+            documents.extend(node.map(|node| (path.clone(), (Some(node.content.compute_id()), false))));
         }
         let queued = queued.into_iter().collect::<Result<Vec<_>>>()?;
         for edit in queued.into_iter().filter(|edit| edit.path.list_ancestors().any(|path| path == *root)) {
-            documents.remove(&edit.path);
-            documents.extend(edit.get_content_id().map(|content_id| (edit.path, (content_id, true))));
+            let content_id = edit.get_content_id();
+            documents.insert(edit.path, (content_id, true));
         }
         Ok(documents)
     }

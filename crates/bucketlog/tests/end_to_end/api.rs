@@ -100,6 +100,31 @@ fn offline_edit_is_unsaved_until_the_network_returns() {
 }
 
 #[test]
+fn offline_removal_is_unsaved_until_the_network_returns() {
+    let (cluster, phrase) = (TestCluster::start_minimal(), generate_phrase());
+    let network = create_device(&cluster);
+    block_on(async {
+        let session = network.sign_up(&phrase).await.unwrap();
+        set_text(&session, "note", "text").await;
+        wait_until_saved(&session, "note", "text").await;
+    });
+    cluster.kill_all();
+    block_on(async {
+        let session = network.sign_in(&phrase).await.unwrap();
+        session.open_document("note").await.unwrap().remove_file().await.unwrap();
+        let documents = session.list_documents("/").await.unwrap();
+        assert_eq!(documents, [DocumentInfo { path: "note".into(), content_id: None, is_saved: false }]);
+    });
+    cluster.start_all();
+    block_on(async {
+        let session = network.sign_in(&phrase).await.unwrap();
+        wait_for_state(&session, async |_| session.list_documents("/").await.unwrap().is_empty()).await;
+        let other_session = create_device(&cluster).sign_in(&phrase).await.unwrap();
+        assert_eq!(other_session.read_file("note", None).await.unwrap_err().kind, ErrorKind::NotFound);
+    });
+}
+
+#[test]
 fn failed_edit_is_reported_until_it_is_discarded() {
     let cluster = TestCluster::start_minimal();
     block_on(async {
