@@ -28,7 +28,16 @@ Lookups have their own threads, because a runtime's shutdown waits for its block
 The SOCKS client's local resolution blocks the runtime and uses only the first address, so the proxy always resolves, also for `socks5://`.
 Its errors drop the cause of a failed connection to the proxy, so we open that socket first.
 
-A proxy behind TLS is not supported. It needs the system's certificate roots, and a stream type other than `TcpStream` on the provider's fastest path.
+**Proxies behind TLS.** A `Connector` returned a `TcpStream`, which cannot carry a second TLS session. The options were compared by reading, and not measured.
+
+| Option | Result |
+|---|---|
+| A task that relays to a loopback socket | Rejected. It keeps the signature, but needs a listener and two more descriptors, and hides the backlog from a link's send window. |
+| A boxed trait object | Rejected. Links and the ledger route need the socket itself, and each direct connection would allocate. |
+| `Stream`, an enum of a socket and a TLS stream | **Chosen.** A direct connection makes the same system calls as before. A custom `Connector` adds `.into()`. |
+
+`rustls-native-certs` loads the roots, since it honors `SSL_CERT_FILE` on every platform. TLS 1.2 is enabled for proxies, and the nodes' configurations name only 1.3.
+hyper-util's `Tunnel` does not flush its request, so it runs outside tokio's scheduling budget, which could leave the request in TLS's buffer.
 
 ## Measurements
 

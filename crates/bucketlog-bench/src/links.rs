@@ -229,7 +229,7 @@ impl LinkTest<'_> {
         let ((connector, traffic), start) = (self.create_connector(), Instant::now());
         let call = async {
             let stream = connector.open_stream(&address).await?;
-            stream.set_nodelay(true)?;
+            stream.get_socket().set_nodelay(true)?;
             let mut stream =
                 bucketlog_rpc::DeviceConnector::new(network).connect(stream, identity.public_key()).await?;
             stream.write_all(request).await?;

@@ -6,12 +6,12 @@ use std::{fmt, io};
 use bucketlog_runtime::time::timeout;
 use futures::future::BoxFuture;
 
+#[cfg(not(target_family = "wasm"))]
+pub use crate::native::stream::Stream;
+
 /// It leaves 3 s after the 5 s in which a resolver, here or at a proxy, moves on from a silent name server.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// The bytes of one TCP connection.
-#[cfg(not(target_family = "wasm"))]
-pub type Stream = tokio::net::TcpStream;
 /// The bytes of one TCP connection, which a relay has opened.
 #[cfg(target_family = "wasm")]
 pub type Stream = crate::WebSocketStream;
@@ -21,6 +21,8 @@ pub type Stream = crate::WebSocketStream;
 /// The default is [`crate::SystemConnector`].
 pub trait Connector: fmt::Debug + Send + Sync + 'static {
     /// Connects to `address`, which is `host:port`. The caller cancels it after 8 s.
+    ///
+    /// A `tokio::net::TcpStream` converts to the result with `into`.
     fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>>;
 }
 
@@ -31,6 +33,6 @@ pub async fn open_socket(connector: &dyn Connector, address: &str) -> io::Result
         io::Error::new(io::ErrorKind::TimedOut, reason)
     })??;
     #[cfg(not(target_family = "wasm"))]
-    socket.set_nodelay(true)?;
+    socket.get_socket().set_nodelay(true)?;
     Ok(socket)
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use bucketlog_client::Connector;
+use bucketlog_client::{Connector, Stream};
 use futures::future::BoxFuture;
 use nix::sys::socket::{Shutdown, SockaddrStorage, getpeername, setsockopt, shutdown, sockopt};
 use parking_lot::Mutex;
@@ -108,16 +108,16 @@ impl DeviceConnector {
 }
 
 impl Connector for DeviceConnector {
-    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<TcpStream>> {
+    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(async move {
             self.traffic.connection_count.fetch_add(1, Ordering::Relaxed);
-            let Some(link) = &self.link else { return self.open_unshaped_stream(address).await };
+            let Some(link) = &self.link else { return self.open_unshaped_stream(address).await.map(Stream::from) };
             let queue_time: Duration = link.idle_times.iter().map(|time| *time.lock() - Instant::now()).sum();
             sleep(link.shape.round_trip + queue_time).await;
             let node_stream = self.open_unshaped_stream(address).await?;
             let (device_stream, relay_stream) = create_stream_pair(self.loopback_source, &link.shape).await?;
             tokio::spawn(link.clone().relay_streams(relay_stream, node_stream, self.traffic.clone()));
-            Ok(device_stream)
+            Ok(device_stream.into())
         })
     }
 }

@@ -73,7 +73,7 @@ impl RawConnection {
             return Ok(Self::Grpc(Box::new(GrpcConnection { client, appends: None, pushes: None })));
         }
         let stream = connector.open_stream(address).await?;
-        stream.set_nodelay(true)?;
+        stream.get_socket().set_nodelay(true)?;
         let tickets = tickets.unwrap_or_else(|| DeviceConnector::new(target.network));
         let (stream, decoder) =
             (Box::new(tickets.connect(stream, provider).await?), FrameDecoder::new(MAX_RESPONSE_BYTES));

@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use bucketlog_proof::{Genesis, PublicKey};
-use bucketlog_rpc::{Connector, SystemConnector};
+use bucketlog_rpc::{Connector, Stream, SystemConnector};
 use futures::future::BoxFuture;
-use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
 
 /// Reads the genesis file again, or returns `None` if that fails. It may block.
@@ -19,7 +18,7 @@ pub struct NodeConnector {
 }
 
 impl Connector for NodeConnector {
-    fn open_stream<'a>(&'a self, initial_address: &'a str) -> BoxFuture<'a, io::Result<TcpStream>> {
+    fn open_stream<'a>(&'a self, initial_address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         let load_genesis = self.load_genesis.clone();
         Box::pin(async move {
             let nodes =

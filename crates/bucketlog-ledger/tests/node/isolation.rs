@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use bucketlog_proof::market::{MarketQuery, Plan, Purchase};
 use bucketlog_proof::{Credits, Transaction};
-use bucketlog_rpc::{Connector, LedgerClient, TlsIdentity};
+use bucketlog_rpc::{Connector, LedgerClient, Stream, TlsIdentity};
 use futures::future::BoxFuture;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpSocket;
 use tokio::task::JoinSet;
 
 use crate::cluster::{Cluster, wait_until};
@@ -29,11 +29,11 @@ enum Flood {
 struct OtherHost;
 
 impl Connector for OtherHost {
-    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<TcpStream>> {
+    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(async move {
             let socket = TcpSocket::new_v4()?;
             socket.bind(([127, 0, 0, 2], 0).into())?;
-            socket.connect(address.parse().unwrap()).await
+            socket.connect(address.parse().unwrap()).await.map(Stream::from)
         })
     }
 }

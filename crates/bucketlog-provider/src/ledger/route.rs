@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::net::Shutdown;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
@@ -12,11 +13,10 @@ use std::{fmt, io};
 use bucketlog_proof::market::MarketQuery;
 use bucketlog_proof::{Genesis, ProviderId};
 use bucketlog_protocol::backoff::Backoff;
-use bucketlog_rpc::{Connector, LedgerClient, SystemConnector, TlsIdentity, open_tunnel};
+use bucketlog_rpc::{Connector, LedgerClient, Stream, SystemConnector, TlsIdentity, open_tunnel};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::feed::LEDGER_TIMEOUT;
@@ -77,18 +77,18 @@ impl LedgerRoute {
         *self.relay.lock() = None;
     }
 
-    async fn connect_node(&self, address: &str) -> io::Result<TcpStream> {
+    async fn connect_node(&self, address: &str) -> io::Result<Stream> {
         let node_index = (0..=u8::MAX).zip(&self.node_addresses).find(|(_, known)| *known == address);
         let relay = self.relay.lock().as_ref().map(|relay| (relay.peer, relay.address.clone()));
         let Some(((node_index, _), (peer, peer_address))) = node_index.zip(relay) else {
             return SystemConnector.open_stream(address).await;
         };
-        let socket = open_tunnel(&self.identity, &peer_address, peer, node_index).await?.into_std()?;
+        let socket = open_tunnel(&self.identity, &peer_address, peer, node_index).await?;
         let mut relay = self.relay.lock();
         let relay = relay.as_mut().filter(|relay| relay.peer == peer);
         let relay = relay.ok_or_else(|| io::Error::other("the route to the ledger has changed"))?;
-        relay.sockets.insert(node_index, socket.try_clone()?);
-        TcpStream::from_std(socket)
+        relay.sockets.insert(node_index, socket.get_socket().as_fd().try_clone_to_owned()?.into());
+        Ok(socket)
     }
 }
 
@@ -99,7 +99,7 @@ impl fmt::Debug for LedgerRoute {
 }
 
 impl Connector for LedgerRoute {
-    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<TcpStream>> {
+    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(self.connect_node(address))
     }
 }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_client::{Client, ClientConfig, Connector, MemoryStore};
+use bucketlog_client::{Client, ClientConfig, Connector, MemoryStore, Stream};
 use bucketlog_proof::{ProviderStatus, SigningKey};
 use bucketlog_rpc::bind_listener;
 use futures::future::BoxFuture;
@@ -98,8 +98,12 @@ async fn bucket_with_an_unreachable_and_a_stopped_primary_migrates() {
 struct BlockedAddress(String);
 
 impl Connector for BlockedAddress {
-    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<TcpStream>> {
-        if address == self.0 { Box::pin(std::future::pending()) } else { Box::pin(TcpStream::connect(address)) }
+    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
+        if address == self.0 {
+            Box::pin(std::future::pending())
+        } else {
+            Box::pin(async move { TcpStream::connect(address).await.map(Stream::from) })
+        }
     }
 }
 

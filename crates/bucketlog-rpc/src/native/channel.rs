@@ -15,7 +15,7 @@ use tonic::transport::{Channel, Endpoint};
 
 use crate::connection::{CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES, open_tls_stream};
 use crate::tls::{HTTP2_PROTOCOL, TlsIdentity};
-use crate::{Connector, SystemConnector};
+use crate::{Connector, Stream, SystemConnector};
 
 const READ_BUFFER_BYTES: usize = 32 << 10;
 /// A client pings after this much silence, and closes the connection after `KEEPALIVE_TIMEOUT` more.
@@ -25,7 +25,7 @@ pub(crate) const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Buffered, because rustls reads at most 4 KiB per call.
 pub(crate) type Socket = BufReader<TcpStream>;
 
-pub(crate) fn buffer_socket(stream: TcpStream) -> Socket {
+pub(crate) fn buffer_socket<S: AsyncRead>(stream: S) -> BufReader<S> {
     BufReader::with_capacity(READ_BUFFER_BYTES, stream)
 }
 
@@ -81,7 +81,7 @@ fn open_channel<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
     connector: Arc<dyn Connector>,
     config: ClientConfig,
     address: &str,
-    wrap_socket: impl FnOnce(TcpStream) -> S + Clone + Send + 'static,
+    wrap_socket: impl FnOnce(Stream) -> S + Clone + Send + 'static,
 ) -> Channel {
     let (config, address) = (Arc::new(config), Arc::<str>::from(address));
     let open_stream = move |_| {

@@ -12,11 +12,10 @@ use bucketlog_proof::PublicKey;
 use bytes::{Buf, Bytes, BytesMut};
 use parking_lot::Mutex;
 use rustls::Connection;
-use tokio::net::TcpStream;
 
 use crate::connection::{MAX_MESSAGE_BYTES, open_tls_stream};
 use crate::tls::TlsIdentity;
-use crate::{SystemConnector, TlsSocket};
+use crate::{Stream, SystemConnector, TlsSocket};
 
 /// The ALPN name that selects a link instead of HTTP/2.
 pub(crate) const LINK_PROTOCOL: &[u8] = b"bucketlog-link/2";
@@ -48,10 +47,11 @@ impl LinkStream {
         Self::new(open_tls_stream(&SystemConnector, config.into(), address, |socket| socket).await?.into_inner(), peer)
     }
 
-    pub(crate) fn new((socket, tls): (TcpStream, impl Into<Connection>), peer: PublicKey) -> io::Result<Self> {
+    pub(crate) fn new((socket, tls): (impl Into<Stream>, impl Into<Connection>), peer: PublicKey) -> io::Result<Self> {
+        let socket: Stream = socket.into();
         // A send window measures a link by its writes, so the kernel must not hide a backlog.
         #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(128 << 10)?;
+        socket2::SockRef::from(socket.get_socket()).set_tcp_notsent_lowat(128 << 10)?;
         let tls: Connection = tls.into();
         let shared_secret = tls.export_keying_material([0; 32], EXPORTER_LABEL, None).map_err(io::Error::other)?;
         let socket = Arc::new(Mutex::new(TlsSocket::new((socket, tls))));

@@ -12,6 +12,7 @@ mod paced_stream;
 mod raft;
 mod server;
 mod socket;
+pub(crate) mod stream;
 mod system_connector;
 mod tunnel;
 

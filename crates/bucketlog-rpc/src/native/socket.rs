@@ -7,8 +7,9 @@ use std::task::{Context, Poll, ready};
 
 use bytes::BytesMut;
 use rustls::Connection;
-use tokio::io::{AsyncRead, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::Stream;
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -18,16 +19,16 @@ thread_local! {
 }
 
 pub struct TlsSocket {
-    socket: TcpStream,
+    socket: Stream,
     tls: Box<Connection>,
 }
 
 impl TlsSocket {
-    pub(crate) fn new((socket, tls): (TcpStream, impl Into<Connection>)) -> Self {
+    pub(crate) fn new((socket, tls): (impl Into<Stream>, impl Into<Connection>)) -> Self {
         let mut tls = Box::new(tls.into());
         // The caller writes again only after a flush, which bounds the buffer.
         tls.set_buffer_limit(None);
-        Self { socket, tls }
+        Self { socket: socket.into(), tls }
     }
 
     /// Reads up to `max_bytes` from the socket at most once, and appends the plaintext that is complete, which may be
@@ -72,14 +73,12 @@ impl TlsSocket {
 
     pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         while self.tls.wants_write() {
-            match self.tls.write_tls(&mut SocketWriter(&self.socket)) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    ready!(self.socket.poll_write_ready(context))?
-                }
+            match self.tls.write_tls(&mut SocketWriter(&mut self.socket, context)) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Poll::Pending,
                 result => _ = result?,
             }
         }
-        Poll::Ready(Ok(()))
+        Pin::new(&mut self.socket).poll_flush(context)
     }
 
     /// The end of the stream is an error only if `plaintext` still has `old_length` bytes.
@@ -100,18 +99,18 @@ impl TlsSocket {
     }
 }
 
-struct SocketWriter<'a>(&'a TcpStream);
+/// `WouldBlock` means that the context's task will be woken.
+struct SocketWriter<'a, 'b>(&'a mut Stream, &'a mut Context<'b>);
 
-impl Write for SocketWriter<'_> {
+impl Write for SocketWriter<'_, '_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.try_write(bytes)
+        self.write_vectored(&[IoSlice::new(bytes)])
     }
 
     fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        match slices {
-            // `send` skips the file layer that `writev` passes through.
-            [slice] => self.0.try_write(slice),
-            _ => self.0.try_write_vectored(slices),
+        match self.0.poll_send(self.1, slices) {
+            Poll::Ready(result) => result,
+            Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
         }
     }
 

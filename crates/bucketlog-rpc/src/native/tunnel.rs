@@ -11,18 +11,13 @@ use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
 
 use crate::connection::open_tls_stream;
-use crate::{SystemConnector, TlsIdentity};
+use crate::{Stream, SystemConnector, TlsIdentity};
 
 /// The ALPN name that selects a tunnel.
 pub(crate) const TUNNEL_PROTOCOL: &[u8] = b"bucketlog-tunnel/2";
 
 /// Connects to ledger node `node_index` through the provider at `address`, which must prove the identity `peer`.
-pub async fn open_tunnel(
-    identity: &TlsIdentity,
-    address: &str,
-    peer: PublicKey,
-    node_index: u8,
-) -> io::Result<TcpStream> {
+pub async fn open_tunnel(identity: &TlsIdentity, address: &str, peer: PublicKey, node_index: u8) -> io::Result<Stream> {
     let config = identity.build_client_config(peer, TUNNEL_PROTOCOL);
     let mut stream = open_tls_stream(&SystemConnector, config.into(), address, |socket| socket).await?;
     stream.write_u8(node_index).await?;

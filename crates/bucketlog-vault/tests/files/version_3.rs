@@ -121,7 +121,7 @@ async fn checkpoint_and_receipt_open_without_the_network() {
 struct OfflineConnector;
 
 impl bucketlog_client::Connector for OfflineConnector {
-    fn open_stream<'a>(&'a self, _address: &'a str) -> BoxFuture<'a, std::io::Result<tokio::net::TcpStream>> {
+    fn open_stream<'a>(&'a self, _address: &'a str) -> BoxFuture<'a, std::io::Result<bucketlog_client::Stream>> {
         Box::pin(std::future::pending())
     }
 }

@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
 use bucketlog::cluster::{Node, Role};
-use bucketlog_rpc::{Connector, ProviderClient, TlsIdentity, connect_through};
+use bucketlog_rpc::{Connector, ProviderClient, Stream, TlsIdentity, connect_through};
 use futures::future::BoxFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -41,11 +41,11 @@ impl Drop for LimitedNode {
 struct Host(u32);
 
 impl Connector for Host {
-    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<TcpStream>> {
+    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(async move {
             let socket = TcpSocket::new_v4()?;
             socket.bind(SocketAddr::from((Ipv4Addr::from_bits(Ipv4Addr::new(127, 1, 0, 1).to_bits() + self.0), 0)))?;
-            socket.connect(address.parse().unwrap()).await
+            socket.connect(address.parse().unwrap()).await.map(Stream::from)
         })
     }
 }

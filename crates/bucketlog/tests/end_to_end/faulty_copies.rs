@@ -14,7 +14,7 @@ use bucketlog_proof::salvage::{LostEntry, PendingResponse, SalvageContent, Salva
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::salvage_server::{Salvage, SalvageServer};
 use bucketlog_rpc::provider::encode_refusal;
-use bucketlog_rpc::{Connector, Routes, TlsIdentity, bind_listener, encode_bytes, serve};
+use bucketlog_rpc::{Connector, Routes, Stream, TlsIdentity, bind_listener, encode_bytes, serve};
 use bucketlog_vault::Keys;
 use futures::future::BoxFuture;
 use serde_json::Value;
@@ -166,9 +166,10 @@ impl Salvage for RecoveringCopy {
 struct RecoveryConnector(HashMap<String, (String, Arc<AtomicBool>)>);
 
 impl Connector for RecoveryConnector {
-    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, std::io::Result<TcpStream>> {
+    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, std::io::Result<Stream>> {
         let copy = self.0.get(address).filter(|(_, has_answered)| !has_answered.load(Ordering::SeqCst));
-        Box::pin(TcpStream::connect(copy.map_or(address, |(copy_address, _)| copy_address)))
+        let address = copy.map_or(address, |(copy_address, _)| copy_address);
+        Box::pin(async move { TcpStream::connect(address).await.map(Stream::from) })
     }
 }
 

@@ -1,9 +1,12 @@
 //! The one way in which clients and nodes open a TCP connection. See `journal/connector.md`.
 
 mod proxy;
+mod proxy_tls;
 mod resolver;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod tls_tests;
 
 use std::error::Error;
 use std::io;
@@ -19,7 +22,7 @@ use tower::ServiceExt;
 
 use self::proxy::{ProxySettings, request_tunnel};
 use self::resolver::Resolver;
-use crate::Connector;
+use crate::{Connector, Stream};
 
 /// The delay before the next address of a name is tried too (RFC 8305).
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
@@ -33,12 +36,12 @@ static DIALER: LazyLock<Dialer> = LazyLock::new(|| Dialer {
 /// Connects with the system's resolver to the first address that answers, in either address family.
 ///
 /// It uses the proxy that `HTTPS_PROXY` or `ALL_PROXY` names, except for loopback and the hosts in `NO_PROXY`. It reads
-/// these variables once.
+/// these variables once. It verifies an `https://` proxy against the system's roots, or `SSL_CERT_FILE` and `SSL_CERT_DIR`.
 #[derive(Debug)]
 pub struct SystemConnector;
 
 impl Connector for SystemConnector {
-    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<TcpStream>> {
+    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         Box::pin(DIALER.connect(address))
     }
 }
@@ -49,10 +52,10 @@ struct Dialer {
 }
 
 impl Dialer {
-    async fn connect(&self, address: &str) -> io::Result<TcpStream> {
+    async fn connect(&self, address: &str) -> io::Result<Stream> {
         let destination = parse_address(address)?;
         let Some((proxy_address, proxy)) = self.proxies.find_proxy(&destination)? else {
-            return self.connect_directly(destination).await;
+            return self.connect_directly(destination).await.map(Stream::from);
         };
         let connect = async {
             let socket = self.connect_directly(parse_address(&proxy_address)?).await?;
@@ -64,6 +67,7 @@ impl Dialer {
     async fn connect_directly(&self, destination: Uri) -> io::Result<TcpStream> {
         let mut connector = HttpConnector::new_with_resolver(self.resolver.clone());
         connector.enforce_http(false);
+        connector.set_nodelay(true);
         connector.set_connection_attempt_delay(Some(ATTEMPT_DELAY));
         connector.set_connect_timeout(Some(TCP_TIMEOUT));
         Ok(connector.oneshot(destination).await.map_err(to_root_cause)?.into_inner())

@@ -48,7 +48,7 @@ async fn silent_addresses_of_either_family_are_skipped() {
     // Tried in turn, each silent address would take the kernel's two minutes.
     let name = format!("node.test:{}", address.port());
     let socket = timeout(Duration::from_secs(60), dialer.connect(&name)).await.unwrap().unwrap();
-    assert_eq!(socket.peer_addr().unwrap(), address);
+    assert_eq!(socket.get_socket().peer_addr().unwrap(), address);
 }
 
 #[tokio::test]
@@ -65,7 +65,7 @@ async fn slow_lookup_serves_later_attempts_and_is_replaced_by_the_next_answer() 
     // The attempts have shared one lookup, which takes this answer. The next lookup hangs.
     answers.send(Ok(vec![address])).unwrap();
     for _ in 0..3 {
-        assert_eq!(connect(60_000).await.unwrap().unwrap().peer_addr().unwrap(), address);
+        assert_eq!(connect(60_000).await.unwrap().unwrap().get_socket().peer_addr().unwrap(), address);
     }
 
     answers.send(Err(io::Error::other("no such name"))).unwrap();
@@ -87,6 +87,7 @@ fn variables_select_the_proxy_as_in_curl() {
     for (variables, expected) in [
         (&[("HTTP_PROXY", "http://a:1")][..], "direct"),
         (&[("ALL_PROXY", "socks5h://a")], "a:1080"),
+        (&[("ALL_PROXY", "https://a")], "a:443"),
         (&[("ALL_PROXY", "a:1"), ("HTTPS_PROXY", " http://user:secret@b:2/\r\n")], "b:2"),
         (&[("HTTPS_PROXY", "a:1"), ("https_proxy", "http://[::1]:2")], "[::1]:2"),
         (&[("HTTPS_PROXY", "a:1"), ("https_proxy", "")], "a:1"),
@@ -137,7 +138,6 @@ async fn http_proxy_gets_the_name_and_the_decoded_credentials() {
     assert_eq!(connect(b"HTTP/1.0 200 OK\r\n\r\n").await, Ok(()));
     let expected = "proxy ADDRESS: tunnel error: proxy authorization required";
     assert_eq!(connect(b"HTTP/1.1 407 No\r\n\r\n").await.unwrap_err(), expected);
-    assert!(connect_through_proxy("https://", &[]).await.unwrap_err().contains("scheme https is not supported"));
 }
 
 #[tokio::test]
