@@ -3,7 +3,7 @@
 use std::fs::{File, TryLockError};
 use std::io;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use same_file::Handle;
 
@@ -13,6 +13,8 @@ use crate::StateError;
 /// The longest wait for a lock. It is never broken, because a suspended holder would resume its write.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The most that one pause counts toward [`LOCK_TIMEOUT`], so that a suspension of this process is no timeout.
+const MAX_COUNTED_PAUSE: Duration = Duration::from_millis(200);
 
 /// Dropping it releases the lock.
 pub(super) struct Lock {
@@ -35,7 +37,6 @@ impl Lock {
         try_lock: fn(&File) -> Result<(), TryLockError>,
     ) -> Result<Self, StateError> {
         let to_lock_error = |error| to_error("lock", path, error);
-        // Only the pauses count, so that a suspension of this process is no timeout.
         let mut waited = Duration::ZERO;
         while waited < LOCK_TIMEOUT {
             let Some(file) = open_file().map_err(to_lock_error)? else { return Ok(Self { _file: None }) };
@@ -49,8 +50,9 @@ impl Lock {
                 }
                 Err(TryLockError::Error(error)) => return Err(to_lock_error(error)),
                 Err(TryLockError::WouldBlock) => {
+                    let start = Instant::now();
                     std::thread::sleep(LOCK_POLL_INTERVAL);
-                    waited += LOCK_POLL_INTERVAL;
+                    waited += start.elapsed().min(MAX_COUNTED_PAUSE);
                 }
             }
         }
