@@ -17,7 +17,12 @@ The first also removes the wait for the append's timeout in the replaced bucket.
 **Failed attempts.** Rejected in design: ignoring deletions that precede the write's creation. An import replaces the times in write IDs, so the successor
 does not show when an entry was deleted.
 
-**Cost.** An `append` without a fresh head waits up to 2 s more if the ledger is down too. If no primary answers and the import comes later, the
-device cannot know which deletions are earlier, and still exits 1 once.
+**Cost.** An `append` without a fresh head waits up to 2 s more if the ledger is down too.
 
-**Test.** `first_append_after_an_import_ignores_earlier_deletions` and `append_without_a_majority_ignores_earlier_deletions_after_a_restore` failed without the fix.
+**An offline device.** If no primary answered and the import came later, the device still had an outdated origin, and exited 1 once. `append` now stores its write only
+once a primary responds (`Bucket::wait_for_primary`), so an attempt that reaches none leaves nothing to search for. The first version probed with failover. With two paused primaries and
+`--timeout 1s`, it never tried the third, which the original script `known-identical-append-merged` caught. It now also probes each primary at once. A primary that responds
+only with refusals supplies no checkpoint, and the origin then stays outdated.
+
+**Test.** `first_append_after_an_import_ignores_earlier_deletions`, `append_that_reaches_no_primary_ignores_deletions_after_an_import` and
+`append_without_a_majority_ignores_earlier_deletions_after_a_restore` failed without the fix.

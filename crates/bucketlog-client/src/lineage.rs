@@ -13,7 +13,7 @@ use bucketlog_runtime::time::timeout;
 use crate::import_detection::{
     ends_with_device_write, is_unfinished_import, may_be_reused_target, may_start_with_import,
 };
-use crate::successor::{OPTIONAL_REQUEST_TIMEOUT, REPLACEMENT_TIMEOUT, try_within};
+use crate::successor::{OPTIONAL_REQUEST_TIMEOUT, REPLACEMENT_TIMEOUT, is_awaiting_reopening, try_within};
 use crate::transaction::report_mismatch;
 use crate::{Client, Error, Refusal, UnavailableCause};
 
@@ -81,10 +81,13 @@ impl Client {
         let (mut lineage, mut visited_indexes) = (Lineage { current_index, ..Lineage::default() }, BTreeSet::new());
         while visited_indexes.insert(lineage.current_index) {
             let (index, id) = (lineage.current_index, BucketId::derive(owner, lineage.current_index));
-            let (_, agreement) = self.get_replacement_state(id).await?;
+            let (state, agreement) = self.get_replacement_state(id).await?;
             if let Some(successor_index) = agreement.successor_index.filter(|successor| *successor != index) {
                 lineage.current_index = successor_index;
                 continue;
+            }
+            if is_awaiting_reopening(&state, &agreement) {
+                return Ok(lineage);
             }
             let bucket = self.open_bucket(id, reader).await?;
             let logged = match agreement.is_closed {

@@ -385,7 +385,9 @@ impl Replacer {
         for _ in 0..MAX_CHANGE_ATTEMPTS {
             let (id, (policy, version)) = (self.source.id(), self.source.fetch_policy().await?);
             self.check_generation().await?;
-            if policy.get_successor_index(&id).is_some_and(|index| index != self.source_index) && !self.is_in_cycle() {
+            let has_successor = policy.get_successor_index(&id).is_some_and(|index| index != self.source_index);
+            // The owner's choice among several buckets voids a successor in the log.
+            if has_successor && !self.is_in_cycle() && !self.state.has_outdated_grants {
                 break;
             }
             let grants = extract_grants(&policy, &self.source.record().owner);

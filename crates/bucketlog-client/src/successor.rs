@@ -41,8 +41,10 @@ impl Bucket {
         loop {
             let result = self.fetch_logged_successor().await;
             let is_refused = matches!(result, Err(Error::Refused { refusal: Refusal::Unauthorized, .. }));
-            let is_fenced = match &result {
-                Ok((_, Some(index))) if is_other_bucket(index) => return result,
+            let is_logged = matches!(&result, Ok((_, Some(index))) if is_other_bucket(index));
+            let mut is_fenced = match &result {
+                // The ledger overrides the log, which the owner may have chosen or restored while it was unreachable.
+                _ if is_logged => false,
                 Ok((_, Some(_)) | (VerifiedHead { policy_hash: Some(REPLACED_POLICY_HASH), .. }, _)) => true,
                 // Only some primaries may know of the ledger's fence, or one of them lies.
                 Ok((VerifiedHead { policy_hash: None, .. }, _)) => false,
@@ -61,6 +63,7 @@ impl Bucket {
                 let (head, _) = result.map_err(|_| InputError::BucketReplaced { bucket_index })?;
                 return Ok((head, Some(bucket_index)));
             }
+            is_fenced |= is_logged && is_awaiting_reopening(&state, &agreement);
             // A fence refuses every key but the owner's, and may have been removed since the refusal.
             let may_be_fenced = state.fence_expiry_ms.is_some() || state != previous_state;
             if !(is_fenced || is_refused && may_be_fenced) {
@@ -139,6 +142,12 @@ impl Client {
     pub(crate) async fn find_bucket_index(&self, owner: &PublicKey, bucket: BucketId) -> Result<Option<u32>, Error> {
         Ok((0..self.find_unused_bucket_index(owner).await?).find(|index| BucketId::derive(owner, *index) == bucket))
     }
+}
+
+/// For a bucket that the ledger has not replaced, returns true if the owner has chosen it among several and has not
+/// written to its log since. The choice voids a successor that the log names.
+pub(crate) fn is_awaiting_reopening(state: &ReplacementState, agreement: &Agreement) -> bool {
+    state.has_outdated_grants && agreement.successor_index.is_some()
 }
 
 /// Returns `None` if `request` fails or takes longer than `duration`.

@@ -45,6 +45,16 @@ impl Vault {
         Ok(EncryptedBlob { blob, is_private: false })
     }
 
+    /// Returns true if `blob` was [private](EncryptedBlob::is_private) when it was encrypted for this bucket.
+    pub fn is_private_blob(&self, blob: &[u8]) -> bool {
+        let keyring = &self.0.initial_keyring;
+        // A blob under the owner key may have the same flag, but each later member gets that key.
+        keyring.open_header(blob).is_some_and(|header| {
+            matches!(header.body_kind, BodyKind::Blob { is_private: true, .. })
+                && keyring.get_owner_key_id() != Some(header.key)
+        })
+    }
+
     /// Gives the granted keys, if there are any, the keys of the saved private blobs.
     pub async fn share_blob_keys(&self) -> Result<()> {
         if self.0.log.fetch_head().await?.has_initial_policy() {

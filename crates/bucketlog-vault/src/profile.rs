@@ -39,7 +39,8 @@ pub struct UnconfirmedWrite {
     pub blob: Vec<u8>,
     /// The bucket in which `write_id` identifies it, and a log size that preceded it. Earlier releases stored none.
     pub origin: Option<(BucketId, u64)>,
-    /// The granted keys that could decrypt `blob` at its creation. It is `None` if only the writer and the owner could.
+    /// The granted keys that could decrypt `blob` at its creation. It is `None` if only the writer and the owner could,
+    /// or if a release before 0.4 did not store them.
     pub members: Option<Vec<PublicKey>>,
 }
 

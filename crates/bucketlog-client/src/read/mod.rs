@@ -5,14 +5,18 @@ mod evidence;
 mod range;
 mod subscription;
 
+use std::pin::pin;
+
 use bucketlog_client_core::{Answer, KnownCheckpoint, Query, Target, Task};
+use bucketlog_runtime::time::Instant;
+use futures::future::{Either, select, select_ok};
 use futures::stream::BoxStream;
 
 pub use self::damaged::DamagedEntry;
 #[cfg(not(target_family = "wasm"))]
 pub(crate) use self::range::resolve_bounds;
 use crate::state::Change;
-use crate::{Bucket, Error, LogEntry, VerifiedHead};
+use crate::{Bucket, Error, Failure, LogEntry, UnavailableCause, VerifiedHead};
 
 /// Consecutive verified entries. The stream ends at its first error.
 pub type EntryStream = BoxStream<'static, Result<LogEntry, Error>>;
@@ -40,6 +44,33 @@ impl Bucket {
             }
         }
         self.read_any_head().await
+    }
+
+    /// Waits until any primary responds, even with a refusal, and learns its checkpoint if it sends one.
+    ///
+    /// It fails like an append if none is reachable within `append_timeout`, but leaves no write whose outcome is unknown.
+    pub async fn wait_for_primary(&self) -> Result<(), Error> {
+        let (start, timeout) = (Instant::now(), self.shared().config.append_timeout);
+        let probe_target = async |target| loop {
+            match self.run_read(Task::Read(Query::default()), target).await {
+                Err(Error::Unavailable(UnavailableCause::ReadTimeout { failures, .. }))
+                    if failures.0.iter().all(|(_, failure)| matches!(failure, Failure::Unreachable(_))) =>
+                {
+                    if start.elapsed() >= timeout {
+                        return Err(Error::from(UnavailableCause::AppendTimeout { timeout, failures }));
+                    }
+                }
+                _ => return Ok(()),
+            }
+        };
+        // Failover can spend a short timeout on silent primaries. Only `Target::Primaries` follows a migration.
+        let pinned_probes = self.record().primaries.0.map(|provider| Box::pin(probe_target(Target::Pinned(provider))));
+        let (mut probe, pinned_probe) = (pin!(probe_target(Target::Primaries)), select_ok(pinned_probes));
+        match select(probe.as_mut(), pinned_probe).await {
+            Either::Left((result, _)) => result,
+            Either::Right((Ok(_), _)) => Ok(()),
+            Either::Right((Err(_), probe)) => probe.await,
+        }
     }
 
     /// Returns one primary's checkpoint, even if the handle has seen none.

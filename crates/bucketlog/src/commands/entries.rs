@@ -1,7 +1,7 @@
 //! `append`, `read` and `head`.
 
-use std::ops::Range;
 use std::path::Path;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -10,14 +10,14 @@ use bucketlog_proof::fresh::hash_policy;
 use bucketlog_proof::{Checkpoint, Deletion, EntryHeader, EntryKind, Policy, ProviderId, PublicKey};
 use bucketlog_vault::files::{EncryptedBlob, FileError, Vault, is_file_entry};
 use bucketlog_vault::{BlobCipher, CipherError, LockedWrite, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
-use futures::stream::{self, Stream, StreamExt};
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use serde_json::json;
 
 use super::archive::open_archive;
 use super::evidence::write_receipt_file;
 use super::files::{convert_error, open_archived_vault, open_vault};
 use super::init::describe_bucket;
-use super::switch::{check_ledger_successor, check_not_replaced, run_on_current_bucket};
+use super::switch::{check_ledger_successor, check_not_replaced, check_not_replaced_within, run_on_current_bucket};
 use super::{SignalGuard, read_input};
 use crate::context::{Context, Session};
 use crate::output::{print_diagnostic, write_data};
@@ -51,7 +51,7 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
             .is_some_and(|write| is_other_bucket(write) || write.origin.is_none() && session.access.bucket_index > 0);
         let inspect_log = async {
             let is_exposed = match &retried_write {
-                Some(write) => has_revoked_member(&session, write).await?,
+                Some(write) => has_revoked_member(&session, &vault, write).await?,
                 None => false,
             };
             Ok((is_exposed, if may_be_imported || is_exposed { find_write(&session, locked).await? } else { None }))
@@ -63,7 +63,8 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
                 locked.remove_file()?;
                 bail!(
                     "nothing was appended: an unconfirmed `append` of the same bytes was encrypted for a key that has been \
-                     revoked since, and is not saved so far; to append them as a new entry, run the command again"
+                     revoked since, and is not saved so far, although a primary may still save it; to append them as a new \
+                     entry, run the command again"
                 );
             }
         }
@@ -143,19 +144,11 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
 
 /// Encrypts `plaintext`. Fails with [`FileError::BucketReplaced`] if the bucket is known to have a successor.
 async fn create_write(session: &Session, vault: &Vault, plaintext: &[u8]) -> Result<UnconfirmedWrite> {
-    // `find_write` suspects each deleted entry after the origin, which is therefore recent even without a majority.
-    let read_any_head = async {
-        tokio::time::sleep(MIN_POLICY_TIMEOUT).await;
-        _ = session.bucket.read_head().await;
-        std::future::pending().await
-    };
-    let result = tokio::select! {
-        result = vault.encrypt_blob(plaintext) => result,
-        result = read_any_head => result,
-    };
-    let EncryptedBlob { blob, is_private } = result.map_err(convert_error)?;
+    let EncryptedBlob { blob, is_private } = vault.encrypt_blob(plaintext).await.map_err(convert_error)?;
     if is_private {
         check_ledger_successor(session).await?;
+        // `find_write` suspects each deleted entry after the origin, which is therefore recent even without a majority.
+        session.bucket.wait_for_primary().await?;
     }
     Ok(UnconfirmedWrite {
         write_id: generate_write_id(),
@@ -166,27 +159,33 @@ async fn create_write(session: &Session, vault: &Vault, plaintext: &[u8]) -> Res
 }
 
 /// Returns true if a key that can decrypt `write` has lost that access.
-async fn has_revoked_member(session: &Session, write: &UnconfirmedWrite) -> Result<bool> {
-    let (Some(mut members), Some((_, start))) = (write.members.clone(), write.origin) else {
-        return Ok(false);
-    };
-    let bucket = &session.bucket;
-    if bucket.head().await?.policy_hash == Some(hash_policy(&Policy::default(), 0)) {
+async fn has_revoked_member(session: &Session, vault: &Vault, write: &UnconfirmedWrite) -> Result<bool> {
+    let (bucket, owner) = (&session.bucket, &session.access.owner);
+    if vault.is_private_blob(&write.blob)
+        || bucket.head().await?.policy_hash == Some(hash_policy(&Policy::default(), 0))
+    {
         return Ok(false);
     }
     // A replaced bucket has no grants, although its successor may have them all.
     check_not_replaced(session).await?;
-    let grants = bucket.get_grants().await?;
+    let (grants, start) = (bucket.get_grants().await?, write.origin.map_or(0, |(_, size)| size));
     // A key that is granted later gets the earlier file keys too.
-    let mut headers = read_headers(bucket, start..bucket.get_known_checkpoint().size);
-    let mut policy_sequences = Vec::new();
-    while let Some((sequence, header)) = headers.next().await.transpose()? {
-        policy_sequences.extend((header.kind == EntryKind::Policy).then_some(sequence));
+    let mut sequences: Vec<_> = find_policies(bucket, start..bucket.get_known_checkpoint().size).try_collect().await?;
+    // Releases before 0.4 stored the members only after a refusal.
+    if write.members.is_none() && !sequences.is_empty() {
+        sequences.extend(pin!(find_policies(bucket, (0..start).rev())).try_next().await?);
     }
-    for sequence in policy_sequences {
-        members.extend(list_members(&Policy::from_blob(&bucket.read(sequence).await?.blob)?, &session.access.owner));
+    let mut members = write.members.clone().unwrap_or_default();
+    for sequence in sequences {
+        members.extend(list_members(&Policy::from_blob(&bucket.read(sequence).await?.blob)?, owner));
     }
-    Ok(members.iter().any(|key| !grants.may_decrypt(&session.access.owner, key)))
+    Ok(members.iter().any(|key| !grants.may_decrypt(owner, key)))
+}
+
+/// Yields those of `sequences` that are policy entries.
+fn find_policies(bucket: &Bucket, sequences: impl Iterator<Item = u64>) -> impl Stream<Item = Result<u64, Error>> {
+    read_headers(bucket, sequences)
+        .try_filter_map(async |(sequence, header)| Ok((header.kind == EntryKind::Policy).then_some(sequence)))
 }
 
 /// Lists the granted keys that may decrypt. A fence has none.
@@ -194,7 +193,10 @@ fn list_members(policy: &Policy, owner: &PublicKey) -> Vec<PublicKey> {
     policy.writers.iter().chain(&policy.readers).copied().filter(|key| policy.may_decrypt(owner, key)).collect()
 }
 
-fn read_headers(bucket: &Bucket, sequences: Range<u64>) -> impl Stream<Item = Result<(u64, EntryHeader), Error>> {
+fn read_headers(
+    bucket: &Bucket,
+    sequences: impl Iterator<Item = u64>,
+) -> impl Stream<Item = Result<(u64, EntryHeader), Error>> {
     let read_header = move |sequence| async move { Ok((sequence, bucket.read_header_or_zeros(sequence).await?)) };
     stream::iter(sequences).map(read_header).buffered(HEADER_READ_CONCURRENCY)
 }
@@ -286,8 +288,7 @@ async fn print_plaintext(context: &Context, sequence: u64, provider: Option<Prov
                 provider.map_or(Ok(bucket.clone()), |provider| bucket.pin_provider(provider))?.read(sequence).await;
             // A read needs only one primary, so it does not wait long for a fresh policy.
             if provider.is_none()
-                && let Ok(Err(error)) =
-                    tokio::time::timeout(start.elapsed().max(MIN_POLICY_TIMEOUT), check_not_replaced(&session)).await
+                && let Err(error) = check_not_replaced_within(&session, start.elapsed().max(MIN_POLICY_TIMEOUT)).await
                 && error.is::<FileError>()
             {
                 return Err(error);

@@ -119,6 +119,21 @@ pub async fn check_not_replaced(session: &Session) -> Result<()> {
     report_successor(session, find_successor_index(&session.bucket).await?)
 }
 
+/// Like [`check_not_replaced`], but succeeds if no successor is known after `duration`.
+pub async fn check_not_replaced_within(session: &Session, duration: Duration) -> Result<()> {
+    let bucket = &session.bucket;
+    // The check is slow if it waits for the ledger to confirm the log's successor.
+    let read_log = async {
+        sleep(LEDGER_DELAY).await;
+        let (result, ()) = tokio::join!(timeout(duration, bucket.get_policy()), sleep(duration));
+        result.ok()?.ok()?.get_successor_index(&bucket.id()).filter(|index| *index != session.access.bucket_index)
+    };
+    tokio::select! {
+        result = check_not_replaced(session) => result,
+        successor_index = read_log => report_successor(session, successor_index),
+    }
+}
+
 /// Like [`check_not_replaced`], but asks only the ledger, and succeeds if that does not answer.
 pub async fn check_ledger_successor(session: &Session) -> Result<()> {
     let answer = timeout(LOOKUP_TIMEOUT, session.bucket.client().get_agreement(session.bucket.id())).await;

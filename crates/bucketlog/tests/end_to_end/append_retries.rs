@@ -3,7 +3,9 @@
 use bucketlog::cluster::ClusterOptions;
 use bucketlog_client::generate_write_id;
 use bucketlog_proof::WriteId;
+use bucketlog_vault::files::{Vault, VaultOptions};
 use bucketlog_vault::{BlobCipher, Keys, Profile, UnconfirmedWrite};
+use bucketlog_vault_core::keyring::Keyring;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::collapse::add_collapsed_run;
@@ -44,12 +46,12 @@ fn retry_after_an_import_is_stored_exactly_once() {
 
 #[test]
 fn refused_append_that_the_successor_holds_is_stored_exactly_once() {
-    let cluster = TestCluster::start_minimal();
+    let cluster = TestCluster::start_with(ClusterOptions { ledger_node_count: 1, ..Default::default() });
     let Owner { user, phrase, primaries } = cluster.create_owner();
     let (device, keys) = (cluster.recover_user(&phrase), Keys::derive(&phrase.parse().unwrap()));
     device.append_blob(b"archived");
     user.get_json(&["export", "archive"]);
-    primaries.iter().for_each(|primary| block_on(cluster.cluster.stop_node(primary)).unwrap());
+    primaries[1..].iter().for_each(|primary| block_on(cluster.cluster.stop_node(primary)).unwrap());
     std::fs::write(device.get_path("blob"), "later").unwrap();
     let append = device.build_command(&["append", "blob", "--json", "--timeout", "5m"]).spawn().unwrap();
     let fingerprint = BlobCipher::new(&keys.derive_owner_access()).compute_fingerprint(b"later").to_string();
@@ -57,8 +59,10 @@ fn refused_append_that_the_successor_holds_is_stored_exactly_once() {
         list_files(&device.get_path("")).into_iter().find(|path| path.to_string_lossy().contains(&fingerprint))
     });
     kill_process(Pid::from_child(&append), Signal::STOP).unwrap();
-    cluster.start_all();
-    user.get_json(&["import", "archive"]);
+    // Only this primary may hold the entry, so bucket 0 never saves it.
+    cluster.kill_node(&primaries[0]);
+    primaries[1..].iter().for_each(|primary| block_on(cluster.cluster.start_node(primary)).unwrap());
+    user.get_json(&["import", "archive", "--providers", &list_other_providers(&user, &primaries).join(",")]);
     // A salvage copies a proposed entry like this, under a new write ID.
     let (_, write): ([u8; 32], UnconfirmedWrite) = bucketlog_proof::decode(&std::fs::read(path).unwrap()).unwrap();
     let sequence = block_on(async {
@@ -210,6 +214,21 @@ fn append_without_a_majority_ignores_earlier_deletions_after_a_restore() {
     assert_eq!(user.read_blob(device.append_blob(b"new")), b"new");
 }
 
+#[test]
+fn append_that_reaches_no_primary_ignores_deletions_after_an_import() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    let device = cluster.recover_user(&phrase);
+    device.append_blob(b"first");
+    delete_new_blob(&cluster, &phrase);
+    primaries.iter().for_each(|primary| block_on(cluster.cluster.stop_node(primary)).unwrap());
+    device.assert_failure(&["append", "-", "--timeout", "1s"], b"new", 4, "not confirmed");
+    cluster.start_all();
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["import", "archive"]);
+    assert_eq!(user.read_blob(device.append_blob(b"new")), b"new");
+}
+
 fn delete_new_blob(cluster: &TestCluster, phrase: &str) {
     let keys = Keys::derive(&phrase.parse().unwrap());
     block_on(async {
@@ -244,4 +263,49 @@ fn interrupted_write_is_not_submitted_after_a_revocation() {
     let sequence = user.append_blob(&plaintext).to_string();
     user.get_json(&["export", guest.get_path("archive").to_str().unwrap()]);
     guest.assert_failure(&["read", &sequence, "--archive", "archive"], b"", 1, "no key for entry");
+}
+
+/// Stores an unsent write of `plaintext` without its members, as release 0.3 did unless the write was refused.
+fn store_write_without_members(cluster: &TestCluster, owner: &Owner, plaintext: &[u8], is_private: bool) {
+    let keys = Keys::derive(&owner.phrase.parse().unwrap());
+    let (access, network) = (keys.derive_owner_access(), cluster.cluster.genesis().network_id());
+    let (blob, size) = block_on(async {
+        let bucket = create_client(cluster).open_owned_bucket(keys.signing_key(), 0).await.unwrap();
+        let vault = Vault::open(bucket.clone(), &keys, &access, VaultOptions::default()).await.unwrap();
+        let blob = loop {
+            let encrypted = vault.encrypt_blob(plaintext).await.unwrap();
+            if !encrypted.is_private {
+                break encrypted.blob;
+            }
+        };
+        (blob, bucket.head().await.unwrap().checkpoint.size)
+    });
+    let blob = if is_private { Keyring::new(&keys, &access).encrypt_private_blob(plaintext) } else { blob };
+    let origin = Some((access.bucket(), size));
+    let write = UnconfirmedWrite { write_id: generate_write_id(), blob: blob.into(), origin, members: None };
+    let profile = Profile::new(owner.user.get_path(".local/share/bucketlog/profile"));
+    profile.store_unconfirmed_write(&network, &BlobCipher::new(&access).compute_fingerprint(plaintext), write).unwrap();
+}
+
+#[test]
+fn write_without_members_is_submitted_again_only_if_no_revoked_key_can_decrypt_it() {
+    let cluster = TestCluster::start_minimal();
+    let (owner, guest) = (cluster.create_owner(), cluster.create_user());
+    let user = &owner.user;
+    store_write_without_members(&cluster, &owner, b"before the grant", false);
+    let key = guest.join_bucket(user, &[]);
+    store_write_without_members(&cluster, &owner, b"after the grant", false);
+    store_write_without_members(&cluster, &owner, b"private", true);
+    user.get_json(&["revoke", &key]);
+    store_write_without_members(&cluster, &owner, b"after the revocation", false);
+    cluster.create_user().join_bucket(user, &[]);
+
+    for plaintext in [&b"before the grant"[..], b"after the grant"] {
+        user.assert_failure(&["append", "-"], plaintext, 1, "revoked since");
+    }
+    for plaintext in [&b"private"[..], b"after the revocation"] {
+        let result: serde_json::Value =
+            serde_json::from_slice(&user.get_stdout(&["--json", "append", "-"], plaintext)).unwrap();
+        assert_eq!(result["is_retry"], true);
+    }
 }

@@ -188,3 +188,16 @@ fn failed_rollback_keeps_access_although_the_target_of_an_earlier_failure_is_unr
     user.get_json(&["import", "archive", "--providers", &running.join(",")]);
     assert_eq!(user.get_json(&["grants"])["writers"], serde_json::json!([key]));
 }
+
+#[test]
+fn read_follows_the_successor_in_the_log_while_the_ledger_is_paused() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    let device = cluster.recover_user(&phrase);
+    device.append_blob(b"archived");
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["import", "archive"]);
+    cluster.pause_node("ledger-0");
+    // Bucket 0 still serves the entry, but only the ledger has the record of bucket 1.
+    device.assert_failure(&["read", "0", "--timeout", "10s"], b"", 4, "now uses bucket 1");
+}

@@ -418,3 +418,50 @@ fn concurrent_choices_leave_one_writable_bucket() {
         buckets[index as usize].append("current").await.unwrap();
     });
 }
+
+/// Release 0.2 names bucket 1 in the log of bucket 0. The owner chooses bucket 0 while that is unreachable, and runs
+/// `arguments_during_outage` and `arguments_after_outage`. Every device must then use the bucket `expected_index`.
+fn check_choice_of_unreachable_bucket(
+    arguments_during_outage: Option<&[&str]>,
+    arguments_after_outage: Option<&[&str]>,
+    expected_index: u32,
+) {
+    let cluster = super::start_large_cluster();
+    let Owner { user, phrase, primaries } = create_unrecorded_owner(&cluster);
+    let (owner, device) = (super::derive_key(&phrase), cluster.recover_user(&phrase));
+    user.append_blob(b"archived");
+    user.get_json(&["export", "archive"]);
+    block_on(async {
+        let client = create_client(&cluster);
+        let (replaced, imported) =
+            futures::try_join!(client.open_owned_bucket(&owner, 0), client.open_owned_bucket(&owner, 1)).unwrap();
+        append_imported_entry(&imported, &owner).await;
+        let successor = Some(Successor { replaced_bucket: replaced.id(), bucket_index: 1 }.into());
+        replaced.set_policy(&Policy { successor, ..Policy::default() }).await.unwrap();
+    });
+    let destination = crate::migration::list_other_providers(&user, &primaries).join(",");
+    let run_import = |arguments: &[&str]| user.get_json(&[arguments, &["--providers", &destination]].concat());
+    primaries.iter().for_each(|primary| block_on(cluster.cluster.stop_node(primary)).unwrap());
+    user.get_json(&["switch", "--bucket-index", "0", "--timeout", "3s"]);
+    arguments_during_outage.map(run_import);
+    cluster.start_all();
+    arguments_after_outage.map(run_import);
+    assert_eq!(user.read_blob(device.append_blob(b"later")), b"later");
+    assert_eq!(device.read_blob(0), b"archived");
+    assert_eq!(device.get_json(&["switch"])["bucket_index"], expected_index);
+}
+
+#[test]
+fn chosen_bucket_is_reopened_although_its_log_names_a_successor() {
+    check_choice_of_unreachable_bucket(None, None, 0);
+}
+
+#[test]
+fn restore_of_a_chosen_bucket_stays_current_although_its_log_names_another_successor() {
+    check_choice_of_unreachable_bucket(Some(&["import", "archive", "--roll-back"]), None, 2);
+}
+
+#[test]
+fn chosen_bucket_can_be_replaced_although_its_log_names_a_successor() {
+    check_choice_of_unreachable_bucket(None, Some(&["import", "archive", "--roll-back"]), 2);
+}
