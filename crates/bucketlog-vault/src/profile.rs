@@ -80,6 +80,13 @@ impl LockedWrite {
     }
 }
 
+impl Drop for LockedWrite {
+    /// Closing a file keeps its lock while a child that another thread has forked still has the descriptor.
+    fn drop(&mut self) {
+        self.locked_files.iter().for_each(|file| drop(file.unlock()));
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum ProfileError {
     #[error("cannot access {}", path.display())]
@@ -442,11 +449,23 @@ mod tests {
         locked.remove_file().unwrap();
         assert!(lock_write().is_none());
 
-        let path = store_write().path;
+        let path = store_write().path.clone();
         let mut bytes = fs::read(&path).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
         fs::write(&path, bytes).unwrap();
         assert!(lock_write().is_none());
+    }
+
+    #[test]
+    fn dropped_write_is_unlocked_although_its_descriptor_is_inherited() {
+        let directory = tempfile::tempdir().unwrap();
+        let (profile, fingerprint) = (Profile::new(directory.path().into()), Digest([3; 32]));
+        let write = UnconfirmedWrite { write_id: WriteId([4; 16]), blob: vec![5], origin: None, members: None };
+        let stored = profile.store_unconfirmed_write(&NETWORK, &fingerprint, write).unwrap();
+        // A duplicate shares the lock, as the descriptor of a forked child does.
+        let _inherited = stored.locked_files[0].try_clone().unwrap();
+        drop(stored);
+        assert!(profile.lock_unconfirmed_write(&NETWORK, &fingerprint).unwrap().is_some());
     }
 
     #[test]
