@@ -62,13 +62,14 @@ readings. The time between two commands is the lower median over the machines wh
 - A reading whose round trip exceeds 800 ms is dropped. Otherwise a paused leader would record old responses as current, and later measure its pause twice.
 - The state extrapolates the reading of a node that is down, so that node can still measure an outage in which the others reboot.
 - The ledger's answer to a query for its time was the latest command's. Between an election and the first tick that is late by the whole outage, which would backdate the
-  receipts of a provider with no other reading. The answer now includes a measured outage, and waits for the tick after an unmeasured one. This was found by reading.
+  receipts of a provider with no other reading. The answer now includes a measured outage, and waits for the tick after an unmeasured one. This was found by reading. Without it, the test of three nodes read 0 ms for an outage of 10 s.
 - So an answer is at most 2.3 s old, and a provider can bound ledger time from above by the time at which it asked. It no longer waits for three readings to lower its estimate.
 
 | Script | Estimate | Measurement |
 |---|---|---|
 | A correction of 40 s in an outage of 40 s | No evidence | Evidence in 2 of 2 runs |
 | 12 failures with steps: the lead of ledger time at the end | 2,979 s | 600 s, the fastest clock's |
+| The same: the time that the escrow paid for in 125 s | 3,104 s | 724 s |
 | Paused providers, fast providers, a partition and a restart in the outage | Correct | Correct in 1 run each |
 | The first row, with a reboot of every machine | | [Post-dated by 35 s](bugs/reboot-with-clock-correction-hides-outage.md) |
 

@@ -11,5 +11,5 @@ saved 40 s of uptime later and yields no evidence.
 
 **Fix.** Each stamp carries the nodes' clocks since boot, which [measure the outage](../ledger-time.md#measuring-an-outage).
 
-**Test.** `ledger_time_advances_by_the_length_of_an_outage_in_which_the_clocks_are_set_back` restarts 1 and 3 real nodes.
+**Test.** `ledger_time_advances_by_the_length_of_an_outage_in_which_the_clocks_are_set_back` restarts 1 and 3 real nodes. Ledger time advanced by 0.7 s in its outage of 10 s without the measurement.
 [The script](../../tests/known-bugs/fixed/clock-correction-hides-outage.py) also covers the dispute. It failed in 3 of 3 runs before the fix, and passed in 2 of 2 after it.

@@ -12,6 +12,7 @@ use foldhash::HashMap;
 use crate::api::{AppendReply, Refusal};
 use crate::attempts::{AttemptClass, AttemptCounts};
 use crate::bucket::Equivocations;
+use crate::catch_up::RetryTime;
 use crate::fetch_window::UnsyncedCopies;
 use crate::peers::PeerTable;
 use crate::pool::Pool;
@@ -181,6 +182,10 @@ impl<S: Storage> Context<S> {
 
     pub fn get_vote_timeout_us(&self) -> u64 {
         self.timeouts.get_vote_us()
+    }
+
+    pub fn get_retry_time(&self) -> RetryTime {
+        RetryTime { now_us: self.now_us(), interval_us: self.get_retry_interval_us() }
     }
 
     pub fn get_retry_interval_us(&self) -> u64 {

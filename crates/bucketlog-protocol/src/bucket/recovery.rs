@@ -60,7 +60,7 @@ impl Bucket {
             self.handle_checkpoint(context, signed)?;
         }
         if let Some(catch_up) = &mut self.catch_up {
-            catch_up.reports[sender_index] = Some(report);
+            catch_up.record_report(sender_index, report);
         }
         Ok(())
     }
@@ -76,14 +76,14 @@ impl Bucket {
     /// ledger has accepted the claim.
     pub(super) fn finish_recovery(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         let Some(catch_up) = self.catch_up.as_ref().filter(|_| self.is_recovering(context)) else { return Ok(()) };
-        if catch_up.reports.iter().flatten().count() < 2
+        if catch_up.get_reports().iter().flatten().count() < 2
             || self.phase.target().is_some()
             || context.get_feed_incarnation() < context.identity.incarnation
         {
             return Ok(());
         }
-        if catch_up.reports.iter().flatten().any(|report| !report.is_recovering) {
-            let ballot = Ballot::recover(catch_up.reports.each_ref().map(|report| {
+        if catch_up.get_reports().iter().flatten().any(|report| !report.is_recovering) {
+            let ballot = Ballot::recover(catch_up.get_reports().each_ref().map(|report| {
                 report.as_ref()?.vote.filter(|value| value.round == self.get_next_round()).map(|value| value.proposal)
             }));
             if context.identity.losses.is_declared && !self.claim_bucket(context, u32::MAX) {
@@ -109,8 +109,7 @@ impl Bucket {
         if context.accepted_claims.get(&bucket).is_some_and(|accepted| *accepted <= max_previous_incarnation) {
             return true;
         }
-        if let Some(catch_up) = self.catch_up.as_mut().filter(|catch_up| !catch_up.has_sent_claim) {
-            catch_up.has_sent_claim = true;
+        if self.catch_up.as_mut().is_some_and(|catch_up| catch_up.take_claim()) {
             context.outputs.push(Output::Claim(BucketClaim { bucket, max_previous_incarnation }));
         }
         false

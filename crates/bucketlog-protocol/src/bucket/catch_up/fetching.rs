@@ -1,14 +1,14 @@
-//! Requests an attempt's ranges, and judges each source by its responses.
+//! Tells an attempt which range the log lacks, and stores its responses.
 
 use bucketlog_proof::{HashedRange, ProviderId};
 
 use super::Bucket;
 use crate::api::{FetchRequest, FetchResponse};
+use crate::catch_up::{FetchCompletion, FetchResult};
 use crate::context::Context;
 use crate::fetch_window::{Fetch, MissingRange};
 use crate::storage::Role;
-use crate::timing::{BULK_FETCH_TIMEOUT_US, FETCH_INTERVAL_COUNT, FETCH_PENALTY_US, SYNC_WAIT_US};
-use crate::{Output, Storage, StorageError};
+use crate::{Storage, StorageError};
 
 /// The most ranges that a shard reads ahead, for all of its buckets.
 const MAX_READ_AHEAD_COUNT: usize = 24;
@@ -23,22 +23,10 @@ impl Bucket {
             false => storage.has_capacity(),
         };
         if !has_capacity {
-            // A short copy for which no write waits is left to its next attempt.
-            catch_up.resume_us =
-                (missing.is_long() || catch_up.is_after_seal).then_some(context.now_us() + SYNC_WAIT_US);
-            return;
+            return catch_up.pause_fetches(missing, context.now_us());
         }
-        catch_up.window.retain_sources(|peer| context.peers.get(peer).is_connected);
-        let may_read_ahead = context.usage.read_ahead_count < MAX_READ_AHEAD_COUNT;
-        while let Some(&Fetch { peer, request, .. }) =
-            catch_up.window.start_fetch(missing, may_read_ahead, &context.peers, context.now_us())
-        {
-            let missing_bytes = missing.count_response_bytes();
-            context.outputs.push(Output::Fetch { peer, request, missing_bytes });
-            if request.first_sequence == missing.first_sequence {
-                catch_up.extend_deadline(context);
-            }
-        }
+        let (may_read_ahead, time) = (context.usage.read_ahead_count < MAX_READ_AHEAD_COUNT, context.get_retry_time());
+        catch_up.start_fetches(missing, may_read_ahead, &context.peers, time, &mut context.outputs);
     }
 
     fn get_missing_range(&self) -> MissingRange {
@@ -52,23 +40,13 @@ impl Bucket {
         }
     }
 
-    /// Keeps waiting for `peer`, unless it is silent or another source is likely to be much faster.
-    pub(super) fn check_awaited_source(&mut self, context: &mut Context<impl Storage>, peer: ProviderId) {
+    /// Returns false if an overdue attempt awaits no source.
+    pub(super) fn check_awaited_source(&mut self, context: &mut Context<impl Storage>) -> bool {
         let is_awaited = self.has_waiting_work() || self.phase.round().is_some() || self.is_seal_known();
         let is_urgent = is_awaited && !self.get_missing_range().is_long();
-        let Some(catch_up) = &mut self.catch_up else { return };
-        let (window, now_us) = (&mut catch_up.window, context.now_us());
-        let timeout_us = FETCH_INTERVAL_COUNT * context.get_retry_interval_us();
-        let slow_timeout_us = if is_urgent { timeout_us } else { timeout_us.max(BULK_FETCH_TIMEOUT_US) };
-        if window.is_source_silent(&context.peers, timeout_us, now_us) {
-            window.remove_source(&peer, &mut context.outputs);
-        } else if window.is_source_slow(&context.peers, slow_timeout_us, now_us) {
-            window.bypass_source(&peer, &mut context.outputs);
-        } else {
-            return catch_up.extend_deadline(context);
-        }
-        context.peers.get_mut(peer).last_source_until_us = now_us + FETCH_PENALTY_US;
-        catch_up.extend_deadline(context);
+        let time = context.get_retry_time();
+        let Some(catch_up) = &mut self.catch_up else { return false };
+        catch_up.check_awaited_source(is_urgent, &mut context.peers, time, &mut context.outputs)
     }
 
     pub fn handle_fetched(
@@ -78,23 +56,21 @@ impl Bucket {
         request: &FetchRequest,
         response: Option<Box<FetchResponse<HashedRange>>>,
     ) -> Result<(), StorageError> {
-        let prompt_start_us = context.now_us().saturating_sub(context.get_retry_interval_us() / 2);
-        let window = self.catch_up.as_mut().map(|catch_up| &mut catch_up.window);
-        if let Some((mut fetch, window)) =
-            window.and_then(|window| Some((window.finish_fetch(peer, request, prompt_start_us)?, window)))
-        {
-            fetch.response = response;
-            window.record_response(&fetch);
-            if fetch.count_entries() > 0 && request.first_sequence > self.end.frontier.size() {
-                window.hold_fetch(fetch);
-                return Ok(());
+        let (log_size, time) = (self.end.frontier.size(), context.get_retry_time());
+        let completion = match &mut self.catch_up {
+            Some(catch_up) => catch_up.receive_response(peer, request, response, log_size, time),
+            None => FetchCompletion::Late(response),
+        };
+        match completion {
+            FetchCompletion::Ready(fetch) => self.complete_fetch(context, fetch)?,
+            FetchCompletion::Held => return Ok(()),
+            FetchCompletion::Late(Some(response)) if self.info.role != Role::Retired => {
+                self.apply_late_response(context, *response)?
             }
-            self.complete_fetch(context, fetch)?;
-        } else if let Some(response) = response.filter(|_| self.info.role != Role::Retired) {
-            self.apply_late_response(context, *response)?;
+            FetchCompletion::Late(_) => {}
         }
         while let Some(fetch) =
-            self.catch_up.as_mut().and_then(|catch_up| catch_up.window.take_held_fetch(self.end.frontier.size()))
+            self.catch_up.as_mut().and_then(|catch_up| catch_up.take_held_fetch(self.end.frontier.size()))
         {
             self.complete_fetch(context, fetch)?;
         }
@@ -111,9 +87,7 @@ impl Bucket {
         let result = self.apply_fetched(context, response);
         let copied = previous_size..self.end.frontier.size();
         if let Some(catch_up) = &mut self.catch_up {
-            catch_up
-                .window
-                .cancel_fetches(|fetch| copied.contains(&fetch.request.first_sequence), &mut context.outputs);
+            catch_up.record_late_range(copied, &mut context.outputs);
         }
         context.discard_invalid(result)
     }
@@ -126,15 +100,25 @@ impl Bucket {
         let is_valid = matches!(result, Some(Ok(())));
         context.discard_invalid(result.unwrap_or(Ok(())))?;
         let is_progress = (self.end.frontier.size(), self.checkpoint.round) != before;
+        let (is_copying, primaries, time) = (self.is_copying(), self.get_source().primaries, context.get_retry_time());
         let Some(catch_up) = &mut self.catch_up else { return Ok(()) };
-        // The log may now lack only the decided round.
-        catch_up.request_us = (is_progress || catch_up.request_us.is_some()).then_some(context.now_us());
-        if !is_valid || !(is_progress || is_outdated) {
-            catch_up.window.remove_source(&fetch.peer, &mut context.outputs);
+        catch_up.record_result(
+            &fetch.peer,
+            FetchResult { is_valid, is_progress, is_outdated },
+            time,
+            &mut context.outputs,
+        );
+        if !is_valid {
+            return Ok(());
         }
-        catch_up.extend_deadline(context);
-        if is_valid {
-            self.record_valid_response(context, fetch.peer);
+        let (log_size, target) = (self.end.frontier.size(), self.phase.target());
+        if is_copying && target.is_none() && catch_up.record_reached_source(fetch.peer, &primaries, &context.peers) {
+            self.end_catch_up(context);
+            self.finish_copy(context);
+        } else if catch_up.advance_previous_target(fetch.peer, &primaries, &context.peers, log_size, target, time)
+            && is_copying
+        {
+            self.send_ready(context);
         }
         Ok(())
     }

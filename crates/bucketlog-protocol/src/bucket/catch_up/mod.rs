@@ -5,50 +5,11 @@ mod ranges;
 
 use bucketlog_proof::{MigrationStep, ProviderId, RoundValue};
 
-use self::ranges::CopyProgress;
 use super::Bucket;
-use crate::attempts::{AttemptClass, AttemptCounts};
+use crate::attempts::AttemptClass;
+use crate::catch_up::{CatchUp, CatchUpOptions};
 use crate::context::Context;
-use crate::fetch_window::FetchWindow;
-use crate::message::Report;
-use crate::timing::{FETCH_INTERVAL_COUNT, SIZE_PROOF_INTERVAL_US};
 use crate::{Message, Output, Storage, StorageError};
-
-/// One attempt to catch up and, if necessary, to recover or to confirm custody.
-pub(super) struct CatchUp {
-    class: AttemptClass,
-    /// The attempt ends at this time unless it makes progress.
-    deadline_us: u64,
-    /// The end of a pause for the disk.
-    resume_us: Option<u64>,
-    next_size_proof_us: u64,
-    /// When to ask both peers for the decided proposal, if that has not been done.
-    request_us: Option<u64>,
-    /// True if the attempt began after the seal was known.
-    is_after_seal: bool,
-    /// The peers' answers to `Recover`.
-    pub reports: [Option<Report>; 3],
-    /// True once the attempt has sent its claim to the ledger.
-    pub has_sent_claim: bool,
-    /// A source that fails or brings nothing new is removed for the rest of the attempt.
-    pub window: FetchWindow,
-    progress: CopyProgress,
-}
-
-impl CatchUp {
-    pub fn to_counts(&self) -> AttemptCounts {
-        AttemptCounts::from_attempt(self.class, self.window.get_awaited_source().is_some())
-    }
-
-    pub fn get_deadline_us(&self) -> u64 {
-        [self.resume_us, self.request_us].into_iter().flatten().fold(self.deadline_us, u64::min)
-    }
-
-    fn extend_deadline(&mut self, context: &Context<impl Storage>) {
-        let interval_count = if self.window.get_awaited_source().is_some() { FETCH_INTERVAL_COUNT } else { 1 };
-        self.deadline_us = context.now_us() + interval_count * context.get_retry_interval_us();
-    }
-}
 
 impl Bucket {
     /// Starts an attempt, unless one is running.
@@ -81,26 +42,15 @@ impl Bucket {
         let are_reports_due = matches!(class, AttemptClass::Background)
             && self.is_recovering(context)
             && sources.iter().all(|peer| context.peers.get(peer).is_connected);
-        let interval_count = if are_reports_due { FETCH_INTERVAL_COUNT } else { 1 };
-        let is_bulk = context.usage.attempts.is_bulk();
-        self.catch_up = Some(Box::new(CatchUp {
-            class,
-            deadline_us: context.now_us() + interval_count * context.get_retry_interval_us(),
-            reports: Default::default(),
-            has_sent_claim: false,
-            resume_us: None,
-            request_us: Some(context.now_us() + if is_bulk { context.get_retry_interval_us() } else { 0 }),
-            is_after_seal: self.is_seal_known(),
-            next_size_proof_us: context.now_us() + SIZE_PROOF_INTERVAL_US / 2,
-            window: FetchWindow::new(sources),
-            progress: CopyProgress::default(),
-        }));
+        let (is_bulk, is_after_seal) = (context.usage.attempts.is_bulk(), self.is_seal_known());
+        let options = CatchUpOptions { class, sources, are_reports_due, is_bulk, is_after_seal };
+        self.catch_up = Some(CatchUp::new(options, context.get_retry_time()));
         self.report_custody(context)
     }
 
     pub(super) fn end_catch_up(&mut self, context: &mut Context<impl Storage>) {
         if let Some(mut catch_up) = self.catch_up.take() {
-            catch_up.window.cancel_fetches(|_| true, &mut context.outputs);
+            catch_up.cancel_fetches(&mut context.outputs);
         }
     }
 
@@ -126,7 +76,7 @@ impl Bucket {
         // A full disk fetches nothing, but a fresh statement needs only the checkpoint with which a peer answers.
         let needs_checkpoint = !self.read_waiters.is_empty() && !context.storage.has_free_space();
         let Some(catch_up) = &mut self.catch_up else { return };
-        if catch_up.request_us.take_if(|time_us| is_awaited || *time_us <= context.now_us()).is_some()
+        if catch_up.take_proposal_request(is_awaited, context.now_us())
             && let Some(value) =
                 self.decision.filter(|_| (needs_checkpoint || self.can_join_round(context)) && self.is_lagging(context))
         {
@@ -138,16 +88,14 @@ impl Bucket {
 
     pub(super) fn advance_catch_up(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         self.request_decided_proposal(context);
-        if let Some(catch_up) = self.catch_up.as_ref().filter(|catch_up| catch_up.deadline_us <= context.now_us()) {
-            if let Some(peer) = catch_up.window.get_awaited_source() {
-                self.check_awaited_source(context, peer);
-            } else {
-                self.end_catch_up(context);
-                self.early_proposals.clear();
-            }
+        if self.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_overdue(context.now_us()))
+            && !self.check_awaited_source(context)
+        {
+            self.end_catch_up(context);
+            self.early_proposals.clear();
         }
         // Writes wait for the tail, and the sources that an earlier attempt has given up on may have it now.
-        if self.is_seal_known() && self.catch_up.as_ref().is_some_and(|catch_up| !catch_up.is_after_seal) {
+        if self.is_seal_known() && self.catch_up.as_ref().is_some_and(|catch_up| !catch_up.is_after_seal()) {
             self.end_catch_up(context);
         }
         let needs_entries = self.needs_entries();
@@ -173,9 +121,10 @@ impl Bucket {
         }
         let copy_target = self.phase.target().filter(|_| self.is_copying());
         if let Some(catch_up) = &mut self.catch_up {
-            catch_up.resume_us = None;
-            if let Some(target) = copy_target.filter(|_| catch_up.next_size_proof_us <= context.now_us()) {
-                catch_up.next_size_proof_us = context.now_us() + SIZE_PROOF_INTERVAL_US;
+            catch_up.end_pause();
+            if let Some(target) = copy_target
+                && catch_up.take_size_proof(context.now_us())
+            {
                 context.outputs.push(Output::Migrate(MigrationStep::ProveSize(Box::new(target.clone()))));
             }
         }
