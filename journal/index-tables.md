@@ -50,3 +50,15 @@ interface. With 30 KB blobs that reads 0.4% of the journal's size. This is the o
 
 The index is faster wherever it matters. B's rate and C's CPU were worse, and in both many writes are a bucket's first. That commit wrote the [second copy of the info](bugs/lost-bucket-record-empties-salvage.md)
 as a full update with two index rows. It is now only appended to the journal.
+
+Five further runs of each, with that change (`5df76813`):
+
+| Measurement | 0.3 | Own tables |
+|---|---|---|
+| B: thousand writes/s | 174 (167 to 187) | 179 (165 to 198) |
+| B: CPU per write, µs | 9.9 (9.2 to 11.8) | 8.1 (7.3 to 8.6) |
+| C: CPU per write, µs | 10.8 (9.5 to 10.9) | 10.3 (9.6 to 11.0) |
+| C: batch latency p99, ms | 3.9 (3.1 to 4.7) | 4.3 (3.7 to 5.9) |
+| C: batch latency p99.9, ms | 6.5 (5.6 to 8.1) | 8.7 (7.5 to 11.8) |
+
+The rate is level again. C's tail is about 2 ms longer. The likely cause is that a table is synced after each MiB, where 0.3 synced after 256 KiB on a second thread. A smaller step was not tried; without that thread it would slow merges on a busy disk.

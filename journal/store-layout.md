@@ -81,6 +81,16 @@ impl ShardWriter {
 
 A shard submits once per step, and sends nothing of that step before it. A crash still keeps a prefix. The sync thread copies blobs into its aligned buffer, which direct I/O needs, and starts the next sync when the last one ends. Stripes already follow shards, so rows need no shared lock.
 
+The data plane asks for more, and the store can give most of it:
+
+| Request | Answer |
+|---|---|
+| No allocation per record, and one copy of a large blob | Yes. A batch reuses its buffers. The checksum is computed before the lock, so it shares a pass with the blob's hash and not with the copy. |
+| The caller starts syncs, also on its own thread, and registers a waker | Yes. The store's pacing goes. A sync on the caller's thread exists already for platforms without threads. It must not create a segment or fill zeros, so a helper prepares the next segment. |
+| No index write for a vote | That holds today. A fixed vote record or a shared signature needs a new record kind, and only one of the 15 values is free. |
+| Reads of the head and the last signatures that never block | Only as `try_` calls: the head cache is bounded, and today the signatures are in the journal. Caching them adds about 500 bytes per bucket. |
+| A staged entry's signature may be invalid | The store verifies none. The pending record stays opaque to it, and readable for a salvage. |
+
 ## Work for three developers
 
 Each part lands alone, behind the conformance suite, the crash tests and the simulator's comparison. Footers come first, since parts 1 and 2 both need them.
