@@ -47,10 +47,23 @@ may declare 16 blobs lost within its allowance for damage.
 | Bit flips with a 20 s scrub, a kill, a wiped disk, a restart in a 15 s ledger outage, a pause and a power loss, with 150 migrations | Before; a debug build with the fixes; after | Of 1,218 results, 3, 1 and 0 were inconclusive, and none failed. The median audit took 9, 32 and 4 s, and the slowest 121, 242 and 134 s. I did not find out why the slowest take so long. |
 | `benchmarks/audits/faults.csv` with 4 of only 16 providers faulty, and 1,000 writes/s | After | Healthy primaries passed 320 of 323. The quoted reason of the rest was a bucket with two faulty primaries, and 827 writes went unsaved. Both providers that drop 10% had a verdict within 39 s. |
 
-In the last run the outsourcing provider passed 2 of 30 audits, and the one that only drops blobs 5 of 21. A bucket had about 20 blobs, so about 12% lose none. I did not check that those were the buckets.
+In the last run the outsourcing provider passed 2 of 30 audits, and the one that only drops blobs 5 of 21. A bucket had about 20 blobs, so about 12% lose none.
+The benchmark does not check that for each pass, so four runs of the CLI did, after the fixes. Each audited 48 buckets of 8 blobs at once, just after a write to each. The
+provider dropped 10% of its blobs and fetched them on demand, and in two runs it had just been offline.
+
+| The bucket | Passed | Evidence | Inconclusive |
+|---|--:|--:|--:|
+| Had no dropped blob | 77 | 0 | 0 |
+| Had one or more | 1 | 40 | 74 |
+
+In the one pass, the provider had fetched both dropped blobs 170 ms before the audit started. Its hook keeps a blob for a second, and the audit took 170 ms, so it held them throughout. No audit passed with a fetch during
+it. The healthy primaries passed all 192. The inconclusive results fit [the queue's limit](bugs/concurrent-failing-audits-time-out.md).
+
+The 827 unsaved writes are 2.8% of the load, and 2.5% of the buckets are expected to have both the killed and the withholding provider. The checker found no `timeout` violation, so each was in a bucket without a quorum.
 
 ## Not tested
 
+- Two [limits of the design](conclusive-audits.md#limits): a supplier that takes part in a round late, and a release challenge while both peers are cut off from the ledger.
 - A peer that sends false fetch counters. The benchmark has no such behavior, and the restarting peer only changes its counters.
 - A flood of requests for claims. A provider queues 256 buckets per 250 ms and refuses the rest, so one user with many buckets may delay the claims of others.
 - A supplier that has missed the seal and whose feed has been silent for under 3 s. It still takes a confirmed primary for a joining one.

@@ -5,34 +5,12 @@ It is bucketlog-bench with `discard` and `Evade`. CONTROL=1 omits the exit.
 
 # Race: the repair must end before the deadline of the audit's challenge.
 
-import json
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from harness.faults import start_discarding_provider
 from harness.migration import IS_CONTROL, Cluster, run_main
-
-FLAGS = [
-    "is_outsourcing",
-    "is_inbound_blocked",
-    "is_outbound_blocked",
-    "is_disk_full",
-    "is_sync_failing",
-    "is_sync_skipped",
-]
-
-
-def start_evasive_provider(cluster, index):
-    fault_directory = cluster.directory / "faults"
-    for name in ("undo", "statements"):
-        (fault_directory / name).mkdir(parents=True)
-    setup = dict(tracked_directory=None, relayed_port=None, is_target=True, provider_index=index)
-    discard = dict(parts_per_million=1_000_000, is_oldest_first=False)
-    state = dict(behavior="Evade", discard=discard, clock_offset_ms=0, delay_ms=0, pause_request=None)
-    (fault_directory / "setup.json").write_text(json.dumps(setup))
-    (fault_directory / "state.json").write_text(json.dumps(state | dict.fromkeys(FLAGS, False)))
-    cluster.kill_nodes(index)
-    cluster.start_nodes(index, executable="bucketlog-bench", arguments=("--fault-directory", fault_directory))
 
 
 def run_test():
@@ -44,7 +22,7 @@ def run_test():
         cluster.get_json("owner", "put", "note")
         cluster.get_json("owner", "rm", "note")
         time.sleep(14)
-        start_evasive_provider(cluster, 0)
+        start_discarding_provider(cluster, 0, "Evade")
         audit = executor.submit(cluster.run_command, "owner", "audit")
         time.sleep(12)
         if not IS_CONTROL:
