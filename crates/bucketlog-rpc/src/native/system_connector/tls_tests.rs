@@ -28,7 +28,8 @@ const REQUEST: &[u8] = b"CONNECT node.test:7 HTTP/1.1\r\nHost: node.test:7\r\nPr
 async fn run_client(node_key: &str) {
     let (identity, node_key) = (TlsIdentity::generate(NETWORK), node_key.parse().unwrap());
     let mut link = LinkStream::connect(&identity, "node.test:7", node_key).await.unwrap();
-    for length in [1, 8 << 20, 70_000] {
+    // Some of these lengths end while the socket is full, so their last bytes need a flush of the proxy's TLS.
+    for length in (1..600_000).step_by(20_000) {
         let frame = Vec::from_iter((0..length).map(|index| (index % 251) as u8));
         link.writer.write_frame(&frame).await.unwrap();
         assert!(link.reader.read_frame().await.unwrap() == frame, "length {length}");
@@ -63,6 +64,7 @@ async fn connect_through_proxy(
 ) -> Result<(), String> {
     let bind_loopback = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (proxy_listener, node_listener) = (bind_loopback().await, bind_loopback().await);
+    socket2::SockRef::from(&proxy_listener).set_recv_buffer_size(64 << 10).unwrap();
     let (identity, roots_file) = (TlsIdentity::generate(NETWORK), tempfile::NamedTempFile::new().unwrap());
     let mut command = Command::new(std::env::current_exe().unwrap());
     command.args(["--exact", TEST_NAME]).env_clear().env(KEY_VARIABLE, identity.public_key().to_string());
