@@ -21,3 +21,14 @@ edited start counts, had to change.
 | The scripts of `snapshot-has-latest-start-count`, `missing-last-segment-halts-bucket` and `damaged-start-count-stops-provider` | Replaced by the tests that their journal files name. Each passed unchanged before it was deleted. | |
 | The script of `late-mount-hides-boot-segment` | It runs the current program throughout, since nodes refuse release 0.2. | On 0.3 it now passes, because the copies have start counts. It shows the bug there if the counts are deleted, as 0.2 had none. |
 | The script of `uncounted-old-directory` | Deleted, since nodes refuse release 0.2. `snapshots_of_all_primaries_wait_for_the_ledger_and_are_refused_unchanged` has the same schedule. | The first start after an upgrade is no longer a special case. |
+
+## Independent check
+
+A model-run check compared each replacement with the test of release 0.3. The table's ratings are correct.
+
+- The three tests that are weaker about progress follow the narrower [guarantee](../../docs/guarantees.md#fault-model). None lost an assertion about safety.
+- The test of a replaced bucket is **weaker than it needs to be**. A partition of the second primary, in place of a pause, would make both miss the fence again.
+- No test had peers that are slow to connect, or more than one lying witness. [Both](../bugs/distant-witnesses-never-answer.md) [cases](../bugs/lying-witnesses-misdate-receipts.md) had a bug.
+
+The check itself changed the script `restart-in-outage-misdates-receipts`, and **nobody else has checked that change**. The script waited for the restarted provider to lead its only bucket, but a bucket
+keeps its leader during an outage. Five of six runs of it and of two copies ended with a setup error. It now tries 24 buckets, with the same fault and limit. It shows the bug on 0.3 and passes on this tree.

@@ -28,3 +28,12 @@ In five, each proposer had selected itself as the leader, and in one a follower 
 
 A reservation before such proposals would not remove the case. While the ledger is live, its wait must be bounded, or one paused primary would stop its buckets, and
 a starved primary outlasts any bound. Only [numbered attempts](../ledger-outage.md) end the stall. They were not built, so the bug stays open, with its script.
+
+## Independent check
+
+A model-run check compared the process tests and the clock tests with their predecessors.
+
+- The former outage test did contradict the guarantee, and the two tests that kill the ledger before the load are as strict for that schedule.
+- `writes_are_saved_if_the_whole_ledger_fails_under_load_and_returns` is **weaker than the guarantee**. It passes if just under half of the writes wait for the ledger, for any cause,
+  whereas only rounds with two proposals may wait. The logged failures had six stalled buckets in three runs of 40 buckets each, so a bound on the number of stalled buckets could be much tighter.
+- The clock tests' ratings are correct.

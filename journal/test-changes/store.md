@@ -22,3 +22,8 @@ The simulator's store now stops a read at `max_bytes`, as the contract says. No 
 
 `rebuild_that_exceeds_the_memory_keeps_the_old_index_until_the_activation` failed once on a loaded machine. A replay flushes only at the record of an earlier flush, and the setup did not wait for
 the flush thread to write one. It now does. The assertions are unchanged.
+
+## Independent check
+
+A model-run check compared the tests of the read-only start with those of release 0.3. They are as strict or stricter. `first_segment_moves_to_the_emptiest_disk_once_that_is_enabled` also
+restored `data_directory` and expected no loss; `old_data_directory_is_current_if_the_extra_directory_has_every_later_segment` has that case. The two later sections were judged from their descriptions only.
