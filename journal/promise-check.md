@@ -348,3 +348,59 @@ and a halt would become a fork. A salvage was not tried on these buckets.
 - The run was too short to collapse logs. [Random faults](random-faults.md#runs-after-89434b2) cover that.
 - Later commits were only read: the client's limit after an overload (83d8ed6), and file sync in copied directories.
 - The withholding provider was deprioritized, and not fined.
+
+## The check of the nodes of release 0.4
+
+A model-run check, by a tester that wrote none of the changes, covered the [disk confirmation](disk-confirmation.md), the [status `unreachable`](reachability.md), the connector, the upgrade,
+[ledger time](ledger-time.md) and the new index. It used `dev` builds on one loaded machine, with five ledger nodes and five or six providers.
+Its record and checker are outside the repository. The checker recomputes roots, deletions and policies from the formats, and was not changed.
+
+### The record
+
+36 runs at five commits from `6b8c180e` to `93eb8ab3` had 496 buckets, 415,535 SDK calls and 405,466 log entries. Six of them, with 54,031 calls, ran at the last commit.
+Three devices per bucket appended, deleted, granted, revoked and read, and 809 migrations completed. The faults were 960 kills, 204 pauses, 135 partitions or closed ports,
+243 power losses, 40 emptied, 54 restored and 32 corrupted disks, and 44 steps of ledger clocks, besides full disks and providers' clock errors. Each can hit several nodes.
+
+| Promise | Comparisons | Violations |
+|---|--:|--:|
+| A saved write has two primaries' signatures | 188,359 | 0 |
+| No saved write is lost, and each checkpoint has the log's root | 770,470 | 0 |
+| One entry per sequence number, and no duplicate | 2,395,961 | 0 |
+| A read includes the device's writes; a fresh read, everyone's | 91,192; 48,321 | 0 |
+| A subscription delivers each entry once, in order | 463,281 | 0 |
+| A migration continues the exact root | 779 | 0 |
+| Only granted keys write; read | 405,466; 65,966 | 0 |
+| A timely receipt yields no evidence | 154,955 | 0 |
+| Every bucket saves and reads back from each primary after the faults | 496 | 0 |
+| A refused append is not saved | | **3** |
+
+The three refused appends, in three runs, were by a key without a grant. In each, the device's packets to one provider were being dropped, the owner granted access afterwards,
+and the entry was saved 24 to 54 s after the refusal. The times fit a TCP retransmission, but no packets were captured. [The SDK's manual](../docs/sdk.md#errors) permits that result,
+so it is not filed as a bug. Those runs count as failed, and were not repeated.
+
+There was one verdict, without a penalty, on a provider that was challenged half a second after its disk had been restored.
+
+### Targeted faults
+
+| Fault | Result |
+|---|---|
+| One to three providers start without consent on empty directories, or on copies from a running, crashed or stopped provider, of either or both disks, with and without the ledger | 137 refusals, all with every file unchanged. In 15 starts only one of two disks was old or empty and the provider accepted it. No run lost a write. |
+| 3,152 power losses at 5 to 800 ms of a start, on current, empty and old disks | No exit and no loss. Only 128 discarded a write, and none covered an extra disk. |
+| 30 starts in which the volumes were mounted late | 9 served from the volumes, and 21 had exited and served after a restart. None needed consent. |
+| Six starts of one or three providers on full disks | All resumed within 8 s of free space. |
+| A closed or flapping port during migrations, an exit, a repair and a ledger outage | [A repair never ended](bugs/unreachable-primary-blocks-repair.md); fixed. |
+| Every provider behind an HTTP proxy | [No witness answered](bugs/distant-witnesses-never-answer.md) with a delay of 1 s; fixed. |
+| Witnesses with a false time | They [dated an honest provider's receipts](bugs/lying-witnesses-misdate-receipts.md); fixed unless [its own clock is wrong](bugs/lying-witnesses-outvote-wrong-clock.md). |
+| A used network of 0.3, upgraded by the runbook with an open migration | No loss, outage record or verdict. Four other orders, including a return to 0.3, lost nothing. |
+| The conversion of an index of 150,000 entries, with 221 kills, and on full disks | No loss. **A refused start changes the old index's directory**, and 0.3 still opened it after an unconfirmed start. |
+| One ledger clock 30 minutes fast or slow through 20 elections or outages each; three outages of 40 s with restarts of providers whose clocks are an hour off | No receipt was dated more than 0.9 s before its request, or after its arrival. |
+
+The 22 runs that used the command line instead of the SDK read back 9,593 saved appends, all correct.
+
+### Limits of the check
+
+- No primary was Byzantine, and no receipt lapsed, so the record says nothing about evidence for one.
+- No peer lied about a position or about reachability. Those rules were only read.
+- No run collapsed a log. The ledger's new refusal `FENCED` and the check of a collapse horizon were only read.
+- With steps of a majority of the ledger's clocks, receipts were dated up to 3,546 s after the real time, and up to 1,779 s once outages were measured. They were not compared with ledger time.
+- The record was not made with the load or the machines of the [third check](#the-third-check).
