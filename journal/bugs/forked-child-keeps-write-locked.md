@@ -9,4 +9,4 @@ another process's append, so an application that starts processes could have enc
 
 **Fix.** `LockedWrite` unlocks its files when it is dropped. The locks of the state store and of `bucket.json` are awaited, so an inherited one only delays them.
 
-**Test.** `dropped_write_is_unlocked_although_its_descriptor_is_inherited` holds a duplicate of the descriptor.
+**Test.** `dropped_write_is_unlocked_although_its_descriptor_is_inherited` holds a duplicate of the descriptor, and failed without the fix.

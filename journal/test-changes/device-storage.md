@@ -31,3 +31,8 @@ A model-run check compared each row with the former test.
 | The vault's two tests | As strict. Their assertions are unchanged, and they still damage every copy. |
 | The simulated power loss | As strict. The device ID is a relaxed write, so `device.0` is its only copy. |
 | The fuzz target | Weaker. A torn write yields no arbitrary length field. The new `copy_with_any_flipped_bit_is_rejected` covers each bit of a copy, but the decoder is still not fuzzed. |
+
+## Independent check
+
+A model that wrote none of these changes compared each row with the earlier test. All are as strict, except that the fuzz target is **narrower**, as its row says. The power loss still destroys the device ID,
+which has only the copy `device.0`. Two original scripts that opened a document offline with a new cache [needed a change](../device-checks.md#the-original-scripts).

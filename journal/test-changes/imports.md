@@ -16,3 +16,19 @@
 | `check_repeated_choice` | Interrupts the switch when the other bucket has its successor | The chosen bucket is now recorded directly, and not through bucket 0. |
 | `provider_without_read_pending_yields_its_log` | Deleted | It simulated a provider of release 0.2. |
 | `copy_that_is_being_indexed_is_skipped_only_if_entries_may_be_lost` | Its stub answers `read_pending` with no proposal | It used the stub of that provider. The assertions are the same. |
+
+## Independent check
+
+A model that wrote none of these changes compared them with the earlier tests. The deleted tests and scripts need a running program of release 0.2, or a defense against one. The replacements are as strict, with these exceptions:
+
+| Test | Verdict |
+|---|---|
+| `reused-empty-target-strands-writes` | **Narrower.** No test imports an outdated archive into that lineage while two primaries are down. |
+| `first-append-after-import-fails` | **Narrower** in its fault. The original script, with paused primaries, passed unchanged, as did those of `failed-rollback-drops-access` and `damaged-import-blocks-later-archive`. |
+| `deleted_bucket_leads_to_the_current_one_after_successors_are_recorded` | **A different case.** `stored_lineages.rs` deletes replaced buckets after the record. A bucket that nothing links to the lineage now stays independent if it is deleted afterwards. |
+
+## A later change, which no independent model has checked
+
+| Test | Change | Reason |
+|---|---|---|
+| `refused_append_that_the_successor_holds_is_stored_exactly_once` | One primary runs until the `append` is paused, and is then killed. The import goes to other providers. | An `append` that reaches no primary no longer stores its write. The assertions are the same. |
