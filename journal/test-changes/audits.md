@@ -34,4 +34,10 @@ bucket, and the pass was right. The other two runs were not traced.
 | 40 blobs | 4 of 6 | 0 of 32 |
 | 5 blobs, without peer audits and scrubbing (rejected) | 0 of 4 | Not counted |
 
-No second model has checked this replacement.
+A second model, which did not write the replacement, checked it by reading and did not run it. **Verdict: as strict for this bug.**
+
+- The blob count is the only change. The pauses, the waits, the four buckets and the assertion are the same, and a release of any one bucket still fails it.
+- With 5 blobs, the hook could hold the whole bucket from permitted fetches, so the script could reject a correct pass. Any run that it now accepts has released no bucket.
+- A faulty pass now needs about 32 distinct fetches for its 64 samples, where it needed 5. A regression that permits fetches only very briefly after the confirmation could therefore be missed more often.
+  The runs of release 0.3 do not measure that, because it draws 4 samples, and 6 runs are few. The fixed code with its 1 s cache restored would, and was not run.
+- Neither version checks that a release challenge started, so both would pass if none did.

@@ -161,6 +161,21 @@ fn release_challenge_that_overlaps_an_outage_is_repeated() {
     assert_next_answer_releases(&mut harness);
 }
 
+/// An expected failure: see `journal/bugs/partitioned-peers-supply-release-challenge.md`.
+#[test]
+#[should_panic(expected = "the former primary was released while both peers were offline")]
+fn answer_does_not_release_while_both_peers_are_offline() {
+    let mut harness = start_release();
+    harness.run_heartbeats(2_000, &[]);
+    confirm_copy(&mut harness);
+    // Providers 1 and 2 supply any entry while neither reaches the ledger.
+    harness.run_heartbeats(20_000, &[1, 2]);
+    assert_eq!(harness.get_custody(0).retained_count, 1);
+    harness.pass_challenges(3);
+    let retained_count = harness.get_custody(0).retained_count;
+    assert_eq!(retained_count, 1, "the former primary was released while both peers were offline");
+}
+
 #[test]
 fn possession_claim_lasts_until_a_declared_loss_a_restart_or_its_expiry() {
     let mut harness = Harness::with_bucket();

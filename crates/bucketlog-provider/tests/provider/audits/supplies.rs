@@ -7,7 +7,8 @@ use std::time::Duration;
 use bucketlog_client::{AuditOutcome, AuditScope};
 use bucketlog_proof::audit::AuditOperation;
 use bucketlog_proof::{BucketId, Checkpoint, Operation, SigningKey, Transaction};
-use bucketlog_provider::{BlobHook, RepairMode};
+use bucketlog_protocol::{Input, LogReader, Output};
+use bucketlog_provider::{BlobHook, RepairMode, ShardHook};
 use futures::{StreamExt, stream};
 
 use crate::audits::{Adversary, OLD_ENTRY_AGE, start_with_adversary, start_without_audits};
@@ -195,4 +196,50 @@ async fn account_audit_of_a_lagging_primary_that_fetches_on_demand_yields_eviden
     hook.is_armed.store(true, Ordering::Relaxed);
     let audit = run_during_lag(&cluster, client.audit_provider(&owner, primaries.0[0], 8, |_| ())).await.unwrap();
     assert_eq!((audit.evidence.len(), audit.passed_sample_count), (1, 0), "{audit:?}");
+}
+
+/// Queues a shard's inputs while `is_paused` holds, and then delivers them in order.
+struct InputDelay {
+    is_paused: Arc<AtomicBool>,
+    queue: Vec<Input>,
+}
+
+impl ShardHook for InputDelay {
+    fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
+        if self.is_paused.load(Ordering::Relaxed) {
+            self.queue.append(inputs);
+        } else {
+            inputs.splice(..0, self.queue.drain(..));
+        }
+    }
+
+    fn intercept_outputs(&mut self, _: &mut Vec<Output>, _: &dyn LogReader) {}
+}
+
+/// An expected failure: see `journal/bugs/late-supplier-ignores-claim.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the audit passed a primary that fetched the blob")]
+async fn primary_that_fetches_from_a_delayed_peer_does_not_pass() {
+    let (hook, is_paused) = (Arc::new(Outsourcer::default()), Arc::new(AtomicBool::new(false)));
+    let cluster = start_without_audits(|cluster| {
+        let is_paused = is_paused.clone();
+        cluster.configs[0].blob_hook = Some(hook.clone());
+        cluster.hooks[1] =
+            Some(Arc::new(move |_| Box::new(InputDelay { is_paused: is_paused.clone(), queue: Vec::new() })));
+    })
+    .await;
+    let (client, bucket) = (create_client(&cluster), Bucket::create(&cluster).await);
+    cluster.wait_for_metric(1, "buckets", 1).await;
+    is_paused.store(true, Ordering::Relaxed);
+    bucket.append_blob(&cluster.connect_provider(2), vec![1; 3000]).await;
+    bucket.read_blobs(&cluster.connect_provider(0), 1).await;
+    // The plan waits until the possession claim binds the peers, and the entry is no longer recent on provider 2.
+    let plan = client.plan_audit(&bucket.owner, cluster.keys[0].public_key(), 8).await.unwrap();
+    assert_eq!(cluster.get_metric(1, "entries").await, Some(0));
+    is_paused.store(false, Ordering::Relaxed);
+    bucket.read_blobs(&cluster.connect_provider(1), 1).await;
+    hook.is_armed.store(true, Ordering::Relaxed);
+    let audit = client.execute_audit(&bucket.owner, &plan, |_| ()).await;
+    assert!(audit.passed_sample_count == 0 || hook.fetch_time.lock().is_some(), "no fetch occurred: {audit:?}");
+    assert_eq!(audit.passed_sample_count, 0, "the audit passed a primary that fetched the blob");
 }
