@@ -46,6 +46,7 @@ or register. The store writes nothing before that.
   all three roll back, the ledger confirms B and C, which had not anchored it, and A starts on two outdated witnesses. So a witness must also have known the provider since before
   its restart.
 - **Ledger time** comes with the answers. With witnesses it is the median of theirs and the local clock, so one wrong clock or one liar does not decide it.
+  A majority of liars did, so a provider now [waits unless the witnesses confirm its clock](bugs/lying-witnesses-outvote-wrong-clock.md).
 - **A late mismatch** in a session that the ledger has not confirmed ends the session without a marker, and only the ledger confirms the next one. After the ledger's confirmation, a
   peer's later signature starts a recovery without consent: the ledger already has this start's position and would refuse the later disk, so an exit would preserve nothing.
 - **A disk that has lost its incarnation record** needed no consent in 0.3. A provider whose only segment is missing looks the same, so its positions are now checked too.

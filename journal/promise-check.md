@@ -390,7 +390,7 @@ There was one verdict, without a penalty, on a provider that was challenged half
 | Six starts of one or three providers on full disks | All resumed within 8 s of free space. |
 | A closed or flapping port during migrations, an exit, a repair and a ledger outage | [A repair never ended](bugs/unreachable-primary-blocks-repair.md); fixed. |
 | Every provider behind an HTTP proxy | [No witness answered](bugs/distant-witnesses-never-answer.md) with a delay of 1 s; fixed. |
-| Witnesses with a false time | They [dated an honest provider's receipts](bugs/lying-witnesses-misdate-receipts.md); fixed unless [its own clock is wrong](bugs/lying-witnesses-outvote-wrong-clock.md). |
+| Witnesses with a false time | They [dated an honest provider's receipts](bugs/lying-witnesses-misdate-receipts.md); fixed. The fix for [a provider whose own clock is wrong](bugs/lying-witnesses-outvote-wrong-clock.md) followed all runs of the record. |
 | A used network of 0.3, upgraded by the runbook with an open migration | No loss, outage record or verdict. Four other orders, including a return to 0.3, lost nothing. |
 | The conversion of an index of 150,000 entries, with 221 kills, and on full disks | No loss. **A refused start changes the old index's directory**, and 0.3 still opened it after an unconfirmed start. |
 | One ledger clock 30 minutes fast or slow through 20 elections or outages each; three outages of 40 s with restarts of providers whose clocks are an hour off | No receipt was dated more than 0.9 s before its request, or after its arrival. |

@@ -32,3 +32,7 @@ A model-run check compared each replacement with the test of release 0.3. The ta
 
 The check itself changed the script `restart-in-outage-misdates-receipts`, and **nobody else has checked that change**. The script waited for the restarted provider to lead its only bucket, but a bucket
 keeps its leader during an outage. Five of six runs of it and of two copies ended with a setup error. It now tries 24 buckets, with the same fault and limit. It shows the bug on 0.3 and passes on this tree.
+
+A provider now [waits unless witnesses confirm its clock](../bugs/lying-witnesses-outvote-wrong-clock.md). So that script starts the ledger if the provider has not served after 30 s, except in its control, and
+`witnesses_replace_the_ledger_only_if_two_confirm_the_local_clock_and_no_two_contradict_it` replaces `neither_the_local_clock_nor_one_witness_determines_ledger_time`.
+Both are as strict about the time, and **weaker** about progress. Nobody else has checked these changes either.

@@ -26,4 +26,4 @@ the flush thread to write one. It now does. The assertions are unchanged.
 ## Independent check
 
 A model-run check compared the tests of the read-only start with those of release 0.3. They are as strict or stricter. `first_segment_moves_to_the_emptiest_disk_once_that_is_enabled` also
-restored `data_directory` and expected no loss; `old_data_directory_is_current_if_the_extra_directory_has_every_later_segment` has that case. The two later sections were judged from their descriptions only.
+restored `data_directory` and expected no loss; `old_data_directory_is_current_if_the_extra_directory_has_every_later_segment` has that case. The change of the racing test only adds a wait to its setup, as its diff confirms. The section on the index's tables was judged from its description only.

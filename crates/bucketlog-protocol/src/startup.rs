@@ -176,14 +176,12 @@ impl<F: Fn(&BatchPosition) -> bool> Startup<F> {
         let is_witness = |peer: &&PeerAnswer| {
             peer.state.get_witnessed_position().is_some_and(|position| position.incarnation == incarnation)
         };
-        let mut offsets_ms: Vec<i64> = peers.iter().filter(is_witness).map(|peer| peer.clock_offset_ms).collect();
-        if offsets_ms.len() < MIN_WITNESS_COUNT {
+        let offsets_ms = peers.iter().filter(is_witness).map(|peer| peer.clock_offset_ms);
+        let (mut offsets_ms, other_offsets_ms): (Vec<i64>, Vec<i64>) =
+            offsets_ms.partition(|offset_ms| offset_ms.unsigned_abs() <= MAX_CONFIRMING_OFFSET_MS);
+        // Registration is free, so any number of witnesses can lie. They may delay a start, but never set its time.
+        if offsets_ms.len() < MIN_WITNESS_COUNT || other_offsets_ms.len() >= MIN_WITNESS_COUNT {
             return None;
-        }
-        // Registration is free, so liars can be the majority. They must not override a clock that others confirm.
-        let is_confirming = |offset_ms: &i64| offset_ms.unsigned_abs() <= MAX_CONFIRMING_OFFSET_MS;
-        if offsets_ms.iter().copied().filter(is_confirming).count() >= MIN_WITNESS_COUNT {
-            offsets_ms.retain(is_confirming);
         }
         // With the local clock there are at least three values, so one wrong value does not determine the median.
         offsets_ms.push(0);
@@ -304,23 +302,21 @@ mod tests {
     }
 
     #[test]
-    fn neither_the_local_clock_nor_one_witness_determines_ledger_time() {
-        for (offsets_ms, expected_ms) in [([3_600_000, 3_600_002], 3_600_000), ([i64::MAX, 2], 2), ([i64::MIN, 2], 0)] {
-            let peers = offsets_ms.map(|clock_offset_ms| PeerAnswer { clock_offset_ms, ..build_witness(COVERED) });
-            let decision = compute_decision(build_disk(), [Peers(peers.into()), LedgerTimeout]);
-            assert_eq!(decision, build_serve(false, expected_ms));
-        }
-    }
-
-    #[test]
-    fn majority_of_witnesses_overrides_the_local_clock_unless_two_confirm_it() {
-        for false_ms in [-3_600_000, 3_600_000] {
-            for (first_ms, expected_ms) in [(3, 3), (false_ms, false_ms)] {
-                let offsets_ms = [first_ms, 5].into_iter().chain([false_ms; 60]);
-                let peers = offsets_ms.map(|clock_offset_ms| PeerAnswer { clock_offset_ms, ..build_witness(COVERED) });
-                let decision = compute_decision(build_disk(), [Peers(peers.collect()), LedgerTimeout]);
-                assert_eq!(decision, build_serve(false, expected_ms));
-            }
+    fn witnesses_replace_the_ledger_only_if_two_confirm_the_local_clock_and_no_two_contradict_it() {
+        const HOUR_MS: i64 = 3_600_000;
+        for (offsets_ms, expected_ms) in [
+            (vec![3, 5], Some(3)),
+            (vec![3, 5, i64::MAX], Some(3)),
+            (vec![-3, -5, i64::MIN], Some(-3)),
+            (vec![i64::MAX, 2], None),
+            (vec![HOUR_MS, HOUR_MS + 2], None),
+            (vec![3, 5, -HOUR_MS, -HOUR_MS], None),
+            ([vec![HOUR_MS; 2], vec![0; 60]].concat(), None),
+        ] {
+            let peers =
+                offsets_ms.iter().map(|&clock_offset_ms| PeerAnswer { clock_offset_ms, ..build_witness(COVERED) });
+            let decision = compute_decision(build_disk(), [Peers(peers.collect()), LedgerTimeout]);
+            assert_eq!(decision, expected_ms.and_then(|offset_ms| build_serve(false, offset_ms)), "{offsets_ms:?}");
         }
     }
 }

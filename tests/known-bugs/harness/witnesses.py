@@ -33,6 +33,9 @@ def check_receipt_time(network, clock_offset, liar_count):
     clock_file.write_text("+0" if IS_CONTROL else "+1h")
     environment = {"LD_PRELOAD": library, "FAKETIME": clock_offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
     provider.start_process(environment={} if IS_CONTROL else environment)
+    # It may wait for the ledger if the clocks disagree.
+    if not IS_CONTROL and not wait_until(provider.is_healthy, 30):
+        network.start_nodes(network.ledger_nodes)
     require_value(wait_until(provider.is_healthy, 30), "the provider does not serve")
 
     def fetch_own_proposal():
