@@ -41,6 +41,3 @@ A second model, which did not write the replacement, checked it by reading and d
 - A faulty pass now needs about 32 distinct fetches for its 64 samples, where it needed 5. A regression that permits fetches only very briefly after the confirmation could therefore be missed more often.
   The runs of release 0.3 do not measure that, because it draws 4 samples, and 6 runs are few. The fixed code with its 1 s cache restored would, and was not run.
 - Neither version checks that a release challenge started, so both would pass if none did.
-
-A second model-run check read the replacement of the `last-joiner-passes-release-challenge` script, and did not run it. Its faults and its assertion are unchanged, and it detects the bug of 0.3 as often, so it is as strict.
-It no longer covers a bucket so small that a joining provider can hold all of it from permitted fetches. Such a provider passes without storing it, and two of the three reports remain untraced.
