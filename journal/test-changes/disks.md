@@ -30,9 +30,18 @@ A model-run check compared each replacement with the test of release 0.3. The ta
 - The test of a replaced bucket is **weaker than it needs to be**. A partition of the second primary, in place of a pause, would make both miss the fence again.
 - No test had peers that are slow to connect, or more than one lying witness. [Both](../bugs/distant-witnesses-never-answer.md) [cases](../bugs/lying-witnesses-misdate-receipts.md) had a bug.
 
-The check itself changed the script `restart-in-outage-misdates-receipts`, and **nobody else has checked that change**. The script waited for the restarted provider to lead its only bucket, but a bucket
+The check itself changed the script `restart-in-outage-misdates-receipts`. The script waited for the restarted provider to lead its only bucket, but a bucket
 keeps its leader during an outage. Five of six runs of it and of two copies ended with a setup error. It now tries 24 buckets, with the same fault and limit. It shows the bug on 0.3 and passes on this tree.
 
 A provider now [waits unless witnesses confirm its clock](../bugs/lying-witnesses-outvote-wrong-clock.md). So that script starts the ledger if the provider has not served after 30 s, except in its control, and
 `witnesses_replace_the_ledger_only_if_two_confirm_the_local_clock_and_no_two_contradict_it` replaces `neither_the_local_clock_nor_one_witness_determines_ledger_time`.
-Both are as strict about the time, and **weaker** about progress. Nobody else has checked these changes either.
+Both are as strict about the time, and **weaker** about progress.
+
+A second model-run check, which wrote none of those changes, read them:
+
+| Change | Verdict |
+|---|---|
+| `restart-in-outage-misdates-receipts` tries 24 buckets | As strict: the fault and the limit of 60 s are the same. |
+| The same commit gave the two scripts with lying witnesses that limit, instead of their 10 s | **Weaker**, and not recorded. One of them has a clock error of exactly 60 s. Their 10 s are restored, and all three scripts passed once. |
+| The scripts start the ledger after 30 s | As strict about the time of a provider that serves within 30 s. **Weaker** about progress, as the new rule requires. All three now take their receipt after the ledger's return, so only the controls check a receipt that was issued during the outage. |
+| The unit test of the witnesses' clocks, which also replaces `majority_of_witnesses_overrides_the_local_clock_unless_two_confirm_it` | Stricter about the time: no case accepts a witness's distant time. **Weaker** about progress: a wrong local clock, one wrong witness of two, or two of any number now mean a wait. No case is near the limit of 2 s, as before. |

@@ -27,8 +27,11 @@ A model that wrote none of these changes compared them with the earlier tests. T
 | `first-append-after-import-fails` | **Narrower** in its fault. The original script, with paused primaries, passed unchanged, as did those of `failed-rollback-drops-access` and `damaged-import-blocks-later-archive`. |
 | `deleted_bucket_leads_to_the_current_one_after_successors_are_recorded` | **A different case.** `stored_lineages.rs` deletes replaced buckets after the record. A bucket that nothing links to the lineage now stays independent if it is deleted afterwards. |
 
-## A later change, which no independent model has checked
+## A later change
 
 | Test | Change | Reason |
 |---|---|---|
 | `refused_append_that_the_successor_holds_is_stored_exactly_once` | One primary runs until the `append` is paused, and is then killed. The import goes to other providers. | An `append` that reaches no primary no longer stores its write. The assertions are the same. |
+
+A model-run check, which did not write that change, read it and found it **as strict**. The `append` is still paused after it has stored its write, bucket 0 still cannot save the entry before the import,
+and the successor still holds a copy under another write ID. The test was not run again without its fix.

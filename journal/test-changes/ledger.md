@@ -37,3 +37,21 @@ A model-run check compared the process tests and the clock tests with their pred
 - `writes_are_saved_if_the_whole_ledger_fails_under_load_and_returns` is **weaker than the guarantee**. It passes if just under half of the writes wait for the ledger, for any cause,
   whereas only rounds with two proposals may wait. The logged failures had six stalled buckets in three runs of 40 buckets each, so a bound on the number of stalled buckets could be much tighter.
 - The clock tests' ratings are correct.
+
+A second model-run check read the two clock tests that gained a change of leader. Their expected values are unchanged, and they are **as strict** for every outage of a running ledger.
+`outage_advances_ledger_time_by_its_length_whatever_the_lead` has three cases instead of two. Neither still covers an unmeasured gap without a change of leader, which now adds nothing to a leading ledger time.
+That case needs a leader that keeps its term across its own reboot, because a leader always has its own reading.
+
+## A stricter test of an outage under load
+
+`writes_are_saved_if_the_whole_ledger_fails_under_load_and_returns` keeps its load, faults and assertions, and now also reads the history. In each bucket with a write that ended after the ledger's restart,
+the first such write must have started at most 450 ms after the logged kill. From then on a primary reserves each round, so a later write cannot be in two proposals. No second model has checked this change.
+
+| Runs | Result |
+|---|---|
+| 4 on 32 shared cores | All passed, and no bucket waited. |
+| 140, as 14 copies per two cores | All passed. In one, one bucket waited, from a write that started 458 ms before the kill. |
+| 1 with a primary also killed at 4 s, so that the last fifth of the writes needs the ledger | The former assertions passed, and the new one failed. |
+
+It remains **weaker than the guarantee** in one case. The history shows no proposals, so a bucket that stalls for another cause before those 450 ms have passed is accepted, unless half of all writes wait.
+A limit on the number of such buckets was not added, because the guarantee has none and a starved machine could exceed it.

@@ -11,7 +11,7 @@ from harness.ledger import IS_CONTROL, require_value, wait_until
 PROFILES = [f"profile-{index}" for index in range(24)]
 
 
-def check_receipt_time(network, clock_offset, liar_count):
+def check_receipt_time(network, clock_offset, liar_count, max_error_seconds=10):
     """The provider restarts with faketime's `clock_offset`. `liar_count` providers report a time an hour ahead."""
     network.create_nodes(ledger_count=1, provider_count=3 + liar_count)
     provider = network.providers[0]
@@ -48,4 +48,5 @@ def check_receipt_time(network, clock_offset, liar_count):
 
     proposal = require_value(wait_until(fetch_own_proposal, 240, interval=0.5), "the provider issued no receipt")
     error_seconds = proposal["time_ms"] / 1000 - time.time()
-    return abs(error_seconds) < 60, f"the receipt's time differs from ledger time by {error_seconds:.0f} s"
+    message = f"the receipt's time differs from ledger time by {error_seconds:.0f} s"
+    return abs(error_seconds) < max_error_seconds, message

@@ -1,7 +1,10 @@
 //! The remaining fault actions and the scenarios.
 
+use std::collections::BTreeMap;
+
 use crate::support::{
-    Fixture, get_count, list_role_rows, run_delayed_writes_with_faults, run_load_with_faults, run_with_faults,
+    Fixture, get_count, list_role_rows, run_delayed_writes_with_faults, run_load_with_faults,
+    run_logged_load_with_faults, run_with_faults,
 };
 
 #[test]
@@ -26,11 +29,36 @@ fn writes_are_saved_after_a_takeover_with_the_whole_ledger_down() {
 /// A round that got two proposals before the failure waits for the ledger. The other buckets must not.
 #[test]
 fn writes_are_saved_if_the_whole_ledger_fails_under_load_and_returns() {
+    const RESTART_MS: u64 = 20_000;
+    /// After this time without a feed message, a primary reserves each round before it proposes.
+    const OUTAGE_DETECTION_MS: u64 = 450;
     let schedule =
-        [(500, "kill"), (20_000, "start")].map(|(time_ms, action)| list_role_rows(time_ms, action, "ledger", ""));
-    let report = run_load_with_faults("--rate 300", &schedule.concat());
+        [(500, "kill"), (RESTART_MS, "start")].map(|(time_ms, action)| list_role_rows(time_ms, action, "ledger", ""));
+    let fixture = Fixture::new();
+    let (report, log) = run_logged_load_with_faults(&fixture, "--rate 300 --history history", &schedule.concat());
     // The load ends 15 s before the ledger starts.
     assert!(report["saved_p50_ms"].as_f64().unwrap() < 15_000.0, "most writes waited for the ledger: {report}");
+
+    // The kill can be later than scheduled. This line follows the signals to all three nodes.
+    let kill_text = log.lines().find_map(|line| line.strip_suffix(" s  ledger-0: Kill")).expect("no kill is logged");
+    let kill_seconds: f64 = kill_text.split_whitespace().last().unwrap().parse().unwrap();
+    let detection_us = (kill_seconds * 1e6) as u64 + OUTAGE_DETECTION_MS * 1000;
+    // The history is in order of start time.
+    let (mut first_waiting_start_us, mut late_write_count) = (BTreeMap::new(), 0);
+    for line in std::fs::read_to_string(fixture.get_path("history")).unwrap().lines() {
+        let write: serde_json::Value = serde_json::from_str(line).unwrap();
+        let [bucket, start_us, end_us] = ["bucket", "start_us", "end_us"].map(|key| get_count(&write, key));
+        if write["op"] == "append" && end_us >= RESTART_MS * 1000 {
+            first_waiting_start_us.entry(bucket).or_insert(start_us);
+        }
+        late_write_count += usize::from(write["op"] == "append" && start_us > detection_us);
+    }
+    eprintln!("detection_us {detection_us}, first_waiting_start_us by bucket {first_waiting_start_us:?}");
+    assert!(late_write_count > 0, "no write started after detection_us");
+    assert!(
+        first_waiting_start_us.values().all(|start_us| *start_us <= detection_us),
+        "a bucket's first write that waited for the ledger started after detection_us"
+    );
 }
 
 #[test]

@@ -92,7 +92,12 @@ pub fn build_consent_setting(schedule: &str) -> String {
 }
 
 pub fn run_load_with_faults(load: &str, schedule: &str) -> Value {
-    run_checked_load(&Fixture::new(), &format!("--buckets 40 --duration 5s {load}"), schedule)
+    run_logged_load_with_faults(&Fixture::new(), load, schedule).0
+}
+
+/// Like `run_load_with_faults`, but also returns the standard error, which has the time of each fault.
+pub fn run_logged_load_with_faults(fixture: &Fixture, load: &str, schedule: &str) -> (Value, String) {
+    run_checked_load(fixture, &format!("--buckets 40 --duration 5s {load}"), schedule)
 }
 
 /// Like `run_load_with_faults("--rate 300", schedule)`, but the load starts at `start_ms` of `schedule`.
@@ -105,19 +110,20 @@ pub fn run_delayed_writes_with_faults(start_ms: u64, schedule: &str) -> Value {
         format!("{time_us},append,{bucket},{device},{}\n", random.random_range(6.0..12.0f64).exp2() as u32)
     };
     fixture.write_file("trace.csv", &String::from_iter(times_us.into_iter().map(format_row)));
-    run_checked_load(&fixture, "--trace trace.csv", schedule)
+    run_checked_load(&fixture, "--trace trace.csv", schedule).0
 }
 
-fn run_checked_load(fixture: &Fixture, load: &str, schedule: &str) -> Value {
+fn run_checked_load(fixture: &Fixture, load: &str, schedule: &str) -> (Value, String) {
     let rows: Vec<&str> = schedule.split_whitespace().collect();
     fixture.write_file("faults.csv", &format!("time_ms,action,target,argument\n{}", rows.join("\n")));
     let shape = "--providers 3 --ledger-nodes 3 --window 2s";
     let setting = build_consent_setting(schedule);
-    let report = fixture.run_bench(&format!("run {shape} {load} {setting} --faults faults.csv"));
+    let output = fixture.build_command(&format!("run {shape} {load} {setting} --faults faults.csv")).output().unwrap();
+    let report = parse_report(&output);
     assert_eq!([&report["unsaved_count"], &report["failed_read_count"]], [0, 0], "{report}");
     assert_eq!(report["read_back_bucket_count"], report["checked_bucket_count"]);
     assert!(get_count(&report, "checked_statement_count") > 0, "{report}");
-    report
+    (report, String::from_utf8_lossy(&output.stderr).into_owned())
 }
 
 /// Returns a row that applies `action` at `time_ms` for each of the 3 nodes of `role`.
