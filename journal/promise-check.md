@@ -404,3 +404,24 @@ The 22 runs that used the command line instead of the SDK read back 9,593 saved 
 - No run collapsed a log. The ledger's new refusal `FENCED` and the check of a collapse horizon were only read.
 - With steps of a majority of the ledger's clocks, receipts were dated up to 3,546 s after the real time, and up to 1,779 s once outages were measured. They were not compared with ledger time.
 - The record was not made with the load or the machines of the [third check](#the-third-check).
+
+### After the last change to a provider's start
+
+Since `119a24e7`, a provider that restarts in a ledger outage [waits unless witnesses confirm its clock](bugs/lying-witnesses-outvote-wrong-clock.md). Another model-run check repeated the record
+at `b40331f7`, with the same checker. Five runs of 100 s (seeds 701 to 705) had 80 buckets, 47,168 SDK calls, 45,956 log entries and 108 completed migrations. The faults were 98 kills, 30 pauses and 42 partitions
+of providers or ledger nodes, and 15 restored and 2 emptied provider disks. There was no violation and no verdict, and every bucket was read back.
+
+| Promise | Comparisons | Violations |
+|---|--:|--:|
+| A saved write has two primaries' signatures | 20,986 | 0 |
+| No saved write is lost, and each checkpoint has the log's root | 88,316 | 0 |
+| One entry per sequence number, and no duplicate | 273,779 | 0 |
+| A read includes the device's writes; a fresh read, everyone's | 10,102; 5,429 | 0 |
+| A subscription delivers each entry once, in order | 53,959 | 0 |
+| A migration continues the exact root | 104 | 0 |
+| Only granted keys write; read | 45,956; 8,808 | 0 |
+| A timely receipt yields no evidence | 17,144 | 0 |
+
+The first three runs barely reached the change: only one provider started while a majority of the ledger was killed or paused, and the clock faults of one run had no effect, because it used the executable without fault injection.
+So the last two had a fault that kills the whole ledger and restarts a provider. After 7 s, all six providers with a correct clock served, and all six with a clock that was an hour off still waited.
+The receipts' times were not compared with ledger time in these runs.
