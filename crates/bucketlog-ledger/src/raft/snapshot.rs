@@ -157,7 +157,7 @@ mod tests {
 
     use super::*;
     use crate::raft::addresses::GenesisLoader;
-    use crate::raft::clock::ClusterClock;
+    use crate::raft::clock::{ClockReading, ClusterClock};
     use crate::raft::rejoin::NodeReport;
 
     const LINK_DELAY: Duration = Duration::from_millis(500);
@@ -169,8 +169,8 @@ mod tests {
         async fn exchange(&self, _: PublicKey, request: Bytes) -> Result<Bytes, Status> {
             sleep(LINK_DELAY).await;
             Ok(match decode::<(u8, Request)>(&request).unwrap().1 {
-                Request::Report => encode_bytes(&(0u64, NodeReport::default())),
-                _ => encode_bytes(&(0u64, (Vote::default(), 0u64))),
+                Request::Report => encode_bytes(&(ClockReading::read(), NodeReport::default())),
+                _ => encode_bytes(&(ClockReading::read(), (Vote::default(), 0u64))),
             })
         }
     }
