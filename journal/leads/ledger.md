@@ -8,4 +8,3 @@
 | An index rebuild that exceeds `repair_delay_ms` starts repairs | Not tested. Only an upgrade from `678d78e` rebuilds the index. |
 | Delayed messages make a stale follower current for 1.5 s | Not tested. |
 | Two failed syncs in lsm-tree's `persist_version` corrupt the tree | Not tested. |
-| `get_snapshot_builder` takes lsm-tree's version lock on a worker of the runtime, so a compaction that holds it in a hung sync [stops the node](../bugs/hung-read-blocks-ledger-runtime.md) | By reading; not run. The snapshot's trigger takes that lock first, outside the workers, so only a race remains. |

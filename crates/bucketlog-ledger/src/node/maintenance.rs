@@ -51,7 +51,8 @@ async fn trigger_snapshot(
 ) -> io::Result<()> {
     let log = &replica.log;
     let log_bytes = log.count_bytes_after(snapshot_index).saturating_sub(log.count_bytes_after(applied_index));
-    let memtable_bytes = replica.publisher.get_state().store.get_memtable_bytes();
+    let store = replica.publisher.get_state().store.clone();
+    let memtable_bytes = replica.monitor.run_blocking(move || Ok(store.get_memtable_bytes())).await?;
     if log_bytes.max(memtable_bytes / MAX_MEMTABLE_INTERVAL_COUNT) > interval_bytes {
         replica.raft.trigger().snapshot().await.map_err(io::Error::other)?;
     }
@@ -71,7 +72,8 @@ async fn propose_tick(replica: &Replica) -> io::Result<()> {
 pub async fn compact_state(replica: &Replica) -> io::Result<Infallible> {
     loop {
         let store = replica.publisher.get_state().store.clone();
-        let _throttle = store.throttle_compaction();
+        let throttled_store = store.clone();
+        let _throttle = replica.monitor.run_blocking(move || Ok(throttled_store.throttle_compaction())).await?;
         if !replica.monitor.run_blocking(move || store.compact_tables()).await? {
             replica.compaction_trigger.notified().await;
         }

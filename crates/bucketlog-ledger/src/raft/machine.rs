@@ -38,7 +38,7 @@ pub struct StateMachine {
 /// A sealed memtable that is not yet flushed.
 pub struct SnapshotBuilder {
     store: TreeStore,
-    snapshot: Option<SnapshotOf<RaftTypes, SnapshotData>>,
+    snapshot: Option<io::Result<SnapshotOf<RaftTypes, SnapshotData>>>,
     log: Log,
     monitor: Monitor,
 }
@@ -54,10 +54,15 @@ impl StateMachine {
         Self { ledger: Arc::new(Mutex::new(ledger)), publisher, log, monitor, node_count }
     }
 
-    fn create_snapshot(&self) -> SnapshotOf<RaftTypes, SnapshotData> {
+    /// Runs `prepare_store` on a blocking thread, and then opens a cursor over the published state.
+    async fn create_snapshot(&self, prepare_store: fn(&TreeStore)) -> io::Result<SnapshotOf<RaftTypes, SnapshotData>> {
         let state = self.publisher.get_state();
-        let snapshot = SnapshotData::Local(state.store.create_cursor());
-        Snapshot { meta: describe_snapshot(state.id, self.node_count), snapshot }
+        let (meta, store) = (describe_snapshot(state.id, self.node_count), state.store.clone());
+        let create_cursor = move || {
+            prepare_store(&store);
+            Ok(store.create_cursor())
+        };
+        Ok(Snapshot { meta, snapshot: SnapshotData::Local(self.monitor.run_blocking(create_cursor).await?) })
     }
 }
 
@@ -151,10 +156,9 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
 
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
         let store = self.publisher.get_state().store.clone();
-        store.seal_memtable();
         SnapshotBuilder {
             store,
-            snapshot: Some(self.create_snapshot()),
+            snapshot: Some(self.create_snapshot(TreeStore::seal_memtable).await),
             log: self.log.clone(),
             monitor: self.monitor.clone(),
         }
@@ -180,7 +184,7 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<RaftTypes, SnapshotData>>> {
-        Ok(Some(self.create_snapshot()))
+        self.create_snapshot(|_| ()).await.map(Some)
     }
 }
 
@@ -192,6 +196,6 @@ impl RaftSnapshotBuilder<RaftTypes> for SnapshotBuilder {
         self.log.sync_records().await?;
         let store = self.store.clone();
         self.monitor.run_blocking(move || store.flush_memtables()).await?;
-        self.snapshot.take().ok_or_else(|| io::Error::other("the snapshot was already built"))
+        self.snapshot.take().ok_or_else(|| io::Error::other("the snapshot was already built"))?
     }
 }

@@ -54,6 +54,8 @@ pub struct TreeDirectory {
 }
 
 /// A handle to one tree. Clones see each other's writes at once, unless they come from [`Self::pin_rows`].
+///
+/// lsm-tree syncs each new version under a lock that even queries of sizes take, so those too belong on a blocking thread.
 #[derive(Clone)]
 pub struct TreeStore {
     shared: Arc<Tree>,

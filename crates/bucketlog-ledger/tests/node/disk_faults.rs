@@ -1,7 +1,7 @@
 //! Injects disk faults into a node process, by replacing libc's read, write and sync functions in this executable.
 #![allow(unsafe_code)]
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{OsStr, c_int, c_void};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -16,6 +16,9 @@ pub const FULL_DISK: &str = "full-disk";
 pub const SLOW_SYNC: &str = "slow-sync";
 /// While a file of this name exists in the node's directory, no sync returns.
 pub const HUNG_SYNC: &str = "hung-sync";
+/// While a file of this name exists in the node's directory, no sync of an lsm-tree version file returns. lsm-tree holds the
+/// lock that every access to the state needs during that sync.
+pub const HUNG_VERSION_SYNC: &str = "hung-version-sync";
 /// While a file of this name exists in the node's directory, no `pread` returns.
 pub const HUNG_READ: &str = "hung-read";
 /// While a file of this name exists in the node's directory, each sync of the `voter` marker fails with `ENOSPC`.
@@ -78,6 +81,11 @@ fn block_during_fault(descriptor: c_int, fault: &str) {
 fn sync_file(descriptor: c_int, system_call: libc::c_long) -> c_int {
     block_during_fault(descriptor, HUNG_SYNC);
     let path = PathBuf::from(format!("/proc/self/fd/{descriptor}"));
+    let is_version_name = |name: &str| name.strip_prefix('v').is_some_and(|number| number.parse::<u64>().is_ok());
+    if fs::read_link(&path).is_ok_and(|target| target.file_name().and_then(OsStr::to_str).is_some_and(is_version_name))
+    {
+        block_during_fault(descriptor, HUNG_VERSION_SYNC);
+    }
     let is_marker = fs::read_link(&path).is_ok_and(|target| target.ends_with("voter.temporary"));
     if is_marker && inject_error(descriptor, FAILING_MARKER_SYNC, libc::ENOSPC) {
         return -1;

@@ -15,7 +15,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, JoinSet};
 
 use crate::cluster::{Cluster, TIMEOUT, wait_until};
-use crate::disk_faults::{HUNG_READ, HUNG_SYNC};
+use crate::disk_faults::{HUNG_READ, HUNG_SYNC, HUNG_VERSION_SYNC};
 use crate::workload::Workload;
 
 #[tokio::test]
@@ -94,6 +94,11 @@ async fn a_call_to_a_node_whose_reads_hang_blocks_no_runtime_thread() {
 #[tokio::test]
 async fn a_leader_whose_syncs_hang_steps_down() {
     check_hung_disk(HUNG_SYNC).await;
+}
+
+#[tokio::test]
+async fn a_leader_whose_sync_hangs_under_the_version_lock_steps_down() {
+    check_hung_disk(HUNG_VERSION_SYNC).await;
 }
 
 #[tokio::test]
