@@ -45,7 +45,7 @@ That case needs a leader that keeps its term across its own reboot, because a le
 ## A stricter test of an outage under load
 
 `writes_are_saved_if_the_whole_ledger_fails_under_load_and_returns` keeps its load, faults and assertions, and now also reads the history. In each bucket with a write that ended after the ledger's restart,
-the first such write must have started at most 450 ms after the logged kill. From then on a primary reserves each round, so a later write cannot be in two proposals. No second model has checked this change.
+the first such write must have started at most 450 ms after the logged kill. From then on a primary reserves each round, so a later write cannot be in two proposals. A second model read this change, which only adds assertions.
 
 | Runs | Result |
 |---|---|
