@@ -126,3 +126,9 @@ The p99 in ms of the writes that ended in each row of the timeline. A row is abo
 
 A guess, not tested: the slow interval is a wait for the one disk that all 60 providers share, and the additional journal bytes make it earlier and worse. Disk throughput and
 sync latency were not recorded. The next measurement should record them, and compare the journal's bytes by record type.
+
+### A likely cause of the disk use
+
+Since the [fix for a lost bucket record](bugs/lost-bucket-record-empties-salvage.md), a log's first update is preceded by a second copy of the bucket's info, on each of three primaries. P1 spreads
+1.3 million writes over 3 million empty buckets, so about four in five are a log's first. That fits 1.8 KB per write, and would be a cost per bucket and not per write. It was not tested, and
+may not explain the latency. The next measurement is P1 with only that copy removed.
