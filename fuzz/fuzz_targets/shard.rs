@@ -58,7 +58,7 @@ libfuzzer_sys::fuzz_target!(|actions: Vec<Action>| {
     for action in actions.into_iter().take(MAX_ACTION_COUNT) {
         run_action(&mut replicas, action).unwrap();
     }
-    let [first, second] = [1, 2].map(|index| replicas.shards[index].storage().0.borrow());
+    let [first, second] = [1, 2].map(|index| replicas.shards[index].shards[0].storage().0.borrow());
     let [first, second] = [&first, &second].map(|disk| &disk.current.buckets[&RECORD.bucket].entries);
     assert!(first.starts_with(second) || second.starts_with(first), "fork: {first:?} and {second:?}");
 });

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bucketlog_proof::{ProviderId, ProviderRecord, ProviderStatus, RoundValue};
 use bucketlog_protocol::api::{FetchRequest, FetchResponse, read_range};
 use bucketlog_protocol::{
-    Identity, Input, Message, Now, Output, RequestToken, Shard, ShardConfig, Storage, StorageError,
+    Identity, Input, Message, Now, Output, RequestToken, Shard, ShardConfig, ShardGroup, Storage, StorageError,
 };
 
 use crate::{NETWORK, PROVIDERS, RECORD, sign_entry};
@@ -25,7 +25,7 @@ pub enum Payload {
 }
 
 pub struct Replicas<S> {
-    pub shards: [Shard<S>; 3],
+    pub shards: [ShardGroup<S>; 3],
     pub packets: VecDeque<Packet>,
     pub now: Now,
     /// The ledger's latest decision.
@@ -44,7 +44,7 @@ impl<S: Storage> Replicas<S> {
                 boot_id: 1,
                 losses: Default::default(),
             };
-            Shard::new(ShardConfig::default(), identity, storage)
+            Shard::new(ShardConfig::default(), identity, storage).into()
         });
         let now = Now { monotonic_us: 0, unix_ms: 0 };
         let mut replicas = Self { shards, packets: VecDeque::new(), now, decision: None, sync_storage };
@@ -98,7 +98,7 @@ impl<S: Storage> Replicas<S> {
         let shard = &mut self.shards[index];
         shard.step(&mut inputs, self.now)?;
         while shard.is_waiting_for_sync() {
-            (self.sync_storage)(shard.storage());
+            (self.sync_storage)(shard.shards[0].storage());
             shard.step(&mut inputs, self.now)?;
         }
         let outputs: Vec<Output> = shard.drain_outputs().collect();
@@ -114,7 +114,7 @@ impl<S: Storage> Replicas<S> {
             }
             Output::Fetch { peer, request, .. } => {
                 let Some(sender) = get_index(peer) else { return Ok(()) };
-                let storage = self.shards[sender].storage();
+                let storage = self.shards[sender].shards[0].storage();
                 let response = read_range(storage, &request.bucket, request.first_sequence, request.max_count)?;
                 self.packets.push_back(Packet {
                     sender,

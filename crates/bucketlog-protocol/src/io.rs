@@ -75,6 +75,32 @@ pub enum Input {
     Resume(BucketId),
 }
 
+impl Input {
+    /// Returns the bucket whose shard handles the input, or `None` if every shard does.
+    pub fn get_bucket(&self) -> Option<BucketId> {
+        match self {
+            Self::Append { entry, .. } => Some(entry.entry.header.bucket),
+            Self::Message { message, .. } => Some(message.bucket()),
+            Self::AwaitRound { bucket, .. } | Self::Resume(bucket) => Some(*bucket),
+            Self::Checkpoint(signed) => Some(signed.checkpoint.bucket),
+            Self::Relay(input) => Some(input.bucket()),
+            Self::Fetched { request, .. } => Some(request.bucket),
+            Self::Bucket(record) | Self::Located(record, _) => Some(record.bucket),
+            Self::Migration(record) => Some(record.bucket()),
+            Self::Agreement(record) => Some(record.bucket),
+            Self::Claimed(claim) => Some(claim.bucket),
+            Self::Decision(value) => Some(value.bucket),
+            Self::PeerLink { .. }
+            | Self::FetchProgress { .. }
+            | Self::LinkSecret { .. }
+            | Self::LedgerLink { .. }
+            | Self::LedgerTime { .. }
+            | Self::LedgerTimeBound { .. }
+            | Self::Provider(_) => None,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub enum Output {
     Reply {

@@ -16,8 +16,8 @@ use crate::relay::RelayMessage;
 use crate::table::BucketTable;
 use crate::{Input, Message, Storage};
 
-/// A group of inputs ends once it has this many entries and statement signatures.
-const GROUP_SIGNATURE_COUNT: usize = 1024;
+/// A batch is full once it has this many entries and statement signatures.
+const BATCH_SIGNATURE_COUNT: usize = 1024;
 /// Verifying this many entries takes over 1 ms, and starting a thread about 50 µs.
 const MIN_THREAD_ENTRY_COUNT: usize = 124;
 
@@ -39,45 +39,6 @@ impl EntryCheck {
     }
 }
 
-/// Verifies a prefix of `inputs`, and caches its valid statement signatures.
-///
-/// Returns the prefix's length, and the results for [`get_entries`] of each of its inputs in turn.
-pub(crate) fn verify_group(
-    context: &Context<impl Storage>,
-    table: &BucketTable,
-    inputs: &[Input],
-) -> (usize, Vec<EntryCheck>) {
-    let capacity = inputs.len().min(GROUP_SIGNATURE_COUNT);
-    let mut group = Group {
-        context,
-        entries: Vec::with_capacity(capacity),
-        signatures: Vec::new(),
-        seen: HashSet::with_capacity(capacity),
-    };
-    let mut admissible_count = context.config.max_queued_entries.saturating_sub(context.usage.queued_entries);
-    let mut length = 0;
-    for input in inputs {
-        match input {
-            Input::Append { entry, .. } => {
-                let bucket = table.get_bucket(&entry.entry.header.bucket);
-                group.add_entries(get_entries(input), bucket, admissible_count > 0);
-                admissible_count = admissible_count.saturating_sub(1);
-            }
-            Input::Fetched { response: Some(response), .. } => {
-                response.checkpoint.iter().for_each(|signed| group.add_checkpoint(signed))
-            }
-            Input::Message { message, .. } => group.add_message(message, table),
-            _ => {}
-        }
-        length += 1;
-        if group.entries.len() + group.signatures.len() >= GROUP_SIGNATURE_COUNT {
-            break;
-        }
-    }
-    let verifier = Verifier { cache: &context.verifier, network: &context.identity.network };
-    (length, verifier.verify_in_parallel(&group.entries, group.signatures, context.config.verifier_thread_count))
-}
-
 pub(crate) fn get_entries(input: &Input) -> &[SignedEntry] {
     match input {
         Input::Append { entry, .. } => std::slice::from_ref(entry),
@@ -88,7 +49,8 @@ pub(crate) fn get_entries(input: &Input) -> &[SignedEntry] {
 }
 
 /// Collects the checks that inputs will need. Malformed signatures are left out.
-struct Group<'a, S> {
+pub(crate) struct CheckBatch<'a, S> {
+    /// That of the shard whose inputs are being added.
     context: &'a Context<S>,
     entries: Vec<EntryTask<'a>>,
     signatures: Vec<SignedDigest>,
@@ -104,7 +66,42 @@ struct EntryTask<'a> {
     should_verify: bool,
 }
 
-impl<'a, S: Storage> Group<'a, S> {
+impl<'a, S: Storage> CheckBatch<'a, S> {
+    pub fn new(context: &'a Context<S>) -> Self {
+        Self { context, entries: Vec::new(), signatures: Vec::new(), seen: HashSet::new() }
+    }
+
+    /// Adds a prefix of one shard's `inputs` until the batch is full, and returns the prefix's length.
+    pub fn add_inputs(&mut self, context: &'a Context<S>, table: &'a BucketTable, inputs: &'a [Input]) -> usize {
+        self.context = context;
+        self.entries.reserve(inputs.len().min(BATCH_SIGNATURE_COUNT));
+        let mut admissible_count = context.config.max_queued_entries.saturating_sub(context.usage.queued_entries);
+        for (index, input) in inputs.iter().enumerate() {
+            if self.entries.len() + self.signatures.len() >= BATCH_SIGNATURE_COUNT {
+                return index;
+            }
+            match input {
+                Input::Append { entry, .. } => {
+                    let bucket = table.get_bucket(&entry.entry.header.bucket);
+                    self.add_entries(get_entries(input), bucket, admissible_count > 0);
+                    admissible_count = admissible_count.saturating_sub(1);
+                }
+                Input::Fetched { response: Some(response), .. } => {
+                    response.checkpoint.iter().for_each(|signed| self.add_checkpoint(signed))
+                }
+                Input::Message { message, .. } => self.add_message(message, table),
+                _ => {}
+            }
+        }
+        inputs.len()
+    }
+
+    /// Caches the valid statement signatures, and returns the results for [`get_entries`] of each input in turn.
+    pub fn verify_checks(self) -> Vec<EntryCheck> {
+        let verifier = Verifier { cache: &self.context.verifier, network: &self.context.identity.network };
+        verifier.verify_in_parallel(&self.entries, self.signatures, self.context.config.verifier_thread_count)
+    }
+
     fn add_message(&mut self, message: &'a Message, table: &'a BucketTable) {
         let is_current =
             |round| table.get_bucket(&message.bucket()).is_some_and(|bucket| bucket.get_next_round() == round);

@@ -1,15 +1,17 @@
-//! One run of a provider process: a real [`Shard`], and the driver that its interface requires.
+//! One run of a provider process: a real [`ShardGroup`], and the driver that its interface requires.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bucketlog_proof::lookup::ProgressQuery;
-use bucketlog_proof::{BatchPosition, ProviderId};
+use bucketlog_proof::{BatchPosition, BucketId, ProviderId};
 use bucketlog_protocol::api::{FetchRequest, FetchResponse, authorize_fetch, read_range};
 use bucketlog_protocol::feed::{FeedStep, plan_steps};
 use bucketlog_protocol::relay::{RelayInput, RelayOutput};
 use bucketlog_protocol::storage::JournalSequence;
-use bucketlog_protocol::{Identity, Input, Now, Output, RequestToken, Shard, ShardConfig, Storage, Transmission};
+use bucketlog_protocol::{
+    Identity, Input, Now, Output, RequestToken, SendWindows, Shard, ShardConfig, ShardGroup, Storage, Transmission,
+};
 
 use crate::disk::{JournalRecord, SharedDisk};
 use crate::downlink::Downlink;
@@ -32,7 +34,7 @@ struct Fetch {
 }
 
 pub struct Process {
-    pub shard: Shard<SharedDisk>,
+    pub shard: ShardGroup<SharedDisk>,
     pub boot_id: u32,
     /// Without one, each fetch is sent at once and its response needs no bandwidth.
     pub downlink: Option<Downlink>,
@@ -52,8 +54,8 @@ pub struct Process {
     /// The messages that have not left their links, in order, each with its start and end time.
     transmissions: Vec<(Transmission, Range<u64>)>,
     reads: ReadService,
-    /// By read ID. The answer to a call of an earlier process does not reach this one.
-    ledger_calls: BTreeMap<u64, ProgressQuery>,
+    /// By bucket and read ID. The answer to a call of an earlier process does not reach this one.
+    ledger_calls: BTreeMap<(BucketId, u64), ProgressQuery>,
     feed_cursor: u64,
     feed_steps: VecDeque<FeedStep>,
     /// The journal record of the latest `FeedStep::Save`.
@@ -76,9 +78,21 @@ impl Process {
             .iter()
             .filter(|(_, stored)| stored.state.pending.is_some() || stored.state.info.incarnation < incarnation);
         let provider_inputs = image.providers.values().cloned().map(Input::Provider);
+        // Providers differ in their shard counts, and a restart changes them.
+        let shard_count = 1 + (index + boot_id as usize) % env.topology.max_shard_count;
+        let windows = SendWindows::default();
+        let create_shard = |_| {
+            Shard::with_shared_state(
+                config.clone(),
+                identity.clone(),
+                disk.clone(),
+                env.verifier.clone(),
+                windows.clone(),
+            )
+        };
         Self {
             max_queued_entries: config.max_queued_entries,
-            shard: Shard::with_verifier(config, identity.clone(), disk.clone(), env.verifier.clone()),
+            shard: ShardGroup::new((0..shard_count).map(create_shard).collect()),
             boot_id,
             identity,
             downlink: None,
@@ -205,9 +219,10 @@ impl Process {
                 packets.extend(self.convert_output(output, env));
             }
             // A restart puts the entries of each bucket's own proposal back, whatever the limit.
-            let queued_count = self.shard.get_statistics().queued_entry_count;
             let max_count = self.max_queued_entries * (1 + env.topology.buckets.len());
-            assert!(queued_count <= max_count, "unbounded state: {queued_count} queued entries");
+            for queued_count in self.shard.shards.iter().map(|shard| shard.get_statistics().queued_entry_count) {
+                assert!(queued_count <= max_count, "unbounded state: {queued_count} queued entries");
+            }
         }
         while let Some(downlink) = &mut self.downlink
             && let Some((peer, packet)) = downlink.start_call(self.fetch_count + 1, env.now_us)
@@ -270,7 +285,7 @@ impl Process {
             (sender, Packet::Ping { request_id }) => return Some((sender, Packet::Pong { request_id }, 0)),
             (_, Packet::Checkpoint(signed)) => Input::Checkpoint(signed),
             (_, Packet::ProgressReply { read_id, query, signed }) => {
-                self.ledger_calls.get(&read_id).filter(|expected| **expected == query)?;
+                self.ledger_calls.get(&(query.bucket, read_id)).filter(|expected| **expected == query)?;
                 Input::Relay(RelayInput::LedgerAnswer { read_id, bucket: query.bucket, answer: Some(signed) })
             }
             (_, Packet::ClaimReply { incarnation, claim }) => {
@@ -307,7 +322,7 @@ impl Process {
                 Some((get_client(token), self.reads.finish_read(token, result.map(Some), &self.disk)?, 0))
             }
             Output::Relay(RelayOutput::AskLedger { read_id, query }) => {
-                self.ledger_calls.insert(read_id, query);
+                self.ledger_calls.insert((query.bucket, read_id), query);
                 Some((Node::Ledger, Packet::GetProgress { read_id, query }, 0))
             }
             Output::Send { peer, message, is_urgent, transmission } => {

@@ -13,6 +13,8 @@ pub struct Topology {
     /// May write a bucket only while the bucket's policy lists it.
     pub guest_key: SigningKey,
     pub buckets: Vec<BucketLayout>,
+    /// The most shards of one provider.
+    pub max_shard_count: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -38,7 +40,16 @@ impl Topology {
         };
         let buckets = memberships.iter().zip(0..).map(create_layout).collect();
         let guest_key = derive_key("guest", 0);
-        Self { network: genesis.network_id(), genesis, provider_keys, ledger_key, owner_key, guest_key, buckets }
+        Self {
+            network: genesis.network_id(),
+            genesis,
+            provider_keys,
+            ledger_key,
+            owner_key,
+            guest_key,
+            buckets,
+            max_shard_count: 1,
+        }
     }
 
     pub fn get_provider_id(&self, index: usize) -> ProviderId {

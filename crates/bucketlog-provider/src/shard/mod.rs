@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use bucketlog_protocol::{Now, Shard};
+use bucketlog_protocol::{Now, Shard, ShardGroup};
 use futures::FutureExt;
 use tokio::time::{Instant, sleep_until};
 
@@ -24,7 +24,9 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
     let node = &session.node;
     let config = node.config.to_shard_config(node.genesis.window);
     let send_windows = session.shards.send_windows.clone();
-    let mut shard = Shard::with_send_windows(config, session.identity.clone(), session.store.clone(), send_windows);
+    let (identity, verifier) = (session.identity.clone(), session.shards.verifier.clone());
+    let mut shard =
+        ShardGroup::from(Shard::with_shared_state(config, identity, session.store.clone(), verifier, send_windows));
     let mut hook = node.create_hook.as_ref().map(|create_hook| create_hook(&session.identity));
     let mailbox = session.shards.get_mailbox(shard_index);
     let mut durable_sequence = session.store.subscribe_durable();
@@ -47,7 +49,9 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
         session.counters.steps.add(1);
         shard.set_ledger_late(session.feed.is_late(step_time));
         shard.set_feed_behind(session.feed.is_behind());
-        let sequence = shard.prepare_step(&mut delivery.inputs, read_clocks(step_time - origin))?;
+        std::mem::swap(shard.shards[0].inputs_mut(), &mut delivery.inputs);
+        shard.prepare_step(read_clocks(step_time - origin))?;
+        let sequence = shard.request_sync();
         if next_step_time.is_some() {
             // All of a paced step's statements share one signature, and one packet per peer, after its sync.
             let sync = durable_sequence.wait_for(|durable| Some(*durable) >= sequence);
@@ -55,15 +59,16 @@ pub(crate) async fn run_shard(session: Arc<Session>, shard_index: usize) -> Resu
         }
         durable_sequence.mark_unchanged();
         shard.finish_step(read_clocks(origin.elapsed()))?;
+        shard.request_sync();
         delivery.release_senders();
         if !is_position_claimed && shard.get_statistics().signed_batch_count > 0 {
             session.position_claim.wait_until_claimed().await;
             is_position_claimed = true;
         }
         if let Some(hook) = &mut hook {
-            hook.intercept_outputs(shard.outputs_mut(), &session.store);
+            hook.intercept_outputs(shard.shards[0].outputs_mut(), &session.store);
         }
-        dispatcher.dispatch_outputs(shard.outputs_mut(), step_time);
+        dispatcher.dispatch_outputs(shard.shards[0].outputs_mut(), step_time);
         shard.drain_equivocations().for_each(|statements| reports::report_equivocation(&session, statements));
         *mailbox.statistics.lock() = shard.get_statistics();
 

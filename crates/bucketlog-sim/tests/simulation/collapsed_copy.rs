@@ -12,7 +12,7 @@ use bucketlog_protocol::audit::{build_answer, build_exoneration};
 use bucketlog_protocol::collapse::CollapseRules;
 use bucketlog_protocol::message::ProposeMessage;
 use bucketlog_protocol::storage::{BucketInfo, BucketState, BucketUpdate, NewEntries};
-use bucketlog_protocol::{Identity, Input, LogReader, Message, Now, Shard, ShardConfig, Storage};
+use bucketlog_protocol::{Identity, Input, LogReader, Message, Now, Shard, ShardConfig, ShardGroup, Storage};
 use bucketlog_sim::disk::{Disk, SharedDisk};
 use bucketlog_sim::random::Random;
 use bucketlog_sim::topology::Topology;
@@ -146,7 +146,9 @@ impl Source {
     fn run_shard(&self, disk: &SharedDisk, mut inputs: Vec<Input>) {
         let (key, network) = (self.topology.provider_keys[0].clone(), self.topology.network);
         let identity = Identity { key, network, incarnation: 0, boot_id: 0, losses: Default::default() };
-        let mut shard = Shard::with_verifier(ShardConfig::default(), identity, disk.clone(), self.verifier.clone());
+        let (config, verifier) = (ShardConfig::default(), self.verifier.clone());
+        let mut shard =
+            ShardGroup::from(Shard::with_shared_state(config, identity, disk.clone(), verifier, Default::default()));
         inputs.splice(0..0, [Input::LedgerLink { is_connected: true }, Input::Bucket(self.record)]);
         shard.step(&mut inputs, Now { monotonic_us: 0, unix_ms: UNIX_MS }).unwrap();
     }
