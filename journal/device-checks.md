@@ -12,7 +12,7 @@ and profiles that a released program had used. The scenarios were one-off script
 | [A write of an earlier release is sent under a revoked key](bugs/interrupted-append-uses-revoked-key.md) | Fixed. It showed with 0.2 and 0.3. The scenario hung with 0.1, so that is not checked. |
 | [late-wakeups-stretch-lock-timeout](bugs/late-wakeups-stretch-lock-timeout.md) | Fixed |
 | [forked-child-keeps-write-locked](bugs/forked-child-keeps-write-locked.md) | Fixed |
-| [append-after-revocation-is-saved-twice](bugs/append-after-revocation-is-saved-twice.md) | Open. It needs a change of the protocol. |
+| [append-after-revocation-is-saved-twice](bugs/append-after-revocation-is-saved-twice.md) | Fixed by withdrawals, a change of the protocol. |
 
 ## Imports
 

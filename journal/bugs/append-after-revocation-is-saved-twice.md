@@ -1,6 +1,6 @@
-# The repetition of an `append` after a revocation can add a second copy
+# The repetition of an `append` after a revocation could add a second copy
 
-Status: open. Rank 2. Promises: W4.
+Status: fixed. Rank 2. Promises: W4.
 
 **Found by** reading, as the cost of [interrupted-append-uses-revoked-key](interrupted-append-uses-revoked-key.md), and reproduced on real processes.
 
@@ -9,18 +9,29 @@ save the first entry. The user runs it again, and the resumed primary saves the 
 
 **Cause.** An entry's identity includes its blob. The second entry needs another key, so no primary recognizes it as a retry.
 
-**Fix.** No change of the device can fix it. Take two runs: in one the silent primary has the entry and returns, and in the other it is lost for good. The device sees the same in both if no
+**Why the device alone cannot fix it.** Take two runs: in one the silent primary has the entry and returns, and in the other it is lost for good. The device sees the same in both if no
 receipt has reached it, and nothing withdraws a signed entry. It has three choices:
 
 | Choice | Result |
 |---|---|
 | Send the first ciphertext | In the second run, it stores bytes under the revoked key after `revoke` has returned, which A5 forbids. |
-| Send a new ciphertext | In the first run, the log gets two copies. This is the choice, after one refusal that says so. |
+| Send a new ciphertext | In the first run, the log gets two copies. This was the choice, after one refusal that says so. |
 | Wait for the primary | In the second run, those bytes can never be appended. |
 
-A change of the protocol could fix it, and was not built. Primaries would save one entry per writer and write ID, whatever its blob. That changes the store's index of
-entry IDs, and disputes would need a new exemption for the receipt of the entry that loses.
+**Fix.** The protocol gains what that argument lacks: a writer can [withdraw](../../docs/protocol.md#withdrawals) a signed entry. The withdrawal is a blob with the same
+writer and write ID and fixed bytes, so its entry ID follows from the first entry's header, and the existing index finds it. `append` saves it, searches the log once more, and
+then appends a new ciphertext. It no longer exits 1. No stored format changes. A dispute has the new defense `Withdrawn`, whose finding is that of a revocation.
 
-**Failed attempts.** Rejected in design: refusing for as long as the profile keeps a receipt of the first entry. It covers neither a killed `append` nor a lost receipt.
+**Rejected in design.**
 
-**Test.** [An expected failure](../../tests/known-bugs/2-client/append-after-revocation-is-saved-twice.py).
+| Option | Reason |
+|---|---|
+| One entry per writer and write ID, whatever its blob | It needs another key in the store's index. It also changes the result for every program that reuses a write ID. |
+| A revocation expires all earlier write IDs, like a collapse horizon | It compares the clocks of two devices, and refuses other writers' appends in flight. |
+| The repetition needs `--resend` or `--new` | Neither choice gives both one copy and a key that the revoked member lacks. |
+| Refusing while the profile keeps a receipt of the first entry | It covers neither a killed `append` nor a lost receipt. |
+
+**Cost.** The log gets one entry of 22 bytes, which has no plaintext. A blob whose write ID is not the log's newest takes two index lookups instead of one.
+
+**Test.** `append_after_a_revocation_is_saved_once_although_the_first_entry_arrives_later` and
+`withdrawal_keeps_a_returning_primary_from_saving_the_entry_and_dismisses_its_dispute`. The finder's script is in `tests/known-bugs/fixed`.

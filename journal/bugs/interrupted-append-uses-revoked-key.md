@@ -12,7 +12,7 @@ Status: fixed. Rank 2. Promises: A5. A remaining trigger of [refused-append-uses
 update of the file.
 
 **Cost.** A retry needs a fresh head before it submits, and in a bucket with grants it reads the headers since the first attempt. A primary that holds the
-first entry can still save it, so the repetition that the error advises [can add a second copy](append-after-revocation-is-saved-twice.md).
+first entry can still save it, so the repetition that the error advised [could add a second copy](append-after-revocation-is-saved-twice.md). A withdrawal has since replaced that error.
 
 **Earlier releases.** A write that they stored without a refusal has no list of members, and was still sent again. With the programs of 0.2 and 0.3, the revoked key
 decrypted it. The retry now takes the members from the policy that precedes the write's origin, which it searches only if a later one exists. The blob's header shows

@@ -125,7 +125,8 @@ impl Failure {
                 | Refusal::Fenced
                 | Refusal::Invalid(_)
                 | Refusal::Limit(_)
-                | Refusal::Expired { .. },
+                | Refusal::Expired { .. }
+                | Refusal::Withdrawn,
             )
             | Self::Invalid(_)
             | Self::MissingPeaks => Some(REFUSAL_GRACE_PERIOD),

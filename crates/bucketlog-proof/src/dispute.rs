@@ -81,7 +81,7 @@ pub enum DisputeRecord {
 pub enum DismissalReason {
     /// The entry is in the log.
     Saved,
-    /// The owner made the entry invalid before it was saved.
+    /// The owner or the writer made the entry invalid before it was saved.
     Invalid,
 }
 
@@ -102,6 +102,8 @@ pub enum Defense {
     Revoked { policy: Entry, proof: EntryProof },
     /// The checkpoint is of the promised round or a later one, and the bucket's limits left no room for the entry.
     OverLimit,
+    /// The checkpoint contains the [withdrawal](crate::withdrawal) of the entry.
+    Withdrawn { proof: EntryProof },
 }
 
 /// What a valid [`DisputeAnswer`] proves, provided that its checkpoint's signers are primaries.
@@ -138,7 +140,7 @@ impl DisputeAnswer {
         let signers = Primaries([first, second, second]);
         let verified = self.checkpoint.clone().verify(network, &entry.bucket, &signers, verifier)?;
         let checkpoint = verified.checkpoint();
-        if !matches!(self.defense, Defense::Saved { .. }) {
+        if !matches!(self.defense, Defense::Saved { .. } | Defense::Withdrawn { .. }) {
             check_field("lowest round", proposal.round, checkpoint.round.min(proposal.round))?;
         }
         match &self.defense {
@@ -156,6 +158,13 @@ impl DisputeAnswer {
                 }
                 policy.verify_blob()?;
                 check_field("is_revoked", true, is_revoked_by(entry, policy)).map(|()| Finding::Revoked)
+            }
+            Defense::Withdrawn { proof } => {
+                let reason = "only a blob can be withdrawn";
+                let withdrawal = entry.to_withdrawal();
+                let withdrawal =
+                    withdrawal.ok_or_else(|| VerifyError::Malformed { format: "defense", reason: reason.into() })?;
+                proof.verify(&withdrawal, &verified).map(|()| Finding::Revoked)
             }
             Defense::OverLimit => {
                 let add_entry = |count: u64| count.saturating_add(entry.blob_length.into());

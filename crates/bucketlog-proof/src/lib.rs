@@ -32,6 +32,7 @@ pub mod salvage;
 pub mod statement;
 pub mod transaction;
 pub mod verdict;
+pub mod withdrawal;
 
 pub use checkpoint::{Checkpoint, SignedCheckpoint, VerifiedCheckpoint};
 pub use collapse::{Collapse, CollapsedRun, Horizon, RunBounds};

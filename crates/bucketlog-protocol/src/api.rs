@@ -60,6 +60,8 @@ pub enum Refusal {
     /// Unlike [`Self::Unauthorized`], it cancels no receipt, because no checkpoint proves it.
     #[error("the ledger has fenced the bucket for an import, and its log has no fence")]
     Fenced,
+    #[error("the writer has withdrawn this write ID, so the blob needs a new one")]
+    Withdrawn,
 }
 
 /// A primary's request for the entries that it lacks.

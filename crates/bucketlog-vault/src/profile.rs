@@ -47,7 +47,7 @@ pub struct UnconfirmedWrite {
 /// An unconfirmed append that is durable in the profile. No other process uses it while this value exists.
 #[derive(Debug)]
 pub struct LockedWrite {
-    /// One write for each bucket in which the append was attempted, oldest first. It is not empty.
+    /// The append's attempts, oldest first. It is not empty. Within one bucket, all but the last are withdrawn.
     pub writes: Vec<UnconfirmedWrite>,
     path: PathBuf,
     /// Another process may have opened any file that had `path`, so each one stays locked.

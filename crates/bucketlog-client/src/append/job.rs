@@ -116,6 +116,7 @@ impl Job {
                 Refusal::Unauthorized
                     | Refusal::Limit(LimitError::QuotaExceeded { .. } | LimitError::WriteLimitExceeded { .. })
                     | Refusal::Expired { .. }
+                    | Refusal::Withdrawn
             ))
         );
         let mut release = None;

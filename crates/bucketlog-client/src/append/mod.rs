@@ -6,7 +6,8 @@ use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use bucketlog_client_core::{OperationId, Target, Task};
-use bucketlog_proof::{Receipt, SignedEntry};
+use bucketlog_proof::withdrawal::WITHDRAWAL_BLOB;
+use bucketlog_proof::{Receipt, SignedEntry, WriteId};
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -87,6 +88,20 @@ pub(crate) struct Submission {
 }
 
 impl Bucket {
+    /// Saves a [withdrawal](bucketlog_proof::withdrawal) of this key's blobs with `write_id`. Such a blob is then in the
+    /// result's checkpoint, or is never saved. It releases their receipts, unless those are overdue.
+    pub async fn withdraw_write(&self, write_id: WriteId) -> Result<Saved, Error> {
+        let entry = self.sign_blob(write_id, Bytes::from_static(WITHDRAWAL_BLOB))?;
+        let withdrawal = Some(entry.entry.header.clone());
+        let saved = self.submit(entry).await?.await?;
+        for kept in self.list_receipts().await? {
+            if kept.header.to_withdrawal() == withdrawal && !kept.is_overdue() {
+                self.release_receipt(&kept).await?;
+            }
+        }
+        Ok(saved)
+    }
+
     /// Like [`Self::append`], but dropping the future discards the unsent part of `blob`. A blob that was sent
     /// completely may still be saved.
     pub async fn append_cancellable(&self, blob: Bytes) -> Result<Saved, Error> {

@@ -3,6 +3,7 @@
 use bucketlog_proof::{Digest, EntryHeader, EntryKind, ProviderId, SignedEntry, VerifyError};
 
 use super::Bucket;
+use super::validation::LogStatus;
 use crate::api::{AppendReply, Refusal, load_later_peaks, prove_sequence};
 use crate::context::Context;
 use crate::timing::STALLED_RETRY_COUNT;
@@ -63,7 +64,9 @@ impl Bucket {
                 }
                 Admission::Refused(Refusal::Limit(_)) if !context.has_current_limits() => {}
                 Admission::Duplicate { .. }
-                | Admission::Refused(Refusal::Unauthorized | Refusal::Limit(_) | Refusal::Expired { .. }) => {
+                | Admission::Refused(
+                    Refusal::Unauthorized | Refusal::Limit(_) | Refusal::Expired { .. } | Refusal::Withdrawn,
+                ) => {
                     resolved_ids.push(check.id());
                 }
                 Admission::Queued | Admission::Refused(_) => {}
@@ -117,8 +120,10 @@ impl Bucket {
                 return Ok(refusal);
             }
         } else {
-            if let Some(sequence) = self.find_in_log(context, &entry.entry.header, &id)? {
-                return Ok(find_forgery().unwrap_or(Admission::Duplicate { sequence }));
+            match self.find_in_log(context, &entry.entry.header, &id)? {
+                LogStatus::Saved { sequence } => return Ok(find_forgery().unwrap_or(Admission::Duplicate { sequence })),
+                LogStatus::Withdrawn => return Ok(find_forgery().unwrap_or(Admission::Refused(Refusal::Withdrawn))),
+                LogStatus::Absent => {}
             }
             if let Err(refusal) = self.check_admission(context, &entry, check, is_delegated) {
                 return Ok(Admission::Refused(refusal));

@@ -8,7 +8,8 @@ use bucketlog_proof::{
 use super::Bucket;
 use super::persistence::Change;
 use super::phase::Phase;
-use crate::api::AppendReply;
+use super::validation::LogStatus;
+use crate::api::{AppendReply, Refusal};
 use crate::candidate::{Candidate, EntryList};
 use crate::context::{Context, HandlerError};
 use crate::extension::PathBuilder;
@@ -127,6 +128,7 @@ impl Bucket {
         let start = self.extend_log(context, entries, &candidate.extension.hashes, end, policy, Some(signed))?;
         if !self.queue.is_empty() {
             self.answer_committed_entries(context, candidate, &start, signed);
+            self.refuse_withdrawn_entries(context, list);
         }
         if is_policy_changed {
             self.refuse_unauthorized_entries(context);
@@ -154,20 +156,33 @@ impl Bucket {
         if signed.is_none() {
             return Ok(());
         }
-        let mut saved_ids = foldhash::HashSet::default();
-        for (id, queued) in self.queue.iter() {
-            if let Some(sequence) = self.find_in_log(context, &queued.entry.entry.header, id)? {
-                saved_ids.insert(*id);
-                for token in &queued.tokens {
-                    let reply = self.prove_saved(context, sequence)?;
-                    context.send_reply(*token, self.withhold_if_fenced(queued.entry.entry.header.kind, reply));
-                }
-            }
-        }
-        self.queue.retain(|id, _| !saved_ids.contains(id));
+        self.resolve_queued_entries(context)?;
         if self.phase.target().is_none() {
             self.refuse_unauthorized_entries(context);
         }
+        Ok(())
+    }
+
+    /// Removes the entries that the log has saved or withdrawn from the queue, and answers their clients.
+    fn resolve_queued_entries(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
+        let mut resolved_ids = foldhash::HashSet::default();
+        for (id, queued) in self.queue.iter() {
+            let header = &queued.entry.entry.header;
+            match self.find_in_log(context, header, id)? {
+                LogStatus::Absent => continue,
+                LogStatus::Saved { sequence } => {
+                    for token in &queued.tokens {
+                        let reply = self.prove_saved(context, sequence)?;
+                        context.send_reply(*token, self.withhold_if_fenced(header.kind, reply));
+                    }
+                }
+                LogStatus::Withdrawn => {
+                    queued.tokens.iter().for_each(|token| context.refuse_append(*token, Refusal::Withdrawn));
+                }
+            }
+            resolved_ids.insert(*id);
+        }
+        self.queue.retain(|id, _| !resolved_ids.contains(id));
         Ok(())
     }
 
@@ -235,6 +250,23 @@ impl Bucket {
             self.leadership.oldest_saved = (context.now_us(), self.checkpoint.round);
         }
         self.queue.retain(|_, queued| !queued.is_saved);
+    }
+
+    /// Refuses the queued entries that the withdrawals in `list`, which is committed, exclude.
+    fn refuse_withdrawn_entries(&mut self, context: &mut Context<impl Storage>, list: &EntryList) {
+        let headers = list.entries.iter().map(|signed| &signed.entry.header);
+        let withdrawals: foldhash::HashSet<_> = headers.filter(|header| header.is_withdrawal()).collect();
+        if withdrawals.is_empty() {
+            return;
+        }
+        self.queue.retain(|_, queued| {
+            let withdrawal = queued.entry.entry.header.to_withdrawal();
+            let is_withdrawn = withdrawal.is_some_and(|withdrawal| withdrawals.contains(&withdrawal));
+            if is_withdrawn {
+                queued.tokens.iter().for_each(|token| context.refuse_append(*token, Refusal::Withdrawn));
+            }
+            !is_withdrawn
+        });
     }
 
     fn refuse_unauthorized_entries(&mut self, context: &mut Context<impl Storage>) {

@@ -4,6 +4,7 @@ use bucketlog_proof::{BucketRecord, Checkpoint};
 
 use super::Bucket;
 use super::persistence::Change;
+use super::validation::LogStatus;
 use crate::candidate::EntryList;
 use crate::context::Context;
 use crate::storage::StagedId;
@@ -29,7 +30,7 @@ impl Bucket {
         let list = EntryList::new(context.storage.read_staged(staged)?.into());
         for (id, signed) in list.ids.iter().zip(list.entries.iter()) {
             if self.is_authorized(&signed.entry.header)
-                && self.find_in_log(context, &signed.entry.header, id)?.is_none()
+                && self.find_in_log(context, &signed.entry.header, id)? == LogStatus::Absent
             {
                 self.queue.insert(*id, signed.clone(), context.now_us(), self.checkpoint.round).is_promised = true;
             }

@@ -16,6 +16,16 @@ use crate::storage::Role;
 use crate::verification::EntryCheck;
 use crate::{Storage, StorageError};
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LogStatus {
+    Absent,
+    Saved {
+        sequence: u64,
+    },
+    /// The log lacks the entry, and may never get it.
+    Withdrawn,
+}
+
 impl Bucket {
     /// Checks what does not depend on the log: the bucket, the blob and the writer's signature.
     pub(super) fn verify_entry(
@@ -39,17 +49,24 @@ impl Bucket {
         Ok(())
     }
 
+    /// Searches the log for the entry with `header` and `id`, and then for its withdrawal.
     pub(super) fn find_in_log(
         &self,
         context: &Context<impl Storage>,
         header: &EntryHeader,
         id: &Digest,
-    ) -> Result<Option<u64>, StorageError> {
+    ) -> Result<LogStatus, StorageError> {
+        // A withdrawal has the entry's write ID, so this excludes both.
         if self.end.frontier.size() == 0 || context.storage.is_newer_than_log(header)? {
-            Ok(None)
-        } else {
-            context.storage.find_entry(&self.id(), id)
+            return Ok(LogStatus::Absent);
         }
+        Ok(match (context.storage.find_entry(&self.id(), id)?, header.to_withdrawal()) {
+            (Some(sequence), _) => LogStatus::Saved { sequence },
+            (None, Some(withdrawal)) if context.storage.find_entry(&self.id(), &withdrawal.id())?.is_some() => {
+                LogStatus::Withdrawn
+            }
+            (None, _) => LogStatus::Absent,
+        })
     }
 
     /// Checks that primary `signer_index` signed `statement`, and reports it if that is an equivocation.
@@ -111,8 +128,8 @@ impl Bucket {
             if self.has_invalid_runs(context, &signed.entry)? {
                 return Err(reject_proposal("a collapse entry removes an entry that must stay"));
             }
-            if self.find_in_log(context, &signed.entry.header, id)?.is_some() {
-                return Err(reject_proposal("an entry is already in the log"));
+            if self.find_in_log(context, &signed.entry.header, id)? != LogStatus::Absent {
+                return Err(reject_proposal("an entry or its withdrawal is already in the log"));
             }
         }
         Ok(())

@@ -27,7 +27,7 @@ pub fn encode_refusal(refusal: Refusal) -> Status {
         Refusal::Invalid(_) => Code::InvalidArgument,
         Refusal::Overloaded => Code::ResourceExhausted,
         Refusal::NoQuorum | Refusal::CatchingUp | Refusal::Copying { .. } => Code::Unavailable,
-        Refusal::Moved | Refusal::Limit(_) | Refusal::Expired { .. } => Code::FailedPrecondition,
+        Refusal::Moved | Refusal::Limit(_) | Refusal::Expired { .. } | Refusal::Withdrawn => Code::FailedPrecondition,
     };
     attach_refusal(Status::new(code, refusal.to_string()), &refusal.into_proto())
 }
@@ -71,6 +71,7 @@ impl Wire for Refusal {
             Self::NoQuorum => (Reason::NoQuorum, String::new()),
             Self::CatchingUp => (Reason::CatchingUp, String::new()),
             Self::Moved => (Reason::Moved, String::new()),
+            Self::Withdrawn => (Reason::Withdrawn, String::new()),
             Self::Limit(error) => {
                 let (reason, limit_bytes) = match error {
                     LimitError::Unpaid => (Reason::Unpaid, 0),
@@ -107,6 +108,7 @@ impl Wire for Refusal {
             Reason::NoQuorum => Self::NoQuorum,
             Reason::CatchingUp => Self::CatchingUp,
             Reason::Moved => Self::Moved,
+            Reason::Withdrawn => Self::Withdrawn,
             Reason::Unpaid => LimitError::Unpaid.into(),
             Reason::QuotaExceeded => LimitError::QuotaExceeded { quota_bytes: message.limit_bytes }.into(),
             Reason::WriteLimitExceeded => {

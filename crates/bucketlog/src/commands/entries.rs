@@ -45,28 +45,30 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
     let is_other_bucket = |write: &UnconfirmedWrite| write.origin.is_some_and(|(id, _)| id != session.bucket.id());
     let mut retried_write = None;
     if let Some(locked) = &earlier {
-        retried_write = locked.writes.iter().find(|write| !is_other_bucket(write)).cloned();
+        retried_write = locked.writes.iter().rfind(|write| !is_other_bucket(write)).cloned();
         // An import gives its copies new write IDs, so the primaries of another bucket do not recognize a retry.
         let may_be_imported = (locked.writes.last())
             .is_some_and(|write| is_other_bucket(write) || write.origin.is_none() && session.access.bucket_index > 0);
         let inspect_log = async {
-            let is_exposed = match &retried_write {
-                Some(write) => has_revoked_member(&session, &vault, write).await?,
-                None => false,
-            };
-            Ok((is_exposed, if may_be_imported || is_exposed { find_write(&session, locked).await? } else { None }))
+            if let Some(write) = &retried_write
+                && has_revoked_member(&session, &vault, write).await?
+            {
+                if let SearchResult::Found(position) = search_log(&session, locked).await? {
+                    return Ok((true, Some(position)));
+                }
+                // The bytes need another key, and a primary that holds this entry must not save it afterwards.
+                match session.bucket.withdraw_write(write.write_id).await {
+                    Ok(_) | Err(Error::Refused { refusal: Refusal::Expired { .. }, .. }) => {}
+                    Err(error) => return Err(error.into()),
+                }
+                return Ok((true, find_write(&session, locked).await?));
+            }
+            Ok((false, if may_be_imported { find_write(&session, locked).await? } else { None }))
         };
         match signals.run_until_signal(inspect_log).await.context("the write is not confirmed")? {
             (_, Some(position)) => return report_append(context, locked, position, Some(known_size), None),
+            (true, None) => retried_write = None,
             (false, None) => {}
-            (true, None) => {
-                locked.remove_file()?;
-                bail!(
-                    "nothing was appended: an unconfirmed `append` of the same bytes was encrypted for a key that has been \
-                     revoked since, and is not saved so far, although a primary may still save it; to append them as a new \
-                     entry, run the command again"
-                );
-            }
         }
     }
     let is_retry = retried_write.is_some();
@@ -100,7 +102,10 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
         false => None,
     };
     let is_expired = |error: &anyhow::Error| {
-        matches!(error.downcast_ref(), Some(Error::Refused { refusal: Refusal::Expired { .. }, .. }))
+        matches!(
+            error.downcast_ref(),
+            Some(Error::Refused { refusal: Refusal::Expired { .. } | Refusal::Withdrawn, .. })
+        )
     };
     // After any other refusal, a primary may hold the entry, and save it once a purchase or a grant allows that.
     // A salvage may also have copied it to the successor.
@@ -201,10 +206,31 @@ fn read_headers(
     stream::iter(sequences).map(read_header).buffered(HEADER_READ_CONCURRENCY)
 }
 
-/// Returns the sequence number of the entry with a blob of `locked`, and a checkpoint that includes it.
-///
-/// Fails and removes the write from the profile if it may be a deleted entry whose hash is gone.
+enum SearchResult {
+    /// The entry's sequence number, and a checkpoint that includes it.
+    Found((u64, Checkpoint)),
+    /// The write may be a deleted entry whose hash is gone.
+    MayBeDeleted,
+    Absent,
+}
+
+/// Like [`search_log`], but fails and removes the write from the profile if it may be deleted.
 async fn find_write(session: &Session, locked: &LockedWrite) -> Result<Option<(u64, Checkpoint)>> {
+    match search_log(session, locked).await? {
+        SearchResult::Found(position) => Ok(Some(position)),
+        SearchResult::Absent => Ok(None),
+        SearchResult::MayBeDeleted => {
+            locked.remove_file()?;
+            bail!(
+                "nothing was appended: an unconfirmed `append` of the same bytes may have been saved and then deleted; \
+                 to append them as a new entry, run the command again"
+            );
+        }
+    }
+}
+
+/// Searches a fresh checkpoint's log for an entry with a blob of `locked`.
+async fn search_log(session: &Session, locked: &LockedWrite) -> Result<SearchResult> {
     check_not_replaced(session).await?;
     let (bucket, writes) = (&session.bucket, &locked.writes);
     let checkpoint = bucket.head().await?.checkpoint;
@@ -217,19 +243,12 @@ async fn find_write(session: &Session, locked: &LockedWrite) -> Result<Option<(u
     let mut may_be_deleted = false;
     while let Some((sequence, header)) = headers.next().await.transpose()? {
         if blob_hashes.contains(&header.blob_hash) {
-            return Ok(Some((sequence, checkpoint)));
+            return Ok(SearchResult::Found((sequence, checkpoint)));
         }
         // An import copies a deleted blob as an empty one, and a collapsed entry as an empty deletion.
         may_be_deleted |= header.blob_length == 0 || header.blob_hash == placeholder_hash;
     }
-    if may_be_deleted {
-        locked.remove_file()?;
-        bail!(
-            "nothing was appended: an unconfirmed `append` of the same bytes may have been saved and then deleted; \
-             to append them as a new entry, run the command again"
-        );
-    }
-    Ok(None)
+    Ok(if may_be_deleted { SearchResult::MayBeDeleted } else { SearchResult::Absent })
 }
 
 /// Prints the result and removes the write from the profile. For a retry, `retry_size` is the log size that the profile
@@ -301,6 +320,7 @@ async fn print_plaintext(context: &Context, sequence: u64, provider: Option<Prov
         }
     };
     ensure!(entry.header.kind != EntryKind::Delete, "entry {sequence} deletes earlier entries and has no plaintext");
+    ensure!(!entry.header.is_withdrawal(), "entry {sequence} withdraws an unconfirmed write and has no plaintext");
     if let Some(deleting_sequence) = entry.deleted_by {
         bail!("entry {sequence} was deleted by entry {deleting_sequence}");
     }

@@ -1,7 +1,7 @@
 //! An `append` of the same bytes as an earlier one that is not confirmed.
 
 use bucketlog::cluster::ClusterOptions;
-use bucketlog_client::generate_write_id;
+use bucketlog_client::{Error, Refusal, generate_write_id};
 use bucketlog_proof::WriteId;
 use bucketlog_vault::files::{Vault, VaultOptions};
 use bucketlog_vault::{BlobCipher, Keys, Profile, UnconfirmedWrite};
@@ -157,7 +157,6 @@ fn check_revocation_after_refusal(is_granted_first: bool) {
     (0..2).for_each(|_| user.assert_failure(&["append", "-"], &plaintext, 1, "quota"));
     user.get_json(&["revoke", &key.unwrap_or_else(|| guest.join_bucket(&user, &[]))]);
     user.get_json(&["fund", "--quota", "10MiB"]);
-    user.assert_failure(&["append", "-"], &plaintext, 1, "revoked since");
     let sequence = user.append_blob(&plaintext).to_string();
     let path = guest.get_path("archive");
     user.get_json(&["export", path.to_str().unwrap()]);
@@ -259,14 +258,18 @@ fn interrupted_write_is_not_submitted_after_a_revocation() {
     append.wait().unwrap();
     user.get_json(&["revoke", &key]);
     user.get_json(&["fund", "--quota", "10MiB"]);
-    user.assert_failure(&["append", "blob"], b"", 1, "revoked since");
     let sequence = user.append_blob(&plaintext).to_string();
     user.get_json(&["export", guest.get_path("archive").to_str().unwrap()]);
     guest.assert_failure(&["read", &sequence, "--archive", "archive"], b"", 1, "no key for entry");
 }
 
 /// Stores an unsent write of `plaintext` without its members, as release 0.3 did unless the write was refused.
-fn store_write_without_members(cluster: &TestCluster, owner: &Owner, plaintext: &[u8], is_private: bool) {
+fn store_write_without_members(
+    cluster: &TestCluster,
+    owner: &Owner,
+    plaintext: &[u8],
+    is_private: bool,
+) -> UnconfirmedWrite {
     let keys = Keys::derive(&owner.phrase.parse().unwrap());
     let (access, network) = (keys.derive_owner_access(), cluster.cluster.genesis().network_id());
     let (blob, size) = block_on(async {
@@ -284,7 +287,9 @@ fn store_write_without_members(cluster: &TestCluster, owner: &Owner, plaintext: 
     let origin = Some((access.bucket(), size));
     let write = UnconfirmedWrite { write_id: generate_write_id(), blob: blob.into(), origin, members: None };
     let profile = Profile::new(owner.user.get_path(".local/share/bucketlog/profile"));
-    profile.store_unconfirmed_write(&network, &BlobCipher::new(&access).compute_fingerprint(plaintext), write).unwrap();
+    let fingerprint = BlobCipher::new(&access).compute_fingerprint(plaintext);
+    profile.store_unconfirmed_write(&network, &fingerprint, write.clone()).unwrap();
+    write
 }
 
 #[test]
@@ -301,11 +306,34 @@ fn write_without_members_is_submitted_again_only_if_no_revoked_key_can_decrypt_i
     cluster.create_user().join_bucket(user, &[]);
 
     for plaintext in [&b"before the grant"[..], b"after the grant"] {
-        user.assert_failure(&["append", "-"], plaintext, 1, "revoked since");
+        let sequence = user.append_blob(plaintext).to_string();
+        user.get_json(&["export", guest.get_path(&sequence).to_str().unwrap()]);
+        guest.assert_failure(&["read", &sequence, "--archive", &sequence], b"", 1, "no key for entry");
     }
     for plaintext in [&b"private"[..], b"after the revocation"] {
         let result: serde_json::Value =
             serde_json::from_slice(&user.get_stdout(&["--json", "append", "-"], plaintext)).unwrap();
         assert_eq!(result["is_retry"], true);
     }
+}
+
+/// The submission of `first` stands for a primary that was unreachable with it.
+#[test]
+fn append_after_a_revocation_is_saved_once_although_the_first_entry_arrives_later() {
+    let cluster = TestCluster::start_minimal();
+    let (owner, guest) = (cluster.create_owner(), cluster.create_user());
+    let (user, key) = (&owner.user, guest.join_bucket(&owner.user, &[]));
+    let first = store_write_without_members(&cluster, &owner, b"note", false);
+    user.get_json(&["revoke", &key]);
+    let sequence = user.append_blob(b"note");
+
+    let keys = Keys::derive(&owner.phrase.parse().unwrap());
+    let result = block_on(async {
+        let bucket = create_client(&cluster).open_owned_bucket(keys.signing_key(), 0).await.unwrap();
+        bucket.submit(bucket.sign_blob(first.write_id, first.blob.into()).unwrap()).await.unwrap().await
+    });
+    assert!(matches!(result, Err(Error::Refused { refusal: Refusal::Withdrawn, .. })), "{result:?}");
+    let has_note = |sequence: &u64| user.run_command(&["read", &sequence.to_string()], b"").stdout == b"note";
+    let size = user.get_json(&["head"])["size"].as_u64().unwrap();
+    assert_eq!(Vec::from_iter((0..size).filter(has_note)), [sequence]);
 }

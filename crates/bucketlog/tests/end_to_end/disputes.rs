@@ -225,6 +225,21 @@ fn revoked_writers_dispute_after_a_migration_counts_against_nobody() {
 }
 
 #[test]
+fn withdrawal_keeps_a_returning_primary_from_saving_the_entry_and_dismisses_its_dispute() {
+    let fixture = Fixture::start(3);
+    let dispute = fixture.collect_isolated_receipt(&fixture.owner);
+    let (bucket, primaries) = (&fixture.bucket, fixture.bucket.record().primaries.0);
+    primaries[1..].iter().for_each(|primary| fixture.start_node(&primary.to_string()));
+    fixture.runtime.block_on(bucket.withdraw_write(dispute.entry.write_id)).unwrap();
+    fixture.cluster.start_all();
+    // The returned primary's queue is in order, so it would propose the withdrawn entry first.
+    let saved = fixture.runtime.block_on(bucket.pin_provider(primaries[0]).unwrap().append("later")).unwrap();
+    assert_eq!((saved.sequence, saved.checkpoint.checkpoint().size), (1, 2));
+    fixture.open_disputes(std::slice::from_ref(&dispute));
+    fixture.assert_dismissed(&[dispute], DismissalReason::Invalid);
+}
+
+#[test]
 fn revocation_300_rounds_after_a_receipt_dismisses_its_dispute() {
     let fixture = Fixture::start(3);
     let writer = SigningKey::generate();

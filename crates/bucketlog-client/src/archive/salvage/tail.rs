@@ -242,13 +242,22 @@ struct AppendRules {
     horizon: Horizon,
     /// The IDs of the proposed entries that are neither in the log nor admitted yet.
     new_ids: HashSet<Digest>,
+    /// The withdrawals in the log.
+    withdrawals: HashSet<EntryHeader>,
 }
 
 impl AppendRules {
     fn new(owner: PublicKey, candidates: &[Candidate]) -> Self {
         let new_ids =
             candidates.iter().flat_map(|(_, entries)| entries).map(|signed| signed.entry.header.id()).collect();
-        Self { owner, policy: Policy::default(), policy_version: 0, horizon: Horizon::default(), new_ids }
+        Self {
+            owner,
+            policy: Policy::default(),
+            policy_version: 0,
+            horizon: Horizon::default(),
+            new_ids,
+            withdrawals: HashSet::default(),
+        }
     }
 
     fn apply_entry(&mut self, entry: WrittenEntry<'_>) {
@@ -274,6 +283,7 @@ impl AppendRules {
     fn apply_header(&mut self, header: &EntryHeader) {
         self.horizon = Horizon::from_header(header).unwrap_or(self.horizon);
         self.new_ids.remove(&header.id());
+        self.withdrawals.extend(header.is_withdrawal().then(|| header.clone()));
     }
 
     fn admit_entry(&mut self, Entry { header, blob }: &Entry) -> bool {
@@ -286,6 +296,7 @@ impl AppendRules {
             && self.policy.may_append(&self.owner, header)
             && !header.is_outdated_policy(self.policy_version)
             && !self.horizon.covers(header)
+            && header.to_withdrawal().is_none_or(|withdrawal| !self.withdrawals.contains(&withdrawal))
             && self.new_ids.remove(&header.id())
     }
 }
@@ -320,10 +331,12 @@ mod tests {
             (create_blob(guest, 7), true),
             (create_blob(guest, 7), false),
             (create_blob(owner, 8), true),
+            (create_blob(owner, 2), false),
         ];
         let mut rules = AppendRules::new(owner, &[]);
         rules.new_ids.extend(cases.iter().map(|(entry, _)| entry.header.id()));
         rules.apply_entry(WrittenEntry::Other(&saved.header));
+        rules.apply_entry(WrittenEntry::Other(&create_blob(owner, 2).header.to_withdrawal().unwrap()));
         rules.apply_entry(WrittenEntry::Policy(&policy.header, &policy.blob));
         for (index, (entry, expected)) in cases.iter().enumerate() {
             assert_eq!(rules.admit_entry(entry), *expected, "case {index}");

@@ -1,7 +1,7 @@
 //! Finds the checkpoint that answers a dispute.
 
 use bucketlog_proof::dispute::{Defense, DisputeAnswer, DisputedEntry, is_revoked_by};
-use bucketlog_proof::{BucketId, DeletionProof, EntryKind, SignedCheckpoint};
+use bucketlog_proof::{BucketId, DeletionProof, EntryHeader, EntryKind, SignedCheckpoint};
 use bucketlog_protocol::api::{prove_deletion, prove_entry};
 use bucketlog_protocol::storage::BucketState;
 use bucketlog_protocol::{LogReader, StorageError};
@@ -29,10 +29,19 @@ pub(super) fn build_answers(store: &Store, promise: &DisputedEntry) -> Result<Ve
             vec![(stored.signed, Defense::Saved { proof, anchor: anchor.map(|anchor| anchor.inclusion) })]
         }
         None if state.info.horizon.covers(&promise.entry) => Vec::from_iter(prove_expired(store, bucket)?),
-        None => prove_invalid(store, promise, &state)?,
+        None => match prove_withdrawn(store, &promise.entry)? {
+            Some(defense) => vec![defense],
+            None => prove_invalid(store, promise, &state)?,
+        },
     };
     let build_answer = |(checkpoint, defense)| DisputeAnswer { promise: promise.clone(), checkpoint, defense };
     Ok(defenses.into_iter().map(build_answer).collect())
+}
+
+fn prove_withdrawn(store: &Store, entry: &EntryHeader) -> Result<Option<(SignedCheckpoint, Defense)>, StorageError> {
+    let Some(withdrawal) = entry.to_withdrawal() else { return Ok(None) };
+    let saved = store.prove_saved_entry(&entry.bucket, &withdrawal.id())?;
+    Ok(saved.map(|(stored, proof)| (stored.signed, Defense::Withdrawn { proof })))
 }
 
 /// Proves the latest collapse entry, which has set the bucket's horizon.

@@ -1,0 +1,8 @@
+# Changed tests of the protocol
+
+No limit, timeout or seed changed.
+
+| Test | Before | Now, and why |
+|---|---|---|
+| `refused_write_is_not_submitted_again_after_a_revocation`, `refused_write_is_not_submitted_again_after_a_later_grant_is_revoked`, `interrupted_write_is_not_submitted_after_a_revocation` | The first repetition exits 1, and the revoked key cannot decrypt the second. | The first repetition succeeds, and the revoked key cannot decrypt it. The exit advised the command that [saved a second copy](../bugs/append-after-revocation-is-saved-twice.md). |
+| `write_without_members_is_submitted_again_only_if_no_revoked_key_can_decrypt_it` | The repetition of an exposed write exits 1. | It succeeds, and the revoked key cannot decrypt it, for the same reason. |
