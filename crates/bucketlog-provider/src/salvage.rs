@@ -95,33 +95,37 @@ fn encode_error(error: ReadError) -> Status {
     }
 }
 
-fn load_owned_bucket(store: &Store, caller: &PublicKey, bucket: &BucketId) -> Result<BucketState, ReadError> {
-    let state = store.load_bucket(bucket)?.ok_or(Refusal::UnknownBucket)?;
+/// Returns the copy that a salvage reads, and its state of the bucket.
+fn open_owned_copy(store: &Store, caller: &PublicKey, bucket: &BucketId) -> Result<(Store, BucketState), ReadError> {
     // The copy's policy may lack a revocation, but the owner never changes.
-    if state.info.record.owner == *caller { Ok(state) } else { Err(Refusal::Unauthorized.into()) }
-}
-
-fn open_owned_copy(store: &Store, caller: &PublicKey, bucket: &BucketId) -> Result<Store, ReadError> {
-    load_owned_bucket(store, caller, bucket)?;
-    Ok(store.open_for_salvage(bucket, INDEX_TIMEOUT)?.ok_or(Refusal::CatchingUp)?)
+    if !store.is_bucket_owner(bucket, caller)?.ok_or(Refusal::UnknownBucket)? {
+        return Err(Refusal::Unauthorized.into());
+    }
+    let copy = store.open_for_salvage(bucket, INDEX_TIMEOUT)?.ok_or(Refusal::CatchingUp)?;
+    let state = copy.load_bucket(bucket)?.ok_or(Refusal::UnknownBucket)?;
+    Ok((copy, state))
 }
 
 /// A primary syncs a round's entries before it votes, but learns only later, or never, that the round was saved.
 fn read_pending(store: &Store, caller: &PublicKey, request: PendingRequest) -> Result<PendingResponse, ReadError> {
-    let store = &open_owned_copy(store, caller, &request.bucket)?;
-    let pending = load_owned_bucket(store, caller, &request.bucket)?.pending.unwrap_or_default();
+    let (store, state) = open_owned_copy(store, caller, &request.bucket)?;
+    let pending = state.pending.unwrap_or_default();
     let candidate = pending.list_candidates().into_iter().nth(request.candidate_index.into());
     let candidate = candidate.map(|(proposal, staged)| store.read_staged(staged).map(|entries| (proposal, entries)));
     Ok(PendingResponse { target: pending.get_target().cloned(), candidate: candidate.transpose()? })
 }
 
 fn read_copy(store: &Store, caller: &PublicKey, request: FetchRequest) -> Result<SalvageResponse, ReadError> {
+    let (copy, mut state) = open_owned_copy(store, caller, &request.bucket)?;
+    state.info.record.owner = *caller;
+    read_content(&copy, &state.info, request)
+}
+
+fn read_content(store: &Store, info: &BucketInfo, request: FetchRequest) -> Result<SalvageResponse, ReadError> {
     let FetchRequest { bucket, first_sequence, max_count } = request;
-    let store = &open_owned_copy(store, caller, &bucket)?;
-    let info = load_owned_bucket(store, caller, &bucket)?.info;
     let read = || read_confirmed_range(store, request);
     let result = read().or_else(|error| match error {
-        StorageError::DamagedEntry { sequence, .. } if rebuild_policy(store, &info, sequence) == Some(true) => read(),
+        StorageError::DamagedEntry { sequence, .. } if rebuild_policy(store, info, sequence) == Some(true) => read(),
         error => Err(error),
     });
     match result {
@@ -130,7 +134,7 @@ fn read_copy(store: &Store, caller: &PublicKey, request: FetchRequest) -> Result
         }
         // The damaged entry may be the delete entry of a later one in the range.
         Err(StorageError::DamagedEntry { .. }) if max_count > 1 => {
-            return read_copy(store, caller, FetchRequest { max_count: 1, ..request });
+            return read_content(store, info, FetchRequest { max_count: 1, ..request });
         }
         Ok(_) | Err(StorageError::DamagedEntry { .. }) => (),
         Err(error) => return Err(error.into()),

@@ -40,6 +40,8 @@ pub(crate) struct Recovery<'a> {
     pub outline: JournalOutline,
     /// The buckets whose logs end before some of their records, because an earlier one is lost, and their former sizes.
     pub truncated_buckets: Vec<(BucketId, u64)>,
+    /// The same for the buckets that have lost the record of their creation.
+    pub unknown_buckets: Vec<(BucketId, u64)>,
     /// The gaps in the replayed part of the journal, reported or not.
     pub gaps: Vec<Range<u64>>,
     pub segments: &'a Segments,
@@ -109,6 +111,7 @@ fn replay_journal<'a>(
         seed,
         outline: JournalOutline::scan_records(segments, seed, start)?,
         truncated_buckets: Vec::new(),
+        unknown_buckets: Vec::new(),
         gaps: Vec::new(),
         segments,
         config,
@@ -139,7 +142,7 @@ fn replay_journal<'a>(
     let mut effect = recovery.attribute_gaps(&gaps)?;
     // If the lost update deleted a log, the index still has that log.
     let has_truncation = effect.buckets.iter().any(|bucket| recovery.outline.has_truncation(bucket));
-    recovery.truncated_buckets = recovery.list_truncated_buckets()?;
+    recovery.find_truncated_buckets()?;
     effect.buckets.extend(recovery.truncated_buckets.iter().map(|(bucket, _)| bucket));
     if let Some(first_gap) = gaps.first() {
         let (gap_count, buckets, is_attributed) = (gaps.len(), &effect.buckets, !effect.is_unknown);
@@ -181,16 +184,17 @@ pub(crate) fn read_record<T: BorshDeserialize>(
 }
 
 impl Recovery<'_> {
-    fn list_truncated_buckets(&self) -> Result<Vec<(BucketId, u64)>, StorageError> {
-        let mut buckets = Vec::new();
+    fn find_truncated_buckets(&mut self) -> Result<(), StorageError> {
         for (bucket, expected_size) in self.outline.list_sizes() {
             let head = self.state.load_head(&self.tree, self.hasher.hash_bucket(&bucket), bucket)?;
-            if let Some(size) = head.map(|head| head.end.frontier.size()).filter(|size| *size < expected_size) {
+            let size = head.as_ref().map_or(0, |head| head.end.frontier.size());
+            if size < expected_size {
                 tracing::error!(%bucket, size, expected_size, "a lost journal record has truncated a log");
+                let buckets = if head.is_some() { &mut self.truncated_buckets } else { &mut self.unknown_buckets };
                 buckets.push((bucket, expected_size));
             }
         }
-        Ok(buckets)
+        Ok(())
     }
 
     /// Returns false if the record's effect is lost.

@@ -10,12 +10,12 @@ use std::time::Duration;
 use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{BucketId, Frontier, decode, encode};
+use bucketlog_proof::{BucketId, Frontier, PublicKey, decode, encode};
 use bucketlog_protocol::{LogReader, StorageError};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::directory::DataDirectory;
-use crate::index::Tree;
+use crate::index::{Head, Tree};
 use crate::platform::ignore_missing;
 use crate::salvage_replay::replay_bucket;
 use crate::store::Shared;
@@ -25,6 +25,8 @@ const TRUNCATIONS_FILE_NAME: &str = "truncated-logs";
 const INDEX_DIRECTORY_NAME: &str = "salvage";
 const MAX_OPEN_COPY_COUNT: usize = 64;
 const COPY_CACHE_BYTES: u64 = 4 << 20;
+/// The bucket indexes that are tried for a bucket without a record. A client searches 1,024 of them.
+const MAX_SEARCHED_INDEX_COUNT: u32 = 1 << 14;
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Truncation {
@@ -49,8 +51,19 @@ enum CopyState {
 }
 
 impl Store {
+    /// Returns whether `key` owns `bucket`, or `None` if the store has no log of it. Blocks.
+    ///
+    /// If the bucket's record is lost, its ID shows the owner, from whose key it is derived.
+    pub fn is_bucket_owner(&self, bucket: &BucketId, key: &PublicKey) -> Result<Option<bool>, StorageError> {
+        let is_derived = || (0..MAX_SEARCHED_INDEX_COUNT).any(|index| BucketId::derive(key, index) == *bucket);
+        Ok(match self.shared.load_head(bucket)? {
+            Some(head) => Some(head.info.record.owner == *key),
+            None => self.shared.find_truncation(bucket)?.map(|_| is_derived()),
+        })
+    }
+
     /// Returns the store from which a salvage reads `bucket`: this one, or a read-only copy with a later checkpoint, whose
-    /// policy and limits may be outdated. Returns `None` if that copy is still being indexed after `timeout`. Blocks.
+    /// info may be outdated or empty. Returns `None` if that copy is still being indexed after `timeout`. Blocks.
     pub fn open_for_salvage(&self, bucket: &BucketId, timeout: Duration) -> Result<Option<Store>, StorageError> {
         let SalvageCopies { copies, build_finished, .. } = &self.shared.salvage;
         let truncation = self.shared.find_truncation(bucket)?;
@@ -91,8 +104,10 @@ impl Shared {
     /// Returns the truncation of the bucket's log, unless the log has regained its size or was deleted since.
     pub fn find_truncation(&self, bucket: &BucketId) -> Result<Option<Truncation>, StorageError> {
         let Some(truncation) = self.salvage.truncations.lock().get(bucket).copied() else { return Ok(None) };
-        let head = self.load_head(bucket)?.filter(|head| head.prefix.log_start < Some(truncation.journal_end));
-        Ok(head.is_some_and(|head| head.checkpoint.size < truncation.size).then_some(truncation))
+        let is_truncated = |head: Head<'_>| {
+            head.prefix.log_start < Some(truncation.journal_end) && head.checkpoint.size < truncation.size
+        };
+        Ok(self.load_head(bucket)?.is_none_or(is_truncated).then_some(truncation))
     }
 
     /// Loads the truncations of earlier starts, and adds those of this one.

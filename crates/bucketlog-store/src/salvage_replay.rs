@@ -3,12 +3,17 @@
 //! The entries of a lost update have records of their own, or a pack. The root of the next checkpoint identifies them among
 //! those of losing proposals.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use borsh::BorshDeserialize;
-use bucketlog_proof::{BucketId, Checkpoint, CollapsedRun, Digest, Entry, EntryHeader, EntryKind, LogPosition};
+use bucketlog_proof::{
+    BucketId, BucketRecord, Checkpoint, CollapsedRun, Digest, Entry, EntryHeader, EntryKind, LogPosition, Primaries,
+    PublicKey,
+};
 use bucketlog_protocol::StorageError;
+use bucketlog_protocol::storage::BucketInfo;
 use bytes::Bytes;
 
 use crate::StoreConfig;
@@ -43,7 +48,7 @@ pub(crate) fn replay_bucket(
         packs.extend(pack.map(|pack| (pack.get_sequences().start, (pack.get_sequences().end, location))));
         Ok(())
     })?;
-    let recovery = Recovery {
+    let mut recovery = Recovery {
         state: State::new(Snapshot::default(), shared.hasher, config.get_head_cache_bytes()),
         tree,
         end: journal_end,
@@ -51,10 +56,18 @@ pub(crate) fn replay_bucket(
         seed: shared.journal.seed,
         outline,
         truncated_buckets: Vec::new(),
+        unknown_buckets: Vec::new(),
         gaps: Vec::new(),
         segments: &shared.journal.segments,
         config,
     };
+    // The record that created the bucket may be the lost one.
+    let (owner, primaries) = (PublicKey([0; 32]), Primaries([PublicKey([0; 32]); 3]));
+    let info = BucketInfo::new(BucketRecord { bucket, owner, epoch: 0, primaries }, 0);
+    recovery.replay_update(
+        UpdateRecord { info: Some(Cow::Owned(info)), ..build_update(bucket, 0, 0) },
+        Location::default(),
+    )?;
     let mut replay = BucketReplay { recovery, bucket, packs, updates, unlisted_entries: Vec::new(), is_stopped: false };
     scan_bucket(shared, bucket, journal_end, |kind, location, body| replay.replay_record(kind, location, body))?;
     if replay.recovery.count_row_bytes() as u64 > config.cache_bytes {
@@ -259,18 +272,9 @@ impl BucketReplay<'_> {
             location: *location,
         };
         Ok(entries.map(|entries| &entries[..count]).map(|entries| UpdateRecord {
-            bucket: self.bucket,
-            previous_size: size,
-            previous_round: head.checkpoint.round,
-            is_log_deleted: false,
-            is_near_quota: false,
-            info: None,
             entries: entries.iter().map(summarize_entry).collect(),
-            max_write_time_us: 0,
             deletions: list_deletions(entries.iter().map(|(_, entry)| entry), size),
-            checkpoint: None,
-            pending: None,
-            horizon: Default::default(),
+            ..build_update(self.bucket, size, head.checkpoint.round)
         }))
     }
 
@@ -347,6 +351,24 @@ impl BucketReplay<'_> {
     fn read_pack(&self, location: Location) -> Result<Option<Pack>, StorageError> {
         let record = read_record::<PackRecord>(self.recovery.segments, self.recovery.seed, RecordKind::Pack, location)?;
         Ok(record.and_then(|record| record.unpack(location)))
+    }
+}
+
+/// Returns an update that changes nothing.
+fn build_update(bucket: BucketId, previous_size: u64, previous_round: u64) -> UpdateRecord<'static> {
+    UpdateRecord {
+        bucket,
+        previous_size,
+        previous_round,
+        is_log_deleted: false,
+        is_near_quota: false,
+        info: None,
+        entries: Vec::new(),
+        max_write_time_us: 0,
+        deletions: Vec::new(),
+        checkpoint: None,
+        pending: None,
+        horizon: Default::default(),
     }
 }
 

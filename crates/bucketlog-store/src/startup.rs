@@ -82,7 +82,7 @@ impl Store {
             markers.into_iter().try_for_each(|marker| directory.set_marker(marker))?;
         }
         let segments = Segments::new(disks, &listing.live_files);
-        let (Recovery { mut state, tree, end, truncated_buckets, gaps, .. }, has_stored_index) =
+        let (Recovery { mut state, tree, end, truncated_buckets, unknown_buckets, gaps, .. }, has_stored_index) =
             recover_state(&config, &directory, &segments, &identity)?;
 
         let global = state.global.get_mut();
@@ -103,7 +103,7 @@ impl Store {
 
         let activation = Activation { identity, disk_list, files, listing, missing_end, has_stored_index };
         let store = Self::new(Shared::new(config, directory, journal, tree, state, boot_id), Some(activation));
-        store.shared.add_truncations(&truncated_buckets, end)?;
+        store.shared.add_truncations(&[&truncated_buckets[..], &unknown_buckets].concat(), end)?;
         store.shared.add_known_gaps(gaps)?;
         truncated_buckets.iter().try_for_each(|(bucket, _)| store.record_truncation(bucket))?;
         store.drop_damaged_pending()?;

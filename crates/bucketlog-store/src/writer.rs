@@ -15,7 +15,6 @@ use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::journal::{EncodedRecords, encode_boxed};
 use crate::progress::build_input_error;
 use crate::record::{EMPTY_ENTRY_RECORD_BYTES, EntrySummary, RepairRecord, UpdateRecord, list_deletions};
-use crate::store::Shared;
 use crate::update::PreparedUpdate;
 
 /// The most entries and blob bytes in one call. Both are far above the limits of a round.
@@ -37,12 +36,6 @@ impl Storage for Store {
     }
 
     fn write_update(&mut self, update: BucketUpdate<'_>) -> Result<JournalSequence, StorageError> {
-        // No replay can use a log without its bucket's info, so the log starts with a second copy of that.
-        let is_first = (update.previous_end.frontier.size(), update.previous_checkpoint.round) == (0, 0)
-            && (update.checkpoint.is_some() || !matches!(update.entries, NewEntries::None));
-        if is_first && !update.is_info_changed {
-            self.duplicate_info(update.info)?;
-        }
         self.journal_update(update, false)
     }
 
@@ -135,29 +128,6 @@ impl Store {
         shared.schedule_flush(stripe.memtables.active.get_byte_count() - previous_byte_count);
         drop(stripe);
         self.check_runs(bucket, sequence, entry).map(|()| true)
-    }
-
-    /// Journals an update that repeats the state of a bucket whose log is empty. The index needs no change.
-    fn duplicate_info(&self, info: &BucketInfo) -> Result<(), StorageError> {
-        let (Shared { state, journal, hasher, .. }, bucket) = (&*self.shared, info.record.bucket);
-        let record = UpdateRecord {
-            bucket,
-            previous_size: 0,
-            previous_round: 0,
-            is_log_deleted: false,
-            is_near_quota: false,
-            info: Some(Cow::Borrowed(info)),
-            entries: Vec::new(),
-            max_write_time_us: 0,
-            deletions: Vec::new(),
-            checkpoint: None,
-            pending: state.get_stripe(hasher.hash_bucket(&bucket)).read().summary.pending.get(&bucket).cloned(),
-            horizon: info.horizon,
-        };
-        let (encoded, mut global) = (EncodedRecords::from_record(RecordKind::Update, &record), state.global.write());
-        let location = journal.start_append()?.append_encoded(&encoded);
-        global.summary.usage.add_bytes(&journal.segments, location.position, location.length);
-        Ok(())
     }
 
     /// Journals the size to which a loss has reduced the bucket's log, so that every later replay skips the records beyond

@@ -108,9 +108,7 @@ fn store_of_release_3_opens_whole() {
     }
 }
 
-/// An expected failure: see `journal/bugs/lost-bucket-record-empties-salvage.md`.
 #[test]
-#[should_panic(expected = "the salvage has no checkpoint")]
 fn log_of_release_3_is_salvaged_without_its_first_record() {
     let (disk, bucket) = (create_disks(), ModelBucket::new(0).id);
     run_tar(&disk, &["-xzf", &format!("{DATA_DIRECTORY}/store-0.3.tar.gz")]);

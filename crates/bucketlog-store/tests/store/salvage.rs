@@ -46,7 +46,10 @@ fn count_salvaged_entries(platform: &SimulatedPlatform, bucket: &ModelBucket) ->
     let copy = store.open_for_salvage(&bucket.id, Duration::ZERO).unwrap().unwrap();
     let Some(signed) = copy.get_checkpoint(&bucket.id).unwrap() else { return 0 };
     assert!(bucket.checkpoints.contains(&signed));
-    assert_eq!(store.load_bucket(&bucket.id).unwrap().unwrap().info.record, bucket.state.info.record);
+    let record = bucket.state.info.record;
+    assert!(store.load_bucket(&bucket.id).unwrap().is_none_or(|state| state.info.record == record));
+    let is_owner = |key| store.is_bucket_owner(&bucket.id, key).unwrap();
+    assert_eq!([&record.owner, &record.primaries.0[0]].map(is_owner), [Some(true), Some(false)]);
     let is_intact = |sequence: &u64| match copy.read_entries(&bucket.id, *sequence..sequence + 1, 0) {
         Err(StorageError::DamagedEntry { .. }) => false,
         result => {
@@ -93,4 +96,29 @@ fn zeroed_sector_costs_a_salvage_at_most_one_entry() {
     for sector_bytes in [512, 4096] {
         assert_eq!(list_excess_losses(sector_bytes, sector_bytes, |_| 0, 1), []);
     }
+}
+
+#[test]
+fn log_without_its_record_stays_salvageable_after_the_bucket_is_created_again() {
+    let (platform, bucket, path, _) = fill_journal(true);
+    platform.corrupt_file(&path, |bytes| bytes[..512].fill(0));
+    let mut store = open_read_only(&platform);
+    assert_eq!(store.load_bucket(&bucket.id).unwrap(), None);
+    store.activate(true).unwrap();
+    ModelBucket::new(0).set_incarnation(&mut store, 2).unwrap();
+    store.close();
+    assert_eq!(count_salvaged_entries(&platform, &bucket), ENTRY_COUNT - 1);
+}
+
+#[test]
+fn first_round_of_a_log_takes_no_more_of_the_journal_than_the_second() {
+    let platform = SimulatedPlatform::new(0, &DISK_NAMES);
+    let (mut store, mut bucket) = (open_read_only(&platform), ModelBucket::new(0));
+    bucket.set_incarnation(&mut store, 1).unwrap();
+    let [first_bytes, second_bytes] = [(); 2].map(|()| {
+        let start = bucket.sequence;
+        bucket.save(&mut store, &[100]);
+        bucket.sequence - start
+    });
+    assert!(first_bytes <= second_bytes + 16, "{first_bytes} and {second_bytes} bytes");
 }
