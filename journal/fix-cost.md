@@ -127,8 +127,24 @@ The p99 in ms of the writes that ended in each row of the timeline. A row is abo
 A guess, not tested: the slow interval is a wait for the one disk that all 60 providers share, and the additional journal bytes make it earlier and worse. Disk throughput and
 sync latency were not recorded. The next measurement should record them, and compare the journal's bytes by record type.
 
-### A likely cause of the disk use
+### The cause of the disk use
 
-Since the [fix for a lost bucket record](bugs/lost-bucket-record-empties-salvage.md), a log's first update is preceded by a second copy of the bucket's info, on each of three primaries. P1 spreads
-1.3 million writes over 3 million empty buckets, so about four in five are a log's first. That fits 1.8 KB per write, and would be a cost per bucket and not per write. It was not tested, and
-may not explain the latency. The next measurement is P1 with only that copy removed.
+The first [fix for a lost bucket record](bugs/lost-bucket-record-empties-salvage.md) preceded a log's first update with a second copy of the bucket's info and votes, on each of three primaries. P1 spreads
+1.3 million writes over 3 million empty buckets, so about four in five are a log's first. This run has the same ratio, with 11,226 writes. Its journals were then counted by record type:
+
+```sh
+bucketlog-bench run --providers 3 --ledger-nodes 1 --buckets 25000 --rate 1000 --warm-up 1s --duration 10s --keep
+```
+
+| Records of three providers | 0.3: count | bytes | `4b972656`: count | bytes |
+|---|--:|--:|--:|--:|
+| Entries | 33,678 | 40,044,282 | 33,678 | 40,044,282 |
+| Updates with a checkpoint | 33,678 | 17,793,697 | 33,678 | 17,815,553 |
+| Updates of votes | 44,904 | 16,178,880 | 44,904 | 16,182,848 |
+| Updates of the info, at creation | 150,018 | 40,354,842 | 150,018 | 40,354,842 |
+| **Copies of the info** | 0 | 0 | **27,258** | **16,350,196** |
+| Anchors, metadata and boots | 422 | 1,117,337 | 415 | 1,117,300 |
+| Commit records with their padding | 41,006 | 106,292,978 | 40,926 | 98,211,395 |
+
+The copies are the only new records: 1.46 KB per write. P1 had 1.8 KB, which fits the longer signature paths of its votes, but was not counted there. At this low rate half of the copies' bytes only replace padding.
+The copy is removed. Whether it also caused P1's latency is not known until P1 runs again.

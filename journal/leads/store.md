@@ -23,7 +23,7 @@
 | Retirement drops the target of a partial catch-up | Not run. By reading, `enter_epoch` does, so a salvage no longer learns the size from that provider. With the ledger it gets the size from the activation. Without it, it says only that later entries may be missing. |
 | A volume is mounted over the directory of a running provider | Reproduced and fixed, for a provider that [waits for the ledger](../bugs/late-mount-marks-volume-lost.md) and for one that [serves](../bugs/late-mount-hides-boot-segment.md). The files of `lookups/` and `accept-disk` are written by path, just after a check of the directory. |
 | SIGTERM waits for an index rebuild | Not run. By reading it still does. |
-| One zeroed sector makes a lone survivor's salvage return nothing | [Reproduced, and fixed for new logs](../bugs/lost-bucket-record-empties-salvage.md). |
+| One zeroed sector makes a lone survivor's salvage return nothing | [Reproduced, and fixed](../bugs/lost-bucket-record-empties-salvage.md). |
 | Damage at the end of a data segment needs `accept-disk` | Seen once by a model-run test. An earlier build repaired itself. |
 | Removing the disk with the latest records needs no consent, contrary to docs/storage.md | Seen once by a model-run test. An earlier build did the same. |
 | Removing an extra disk needs `accept-disk` | Seen once by a model-run test. docs/storage.md now states when it does. |

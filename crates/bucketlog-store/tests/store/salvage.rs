@@ -101,7 +101,8 @@ fn zeroed_sector_costs_a_salvage_at_most_one_entry() {
 #[test]
 fn log_without_its_record_stays_salvageable_after_the_bucket_is_created_again() {
     let (platform, bucket, path, _) = fill_journal(true);
-    platform.corrupt_file(&path, |bytes| bytes[..512].fill(0));
+    // The first batch has only the boot record.
+    platform.corrupt_file(&path, |bytes| bytes[4096..4608].fill(0));
     let mut store = open_read_only(&platform);
     assert_eq!(store.load_bucket(&bucket.id).unwrap(), None);
     store.activate(true).unwrap();
