@@ -60,8 +60,7 @@ attempts together with 2.3%; 4 samples missed it almost surely. Repairs and a ma
 
 ## Limits
 
-- A supplier that takes part in a round late, after a pause or a partition, treats its entries as recent for 10 s from then. A cheat that has dropped only those can pass ([details](bugs/late-supplier-ignores-claim.md)).
-- A claim or a confirmed copy does not bind two peers that are both cut off from the ledger. A client's audit sees that in their counters. A release challenge sees it only if the ledger itself was down during the challenge ([details](bugs/partitioned-peers-supply-release-challenge.md)).
+- A late supplier, and two peers that are cut off from the ledger, could supply a cheat. [supply-leases.md](supply-leases.md) closes both gaps, and replaces the wait of 13 s.
 - With the ledger and the third primary both down, a primary no longer supplies old entries. The bucket cannot save writes then anyway, but a damaged blob is repaired later.
 - A disk-loss recovery of migrated buckets takes one ledger query per bucket and peer, where it took one per 5 s. That cost was not measured.
 - A primary that refuses the claim is inconclusive, not failed: an honest one that lacks the checkpoint must refuse too.

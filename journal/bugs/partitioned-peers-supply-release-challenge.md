@@ -1,6 +1,6 @@
 # A new primary passes its release challenge with blobs from peers that cannot reach the ledger
 
-Status: open. Rank 2.
+Status: fixed. Rank 2.
 
 **Found by** an argument in [conclusive-audits.md](../conclusive-audits.md#limits). A model-run test reproduced the ledger's part.
 
@@ -9,15 +9,11 @@ Status: open. Rank 2.
 **Trigger.** During the challenge, both other primaries reach the new primary and each other, but not the ledger, which runs and which the new primary reaches. They must also have no tunnel: the faulty
 primary refuses one, and no other provider has opened one yet.
 
-**Workaround.** None prevents the release. Run `audit` after the migration, once the peers reach the ledger again, and migrate away from a primary that fails.
-
 **Cause.** Without the ledger, `limit_fetch` supplies any entry once the third primary has recorded the fetch, so the confirmed copy does not bind it. Only a client reads that record, `supplied_in_outage`.
 The ledger repeats a release challenge only if `has_overlapped_outage`, which covers its own downtime.
 
-**Possible fix.** Apply the rule of a client's audit on the ledger: record the proven copy only after one peer has reported that it recorded no outage fetch by this provider in this bucket since
-the challenge started, and has not restarted. Repeat the challenge if both report one. If the provider is faulty, both peers are honest and both recorded the fetch. If it is honest, one honest report suffices, so a single
-faulty peer cannot block the release. The reports need a new ledger command and rules version, and batches for a repair of many buckets. This was not built.
-Requiring only a recent heartbeat of a peer is not enough, because a partition and a fetch fit between two heartbeats.
+**Fix.** The ledger records the proven copy only after one peer has reported that it had no part in a supply without the ledger since the challenge started. `has_overlapped_outage` is deleted.
+A provider that has begun to seal its epoch neither supplies nor witnesses without the ledger, because the ledger does not ask former primaries. [supply-leases.md](../supply-leases.md) has the options.
 
-**Test.** `answer_does_not_release_while_both_peers_are_offline`, an expected failure of the ledger's state machine: the answer releases the former primary although neither peer has sent a heartbeat for 20 s.
-`supplier_that_stops_does_not_hide_a_fetch_in_a_ledger_outage` shows that peers without the ledger supply an old entry. No test runs both parts together on real providers.
+**Test.** `answer_does_not_release_while_both_peers_are_offline` and the three tests before it cover the ledger's rule, and `answer_that_was_fetched_in_a_ledger_outage_does_not_release_the_former_primary` the
+providers' reports. [The script](../../tests/known-bugs/fixed/partitioned-peers-supply-release-challenge.py) has the partition, on real processes.

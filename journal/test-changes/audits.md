@@ -41,3 +41,12 @@ A second model, which did not write the replacement, checked it by reading and d
 - A faulty pass now needs about 32 distinct fetches for its 64 samples, where it needed 5. A regression that permits fetches only very briefly after the confirmation could therefore be missed more often.
   The runs of release 0.3 do not measure that, because it draws 4 samples, and 6 runs are few. The fixed code with its 1 s cache restored would, and was not run.
 - Neither version checks that a release challenge started, so both would pass if none did.
+
+## Changes for supply reports
+
+[supply-leases.md](../supply-leases.md) has the design. These changes await their independent check.
+
+| Test | Before | Now, and why |
+|---|---|---|
+| The ledger tests' helper `pass_challenges` | It sends the answers. | It also sends the reports of the providers that are online, as real ones do. `answer_challenges` is the old helper. |
+| `release_challenge_that_overlaps_an_outage_is_repeated`, now `release_challenge_that_overlaps_a_supply_in_an_outage_is_repeated_once` | Any outage of the ledger repeats the challenge. | The peers' reports decide, so an outage without a supply repeats nothing. `answer_that_was_fetched_in_a_ledger_outage_does_not_release_the_former_primary` covers an outage with one, on real providers. |

@@ -8,7 +8,6 @@ use bucketlog_proof::file::EvidenceFile;
 use bucketlog_proof::{Checkpoint, Primaries, ProviderId, SignedCheckpoint};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::audit::supply::SupplyObservation;
-use bucketlog_runtime::time::Instant;
 use futures::future::join_all;
 
 use self::direct::{CheckFailure, DirectCheck};
@@ -82,8 +81,6 @@ pub enum AuditOutcome {
 struct AuditTarget {
     primaries: Primaries,
     signed: SignedCheckpoint,
-    /// A time at which `signed` existed.
-    read_time: Instant,
     scope: AuditScope,
 }
 
@@ -91,7 +88,7 @@ impl Bucket {
     /// Audits each primary against a fresh checkpoint. The handle's key must be allowed to read.
     ///
     /// A primary that fails is challenged on the ledger, with deposits unless the key is the owner's. The call then takes
-    /// about 35 s, because the primary has 30 s to answer. It takes about 15 s if a primary may have copied entries.
+    /// about 35 s, because the primary has 30 s to answer. It takes about 7 s if a primary may have copied entries.
     pub async fn audit(&self, scope: AuditScope) -> Result<AuditReport, Error> {
         let report = self.audit_primaries(scope).await?;
         let outcomes = || report.providers.iter().map(|audit| &audit.outcome);
@@ -112,7 +109,7 @@ impl Bucket {
         if signed.checkpoint.epoch != record.epoch || signed.checkpoint.is_sealed {
             return Err(UnavailableCause::ChangingPrimaries { bucket: self.id() }.into());
         }
-        let target = AuditTarget { primaries: record.primaries, signed, read_time: Instant::now(), scope };
+        let target = AuditTarget { primaries: record.primaries, signed, scope };
         let audits = join_all(record.primaries.0.map(|provider| self.audit_primary(provider, &target, false))).await;
         let mut providers = Vec::new();
         // A refusal of the key is one primary's failure only if the other two accept it.
@@ -134,8 +131,7 @@ impl Bucket {
         is_authorized: bool,
     ) -> Option<ProviderAudit> {
         let (buckets, checkpoints) = (std::slice::from_ref(self), [target.signed.checkpoint]);
-        let observe_under_claim =
-            async || observe_supply_under_claims(provider, buckets, &checkpoints, target.read_time).await[0];
+        let observe_under_claim = async || observe_supply_under_claims(provider, buckets, &checkpoints).await[0];
         let mut start = SupplyObservation { claim_uptime_ms: None, ..observe_supply(provider, buckets).await[0] };
         let (mut scope, mut attempt_count) = (target.scope, 0);
         loop {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bucketlog_client_core::{Answer, Failure, Task};
 use bucketlog_proof::audit::PossessionClaim;
 use bucketlog_proof::{Checkpoint, ProviderId};
-use bucketlog_protocol::audit::supply::{CLAIM_DELAY, FetchCounters, RECENCY_DELAY, SupplyObservation};
-use bucketlog_runtime::time::{Instant, sleep, sleep_until, timeout};
+use bucketlog_protocol::audit::supply::{CLAIM_DELAY, FetchCounters, SupplyObservation};
+use bucketlog_runtime::time::{Instant, sleep, timeout};
 use futures::future::{Either, select};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -30,20 +30,19 @@ pub(crate) async fn observe_supply(provider: ProviderId, buckets: &[Bucket]) -> 
     stream::iter(observations).buffered(MAX_CONCURRENT_BUCKETS).collect().await
 }
 
-/// Has `provider` claim each of `checkpoints`, which were read by `read_time`, and waits until the claims bind its
-/// peers. Returns the observations with which an audit of `buckets` starts.
+/// Has `provider` claim each of `checkpoints`, and waits until the claims bind its peers. Returns the observations
+/// with which an audit of `buckets` starts.
 pub(crate) async fn observe_supply_under_claims(
     provider: ProviderId,
     buckets: &[Bucket],
     checkpoints: &[Checkpoint],
-    read_time: Instant,
 ) -> Vec<SupplyObservation> {
     let has_failed = AtomicBool::new(false);
     let request = |(bucket, checkpoint)| request_claim(bucket, provider, checkpoint, &has_failed);
     let requests: Vec<_> = buckets.iter().zip(checkpoints).map(request).collect();
     let claims: Vec<_> = stream::iter(requests).buffered(MAX_CONCURRENT_BUCKETS).collect().await;
     if claims.iter().any(Option::is_some) {
-        sleep_until((Instant::now() + CLAIM_DELAY).max(read_time + RECENCY_DELAY)).await;
+        sleep(CLAIM_DELAY).await;
     }
     let observations = observe_supply(provider, buckets).await.into_iter().zip(claims);
     observations.map(|(observation, claim_uptime_ms)| SupplyObservation { claim_uptime_ms, ..observation }).collect()

@@ -10,7 +10,6 @@ use bucketlog_proof::market::BucketFilter;
 use bucketlog_proof::random::create_generator;
 use bucketlog_proof::{BucketId, BucketRecord, ProviderId, SignedCheckpoint, SigningKey};
 use bucketlog_protocol::audit::supply::SupplyObservation;
-use bucketlog_runtime::time::Instant;
 use futures::{StreamExt, future, stream};
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
@@ -73,7 +72,7 @@ impl Client {
         Ok(self.execute_audit(account, &plan, report_progress).await)
     }
 
-    /// Chooses the challenges of [`Self::audit_provider`]. It costs nothing, and waits about 15 s for the provider's
+    /// Chooses the challenges of [`Self::audit_provider`]. It costs nothing, and waits about 7 s for the provider's
     /// possession claims.
     pub async fn plan_audit(
         &self,
@@ -105,7 +104,7 @@ impl Client {
         let checkpoints = Vec::from_iter(records.iter().map(|record| challenged[&record.bucket]));
         // A peer's false report would show only after the challenges are paid for, so the claims come first.
         let buckets = self.attach_buckets(account, &records);
-        let observations = observe_supply_under_claims(provider, &buckets, &checkpoints, Instant::now()).await;
+        let observations = observe_supply_under_claims(provider, &buckets, &checkpoints).await;
         Ok(AuditPlan { bucket_count, requests, records, observations, unread_buckets })
     }
 

@@ -112,6 +112,7 @@ pub(crate) enum TableId {
     PossessionClaims = 69,
     PossessionClaimSets = 75,
     LiableChallenges = 76,
+    AwaitedAnswers = 74,
     Faults = 100,
     FaultOperators = 101,
     AvoidedProviders = 102,

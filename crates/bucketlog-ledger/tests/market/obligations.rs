@@ -152,18 +152,59 @@ fn release_challenge_waits_for_the_recovery_of_a_copy_that_was_lost_after_the_ac
     assert_next_answer_releases(&mut harness);
 }
 
-#[test]
-fn release_challenge_that_overlaps_an_outage_is_repeated() {
-    let mut harness = start_release();
-    confirm_copy(&mut harness);
-    harness.time_ms += 4_000;
-    assert_eq!(harness.pass_challenges(3), 1);
-    assert_next_answer_releases(&mut harness);
+/// Returns the time at which the release challenge of provider 3 started. It has been answered a second later.
+fn answer_release_challenge(harness: &mut Harness) -> u64 {
+    harness.run_heartbeats(2_000, &[]);
+    confirm_copy(harness);
+    let start_time_ms = get_status(harness, 3).time_ms;
+    harness.run_heartbeats(1_000, &[]);
+    assert_eq!(harness.answer_challenges(3), 1);
+    start_time_ms
 }
 
-/// An expected failure: see `journal/bugs/partitioned-peers-supply-release-challenge.md`.
+fn report_no_supply(harness: &mut Harness, index: u8, since_time_ms: u64) {
+    let end_index = get_status(harness, index).supply_report_index.unwrap();
+    harness.execute_audit(get_provider(index), AuditAction::ReportNoOutageSupply { since_time_ms, end_index });
+}
+
 #[test]
-#[should_panic(expected = "the former primary was released while both peers were offline")]
+fn release_challenge_that_overlaps_a_supply_in_an_outage_is_repeated_once() {
+    // The second peer may be down.
+    for reporting_indexes in [&[1, 2][..], &[1]] {
+        let mut harness = start_release();
+        let start_time_ms = answer_release_challenge(&mut harness);
+        reporting_indexes.iter().for_each(|index| report_no_supply(&mut harness, *index, start_time_ms));
+        assert_next_answer_releases(&mut harness);
+    }
+}
+
+#[test]
+fn false_report_of_one_peer_does_not_delay_the_release_or_repeat_challenges_after_it() {
+    let mut harness = start_release();
+    let start_time_ms = answer_release_challenge(&mut harness);
+    report_no_supply(&mut harness, 1, u64::MAX);
+    report_no_supply(&mut harness, 2, start_time_ms - 1);
+    assert_eq!((harness.get_custody(0).retained_count, harness.answer_challenges(3)), (0, 1));
+    report_no_supply(&mut harness, 1, u64::MAX);
+    assert_eq!(harness.answer_challenges(3), 0);
+    assert!((0..4).all(|index| get_status(&harness, index).supply_report_index.is_none()));
+}
+
+#[test]
+fn only_a_report_that_a_peer_made_after_the_answer_releases() {
+    let mut harness = start_release();
+    answer_release_challenge(&mut harness);
+    let history_size = get_status(&harness, 1).supply_report_index.unwrap();
+    // These are the former primary, the challenged one, and reports of a peer that the network has delayed.
+    for (index, end_index) in [(0, u64::MAX), (3, u64::MAX), (1, 0), (1, history_size - 1)] {
+        harness.execute_audit(get_provider(index), AuditAction::ReportNoOutageSupply { since_time_ms: 0, end_index });
+        assert_eq!(harness.get_custody(0).retained_count, 1);
+    }
+    report_no_supply(&mut harness, 1, 0);
+    assert_eq!((harness.get_custody(0).retained_count, get_status(&harness, 2).supply_report_index), (0, None));
+}
+
+#[test]
 fn answer_does_not_release_while_both_peers_are_offline() {
     let mut harness = start_release();
     harness.run_heartbeats(2_000, &[]);

@@ -42,6 +42,9 @@ pub enum AuditOperation {
     SettleOverdue { case: Digest, challenge: Box<Challenge>, scope: ExonerationScope, exoneration: Box<Exoneration> },
     /// Makes a [`PossessionClaim`] for each bucket and byte count, unless the sender has restarted since `position`.
     ClaimPossession { position: BatchPosition, byte_counts: Vec<(BucketId, u64)> },
+    /// The sender has neither supplied nor witnessed a fetch without the ledger between reading the ledger time
+    /// `since_time_ms` and reading the history size `end_index`. Its peers' release challenges wait for that.
+    ReportNoOutageSupply { since_time_ms: u64, end_index: u64 },
 }
 
 /// A failed challenge is recorded as a [`crate::verdict::Verdict`] instead.

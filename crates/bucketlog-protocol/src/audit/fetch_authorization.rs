@@ -5,11 +5,11 @@ use std::time::Duration;
 use bucketlog_proof::BucketId;
 use bucketlog_proof::audit::{ByteRange, PossessionClaim, Recovery, RecoveryKind};
 
-/// A primary supplies the entries of its epoch without asking the ledger for this long after it took part in their round.
+/// A primary supplies the unclaimed entries of its epoch for this long after it took part in their round.
 pub const RECENT_AGE: Duration = Duration::from_secs(10);
 /// The interval at which a provider measures ages. An entry can count as recent for this much longer.
 pub const AGE_RESOLUTION: Duration = Duration::from_secs(2);
-/// How long after the start of its query a [`RecoveryLease`] applies.
+/// How long after the start of its query a [`FetchLease`] applies.
 pub const LEASE_DURATION: Duration = Duration::from_secs(5);
 
 /// The first entry of a fetch, as its supplier stores it.
@@ -19,7 +19,7 @@ pub struct RequestedEntry {
     pub byte_offset: u64,
     /// A lower bound of the time since the supplier stored it.
     pub age: Duration,
-    /// True if the supplier took part in its round within [`RECENT_AGE`].
+    /// True if the supplier took part in its round within [`RECENT_AGE`]. After a pause, that round can be of any age.
     pub is_recent: bool,
     /// True if the caller has co-signed a later round, which it does only while it holds the entry.
     pub is_signed_by_caller: bool,
@@ -27,7 +27,7 @@ pub struct RequestedEntry {
 
 /// What the ledger lets one provider copy in any of its buckets. A supplier may cache it for [`LEASE_DURATION`].
 #[derive(Clone, Debug, Default)]
-pub struct RecoveryLease {
+pub struct FetchLease {
     pub recovery: Option<Recovery>,
     pub claims: Vec<PossessionClaim>,
 }
@@ -35,7 +35,7 @@ pub struct RecoveryLease {
 /// What the ledger lets one provider copy in one bucket. It applies only to fetches that arrived before its query.
 #[derive(Clone, Debug, Default)]
 pub struct FetchPermissions {
-    pub lease: RecoveryLease,
+    pub lease: FetchLease,
     pub losses: Vec<ByteRange>,
     pub is_joining: bool,
     /// The bytes of earlier epochs, if the provider has confirmed its copy of them.
@@ -49,13 +49,12 @@ pub fn is_recoverable(recovery: Option<Recovery>, age: Duration) -> bool {
     })
 }
 
-impl RecoveryLease {
+impl FetchLease {
     /// Returns true if the provider may copy the log from `entry` on. Requires that `entry` is of the active epoch.
     pub fn permits_entry(&self, entry: &RequestedEntry) -> bool {
         let has_lost_disk = self.recovery.is_some_and(|recovery| recovery.kind == RecoveryKind::DiskLoss);
-        is_recoverable(self.recovery, entry.age)
-            && (has_lost_disk || !entry.is_signed_by_caller)
-            && !self.is_claimed(entry)
+        let is_missing = is_recoverable(self.recovery, entry.age) && (has_lost_disk || !entry.is_signed_by_caller);
+        (entry.is_recent || is_missing) && !self.is_claimed(entry)
     }
 
     fn is_claimed(&self, entry: &RequestedEntry) -> bool {
@@ -72,7 +71,7 @@ impl FetchPermissions {
         if self.lease.is_claimed(entry) {
             return Some(entry.byte_offset);
         }
-        if entry.byte_offset >= self.confirmed_byte_count && (entry.is_recent || self.lease.permits_entry(entry)) {
+        if entry.byte_offset >= self.confirmed_byte_count && self.lease.permits_entry(entry) {
             return None;
         }
         let losses = self.losses.iter().filter(|loss| loss.contains(entry.byte_offset));
@@ -95,7 +94,7 @@ mod tests {
 
     fn create_permissions(kind: RecoveryKind) -> FetchPermissions {
         let recovery = Some(Recovery { kind, record_index: 0, age_ms: 60_000 });
-        FetchPermissions { lease: RecoveryLease { recovery, claims: Vec::new() }, ..FetchPermissions::default() }
+        FetchPermissions { lease: FetchLease { recovery, claims: Vec::new() }, ..FetchPermissions::default() }
     }
 
     #[test]
@@ -117,6 +116,9 @@ mod tests {
             permissions.lease.claims.push(PossessionClaim { bucket: BucketId(bucket), byte_count, start_uptime_ms: 0 });
             assert_eq!(permissions.get_end_offset(&RequestedEntry { is_recent: true, ..ENTRY }), expected);
             assert_eq!(permissions.lease.permits_entry(&ENTRY), expected.is_none());
+            permissions.lease.recovery = None;
+            let recent_entry = RequestedEntry { is_recent: true, ..ENTRY };
+            assert_eq!(permissions.lease.permits_entry(&recent_entry), expected.is_none());
         }
     }
 

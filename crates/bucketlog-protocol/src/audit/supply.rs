@@ -7,13 +7,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::fetch_authorization::{AGE_RESOLUTION, LEASE_DURATION, RECENT_AGE};
+use super::fetch_authorization::LEASE_DURATION;
 
 const MARGIN: Duration = Duration::from_secs(1);
-/// A possession claim binds every peer this long after the ledger has shown it, and [`RECENCY_DELAY`] after the
-/// audited checkpoint was read.
+/// A possession claim binds every peer this long after the ledger has shown it.
 pub const CLAIM_DELAY: Duration = LEASE_DURATION.saturating_add(MARGIN);
-pub const RECENCY_DELAY: Duration = RECENT_AGE.saturating_add(AGE_RESOLUTION).saturating_add(MARGIN);
 
 /// One provider's record of a peer's fetches in one bucket. Both values also change when the provider restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

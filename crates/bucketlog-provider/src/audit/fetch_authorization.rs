@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::{BucketId, ProviderId};
-use bucketlog_protocol::LogReader;
 use bucketlog_protocol::api::{FetchRequest, Refusal};
-use bucketlog_protocol::audit::fetch_authorization::{FetchPermissions, LEASE_DURATION, RecoveryLease, RequestedEntry};
+use bucketlog_protocol::audit::fetch_authorization::{FetchLease, FetchPermissions, LEASE_DURATION, RequestedEntry};
 use bucketlog_protocol::storage::{BucketState, Role};
+use bucketlog_protocol::{LogReader, Pending};
 use foldhash::HashMap;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -22,14 +22,20 @@ const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The most stored checkpoints that a fetch searches for its caller's co-signature.
 const MAX_SEARCHED_CHECKPOINTS: u64 = 8;
 
-/// The lease of each peer that is in a recovery period, and its expiry time.
+/// The lease of each peer that has fetched entries, and its expiry time.
 #[derive(Default)]
-pub(super) struct Leases(Mutex<HashMap<ProviderId, (RecoveryLease, Instant)>>);
+pub(super) struct Leases(Mutex<HashMap<ProviderId, (FetchLease, Instant)>>);
+
+enum Authorization {
+    /// The caller may copy this many entries, and the supply is recorded.
+    Granted(u64),
+    Restricted(RestrictedFetch),
+}
 
 /// A fetch that needs the ledger's permission.
 struct RestrictedFetch {
     entry: RequestedEntry,
-    /// The primaries that must record the fetch if the ledger is unreachable. `None` if this provider is no primary.
+    /// The primaries that must record the fetch if the ledger is unreachable. `None` if it is then refused.
     witnesses: Option<Vec<ProviderId>>,
 }
 
@@ -40,8 +46,11 @@ pub(crate) async fn limit_fetch(
     request: FetchRequest,
 ) -> Result<u64, ReadError> {
     let (threads, FetchRequest { bucket, first_sequence, max_count }) = (&session.reader.peer_threads, request);
-    let find = move |session: &Session, state| find_restriction(session, &state, caller, request);
-    let Some(fetch) = threads.read_bucket(session, bucket, find).await? else { return Ok(max_count) };
+    let find = move |session: &Session, state| authorize_locally(session, &state, caller, request);
+    let fetch = match threads.read_bucket(session, bucket, find).await? {
+        Authorization::Granted(count) => return Ok(count),
+        Authorization::Restricted(fetch) => fetch,
+    };
     let end_offset = match query_permissions(session, caller, bucket).await? {
         Some(permissions) => permissions.get_end_offset(&fetch.entry),
         None => {
@@ -70,44 +79,61 @@ pub(crate) async fn limit_fetch(
     Ok(count.min(max_count))
 }
 
-/// Returns true if `limit_fetch` would permit all of `request` without asking the ledger, and records it likewise. Blocks.
-pub(crate) fn is_fetch_unrestricted(
+/// Like `limit_fetch`, but returns `None` in place of asking the ledger. Blocks.
+pub(crate) fn limit_fetch_locally(
     session: &Session,
     caller: ProviderId,
     request: FetchRequest,
-) -> Result<bool, ReadError> {
-    let Some(state) = session.store.load_bucket(&request.bucket)? else { return Ok(true) };
-    Ok(find_restriction(session, &state, caller, request)?.is_none())
+) -> Result<Option<u64>, ReadError> {
+    let Some(state) = session.store.load_bucket(&request.bucket)? else { return Ok(Some(0)) };
+    Ok(match authorize_locally(session, &state, caller, request)? {
+        Authorization::Granted(count) => Some(count),
+        Authorization::Restricted(_) => None,
+    })
 }
 
 /// Records that another primary supplies `recipient`, unless this provider reaches the ledger and can decide itself.
-pub(crate) async fn witness_supply(session: &Session, recipient: ProviderId, bucket: BucketId) -> Result<(), Refusal> {
-    if !session.feed.is_late(Instant::now()) || query_permissions(session, recipient, bucket).await?.is_some() {
-        return Err(Refusal::Unauthorized);
+pub(crate) async fn witness_supply(
+    session: &Arc<Session>,
+    recipient: ProviderId,
+    bucket: BucketId,
+) -> Result<(), ReadError> {
+    let check_epoch = |_: &Session, state: BucketState| Ok(is_epoch_open(&state));
+    if !session.feed.is_late(Instant::now())
+        || query_permissions(session, recipient, bucket).await?.is_some()
+        || !session.reader.peer_threads.read_bucket(session, bucket, check_epoch).await?
+    {
+        return Err(Refusal::Unauthorized.into());
     }
     session.audits.supplies.record_outage_supply(recipient, bucket);
     Ok(())
 }
 
-/// Returns `None`, and records the supply, if `caller` may copy all of the request without a ledger query. Blocks.
-fn find_restriction(
+/// Returns true if this provider is a primary that has no part in a seal. Otherwise a later epoch may be active, whose
+/// audits and release challenges do not ask this provider what it has supplied.
+fn is_epoch_open(BucketState { info, checkpoint, pending, .. }: &BucketState) -> bool {
+    let mut candidates = pending.iter().flat_map(Pending::list_candidates);
+    matches!(info.role, Role::Active { .. })
+        && !checkpoint.is_sealed
+        && !candidates.any(|(proposal, _)| proposal.is_seal())
+}
+
+/// Decides with what this provider stores, and with the lease of `caller`. Blocks.
+fn authorize_locally(
     session: &Session,
     state: &BucketState,
     caller: ProviderId,
     FetchRequest { bucket, first_sequence, max_count }: FetchRequest,
-) -> Result<Option<RestrictedFetch>, ReadError> {
+) -> Result<Authorization, ReadError> {
     let (BucketState { info, checkpoint, .. }, store, audits) = (state, &session.store, &session.audits);
-    // The read refuses any other caller.
-    if !info.is_member(&caller) || max_count == 0 {
-        return Ok(None);
+    // Entries and members that are added before the read have not been checked.
+    if !info.is_member(&caller) || max_count == 0 || first_sequence >= checkpoint.size {
+        return Ok(Authorization::Granted(0));
     }
     let permit_fetch = || {
         audits.supplies.record_supply(caller, bucket);
-        Ok(None)
+        Ok(Authorization::Granted(max_count))
     };
-    if first_sequence >= checkpoint.size {
-        return permit_fetch();
-    }
     let (is_primary, is_active) = (info.record.primaries.0.contains(&caller), matches!(info.role, Role::Active { .. }));
     // The caller is joining. Its release challenge follows the seal, which a disconnected provider may have missed.
     if !is_primary && !checkpoint.is_sealed && session.feed.is_connected() && !session.feed.is_behind() {
@@ -115,24 +141,32 @@ fn find_restriction(
     }
     let Some(stored) = store.find_earliest_checkpoint(&bucket, first_sequence)? else { return permit_fetch() };
     let is_recent = audits.ages.is_recent(&bucket, first_sequence, &stored);
-    if is_primary && is_recent && stored.signed.checkpoint.epoch == info.record.epoch {
-        return permit_fetch();
-    }
-    let cosigned = find_cosigned_checkpoint(store, state, &caller, first_sequence, MAX_SEARCHED_CHECKPOINTS)?;
+    let is_signed_by_caller = !is_recent
+        && find_cosigned_checkpoint(store, state, &caller, first_sequence, MAX_SEARCHED_CHECKPOINTS)?
+            .is_some_and(|(_, is_liable)| is_liable);
     let entry = RequestedEntry {
         bucket,
         byte_offset: store.get_entry_bytes(&bucket, first_sequence)?.start,
         age: audits.ages.get_min_age(&stored),
         is_recent,
-        is_signed_by_caller: cosigned.is_some_and(|(_, is_liable)| is_liable),
+        is_signed_by_caller,
     };
+    // A recent entry needs the lease too: this provider may have stored it long after the caller claimed it.
     let is_leased = (audits.leases.0.lock().get(&caller))
         .is_some_and(|(lease, expiry_time)| Instant::now() < *expiry_time && lease.permits_entry(&entry));
-    if is_leased && is_primary && is_active && is_in_active_epoch(session, state, first_sequence)? {
+    let is_recent_in_epoch = is_recent && stored.signed.checkpoint.epoch == info.record.epoch;
+    if is_leased
+        && is_primary
+        && is_active
+        && (is_recent_in_epoch || is_in_active_epoch(session, state, first_sequence)?)
+    {
         return permit_fetch();
     }
     let witnesses = info.record.primaries.0.into_iter().filter(|primary| ![caller, session.id()].contains(primary));
-    Ok(Some(RestrictedFetch { entry, witnesses: is_active.then(|| witnesses.collect()) }))
+    Ok(Authorization::Restricted(RestrictedFetch {
+        entry,
+        witnesses: is_epoch_open(state).then(|| witnesses.collect()),
+    }))
 }
 
 /// Returns true if a stored checkpoint shows that entry `sequence` follows the start of the active epoch. The entry's own

@@ -30,7 +30,7 @@ pub(crate) use self::ages::record_copy;
 pub(crate) use self::answer::build_answer;
 pub(crate) use self::challenges::start_answer;
 pub(crate) use self::deletions::serve_deletion;
-pub(crate) use self::fetch_authorization::{is_fetch_unrestricted, limit_fetch, witness_supply};
+pub(crate) use self::fetch_authorization::{limit_fetch, limit_fetch_locally, witness_supply};
 pub(crate) use self::hook::limit_read;
 pub use self::hook::{BlobHook, RepairMode};
 pub(crate) use self::possession::is_payer_or_manager;
@@ -71,6 +71,7 @@ pub(crate) fn spawn_tasks(session: &Arc<Session>) {
     session.spawn_task("recovery period", recovery::maintain_recovery(session.clone()));
     session.spawn_task("entry ages", ages::record_positions(session.clone()));
     session.spawn_task("possession claims", possession::submit_claims(session.clone()));
+    session.spawn_task("supply reports", supplies::submit_reports(session.clone()));
     session.spawn_task("auditor", auditor::audit_peers(session.clone()));
     session.spawn_task("scrubber", scrub::scrub_store(session.clone()));
 }
@@ -83,6 +84,9 @@ pub(crate) fn handle_record(session: &Arc<Session>, record: &AuditRecord) {
             start_answer(session, *case, challenge);
         }
         AuditRecord::RecoveryStarted { .. } => session.audits.recovery.period_change.notify_one(),
+        AuditRecord::ChallengePassed { provider, .. } if *provider != session.id() => {
+            session.audits.supplies.report_trigger.notify_one();
+        }
         _ => {}
     }
 }

@@ -70,7 +70,7 @@ impl Replication for PeerService {
             }
             FetchCall::Batch(requests) => Ok(serve_batch(session, caller, requests).await),
             FetchCall::Witness { recipient, bucket } => {
-                audit::witness_supply(session, recipient, bucket).await.map(|()| Bytes::new()).map_err(ReadError::from)
+                audit::witness_supply(session, recipient, bucket).await.map(|()| Bytes::new())
             }
         };
         Ok(permits.build_response(Payload { data: result.map_err(|error| encode_refusal(error.into()))? }))
@@ -90,8 +90,8 @@ async fn serve_batch(session: &Arc<Session>, caller: PublicKey, mut requests: Ve
             if byte_count >= FULL_BATCH_BYTES {
                 break;
             }
-            let Ok(true) = audit::is_fetch_unrestricted(session, caller, request) else { break };
-            let response = match read_packed_range(session, caller, request) {
+            let Ok(Some(max_count)) = audit::limit_fetch_locally(session, caller, request) else { break };
+            let response = match read_packed_range(session, caller, FetchRequest { max_count, ..request }) {
                 Err(ReadError::Storage(_)) => break,
                 result => result.ok(),
             };

@@ -24,8 +24,6 @@ const REWARD_DIVISOR: u64 = 10;
 const HEARTBEAT_CREDIT_MS: u64 = 1_500;
 /// The most online time that a provider's restarts add to one challenge's deadline.
 const MAX_RESTART_EXTENSION_MS: u64 = 10 * CHALLENGE_DEADLINE_MS;
-/// If ledger time has advanced this much more than uptime, the ledger has been down.
-const MIN_OUTAGE_MS: u64 = 1_000;
 /// For this long after a peer was offline, a provider may lack entries that were saved during a partition.
 const PARTITION_MEMORY_MS: u64 = 3_600_000;
 
@@ -60,7 +58,7 @@ pub(super) struct RunningChallenge {
     sample_count: u8,
     liability: Liability,
     start_uptime_ms: u64,
-    start_time_ms: u64,
+    pub start_time_ms: u64,
 }
 
 impl RunningChallenge {
@@ -87,10 +85,6 @@ impl RunningChallenge {
 
     pub fn is_liable(&self) -> bool {
         matches!(self.liability, Liability::Signed | Liability::Restarted { is_signed: true, .. })
-    }
-
-    fn has_overlapped_outage(&self, clock: &Clock) -> bool {
-        (clock.time_ms - self.start_time_ms).saturating_sub(clock.uptime_ms - self.start_uptime_ms) >= MIN_OUTAGE_MS
     }
 
     /// Returns `None` if the provider has not restarted since the challenge started.
@@ -180,12 +174,8 @@ impl<S: Store> Ledger<S> {
         }
         let Some(index) = self.find_running_index(audits, case, challenge_digest)? else { return Ok(()) };
         let (provider, running) = (audits.provider, audits.row.running.remove(index));
-        // Peers supply any entry during an outage.
-        if self.summary.rules >= RulesVersion::V4
-            && running.challenger.is_none()
-            && running.has_overlapped_outage(&self.summary.clock)
-        {
-            return Ok(self.repeat_release_challenge(audits, &running)?);
+        if self.summary.rules >= RulesVersion::V4 && running.challenger.is_none() {
+            return Ok(self.request_supply_reports(provider, &running)?);
         }
         let record = AuditRecord::ChallengePassed { case: *case, provider, bucket: running.bucket };
         self.append_case_record(case, Record::Audit(record), Audience::Nobody);

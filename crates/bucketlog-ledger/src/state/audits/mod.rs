@@ -10,6 +10,7 @@ mod overdue;
 mod possession;
 mod queue;
 mod release;
+mod supply_reports;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::audit::{Challenge, RecoveryKind};
@@ -66,8 +67,13 @@ impl<S: Store> Ledger<S> {
             return Ok(self.open_challenges(sender, requests)?);
         }
         self.get_provider_row(sender)?;
+        // A report changes the rows of other providers.
+        if let AuditAction::ReportNoOutageSupply { since_time_ms, end_index } = *action {
+            self.resolve_awaited_answers(sender, since_time_ms, end_index)?;
+            return Ok(Outcome::Applied);
+        }
         self.update_audits(sender, |ledger, audits| match action {
-            AuditAction::OpenChallenges(_) => Ok(()),
+            AuditAction::OpenChallenges(_) | AuditAction::ReportNoOutageSupply { .. } => Ok(()),
             AuditAction::AnswerChallenge { case, challenge } => ledger.pass_challenge(audits, case, challenge),
             AuditAction::DeclareLoss(loss) => ledger.declare_loss(audits, loss),
             AuditAction::Exonerate { case, challenge } => ledger.exonerate_provider(audits, case, challenge),
@@ -177,7 +183,7 @@ impl<S: Store> View<'_, S> {
         let clock = &self.summary.clock;
         let losses = row.declarations.list_losses(clock).filter(|declared| Some(declared.loss.bucket) == bucket);
         let recovery = row.declarations.describe_recovery(clock);
-        let (claims, has_all_claims) = self.list_claims(provider, bucket, recovery.is_some())?;
+        let (claims, has_all_claims) = self.list_claims(provider, bucket)?;
         Ok(AuditStatus {
             claims,
             has_all_claims,
@@ -186,6 +192,8 @@ impl<S: Store> View<'_, S> {
             queued_count: row.count_queued(),
             losses: losses.map(|declared| declared.loss.bytes).collect(),
             recovery,
+            time_ms: clock.time_ms,
+            supply_report_index: self.get_supply_report_index(provider)?,
             silence_ms: self.get_silence_ms(provider)?,
             is_joining: bucket.map_or(Ok(false), |bucket| self.is_joining(&bucket, provider))?,
         })

@@ -108,11 +108,10 @@ impl<S: Store> View<'_, S> {
         &self,
         provider: &ProviderId,
         bucket: Option<BucketId>,
-        is_recovering: bool,
     ) -> Result<(Vec<PossessionClaim>, bool), StoreError> {
         let ClaimSet { generation, claim_count } = self.load_claim_set(provider)?;
         let to_key = |bucket| (*provider, generation, bucket);
-        let has_all_claims = is_recovering && claim_count <= MAX_LISTED_CLAIMS as u64;
+        let has_all_claims = claim_count <= MAX_LISTED_CLAIMS as u64;
         let rows = if has_all_claims {
             let [first_key, last_key] = [0, u8::MAX].map(|byte| to_key(BucketId([byte; 32])));
             CLAIMS.list_values(self.store, &first_key, &last_key, MAX_LISTED_CLAIMS)?

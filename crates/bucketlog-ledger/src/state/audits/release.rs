@@ -3,7 +3,7 @@
 use bucketlog_proof::audit::{ByteRange, ChallengeFailure, ChallengeRequest, MAX_SAMPLE_COUNT, RecoveryKind};
 use bucketlog_proof::{BucketId, Digest, ProviderId, PublicKey, SignedCheckpoint};
 
-use super::queue::{QueuedChallenge, get_queue_index};
+use super::queue::{CASES, QueuedChallenge, get_queue_index};
 use super::{ProviderAudits, STARTED};
 use crate::state::audits::challenges::RunningChallenge;
 use crate::state::{EpochCause, Ledger, RulesVersion, Store, StoreError};
@@ -93,7 +93,7 @@ impl<S: Store> Ledger<S> {
         self.repeat_release_challenge(audits, running)
     }
 
-    pub(super) fn repeat_release_challenge(
+    fn repeat_release_challenge(
         &mut self,
         audits: &mut ProviderAudits,
         running: &RunningChallenge,
@@ -110,6 +110,19 @@ impl<S: Store> Ledger<S> {
         let request = STARTED.get_required(&self.store, case)?.request;
         self.enqueue_release_challenge(audits, ChallengeRequest { nonce: request.nonce.saturating_add(1), ..request });
         Ok(())
+    }
+
+    /// Queues the attempt that follows the passed `request`, unless it exists.
+    pub(super) fn reopen_release_challenge(&mut self, request: ChallengeRequest) -> Result<(), StoreError> {
+        let request = ChallengeRequest { nonce: request.nonce.saturating_add(1), ..request };
+        if CASES.get(&self.store, &request.get_case(&LEDGER_CHALLENGER))?.is_some() {
+            return Ok(());
+        }
+        let provider = request.provider;
+        self.update_audits(&provider, |ledger, audits| {
+            ledger.enqueue_release_challenge(audits, request);
+            Ok(())
+        })
     }
 
     fn enqueue_release_challenge(&mut self, audits: &mut ProviderAudits, request: ChallengeRequest) {

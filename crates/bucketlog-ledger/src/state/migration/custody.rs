@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{ProviderId, PublicKey, Record};
+use bucketlog_proof::{BucketId, ProviderId, PublicKey, Record};
 use bucketlog_rpc::ledger::Custody;
 
 use super::repair::RepairScan;
@@ -122,6 +122,17 @@ impl<S: Store> Ledger<S> {
 impl<S: Store> View<'_, S> {
     pub fn get_custody(&self, provider: &ProviderId) -> Result<Custody, StoreError> {
         Ok(CUSTODY.get(self.store, provider)?.map_or_else(Custody::default, |(_, row)| row.counts))
+    }
+
+    /// Returns true if `epoch` is the active one of `bucket`, and `provider` has not yet proven its copy in it.
+    pub(in crate::state) fn is_unproven(
+        &self,
+        bucket: &BucketId,
+        epoch: u32,
+        provider: &ProviderId,
+    ) -> Result<bool, StoreError> {
+        let migration = self.load_migration(bucket)?;
+        Ok(migration.is_some_and(|item| item.active.epoch == epoch && item.row.unproven.contains(provider)))
     }
 
     /// Returns the first `max_count` history indexes, from `from_index` on, of the epochs that name `provider`.

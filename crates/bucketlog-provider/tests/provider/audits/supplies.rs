@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bucketlog_client::{AuditOutcome, AuditScope};
-use bucketlog_proof::audit::AuditOperation;
-use bucketlog_proof::{BucketId, Checkpoint, Operation, SigningKey, Transaction};
+use bucketlog_proof::audit::{AuditOperation, ChallengeRequest};
+use bucketlog_proof::{BucketId, Checkpoint, Operation, PublicKey, SigningKey, Transaction};
 use bucketlog_protocol::{Input, LogReader, Output};
 use bucketlog_provider::{BlobHook, RepairMode, ShardHook};
 use futures::{StreamExt, stream};
@@ -216,9 +216,7 @@ impl ShardHook for InputDelay {
     fn intercept_outputs(&mut self, _: &mut Vec<Output>, _: &dyn LogReader) {}
 }
 
-/// An expected failure: see `journal/bugs/late-supplier-ignores-claim.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the audit passed a primary that fetched the blob")]
 async fn primary_that_fetches_from_a_delayed_peer_does_not_pass() {
     let (hook, is_paused) = (Arc::new(Outsourcer::default()), Arc::new(AtomicBool::new(false)));
     let cluster = start_without_audits(|cluster| {
@@ -233,7 +231,7 @@ async fn primary_that_fetches_from_a_delayed_peer_does_not_pass() {
     is_paused.store(true, Ordering::Relaxed);
     bucket.append_blob(&cluster.connect_provider(2), vec![1; 3000]).await;
     bucket.read_blobs(&cluster.connect_provider(0), 1).await;
-    // The plan waits until the possession claim binds the peers, and the entry is no longer recent on provider 2.
+    // The plan waits until the possession claim binds the peers.
     let plan = client.plan_audit(&bucket.owner, cluster.keys[0].public_key(), 8).await.unwrap();
     assert_eq!(cluster.get_metric(1, "entries").await, Some(0));
     is_paused.store(false, Ordering::Relaxed);
@@ -242,4 +240,32 @@ async fn primary_that_fetches_from_a_delayed_peer_does_not_pass() {
     let audit = client.execute_audit(&bucket.owner, &plan, |_| ()).await;
     assert!(audit.passed_sample_count == 0 || hook.fetch_time.lock().is_some(), "no fetch occurred: {audit:?}");
     assert_eq!(audit.passed_sample_count, 0, "the audit passed a primary that fetched the blob");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answer_that_was_fetched_in_a_ledger_outage_does_not_release_the_former_primary() {
+    let adversary =
+        Arc::new(Adversary { repair_mode: RepairMode::FetchOnly, is_armed: true.into(), repair_count: 0.into() });
+    let mut cluster = start_without_audits(|_| ()).await;
+    let (joining, _thread) = cluster.start_spare_provider(Some(adversary.clone())).await;
+    let (client, mut primaries) = (create_client(&cluster), cluster.get_primaries());
+    let bucket = client.create_bucket(&SigningKey::generate(), 0, Some(primaries)).await.unwrap();
+    bucket.append(vec![1; 3000]).await.unwrap();
+    primaries.0[2] = joining;
+    bucket.migrate(primaries, |_| ()).await.unwrap();
+    let find_challenge = async || cluster.ledger.get_audit_status(joining, None).await.ok()?.challenges.pop();
+    let request = wait_until("the release challenge runs", find_challenge).await.1.request;
+    assert_eq!(adversary.repair_count.load(Ordering::Relaxed), 0);
+    cluster.stop_ledger();
+    let pinned = bucket.pin_provider(joining).unwrap();
+    wait_until("a peer has supplied the blob", async || pinned.read(0).await.ok()).await;
+    cluster.start_ledger();
+    // The adversary keeps that blob, so it passes the second attempt.
+    let get_migration = async || Some(cluster.ledger.get_bucket(bucket.id()).await.ok()??.migration);
+    wait_until("the former primary is released", async || {
+        get_migration().await.filter(|item| item.retained_count == 0)
+    })
+    .await;
+    let next_case = ChallengeRequest { nonce: request.nonce + 1, ..request }.get_case(&PublicKey([0; 32]));
+    assert!(cluster.ledger.prove_case(next_case).await.unwrap().is_some(), "the fetched answer has released the copy");
 }
