@@ -22,7 +22,7 @@ impl Device {
     pub async fn open(genesis: &str, phrase: &str, relay_url: &str) -> Result<Device, JsError> {
         let (keys, store) = (Keys::derive(&phrase.parse()?), Arc::new(IndexedDbStore::open("device").await?));
         let config =
-            ClientConfig { connector: Arc::new(WebSocketConnector::new(relay_url)), ..ClientConfig::default() };
+            ClientConfig { connector: Arc::new(WebSocketConnector::new([relay_url])), ..ClientConfig::default() };
         let client = Client::new(serde_json::from_str(genesis)?, config, store.clone())?;
         let bucket = client.open_owned_bucket(keys.signing_key(), 0).await?;
         let options = VaultOptions { store: Some(store), ..VaultOptions::default() };

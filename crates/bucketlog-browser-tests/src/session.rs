@@ -12,7 +12,7 @@ pub struct Session(bucketlog_api::Session);
 impl Session {
     pub async fn sign_in(genesis: &str, phrase: &str, relay_url: &str) -> Result<Session, JsError> {
         let config =
-            ClientConfig { connector: Arc::new(WebSocketConnector::new(relay_url)), ..ClientConfig::default() };
+            ClientConfig { connector: Arc::new(WebSocketConnector::new([relay_url])), ..ClientConfig::default() };
         let network = Network::new(genesis, config, Arc::new(IndexedDbStore::open("session").await?))?;
         Ok(Self(network.sign_in(phrase).await?))
     }

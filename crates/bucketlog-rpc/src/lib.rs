@@ -11,6 +11,8 @@ pub mod ledger;
 #[cfg(not(target_family = "wasm"))]
 mod native;
 pub mod provider;
+#[cfg(any(target_family = "wasm", test))]
+mod relay_order;
 mod tls;
 #[cfg(target_family = "wasm")]
 mod web;
@@ -29,7 +31,7 @@ pub use ledger::{LedgerClient, LedgerError};
 #[cfg(not(target_family = "wasm"))]
 pub use native::*;
 pub use provider::{ProviderClient, ProviderError, encode_overload};
-pub use tls::{IDENTITY_EXTENSION_OID, TlsIdentity, parse_binding};
+pub use tls::{IDENTITY_EXTENSION_OID, TlsIdentity, check_network_identity, parse_binding};
 pub use tonic::Status;
 #[cfg(target_family = "wasm")]
 pub use web::*;

@@ -74,12 +74,12 @@ impl TlsIdentity {
         self.network
     }
 
-    pub(crate) fn build_client_config(&self, server: PublicKey, protocol: &[u8]) -> ClientConfig {
+    pub(crate) fn build_client_config(&self, server: impl Into<Option<PublicKey>>, protocol: &[u8]) -> ClientConfig {
         let builder = ClientConfig::builder_with_provider(CRYPTO.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the cryptography provider supports TLS 1.3")
             .dangerous()
-            .with_custom_certificate_verifier(self.build_verifier(Some(server)));
+            .with_custom_certificate_verifier(self.build_verifier(server.into()));
         let mut config = match &self.certificate {
             Some(certificate) => builder.with_client_cert_resolver(certificate.clone()),
             None => builder.with_no_client_auth(),
@@ -107,6 +107,12 @@ pub fn parse_binding(certificate: &[u8], network: &NetworkId) -> Result<SignedDi
         Some(SignedDigest { signer, digest: hash_binding(network, certificate.public_key().raw), signature })
     };
     parse().ok_or_else(|| Error::General("the certificate has no valid identity extension".into()))
+}
+
+/// Fails unless the other end of `stream` proves any identity on `network`. It has no timeout.
+pub async fn check_network_identity(network: NetworkId, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+    let config = TlsIdentity::anonymous(network).build_client_config(None, HTTP2_PROTOCOL);
+    connect_tls(Arc::new(config), stream).await.map(drop)
 }
 
 /// Performs a client's handshake on `stream`. It has no timeout.

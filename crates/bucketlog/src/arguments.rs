@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use bucketlog::cluster::MAX_PROVIDERS;
+use bucketlog::cluster::{MAX_PROVIDERS, MAX_RELAYS};
 use bucketlog::files::check_public_address;
 use bucketlog_proof::limits::MAX_LEDGER_NODES;
 use bucketlog_proof::{LedgerNode, Primaries, ProviderId, PublicKey};
@@ -50,6 +50,8 @@ pub enum Command {
     /// Configure or run a ledger node, or write a genesis file
     #[command(subcommand)]
     Ledger(LedgerCommand),
+    /// Run the WebSocket relay for browsers in the foreground until SIGTERM
+    Relay(crate::commands::relay::RelayOptions),
     /// Create keys and a bucket, or recover them
     Init {
         /// The bucket's three primaries [default: active providers of three operators]
@@ -223,12 +225,12 @@ pub enum ClusterCommand {
     Status,
     /// Start one node
     Start {
-        /// Such as provider-0 or ledger-0
+        /// Such as provider-0, ledger-0 or relay-0
         name: String,
     },
     /// Stop one node
     Stop {
-        /// Such as provider-0 or ledger-0
+        /// Such as provider-0, ledger-0 or relay-0
         name: String,
     },
     /// Stop all nodes and keep their data
@@ -246,6 +248,9 @@ pub struct ClusterShape {
     /// The length of a leader's window [default: 60s]
     #[arg(long, value_name = "DURATION", value_parser = parse_window)]
     pub window: Option<NonZeroU64>,
+    /// The number of relays for browsers [default: 2]
+    #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::from(0..=MAX_RELAYS as u64))]
+    pub relays: Option<usize>,
 }
 
 #[derive(Subcommand)]

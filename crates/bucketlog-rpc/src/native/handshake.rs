@@ -21,6 +21,7 @@ use crate::native::admission::{Pacer, Resource};
 use crate::native::channel::{Socket, buffer_socket};
 use crate::native::link::LINK_PROTOCOL;
 use crate::native::outdated::OUTDATED_DEVICE_PROTOCOL;
+use crate::native::proxy_header::read_client_budget;
 use crate::native::server::get_node_source;
 use crate::native::tunnel::TUNNEL_PROTOCOL;
 use crate::tls::parse_binding;
@@ -77,13 +78,20 @@ impl<H: ConnectionHandler> Acceptor<H> {
     /// Charges the handshake to `budget`, which is that of the caller's address, and returns it.
     pub fn start_handshake(
         self: Arc<Self>,
-        stream: TcpStream,
+        mut stream: TcpStream,
         budget: ConnectionBudget,
     ) -> Result<impl Future<Output = HandshakeResult>, Overload> {
         let permit = budget.reserve_resource(Resource::Handshakes, 1)?;
-        let delay = budget.schedule_work(HANDSHAKE_COST)?;
+        let is_proxy = budget.is_trusted_proxy();
+        let delay = if is_proxy { Duration::ZERO } else { budget.schedule_work(HANDSHAKE_COST)? };
         let handshake = async move {
             wait_unless_zero(delay).await;
+            let (mut permit, budget) = (permit, read_client_budget(&mut stream, budget).await?);
+            if is_proxy {
+                drop(permit);
+                permit = budget.reserve_resource(Resource::Handshakes, 1)?;
+                budget.admit_work(HANDSHAKE_COST).await?;
+            }
             self.complete_handshake(stream, permit.budget()).await
         };
         Ok(async { timeout(HANDSHAKE_TIMEOUT, handshake).await? })

@@ -9,6 +9,7 @@ mod link;
 mod monitoring;
 mod outdated;
 mod paced_stream;
+mod proxy_header;
 mod raft;
 mod server;
 mod socket;
@@ -18,6 +19,7 @@ mod tunnel;
 
 pub use admission::{
     Admission, AdmissionConfig, CallerClass, ConnectionBudget, Pacer, Permit, ResponsePermits, Source,
+    get_descriptor_limit,
 };
 pub use call::{AppendBatches, encode_stream, take_append_batches};
 pub use certificate::accept_device;
@@ -28,8 +30,9 @@ pub use link::{FrameReader, FrameWriter, LinkStream};
 pub use monitoring::wait_for_termination;
 pub use monitoring::{Metrics, Monitor, serve_monitoring};
 pub use paced_stream::{SOCKET_BYTE_COST, SOCKET_READ_COST};
+pub use proxy_header::encode_proxy_header;
 pub use raft::{RaftClient, RaftService, create_raft_server};
-pub use server::{ConnectionHandler, bind_listener, get_caller, serve, serve_callers};
+pub use server::{ConnectionHandler, RecentTasks, accept_stream, bind_listener, get_caller, serve, serve_callers};
 pub use socket::TlsSocket;
 pub use system_connector::SystemConnector;
 pub use tonic::service::Routes;

@@ -173,7 +173,7 @@ pub(crate) fn get_node_source(handler: &impl ConnectionHandler, caller: PublicKe
 }
 
 /// Waits out errors such as a lack of file descriptors.
-pub(crate) async fn accept_stream(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+pub async fn accept_stream(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         match listener.accept().await {
             Ok(accepted) => return accepted,
@@ -185,7 +185,7 @@ pub(crate) async fn accept_stream(listener: &TcpListener) -> (TcpStream, SocketA
 
 /// Tasks of anonymous callers. The oldest is aborted once `max_count` are running, so callers that send nothing cannot
 /// keep others out.
-pub(crate) struct RecentTasks<T> {
+pub struct RecentTasks<T> {
     tasks: JoinSet<T>,
     handles: VecDeque<AbortHandle>,
     max_count: usize,

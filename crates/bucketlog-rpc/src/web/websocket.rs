@@ -2,22 +2,30 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
+use bucketlog_runtime::time::timeout;
 use bucketlog_runtime::{JoinHandle, spawn};
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use js_sys::Promise;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::JsFuture;
 
 use crate::Connector;
+use crate::relay_order::RelayOrder;
 use crate::wire::sanitize_text;
 
 /// The URL of [`SystemConnector`]'s relay.
 const DEFAULT_RELAY_URL: &str = "/relay";
+/// A WebSocket takes three round trips to open.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The longest message that a device sends.
 const MAX_MESSAGE_BYTES: usize = 256 << 10;
 
@@ -47,10 +55,11 @@ extern "C" {
 #[derive(Debug)]
 pub struct SystemConnector;
 
-/// Connects through one relay, with a WebSocket to `RELAY_URL?address=HOST:PORT` that carries binary messages.
+/// Connects through one of several relays, with a WebSocket to `RELAY_URL?address=HOST:PORT` that carries binary messages.
 #[derive(Debug)]
 pub struct WebSocketConnector {
-    relay_url: String,
+    relay_urls: Vec<String>,
+    order: Arc<Mutex<RelayOrder>>,
 }
 
 /// One connection through a relay. Dropping it closes the WebSocket.
@@ -61,6 +70,12 @@ pub struct WebSocketStream {
     unread: Bytes,
     read_wait: Wait,
     write_wait: Wait,
+    order: Arc<Mutex<RelayOrder>>,
+    relay_index: usize,
+    address: String,
+    has_answer: bool,
+    /// True if no message has arrived since the last one was sent.
+    is_waiting: bool,
 }
 
 /// The promise that a read or a write is waiting for. Unlike the future of a promise, the handle of a task is `Send`.
@@ -69,37 +84,61 @@ struct Wait(Option<JoinHandle<Result<JsValue, JsValue>>>);
 
 impl Connector for SystemConnector {
     fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<WebSocketStream>> {
-        Box::pin(WebSocketStream::connect(DEFAULT_RELAY_URL, address))
+        Box::pin(async move { WebSocketConnector::new([DEFAULT_RELAY_URL]).open_stream(address).await })
     }
 }
 
 impl WebSocketConnector {
-    /// `relay_url` has the scheme `ws`, `wss`, `http` or `https`, or is relative to the page.
-    pub fn new(relay_url: impl Into<String>) -> Self {
-        Self { relay_url: relay_url.into() }
+    /// Each URL has the scheme `ws`, `wss`, `http` or `https`, or is relative to the page. The first one is preferred.
+    pub fn new(relay_urls: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        let relay_urls = Vec::from_iter(relay_urls.into_iter().map(Into::into));
+        Self { order: Arc::new(Mutex::new(RelayOrder::new(relay_urls.len()))), relay_urls }
     }
-}
 
-impl Connector for WebSocketConnector {
-    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<WebSocketStream>> {
-        Box::pin(WebSocketStream::connect(&self.relay_url, address))
-    }
-}
-
-impl WebSocketStream {
-    async fn connect(relay_url: &str, address: &str) -> io::Result<Self> {
-        let name_relay = |kind, reason: String| io::Error::new(kind, format!("relay {relay_url}: {reason}"));
-        let socket = RelaySocket::new(relay_url, address)
-            .map_err(|error| name_relay(io::ErrorKind::InvalidInput, error.message().into()))?;
-        let stream = Self { socket, unread: Bytes::new(), read_wait: Wait::default(), write_wait: Wait::default() };
+    async fn open_websocket(&self, relay_index: usize, address: &str) -> Result<WebSocketStream, String> {
+        let relay_url = &self.relay_urls[relay_index];
+        let name_relay = |reason: String| format!("relay {relay_url}: {reason}");
+        let stream = WebSocketStream {
+            socket: RelaySocket::new(relay_url, address).map_err(|error| name_relay(error.message().into()))?,
+            unread: Bytes::new(),
+            read_wait: Wait::default(),
+            write_wait: Wait::default(),
+            order: self.order.clone(),
+            relay_index,
+            address: address.to_owned(),
+            has_answer: false,
+            is_waiting: false,
+        };
         while !stream.socket.is_open() {
-            stream.check_open().map_err(|error| name_relay(io::ErrorKind::ConnectionRefused, error.to_string()))?;
+            stream.check_open().map_err(|error| name_relay(error.to_string()))?;
             let event = spawn(JsFuture::from(stream.socket.wait_for_event()));
             event.await.ok();
         }
         Ok(stream)
     }
+}
 
+impl Connector for WebSocketConnector {
+    /// Returns the first WebSocket that opens. The next relay is tried after each failure, and after `HEDGE_DELAY`.
+    fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<WebSocketStream>> {
+        Box::pin(async move {
+            let mut indexes = self.order.lock().list_indexes(address).into_iter();
+            let (mut attempts, mut failures) = (FuturesUnordered::new(), Vec::new());
+            loop {
+                attempts.extend(indexes.next().map(|relay_index| self.open_websocket(relay_index, address)));
+                match timeout(HEDGE_DELAY, attempts.next()).await {
+                    Ok(Some(Ok(stream))) => return Ok(stream),
+                    Ok(Some(Err(reason))) => failures.push(reason),
+                    Ok(None) if failures.is_empty() => return Err(io::Error::other("relay_urls is empty")),
+                    Ok(None) => return Err(io::Error::new(io::ErrorKind::ConnectionRefused, failures.join("; "))),
+                    Err(_) => {}
+                }
+            }
+        })
+    }
+}
+
+impl WebSocketStream {
     /// Fails once the WebSocket has closed. TLS inside it tells a complete stream from a truncated one.
     fn check_open(&self) -> io::Result<()> {
         let to_error = |reason: String| io::Error::new(io::ErrorKind::ConnectionReset, sanitize_text(&reason));
@@ -120,7 +159,12 @@ impl AsyncRead for WebSocketStream {
         let stream = self.get_mut();
         while stream.unread.is_empty() {
             match stream.socket.take_message() {
-                Some(message) => stream.unread = message.into(),
+                Some(message) => {
+                    if !stream.has_answer {
+                        stream.order.lock().record_answer(&stream.address, stream.relay_index);
+                    }
+                    (stream.unread, stream.has_answer, stream.is_waiting) = (message.into(), true, false);
+                }
                 None => {
                     stream.check_open()?;
                     ready!(stream.read_wait.poll_promise(context, || stream.socket.wait_for_event()));
@@ -139,6 +183,7 @@ impl AsyncWrite for WebSocketStream {
             stream.check_open()?;
             ready!(stream.write_wait.poll_promise(context, || stream.socket.wait_for_room()));
         }
+        stream.is_waiting = true;
         Poll::Ready(Ok(message.len()))
     }
 
@@ -168,6 +213,9 @@ impl AsyncWrite for WebSocketStream {
 
 impl Drop for WebSocketStream {
     fn drop(&mut self) {
+        if self.is_waiting || self.socket.get_close_reason().is_some() {
+            self.order.lock().record_failure(&self.address, self.relay_index);
+        }
         self.socket.close("the stream was dropped");
     }
 }

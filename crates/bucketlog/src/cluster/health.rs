@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::Node;
+use super::{Node, Process};
 use crate::files::read_bounded;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -26,6 +26,12 @@ pub enum Health {
 }
 
 impl Node {
+    pub async fn check_health(&self) -> Health {
+        self.to_process().check_health().await
+    }
+}
+
+impl Process {
     pub async fn check_health(&self) -> Health {
         let request = async {
             let mut stream = TcpStream::connect(self.http_address).await?;

@@ -3,8 +3,10 @@
 //! A node inherits its locked `node.pid` as stdin. The kernel releases the lock when the process exits, so the
 //! file's process ID is trusted only while the file is locked, and a reused ID or a zombie is never taken for a node.
 
+use std::ffi::OsString;
 use std::fs::{File, TryLockError};
 use std::io::{self, Read, Write};
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -28,6 +30,24 @@ pub struct Launcher {
     pub customize: Option<CustomizeLaunch>,
 }
 
+/// What a cluster needs in order to start, find and observe the process of a node or a relay.
+#[derive(Clone, Debug)]
+pub struct Process {
+    pub name: String,
+    /// It has the process ID and the log.
+    pub directory: PathBuf,
+    pub http_address: SocketAddr,
+    pub(super) arguments: Vec<OsString>,
+    /// `None` for a relay.
+    pub(super) node: Option<Node>,
+}
+
+impl Process {
+    pub fn log_file(&self) -> PathBuf {
+        self.directory.join("node.log")
+    }
+}
+
 /// One node's command, to which a caller may add arguments and environment variables.
 pub struct Launch {
     pub command: Command,
@@ -36,20 +56,20 @@ pub struct Launch {
 }
 
 impl Launcher {
-    /// Starts `node` unless it is running. Returns true if it started a process.
-    pub(super) fn spawn_node(&self, node: &Node) -> Result<bool> {
-        let _guard = DirectoryLock::acquire(&node.directory)?;
-        if read_pid(node)?.is_some() {
+    /// Starts `process` unless it is running. Returns true if it started a process.
+    pub(super) fn spawn_process(&self, process: &Process) -> Result<bool> {
+        let _guard = DirectoryLock::acquire(&process.directory)?;
+        if read_pid(process)?.is_some() {
             return Ok(false);
         }
         // A new inode, because a concurrent fork may briefly share a descriptor of the old one.
-        std::fs::remove_file(get_pid_path(node)).or_else(ignore_not_found)?;
-        let mut pid_file = File::create_new(get_pid_path(node))?;
+        std::fs::remove_file(get_pid_path(process)).or_else(ignore_not_found)?;
+        let mut pid_file = File::create_new(get_pid_path(process))?;
         pid_file.lock()?;
-        let log_file = File::options().create(true).append(true).open(node.log_file())?;
+        let log_file = File::options().create(true).append(true).open(process.log_file())?;
         let executable = self.executable.clone().map_or_else(std::env::current_exe, Ok)?;
         let mut command = Command::new(&executable);
-        command.arg(node.role.to_string()).args(["run", "--config"]).arg(node.config_file());
+        command.args(&process.arguments);
         command.stdin(pid_file.try_clone()?).stdout(log_file.try_clone()?).stderr(log_file);
         // In its own process group, the node does not receive the terminal's signals.
         command.process_group(0).env_remove(PARENT_PID_VARIABLE);
@@ -57,7 +77,7 @@ impl Launcher {
             command.env(PARENT_PID_VARIABLE, std::process::id().to_string());
         }
         let mut launch = Launch { command, cpus: Vec::new() };
-        if let Some(customize) = &self.customize {
+        if let (Some(customize), Some(node)) = (&self.customize, &process.node) {
             customize(node, &mut launch);
         }
         let pid = spawn_supervised(launch).with_context(|| format!("cannot run {}", executable.display()))?;
@@ -66,14 +86,14 @@ impl Launcher {
     }
 }
 
-/// Returns the ID of `node`'s process if it is running.
-pub(super) fn find_pid(node: &Node) -> Result<Option<u32>> {
-    let _guard = DirectoryLock::acquire(&node.directory)?;
-    read_pid(node)
+/// Returns the ID of `process` if it is running.
+pub(super) fn find_pid(process: &Process) -> Result<Option<u32>> {
+    let _guard = DirectoryLock::acquire(&process.directory)?;
+    read_pid(process)
 }
 
-fn read_pid(node: &Node) -> Result<Option<u32>> {
-    let path = get_pid_path(node);
+fn read_pid(process: &Process) -> Result<Option<u32>> {
+    let path = get_pid_path(process);
     let mut file = match File::open(&path) {
         Ok(file) => file,
         Err(error) => return Ok(ignore_not_found(error).map(|()| None)?),
@@ -115,8 +135,8 @@ fn spawn_child(mut launch: Launch) -> io::Result<Child> {
     launch.command.spawn()
 }
 
-fn get_pid_path(node: &Node) -> PathBuf {
-    node.directory.join("node.pid")
+fn get_pid_path(process: &Process) -> PathBuf {
+    process.directory.join("node.pid")
 }
 
 fn ignore_not_found(error: io::Error) -> io::Result<()> {

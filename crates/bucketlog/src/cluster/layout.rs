@@ -4,6 +4,8 @@
 //! cluster.json      the node list; written last, so its presence means that the directory is complete
 //! network.json      the genesis file
 //! nodes/NAME/       ROLE.toml, node.key, operator.key (providers), node.log, node.pid, data/
+//! relays.json       the relay list, which `cluster up` adds
+//! relays/NAME/      node.log, node.pid, the providers' addresses
 //! ```
 
 use std::net::SocketAddr;
@@ -18,6 +20,7 @@ use bucketlog_vault::atomic_file::{PUBLIC_MODE, create_file, create_private_dire
 use serde::{Deserialize, Serialize};
 use toml::Table;
 
+use super::Process;
 use super::ports::allocate_addresses;
 use crate::files::{format_genesis, load_or_create_key, read_text_file};
 use crate::node::{KEY_FILE_NAME, ProviderIdentity, Role, write_node_config};
@@ -80,7 +83,13 @@ impl Node {
     }
 
     pub fn log_file(&self) -> PathBuf {
-        self.directory.join("node.log")
+        self.to_process().log_file()
+    }
+
+    pub fn to_process(&self) -> Process {
+        let Self { name, role, directory, http_address, .. } = self.clone();
+        let arguments = vec![role.to_string().into(), "run".into(), "--config".into(), self.config_file().into()];
+        Process { name, directory, http_address, arguments, node: Some(self.clone()) }
     }
 
     pub fn http_url(&self) -> String {

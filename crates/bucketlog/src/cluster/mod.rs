@@ -6,6 +6,7 @@ mod health;
 mod launcher;
 mod layout;
 mod ports;
+mod relays;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -19,10 +20,12 @@ use rustix::process::{Pid, kill_process};
 use tokio::time::{Instant, sleep};
 
 pub use self::health::Health;
-pub use self::launcher::{CustomizeLaunch, Launch, Launcher};
+pub use self::launcher::{CustomizeLaunch, Launch, Launcher, Process};
 use self::launcher::{DirectoryLock, find_pid};
 pub use self::layout::{ClusterOptions, MAX_PROVIDERS, NETWORK_FILE_NAME, Node};
 use self::layout::{MANIFEST_FILE_NAME, create_layout, load_nodes};
+pub use self::relays::{MAX_RELAYS, Relay};
+use self::relays::{create_relays, load_relays};
 use crate::files::load_genesis;
 pub use crate::node::Role;
 use crate::node::create_bootstrap_file;
@@ -39,6 +42,7 @@ pub struct Cluster {
     directory: PathBuf,
     genesis: Genesis,
     nodes: Vec<Node>,
+    relays: Vec<Relay>,
     launcher: Launcher,
 }
 
@@ -51,7 +55,8 @@ impl Cluster {
         );
         let directory = directory.canonicalize()?;
         let genesis = load_genesis(&directory.join(NETWORK_FILE_NAME))?;
-        Ok(Self { nodes: load_nodes(&directory)?, genesis, directory, launcher: Launcher::default() })
+        let (nodes, relays) = (load_nodes(&directory)?, load_relays(&directory)?.unwrap_or_default());
+        Ok(Self { nodes, relays, genesis, directory, launcher: Launcher::default() })
     }
 
     /// Opens the cluster in `directory`, after creating it from `options` if there is none. Starts no process.
@@ -67,6 +72,13 @@ impl Cluster {
             cluster.get_nodes(Role::Ledger).try_for_each(|node| create_bootstrap_file(&node.config_file()))?;
         }
         Ok(cluster)
+    }
+
+    /// Gives the cluster `relay_count` relays, unless an earlier call has set their number. Starts no process.
+    pub fn create_relays(&mut self, relay_count: usize) -> Result<()> {
+        let _guard = DirectoryLock::acquire(&self.directory)?;
+        self.relays = load_relays(&self.directory)?.map_or_else(|| create_relays(&self.directory, relay_count), Ok)?;
+        Ok(())
     }
 
     pub fn set_launcher(&mut self, launcher: Launcher) {
@@ -90,6 +102,15 @@ impl Cluster {
         &self.nodes
     }
 
+    pub fn relays(&self) -> &[Relay] {
+        &self.relays
+    }
+
+    /// Lists the processes of the nodes and then of the relays.
+    pub fn list_processes(&self) -> Vec<Process> {
+        self.nodes.iter().map(Node::to_process).chain(self.relays.iter().map(Relay::to_process)).collect()
+    }
+
     pub fn get_nodes(&self, role: Role) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(move |node| node.role == role)
     }
@@ -101,17 +122,19 @@ impl Cluster {
         node.with_context(|| format!("the cluster has no node {name:?}; `bucketlog cluster status` lists the names"))
     }
 
-    /// Returns the node's process ID, or `None` if it is not running.
+    /// Returns the process ID of a node or a relay, or `None` if it is not running.
     pub fn get_pid(&self, name: &str) -> Result<Option<u32>> {
-        find_pid(self.get_node(name)?)
+        find_pid(&self.get_process(name)?)
     }
 
-    /// Starts every stopped node, and returns when the ledger has a leader and all providers serve.
+    /// Starts every stopped node, and returns when the ledger has a leader and all providers and relays serve.
     pub async fn start_all(&self) -> Result<()> {
         // Providers start second, so that their first ledger request succeeds and none waits in a backoff.
         for role in [Role::Ledger, Role::Provider] {
-            try_join_all(self.get_nodes(role).map(|node| self.start_and_wait(node, Health::Degraded))).await?;
+            try_join_all(self.get_nodes(role).map(|node| self.start_and_wait(node.to_process(), Health::Degraded)))
+                .await?;
         }
+        try_join_all(self.relays.iter().map(|relay| self.start_and_wait(relay.to_process(), Health::Ready))).await?;
         Ok(())
     }
 
@@ -120,21 +143,23 @@ impl Cluster {
     /// Readiness needs a ready majority of the ledger, or all of its nodes running. Otherwise it returns when the
     /// node answers HTTP, so that a stopped cluster can be started one node at a time in any order.
     pub async fn start_node(&self, name: &str) -> Result<()> {
-        let node = self.get_node(name)?;
+        let process = self.get_process(name)?;
         let mut can_be_ready = true;
         for ledger_node in self.get_nodes(Role::Ledger) {
-            can_be_ready &= ledger_node.id == node.id || find_pid(ledger_node)?.is_some();
+            can_be_ready &= ledger_node.name == process.name || self.get_pid(&ledger_node.name)?.is_some();
         }
         if !can_be_ready {
             let healths = join_all(self.get_nodes(Role::Ledger).map(Node::check_health)).await;
             can_be_ready = 2 * healths.iter().filter(|health| **health == Health::Ready).count() > healths.len();
         }
-        self.start_and_wait(node, if can_be_ready { Health::Degraded } else { Health::NotReady }).await
+        // A relay is not ready before a provider has registered.
+        can_be_ready &= process.node.is_some();
+        self.start_and_wait(process, if can_be_ready { Health::Degraded } else { Health::NotReady }).await
     }
 
     /// Starts a node unless it is running, without waiting for it.
     pub fn spawn_node(&self, name: &str) -> Result<()> {
-        self.launcher.spawn_node(self.get_node(name)?).map(drop)
+        self.launcher.spawn_process(&self.get_process(name)?).map(drop)
     }
 
     /// Sends `signal` to the node's process, if it is running.
@@ -161,9 +186,9 @@ impl Cluster {
         Ok(())
     }
 
-    /// Stops the providers and then the ledger. A failure does not prevent the other nodes from stopping.
+    /// Stops the relays, the providers and then the ledger. A failure does not prevent the other nodes from stopping.
     pub async fn stop_all(&self) -> Result<()> {
-        let mut results = Vec::new();
+        let mut results = join_all(self.relays.iter().map(|relay| self.stop_node(&relay.name))).await;
         for role in [Role::Provider, Role::Ledger] {
             results.extend(join_all(self.get_nodes(role).map(|node| self.stop_node(&node.name))).await);
         }
@@ -171,24 +196,32 @@ impl Cluster {
     }
 
     pub async fn kill_all(&self) -> Result<()> {
-        join_all(self.nodes.iter().map(|node| self.kill_node(&node.name))).await.into_iter().collect()
+        join_all(self.list_processes().iter().map(|process| self.kill_node(&process.name))).await.into_iter().collect()
     }
 
-    async fn start_and_wait(&self, node: &Node, expected: Health) -> Result<()> {
+    fn get_process(&self, name: &str) -> Result<Process> {
+        match self.relays.iter().find(|relay| relay.name.eq_ignore_ascii_case(name.trim())) {
+            Some(relay) => Ok(relay.to_process()),
+            None => self.get_node(name).map(Node::to_process),
+        }
+    }
+
+    async fn start_and_wait(&self, process: Process, expected: Health) -> Result<()> {
         let deadline = Instant::now() + START_TIMEOUT;
         let mut has_spawned = false;
         loop {
             if !has_spawned {
                 // This repeats, because a process that was just killed may not have exited yet.
-                has_spawned = self.launcher.spawn_node(node).with_context(|| format!("cannot start {}", node.name))?;
-            } else if find_pid(node)?.is_none() {
-                bail!("{} exited during startup; {}", node.name, node.describe_log());
+                has_spawned =
+                    self.launcher.spawn_process(&process).with_context(|| format!("cannot start {}", process.name))?;
+            } else if find_pid(&process)?.is_none() {
+                bail!("{} exited during startup; {}", process.name, process.describe_log());
             }
-            if node.check_health().await >= expected {
+            if process.check_health().await >= expected {
                 return Ok(());
             }
             if Instant::now() >= deadline {
-                bail!("{} is not ready after {START_TIMEOUT:?}; {}", node.name, node.describe_log());
+                bail!("{} is not ready after {START_TIMEOUT:?}; {}", process.name, process.describe_log());
             }
             sleep(POLL_INTERVAL).await;
         }

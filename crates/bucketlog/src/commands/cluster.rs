@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use bucketlog::cluster::{Cluster, ClusterOptions, Health, Node, Role};
+use bucketlog::cluster::{Cluster, ClusterOptions, Health, Process, Role};
 use futures::future::join_all;
 use serde_json::{Value, json};
 
@@ -11,6 +11,9 @@ use super::SignalGuard;
 use crate::arguments::{ClusterCommand, ClusterShape};
 use crate::context::{Context, get_default_cluster_directory};
 use crate::output::format_table;
+
+/// Two, so that an app can be tested with one of them down.
+const DEFAULT_RELAY_COUNT: usize = 2;
 
 pub async fn run_cluster_command(context: &Context, directory: Option<PathBuf>, command: ClusterCommand) -> Result<()> {
     // A signal must not separate the start of a process from the record of its ID.
@@ -48,17 +51,20 @@ fn open_or_create_cluster(directory: &Path, shape: &ClusterShape) -> Result<Clus
     options.provider_count = shape.providers.unwrap_or(options.provider_count);
     options.ledger_node_count = shape.ledger_nodes.unwrap_or(options.ledger_node_count);
     options.window.length_ms = shape.window.unwrap_or(options.window.length_ms);
-    let cluster = Cluster::open_or_create(directory, &options)?;
+    let mut cluster = Cluster::open_or_create(directory, &options)?;
+    cluster.create_relays(shape.relays.unwrap_or(DEFAULT_RELAY_COUNT))?;
 
     let provider_count = cluster.get_nodes(Role::Provider).count();
     let ledger_node_count = cluster.get_nodes(Role::Ledger).count();
+    let relay_count = cluster.relays().len();
     let window_ms = cluster.genesis().window.length_ms;
     ensure!(
         shape.providers.is_none_or(|count| count == provider_count)
             && shape.ledger_nodes.is_none_or(|count| count == ledger_node_count)
+            && shape.relays.is_none_or(|count| count == relay_count)
             && shape.window.is_none_or(|length_ms| length_ms == window_ms),
         "{} already holds a cluster with --providers {provider_count} --ledger-nodes {ledger_node_count} --window \
-         {window_ms}ms; omit these options to resume it, or use another --dir",
+         {window_ms}ms --relays {relay_count}; omit these options to resume it, or use another --dir",
         directory.display()
     );
     Ok(cluster)
@@ -66,11 +72,11 @@ fn open_or_create_cluster(directory: &Path, shape: &ClusterShape) -> Result<Clus
 
 /// Starts all nodes. On failure, stops those that it started.
 async fn start_cluster(cluster: &Cluster, signals: &mut SignalGuard) -> Result<()> {
-    let is_stopped = |node: &&Node| matches!(cluster.get_pid(&node.name), Ok(None));
-    let stopped_nodes: Vec<&Node> = cluster.nodes().iter().filter(is_stopped).collect();
+    let mut stopped_processes = cluster.list_processes();
+    stopped_processes.retain(|process| matches!(cluster.get_pid(&process.name), Ok(None)));
     let result = signals.run_until_signal(cluster.start_all()).await;
     if result.is_err() {
-        join_all(stopped_nodes.iter().map(|node| cluster.kill_node(&node.name))).await;
+        join_all(stopped_processes.iter().map(|process| cluster.kill_node(&process.name))).await;
     }
     result
 }
@@ -78,8 +84,10 @@ async fn start_cluster(cluster: &Cluster, signals: &mut SignalGuard) -> Result<(
 fn describe_ready_cluster(cluster: &Cluster, is_default: bool) -> String {
     let network_file = cluster.network_file();
     let option = if is_default { String::new() } else { format!(" --network {network_file:?}") };
+    let relays: String =
+        cluster.relays().iter().map(|relay| format!("Relay for browsers: {}\n", relay.url())).collect();
     format!(
-        "{} ledger nodes and {} providers are ready.\nGenesis file: {}\nCreate a bucket with: bucketlog{option} init",
+        "{} ledger nodes and {} providers are ready.\nGenesis file: {}\n{relays}Create a bucket with: bucketlog{option} init",
         cluster.get_nodes(Role::Ledger).count(),
         cluster.get_nodes(Role::Provider).count(),
         network_file.display()
@@ -93,9 +101,9 @@ async fn print_status(context: &Context, cluster: &Cluster, summary: Option<Stri
     }
     let mut nodes: Vec<Value> = Vec::new();
     let mut rows = Vec::new();
-    for (node, state) in
-        cluster.nodes().iter().zip(join_all(cluster.nodes().iter().map(|node| get_state(cluster, node))).await)
-    {
+    let mut states = join_all(cluster.list_processes().iter().map(|process| get_state(cluster, process))).await;
+    let relay_states = states.split_off(cluster.nodes().len());
+    for (node, state) in cluster.nodes().iter().zip(states) {
         let (pid, state) = state?;
         nodes.push(json!({
             "name": node.name,
@@ -112,13 +120,27 @@ async fn print_status(context: &Context, cluster: &Cluster, summary: Option<Stri
         let pid = pid.map_or("-".into(), |pid| pid.to_string());
         rows.push([node.name.clone(), state.into(), pid, node.http_url(), node.id.to_string()]);
     }
-    let json = json!({ "network": cluster.network_file().display().to_string(), "nodes": nodes });
+    let mut relays: Vec<Value> = Vec::new();
+    for (relay, state) in cluster.relays().iter().zip(relay_states) {
+        let ((pid, state), http_url) = (state?, format!("http://{}", relay.http_address));
+        relays.push(json!({
+            "name": relay.name,
+            "pid": pid,
+            "state": state,
+            "url": relay.url(),
+            "http_url": http_url,
+            "log_file": relay.to_process().log_file().display().to_string(),
+        }));
+        let pid = pid.map_or("-".into(), |pid| pid.to_string());
+        rows.push([relay.name.clone(), state.into(), pid, http_url, relay.url()]);
+    }
+    let json = json!({ "network": cluster.network_file().display().to_string(), "nodes": nodes, "relays": relays });
     context.print_result(json, &format_table(["NAME", "STATE", "PID", "HTTP", "ID"], rows))
 }
 
-async fn get_state(cluster: &Cluster, node: &Node) -> Result<(Option<u32>, &'static str)> {
-    let Some(pid) = cluster.get_pid(&node.name)? else { return Ok((None, "stopped")) };
-    let state = match node.check_health().await {
+async fn get_state(cluster: &Cluster, process: &Process) -> Result<(Option<u32>, &'static str)> {
+    let Some(pid) = cluster.get_pid(&process.name)? else { return Ok((None, "stopped")) };
+    let state = match process.check_health().await {
         Health::Ready => "ready",
         Health::Degraded => "degraded",
         Health::NotReady => "not_ready",

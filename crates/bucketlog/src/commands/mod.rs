@@ -14,6 +14,7 @@ mod init;
 pub mod market;
 mod migrate;
 mod node;
+pub mod relay;
 mod switch;
 
 use std::fs::File;
@@ -60,6 +61,7 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Ledger(LedgerCommand::Resume { config, accept_data_loss }) => {
             block_on(node::resume_ledger(context, &config, accept_data_loss))
         }
+        Command::Relay(options) => relay::run_relay(context, options),
         Command::Init { providers, request, .. } if request.request => {
             block_on(market::print_bucket_request(context, providers, request))
         }

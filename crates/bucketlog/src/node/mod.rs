@@ -10,6 +10,7 @@ use anyhow::{Context as _, Result, ensure};
 use bucketlog_ledger::LedgerConfig;
 use bucketlog_proof::{DirectVerifier, Genesis, SignatureVerifier, SigningKey};
 use bucketlog_provider::ProviderConfig;
+use bucketlog_relay::RelayConfig;
 
 pub use self::config::{KEY_FILE_NAME, NodeSetup, ProviderIdentity, Role, create_bootstrap_file, write_node_config};
 pub(crate) use self::process::PARENT_PID_VARIABLE;
@@ -36,6 +37,12 @@ pub fn run_ledger_node(config_file: &Path) -> Result<()> {
         genesis,
         load_genesis,
     ))?)
+}
+
+/// Runs a relay until SIGTERM. Call it from the main thread, outside any runtime.
+pub fn run_relay(config: RelayConfig, genesis: &Genesis, thread_count: usize) -> Result<()> {
+    prepare_process()?;
+    Ok(build_runtime(thread_count)?.block_on(bucketlog_relay::run_relay(config, genesis))?)
 }
 
 /// Runs the provider of `config_file` until SIGTERM. Call it from the main thread, outside any runtime.

@@ -51,7 +51,12 @@ fn default_cluster_stops_and_resumes_with_the_same_nodes_and_data() {
     user.assert_failure(&["cluster", "up", "--providers", "7"], b"", 1, "already holds a cluster");
     assert_eq!(user.get_json(&["cluster", "up"])["nodes"][0]["pid"], nodes[0]["pid"], "a running node is kept");
 
-    user.get_stdout(&["cluster", "down"], b"");
+    let get_relay_states = |arguments: &[&str]| {
+        let result = user.get_json(&[&["cluster"], arguments].concat());
+        Vec::from_iter(result["relays"].as_array().unwrap().iter().map(|relay| relay["state"].clone()))
+    };
+    assert_eq!(get_relay_states(&["stop", "relay-0"]), ["stopped", "ready"]);
+    assert_eq!(get_relay_states(&["down"]), ["stopped", "stopped"]);
     assert!(get_nodes().iter().all(|node| node["pid"].is_null()));
     for node in nodes.iter().rev() {
         user.get_stdout(&["cluster", "start", node["name"].as_str().unwrap()], b"");

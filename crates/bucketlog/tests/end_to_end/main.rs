@@ -26,6 +26,7 @@ mod market;
 mod migration;
 mod migration_sdk;
 mod notes;
+mod relay;
 mod repair;
 mod replacement;
 mod salvage;

@@ -161,6 +161,10 @@ impl ConnectionBudget {
         &self.0.admission
     }
 
+    pub(crate) fn is_trusted_proxy(&self) -> bool {
+        self.0.admission.trusted_proxies.contains(&self.source())
+    }
+
     /// Charges a client's address with `cost`, an estimate of CPU time, and returns how long that work must wait.
     pub fn schedule_work(&self, cost: Duration) -> Result<Duration, Overload> {
         let refuse = || self.0.admission.record_refusal(OverloadCause::SourceRate, MAX_WORK_DELAY);
@@ -206,7 +210,7 @@ impl ConnectionBudget {
         self.reserve_resource(Resource::RequestBytes, byte_count)
     }
 
-    pub(crate) fn reserve_connection(&self) -> Result<Permit, Overload> {
+    pub fn reserve_connection(&self) -> Result<Permit, Overload> {
         let permit = self.take_permit(Resource::Connections, 1);
         let [_, source, pool] = self.list_usage(Resource::Connections).map(|usage| usage.load(Relaxed));
         let excess_count = pool.saturating_sub(self.get_pool().get_limit(Resource::Connections));
@@ -221,7 +225,7 @@ impl ConnectionBudget {
     }
 
     /// Completes when this connection must close for one of another address. The oldest of an address is chosen.
-    pub(crate) async fn wait_for_eviction(&self) {
+    pub async fn wait_for_eviction(&self) {
         self.0.source.eviction.notified().await;
     }
 

@@ -40,11 +40,13 @@ pub struct AdmissionConfig {
     /// The estimated share of the node's threads that one address may use beyond the average of the other addresses.
     /// 0 disables the limit, as a proxy that hides the clients' addresses requires.
     pub source_cpu_percent: u8,
+    /// The relays and TCP proxies whose connections are charged to the address in their PROXY header.
+    pub trusted_proxies: Vec<IpAddr>,
 }
 
 impl Default for AdmissionConfig {
     fn default() -> Self {
-        Self { max_connections: None, max_buffer_bytes: 512 << 20, source_cpu_percent: 10 }
+        Self { max_connections: None, max_buffer_bytes: 512 << 20, source_cpu_percent: 10, trusted_proxies: Vec::new() }
     }
 }
 
@@ -91,6 +93,7 @@ pub struct Admission {
     sources: Mutex<SourceTable>,
     rate_limiter: RateLimiter,
     refusals: RefusalLog,
+    trusted_proxies: Vec<Source>,
     thread_count: usize,
 }
 
@@ -124,12 +127,13 @@ impl Admission {
             sources: Mutex::default(),
             rate_limiter: RateLimiter::new(f64::from(config.source_cpu_percent) / 100.0 * thread_count as f64),
             refusals: RefusalLog::default(),
+            trusted_proxies: config.trusted_proxies.iter().copied().map(Source::from_address).collect(),
             thread_count,
         })
     }
 
     /// Returns an empty budget for a connection of `source`.
-    pub(crate) fn create_budget(self: &Arc<Self>, source: Source) -> ConnectionBudget {
+    pub fn create_budget(self: &Arc<Self>, source: Source) -> ConnectionBudget {
         let table = &mut *self.sources.lock();
         if table.shares.len() >= table.cleanup_length {
             table.shares.retain(|_, share| Arc::strong_count(share) > 1 || share.rate.has_backlog());
@@ -177,7 +181,7 @@ impl Admission {
 }
 
 /// Returns the process's soft limit on open files.
-pub(crate) fn get_descriptor_limit() -> usize {
+pub fn get_descriptor_limit() -> usize {
     let limit: Option<u64> = cfg_select! {
         unix => rustix::process::getrlimit(rustix::process::Resource::Nofile).current,
         _ => None,
