@@ -10,6 +10,7 @@ use bucketlog_proof::ProviderId;
 use bucketlog_proof::limits::{MAX_BLOB_BYTES, MAX_ROUND_BYTES};
 use foldhash::HashMap;
 
+use crate::link_frames::MessageClass;
 use crate::timing::MAX_BACKOFF_US;
 
 /// A window holds the bytes that its link carries in this time.
@@ -24,6 +25,12 @@ const SAMPLE_US: u64 = 250_000;
 const MEASUREMENT_LIFETIME_US: u64 = 30_000_000;
 /// A proxy's buffer can hide a slow link, so a message is not repeated before it has had this time per byte.
 const MIN_REPEAT_US_PER_BYTE: u64 = 6;
+/// A receipt precedes the first vote only while each link's backlog takes at most this time and has at most these bytes.
+/// The second limit takes 16 s at 256 kbit/s, and covers a link that has become slower since it was measured.
+const MAX_RECEIPT_DELAY_US: u64 = 5_000_000;
+const MAX_RECEIPT_BACKLOG_BYTES: usize = 512 << 10;
+/// The rate that receipts assume of a link that has not been measured.
+const UNMEASURED_BYTES_PER_SECOND: u64 = 16 << 10;
 const LOCK_ERROR: &str = "no holder of the lock panics";
 
 /// One provider's windows, by peer. Clones share them.
@@ -45,10 +52,11 @@ pub(crate) struct SendWindow {
     size_expiry_us: AtomicU64,
     bytes_per_second: AtomicU64,
     rate_expiry_us: AtomicU64,
-    sample: Mutex<RateSample>,
+    /// For small and for bulk messages. A sample needs messages that end in the order of their starts.
+    samples: Mutex<[RateSample; 2]>,
 }
 
-/// A period in which the link was never idle.
+/// A period in which a queue of the link was never empty.
 #[derive(Debug, Default)]
 struct RateSample {
     start_us: u64,
@@ -78,6 +86,15 @@ impl SendWindow {
         (total_bytes * 1_000_000).checked_div(self.bytes_per_second.load(Relaxed)).unwrap_or(0)
     }
 
+    /// Returns true if a proposal in the backlog is likely to arrive well before its receipts lapse.
+    pub fn permits_early_receipts(&self, now_us: u64) -> bool {
+        let is_measured = now_us < self.rate_expiry_us.load(Relaxed);
+        let bytes_per_second =
+            if is_measured { self.bytes_per_second.load(Relaxed) } else { UNMEASURED_BYTES_PER_SECOND };
+        let timely_bytes = bytes_per_second.saturating_mul(MAX_RECEIPT_DELAY_US) / 1_000_000;
+        self.get_backlog_bytes() as u64 <= timely_bytes.min(MAX_RECEIPT_BACKLOG_BYTES as u64)
+    }
+
     /// Adds `byte_count` to the backlog, whatever the capacity.
     pub fn reserve_bytes(self: &Arc<Self>, byte_count: usize) -> Transmission {
         self.backlog_bytes.fetch_add(byte_count, Relaxed);
@@ -91,7 +108,8 @@ impl SendWindow {
 
     /// Doubles a window that is in use with each window of timely bytes, up to the measured rate.
     fn record_transmission(&self, byte_count: usize, start_us: u64, end_us: u64) {
-        let sample = &mut *self.sample.lock().expect(LOCK_ERROR);
+        let is_bulk = MessageClass::from_entry_bytes(byte_count) == MessageClass::Bulk;
+        let sample = &mut self.samples.lock().expect(LOCK_ERROR)[usize::from(is_bulk)];
         let old_size_bytes = self.get_size_bytes(end_us);
         let is_in_use = 2 * self.get_backlog_bytes() >= old_size_bytes;
         let is_growing = is_in_use && end_us - start_us < TARGET_DELAY_US;
@@ -208,6 +226,29 @@ mod tests {
         now_us += MEASUREMENT_LIFETIME_US;
         assert_eq!(window.estimate_delay_us(1 << 20, now_us), 0);
         assert_eq!(window.get_capacity(now_us).bulk_bytes, INITIAL_WINDOW_BYTES);
+    }
+
+    #[test]
+    fn small_message_that_overtakes_a_blob_does_not_inflate_the_rate() {
+        let window = create_window();
+        let [mut blob, mut note] = [1_000_000, 1000].map(|byte_count| window.reserve_bytes(byte_count));
+        blob.record_start(1);
+        note.record_start(19_000_000);
+        note.record_end(100_000);
+        blob.record_end(20_000_000);
+        assert_eq!(window.estimate_delay_us(50_000, 20_000_001), 1_000_000);
+    }
+
+    #[test]
+    fn early_receipts_need_a_backlog_that_the_link_carries_in_time() {
+        for (bytes_per_second, max_bytes) in [(None, 80 << 10), (Some(8192), 40 << 10), (Some(1 << 30), 512 << 10)] {
+            let (window, mut now_us) = (create_window(), 1);
+            bytes_per_second.map(|bytes_per_second| send_window(&window, bytes_per_second, &mut now_us));
+            let _backlog = window.reserve_bytes(max_bytes);
+            assert!(window.permits_early_receipts(now_us));
+            let _excess = window.reserve_bytes(1);
+            assert!(!window.permits_early_receipts(now_us));
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use bucketlog_protocol::Message;
 use bucketlog_protocol::api::AppendReply;
 
-use crate::packet::{Envelope, Packet};
+use crate::packet::{Envelope, Outgoing, Packet};
 
 /// The default is a CPU without limit.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,8 +26,8 @@ impl CpuCosts {
         })
     }
 
-    pub(crate) fn get_output_cost_us(&self, sent: &[(Envelope, u64)]) -> u64 {
-        self.sum_costs_us(sent.iter().map(|(envelope, _)| envelope), |packet| match packet {
+    pub(crate) fn get_output_cost_us(&self, sent: &[Outgoing]) -> u64 {
+        self.sum_costs_us(sent.iter().map(|outgoing| &outgoing.envelope), |packet| match packet {
             Packet::AppendReply { reply: AppendReply::Acknowledged(_), .. }
             | Packet::ReadReply { result: Ok(_), .. } => 1,
             Packet::Submit(_) => 2,

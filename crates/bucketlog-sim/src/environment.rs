@@ -10,7 +10,7 @@ use bucketlog_protocol::ShardConfig;
 use crate::adversary::StatementLog;
 use crate::checker::Checker;
 use crate::network::Network;
-use crate::packet::Envelope;
+use crate::packet::{Envelope, Node, Outgoing, Packet};
 use crate::random::Random;
 use crate::topology::Topology;
 use crate::transcript::Transcript;
@@ -21,6 +21,10 @@ pub(crate) const START_UNIX_MS: u64 = 1_800_000_000_000;
 #[derive(Debug)]
 pub(crate) enum Event {
     Deliver(Box<Envelope>),
+    /// A message enters the queues of the limited link with this sender and recipient.
+    LinkMessage((usize, usize), Box<Outgoing>),
+    /// That link's batch has left.
+    LinkBatch((usize, usize)),
     Provider(usize, ProviderEvent),
     /// The timeout of the client device with this index.
     Device(usize),
@@ -119,8 +123,59 @@ impl Environment {
 
     /// Sends `envelope` after the sender has held it for `hold_us`.
     pub(crate) fn send_envelope(&mut self, envelope: Envelope, hold_us: u64) {
-        self.transcript.record_packet(&envelope.packet);
-        self.statement_log.record_packet(&envelope.packet);
+        self.record_packet(&envelope.packet);
+        self.schedule_deliveries(envelope, hold_us);
+    }
+
+    /// Like [`Self::send_envelope`], but a message between providers uses the bandwidth of their link.
+    pub(crate) fn send_outgoing(&mut self, outgoing: Outgoing) {
+        if let Envelope {
+            sender: Node::Provider(sender),
+            recipient: Node::Provider(recipient),
+            packet: Packet::Peer(_),
+        } = outgoing.envelope
+            && self.network.get_link_rate((sender, recipient)).is_some()
+        {
+            self.record_packet(&outgoing.envelope.packet);
+            return self.schedule_event(outgoing.hold_us, Event::LinkMessage((sender, recipient), Box::new(outgoing)));
+        }
+        outgoing.transmission.into_iter().for_each(|transmission| transmission.record_end(0));
+        self.send_envelope(outgoing.envelope, outgoing.hold_us);
+    }
+
+    pub(crate) fn queue_link_message(&mut self, key: (usize, usize), outgoing: Outgoing) {
+        match &outgoing.envelope.packet {
+            Packet::Peer(message) if self.network.get_link_rate(key).is_some() => {
+                self.trace_event(|| format!("queue {}", outgoing.envelope));
+                self.network.links.entry(key).or_default().queue_message(message, outgoing.transmission, self.now_us);
+                self.start_link_batch(key);
+            }
+            _ => self.schedule_deliveries(outgoing.envelope, 0),
+        }
+    }
+
+    pub(crate) fn finish_link_batch(&mut self, key: (usize, usize)) {
+        let (sender, recipient) = (Node::Provider(key.0), Node::Provider(key.1));
+        for message in self.network.links.entry(key).or_default().finish_batch(self.now_us) {
+            self.schedule_deliveries(Envelope { sender, recipient, packet: Packet::Peer(message) }, 0);
+        }
+        self.start_link_batch(key);
+    }
+
+    fn start_link_batch(&mut self, key: (usize, usize)) {
+        let bytes_per_second = self.network.get_link_rate(key);
+        if let Some(duration_us) = self.network.links.entry(key).or_default().start_batch(bytes_per_second, self.now_us)
+        {
+            self.schedule_event(duration_us, Event::LinkBatch(key));
+        }
+    }
+
+    fn record_packet(&mut self, packet: &Packet) {
+        self.transcript.record_packet(packet);
+        self.statement_log.record_packet(packet);
+    }
+
+    fn schedule_deliveries(&mut self, envelope: Envelope, hold_us: u64) {
         let delays = self.network.draw_delays(&envelope, &mut self.random);
         self.trace_event(|| format!("send x{} {envelope}", delays.len()));
         for delay_us in delays {

@@ -17,6 +17,7 @@ pub mod downlink;
 pub mod environment;
 mod faults;
 pub mod ledger;
+mod link;
 mod migration;
 pub mod model;
 pub mod network;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::link::Link;
 use crate::packet::{Envelope, Node};
 use crate::random::Random;
 
@@ -37,22 +38,26 @@ pub struct Network {
     pub link_delays_us: BTreeMap<(Node, Node), u64>,
     /// The bandwidth for messages between providers, by the indexes of sender and recipient. The default is unlimited.
     pub bytes_per_second: BTreeMap<(usize, usize), u64>,
-    /// When each of those links has sent its queued messages.
-    idle_times_us: BTreeMap<(usize, usize), u64>,
+    /// A provider's bandwidth toward all of its peers, which its busy links share equally.
+    pub uplink_bytes_per_second: BTreeMap<usize, u64>,
+    /// The links that have had either limit.
+    pub(crate) links: BTreeMap<(usize, usize), Link>,
 }
 
 impl Network {
-    /// Queues a message on `link`, and returns the time until its last byte has left.
-    pub(crate) fn queue_bytes(&mut self, link: (usize, usize), byte_count: usize, now_us: u64) -> u64 {
-        let Some(bytes_per_second) = self.bytes_per_second.get(&link) else { return 0 };
-        let idle_us = self.idle_times_us.entry(link).or_default();
-        *idle_us = now_us.max(*idle_us) + byte_count as u64 * 1_000_000 / bytes_per_second;
-        *idle_us - now_us
+    /// Returns the current rate of the link from `sender` to `recipient`, if it is limited.
+    pub(crate) fn get_link_rate(&self, (sender, recipient): (usize, usize)) -> Option<u64> {
+        let get_share = |bytes_per_second: &u64| {
+            let links = self.links.range((sender, 0)..(sender + 1, 0));
+            bytes_per_second / (1 + links.filter(|(key, link)| key.1 != recipient && link.is_busy()).count() as u64)
+        };
+        let share = self.uplink_bytes_per_second.get(&sender).map(get_share);
+        share.into_iter().chain(self.bytes_per_second.get(&(sender, recipient)).copied()).min()
     }
 
     /// Returns the time at which every queued message has left. Ending a limit does not speed those up.
     pub(crate) fn get_idle_time_us(&self) -> u64 {
-        self.idle_times_us.values().copied().max().unwrap_or(0)
+        self.links.values().map(Link::get_idle_time_us).max().unwrap_or(0)
     }
 
     pub fn is_connected(&self, first: Node, second: Node) -> bool {

@@ -1,7 +1,6 @@
 //! One run of a provider process: a real [`ShardGroup`], and the driver that its interface requires.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 
 use bucketlog_proof::lookup::ProgressQuery;
 use bucketlog_proof::{BatchPosition, BucketId, ProviderId};
@@ -10,14 +9,14 @@ use bucketlog_protocol::feed::{FeedStep, plan_steps};
 use bucketlog_protocol::relay::{RelayInput, RelayOutput};
 use bucketlog_protocol::storage::JournalSequence;
 use bucketlog_protocol::{
-    Identity, Input, Now, Output, RequestToken, SendWindows, Shard, ShardConfig, ShardGroup, Storage, Transmission,
+    Identity, Input, Now, Output, RequestToken, SendWindows, Shard, ShardConfig, ShardGroup, Storage,
 };
 
 use crate::disk::{JournalRecord, SharedDisk};
 use crate::downlink::Downlink;
 use crate::environment::{Environment, Event, ProviderEvent};
 use crate::ledger::LedgerNode;
-use crate::packet::{Envelope, Node, Packet};
+use crate::packet::{Envelope, Node, Outgoing, Packet};
 use crate::provider::MachineConditions;
 use crate::read_service::ReadService;
 use crate::topology::derive_link_secret;
@@ -51,8 +50,6 @@ pub struct Process {
     connected_nodes: BTreeSet<Node>,
     fetches: BTreeMap<u64, Fetch>,
     fetch_count: u64,
-    /// The messages that have not left their links, in order, each with its start and end time.
-    transmissions: Vec<(Transmission, Range<u64>)>,
     reads: ReadService,
     /// By bucket and read ID. The answer to a call of an earlier process does not reach this one.
     ledger_calls: BTreeMap<(BucketId, u64), ProgressQuery>,
@@ -106,7 +103,6 @@ impl Process {
             connected_nodes: BTreeSet::new(),
             fetches: BTreeMap::new(),
             fetch_count: u64::from(boot_id) << 32,
-            transmissions: Vec::new(),
             reads: ReadService::default(),
             ledger_calls: BTreeMap::new(),
             feed_cursor: image.feed_cursor,
@@ -198,14 +194,16 @@ impl Process {
         }
     }
 
-    /// Steps the shard if its interface calls for that, and returns the packets to send with their hold times.
-    pub(crate) fn run_step(&mut self, conditions: MachineConditions, env: &mut Environment) -> Vec<(Envelope, u64)> {
-        for (transmission, times_us) in self.transmissions.extract_if(.., |(_, times_us)| times_us.end <= env.now_us) {
-            transmission.record_end(times_us.end - times_us.start);
-        }
-        let mut packets = Vec::new();
+    /// Steps the shard if its interface calls for that, and returns the packets to send.
+    pub(crate) fn run_step(&mut self, conditions: MachineConditions, env: &mut Environment) -> Vec<Outgoing> {
+        let (sender, mut packets) = (Node::Provider(self.index), Vec::new());
+        let build_outgoing = |(recipient, packet, hold_us)| Outgoing {
+            envelope: Envelope { sender, recipient, packet },
+            hold_us,
+            transmission: None,
+        };
         for envelope in std::mem::take(&mut self.received) {
-            packets.extend(self.receive_envelope(envelope, env));
+            packets.extend(self.receive_envelope(envelope, env).map(build_outgoing));
         }
         self.inputs.extend(self.reads.start_pushes(&self.disk));
         let durable_sequence = self.disk.get_durable_sequence();
@@ -215,8 +213,11 @@ impl Process {
             self.stepped_sequence = durable_sequence;
             let now = Now { monotonic_us: env.now_us, unix_ms: env.get_unix_ms(conditions.clock_offset_ms) };
             self.shard.step(&mut self.inputs, now).expect(STORAGE_ERROR);
-            for output in self.shard.drain_outputs().collect::<Vec<_>>() {
-                packets.extend(self.convert_output(output, env));
+            for mut output in self.shard.drain_outputs().collect::<Vec<_>>() {
+                let transmission =
+                    if let Output::Send { transmission, .. } = &mut output { transmission.take() } else { None };
+                let packet = self.convert_output(output, env);
+                packets.extend(packet.map(|packet| Outgoing { transmission, ..build_outgoing(packet) }));
             }
             // A restart puts the entries of each bucket's own proposal back, whatever the limit.
             let max_count = self.max_queued_entries * (1 + env.topology.buckets.len());
@@ -228,14 +229,10 @@ impl Process {
             && let Some((peer, packet)) = downlink.start_call(self.fetch_count + 1, env.now_us)
         {
             self.fetch_count += 1;
-            packets.push((Node::Provider(env.topology.get_provider_index(&peer)), packet, 0));
+            packets.push(build_outgoing((Node::Provider(env.topology.get_provider_index(&peer)), packet, 0)));
         }
         self.update_journal(conditions, env);
-        let sender = Node::Provider(self.index);
         packets
-            .into_iter()
-            .map(|(recipient, packet, hold_us)| (Envelope { sender, recipient, packet }, hold_us))
-            .collect()
     }
 
     /// Starts a requested sync.
@@ -325,14 +322,9 @@ impl Process {
                 self.ledger_calls.insert((query.bucket, read_id), query);
                 Some((Node::Ledger, Packet::GetProgress { read_id, query }, 0))
             }
-            Output::Send { peer, message, is_urgent, transmission } => {
+            Output::Send { peer, message, is_urgent, .. } => {
                 let hold_us = if is_urgent { 0 } else { env.random.draw_below(MAX_HOLD_US) };
-                let peer_index = env.topology.get_provider_index(&peer);
-                let send_us =
-                    env.network.queue_bytes((self.index, peer_index), message.count_entry_bytes(), env.now_us);
-                self.transmissions
-                    .extend(transmission.map(|transmission| (transmission, env.now_us..env.now_us + send_us)));
-                Some((Node::Provider(peer_index), Packet::Peer(message), hold_us + send_us))
+                Some((Node::Provider(env.topology.get_provider_index(&peer)), Packet::Peer(message), hold_us))
             }
             Output::CancelFetch { peer, request } => {
                 self.downlink.as_mut()?.get_queue(peer).cancel_fetch(&request);

@@ -9,7 +9,7 @@ use crate::cpu::CpuCosts;
 use crate::disk::{Image, JournalRecord, SharedDisk};
 use crate::environment::{Environment, Event, ProviderEvent};
 use crate::ledger::LedgerNode;
-use crate::packet::{Envelope, Node};
+use crate::packet::{Envelope, Node, Outgoing};
 use crate::process::Process;
 
 const TICK_INTERVAL_US: u64 = 100_000;
@@ -143,7 +143,7 @@ impl Provider {
         }
     }
 
-    /// Returns the packets to send, each with the time for which the provider holds it back.
+    /// Returns the packets to send.
     /// `is_running` tells which providers answer a connection attempt.
     pub(crate) fn handle_event(
         &mut self,
@@ -151,7 +151,7 @@ impl Provider {
         is_running: &[bool],
         ledger: &mut LedgerNode,
         env: &mut Environment,
-    ) -> Vec<(Envelope, u64)> {
+    ) -> Vec<Outgoing> {
         match event {
             ProviderEvent::Step => self.scheduled_step_us = self.scheduled_step_us.filter(|time| *time > env.now_us),
             ProviderEvent::Tick => self.handle_tick(is_running, ledger, env),
@@ -181,7 +181,7 @@ impl Provider {
         let input_cost_us = self.conditions.cpu.get_input_cost_us(&process.received);
         let mut envelopes = process.run_step(self.conditions, env);
         let cost_us = input_cost_us + self.conditions.cpu.get_output_cost_us(&envelopes);
-        envelopes.iter_mut().for_each(|(_, hold_us)| *hold_us += cost_us);
+        envelopes.iter_mut().for_each(|outgoing| outgoing.hold_us += cost_us);
         self.busy_until_us = env.now_us + cost_us;
         if let Some(deadline_us) = process.shard.get_deadline_us() {
             self.schedule_step(deadline_us.saturating_sub(env.now_us).max(1), env);

@@ -9,6 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::error::{check_field, check_limit};
 use bucketlog_proof::{VerifyError, decode};
 
+use crate::value_buffer::ValueBuffer;
+
 /// The largest message that travels in one frame.
 pub const MAX_WHOLE_MESSAGE_BYTES: usize = 8 << 10;
 /// The largest payload of a chunk.
@@ -201,7 +203,7 @@ pub struct FrameDecoder {
     /// The frame whose payload is next. A chunk's `length` counts what is still to come.
     header: Option<FrameHeader>,
     /// The beginning of a header, or of a payload other than a chunk.
-    buffer: Vec<u8>,
+    buffer: ValueBuffer,
     incomplete: Vec<IncompleteMessage>,
     chunk_byte_count: u64,
 }
@@ -217,24 +219,30 @@ struct IncompleteMessage {
 impl FrameDecoder {
     /// `max_message_bytes` is [`super::MAX_REQUEST_BYTES`] or [`super::MAX_RESPONSE_BYTES`].
     pub fn new(max_message_bytes: usize) -> Self {
-        Self { max_message_bytes, header: None, buffer: Vec::new(), incomplete: Vec::new(), chunk_byte_count: 0 }
+        Self {
+            max_message_bytes,
+            header: None,
+            buffer: ValueBuffer::default(),
+            incomplete: Vec::new(),
+            chunk_byte_count: 0,
+        }
     }
 
     /// Consumes `input` up to the next event. Returns `None` once `input` is empty. An error ends the connection.
     pub fn decode_next<T: BorshDeserialize>(&mut self, input: &mut &[u8]) -> Result<Option<Decoded<T>>, VerifyError> {
         if self.header.is_none() {
-            self.header = self.take_value(input, HEADER_BYTES)?;
+            self.header = self.buffer.take_value(input, HEADER_BYTES)?;
         }
         let Some(FrameHeader { kind, length, id }) = self.header else { return Ok(None) };
         let length = usize::from(length);
         let decoded = match kind {
             FrameKind::Whole => {
                 check_limit("frame length", length, MAX_WHOLE_MESSAGE_BYTES)?;
-                self.take_value(input, length)?.map(|message| Decoded::Message { id, message })
+                self.buffer.take_value(input, length)?.map(|message| Decoded::Message { id, message })
             }
             FrameKind::Start => {
                 check_field("frame length", size_of::<u32>(), length)?;
-                let message_length: Option<u32> = self.take_value(input, length)?;
+                let message_length: Option<u32> = self.buffer.take_value(input, length)?;
                 message_length.map(|length| self.start_message(id, length as usize)).transpose()?
             }
             FrameKind::Chunk => return self.decode_chunk(input, id, length),
@@ -307,16 +315,6 @@ impl FrameDecoder {
     fn find_message(&self, id: u64) -> Result<usize, VerifyError> {
         let index = self.incomplete.iter().position(|message| message.id == id);
         index.ok_or_else(|| VerifyError::Malformed { format: "frame", reason: format!("message {id} is not started") })
-    }
-
-    /// Decodes a value from the next `length` bytes, or buffers all of `input` if it has fewer.
-    fn take_value<T: BorshDeserialize>(&mut self, input: &mut &[u8], length: usize) -> Result<Option<T>, VerifyError> {
-        let bytes = input.split_off(..input.len().min(length - self.buffer.len())).unwrap_or_default();
-        if bytes.len() == length {
-            return decode(bytes).map(Some);
-        }
-        self.buffer.extend_from_slice(bytes);
-        (self.buffer.len() == length).then(|| decode(&std::mem::take(&mut self.buffer))).transpose()
     }
 }
 

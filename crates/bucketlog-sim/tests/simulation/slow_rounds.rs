@@ -4,8 +4,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use bucketlog_proof::WindowConfig;
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
+use bucketlog_proof::{Proposal, WindowConfig};
 use bucketlog_protocol::api::{AppendReply, Refusal};
 use bucketlog_protocol::{Input, Message, ShardConfig};
 use bucketlog_sim::Cluster;
@@ -202,4 +202,91 @@ fn idle_link_to_a_full_disk_lapses_no_receipt_on_the_slow_link() {
         }
     }
     assert!(cluster.clients.requests.iter().all(|request| request.outcome.is_some()));
+}
+
+/// Records the proposal of each receipt that is sent from now on.
+fn record_receipts(cluster: &mut Cluster) -> Rc<RefCell<Vec<Proposal>>> {
+    let proposals = Rc::new(RefCell::new(Vec::new()));
+    let acknowledged = proposals.clone();
+    cluster.env.network.filter = Some(Box::new(move |envelope| {
+        if let Packet::AppendReply { reply: AppendReply::Acknowledged(receipt), .. } = &envelope.packet {
+            acknowledged.borrow_mut().push(receipt.proposal);
+        }
+        true
+    }));
+    proposals
+}
+
+/// Runs for `second_count` seconds, and panics if one of `proposals` outlasts its deadline.
+fn check_receipts(cluster: &mut Cluster, proposals: &RefCell<Vec<Proposal>>, second_count: u64) {
+    for _ in 0..second_count {
+        cluster.run_for(SECOND_US);
+        for proposal in proposals.borrow().iter() {
+            let is_saved = cluster.env.checker.get_history(&proposal.bucket).checkpoints.contains_key(&proposal.round);
+            let is_due = cluster.env.get_unix_ms(0) >= proposal.time_ms + RECEIPT_DEADLINE_MS;
+            assert!(is_saved || !is_due, "a receipt of {proposal:?} has lapsed");
+        }
+    }
+}
+
+fn start_write_at(cluster: &mut Cluster, provider: usize, bucket_index: usize, byte_count: usize) -> usize {
+    let entry = cluster.create_large_entry(cluster.env.topology.buckets[bucket_index].id, byte_count);
+    let options = WriteOptions { client: bucket_index, first_provider: Some(provider), ..WriteOptions::default() };
+    cluster.start_write(entry, options)
+}
+
+/// Each blob takes 42 s. The proposer's own links are idle until it has sent the receipt.
+#[test]
+fn votes_overtake_the_blobs_of_other_buckets() {
+    let mut cluster = start_cluster(4, 25_000);
+    cluster.run_for(SECOND_US);
+    let proposals = record_receipts(&mut cluster);
+    let propose_blob = |cluster: &mut Cluster, proposer: usize| {
+        let (bucket, sender) =
+            (cluster.env.topology.buckets[proposer].id, cluster.env.topology.get_provider_id(proposer));
+        let message = Message::Forward { bucket, entries: vec![cluster.create_large_entry(bucket, MIB)] };
+        cluster.send_input(proposer, Input::Message { sender, message });
+    };
+    [A, B].into_iter().for_each(|proposer| propose_blob(&mut cluster, proposer));
+    cluster.run_for(SECOND_US);
+    let request_index = start_write_at(&mut cluster, X, 3, 100);
+    assert!(cluster.run_until(SECOND_US, |_| !proposals.borrow().is_empty()));
+    propose_blob(&mut cluster, X);
+    check_receipts(&mut cluster, &proposals, 31);
+    assert!(matches!(cluster.get_outcome(request_index), Some(Outcome::Saved { .. })));
+}
+
+/// The blob takes 40 s.
+#[test]
+fn blob_on_an_unmeasured_link_gets_no_early_receipt() {
+    let mut cluster = start_cluster(1, 10_000);
+    cluster.run_for(SECOND_US);
+    let proposals = record_receipts(&mut cluster);
+    let request_index = start_write_at(&mut cluster, X, 0, 400_000);
+    check_receipts(&mut cluster, &proposals, 150);
+    assert!(matches!(cluster.get_outcome(request_index), Some(Outcome::Saved { .. })));
+}
+
+/// Six providers have 2 Mbit/s each toward their peers. 150 appends of up to 1 MiB are in flight.
+#[test]
+fn uploads_over_shared_uplinks_lapse_no_receipt() {
+    let layouts = Vec::from_iter((0..20).map(|index| [0, 1, 3].map(|offset| (index + offset) % 6)));
+    let topology = Topology::new(6, &layouts, WindowConfig::default());
+    let mut cluster = Cluster::start(topology, ShardConfig::default(), Random::from_seed(0));
+    cluster.env.network.uplink_bytes_per_second.extend((0..6).map(|sender| (sender, 250_000)));
+    let (proposals, mut request_indexes) = (record_receipts(&mut cluster), [None; 150]);
+    cluster.run_for(3 * SECOND_US);
+    for _ in 0..70 {
+        for (client, index) in request_indexes.iter_mut().enumerate() {
+            if index.is_none_or(|index| cluster.get_outcome(index).is_some()) {
+                let bucket = cluster.env.topology.buckets[cluster.env.random.draw_index(20)].id;
+                let byte_count = (100 << cluster.env.random.draw_below(15)).min(MIB);
+                let entry = cluster.create_large_entry(bucket, byte_count);
+                *index = Some(cluster.start_write(entry, WriteOptions { client, ..WriteOptions::default() }));
+            }
+        }
+        check_receipts(&mut cluster, &proposals, 1);
+    }
+    check_receipts(&mut cluster, &proposals, 40);
+    assert!(proposals.borrow().len() >= 150, "only {} receipts were sent", proposals.borrow().len());
 }
