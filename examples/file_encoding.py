@@ -23,7 +23,10 @@ STRUCTURES = {
     "BucketRecord": "bucket:hash owner:key epoch:u32 primaries:key*3",
     "AnchorRecord": "provider:key position:BatchPosition checkpoint_count:u32 root:hash",
     "LedgerHead": "size:u64 root:hash",
-    "RecordProof": "record:Record time_ms:u64 index:u64 path:hash* head:LedgerHead node_index:u8 signature:signature",
+    "NodeKey": "index:u8 key:key",
+    "NodeSignature": "node_index:u8 signature:signature",
+    "ConfigurationChange": "nodes:NodeKey* addresses_hash:hash signatures:NodeSignature*",
+    "Certificate": "changes:ConfigurationChange* signatures:NodeSignature*",
     "Verdict": "case:hash provider:key fault:Fault amount:credits sanction:Sanction",
     "LapsedReceipt": "start_time_ms:u64 is_saved_late:bool exemption:Exemption?",
     "ConflictingVotes": "values:RoundValue*2 signatures:StatementSignature*2",
@@ -36,6 +39,9 @@ STRUCTURES = {
     "SignedVote": "value:RoundValue signature:StatementSignature",
     "ByteRange": "start:u64 end:u64",
     # The remaining structures exist only as JSON.
+    "RecordProof": "record:Record time_ms:u64 index:u64 path:hash* head:LedgerHead certificate:Certificate",
+    "SingleSignerProof": "record:Record time_ms:u64 index:u64 path:hash* head:LedgerHead node_index:u8 "
+    "signature:signature",
     "AnchorProof": "inclusion:InclusionPath record:RecordProof",
     "EpochCheckpoint": "checkpoint:SignedCheckpoint bucket_record:RecordProof",
     "LapsedReceiptEvidence": "entry:EntryHeader receipt:Receipt bucket_record:RecordProof verdict:RecordProof",
@@ -102,6 +108,8 @@ def encode_value(type_name: str, value: Any) -> bytes:
         return prefix + b"".join(encode_value(item_type, item) for item in value)
     if type_name == "SignedCheckpoint" and isinstance(value, dict) and "lock_key" in value:
         return encode_locked_checkpoint(value)
+    if type_name == "RecordProof" and isinstance(value, dict) and "node_index" in value:
+        type_name = "SingleSignerProof"
     if type_name in STRUCTURES:
         fields = dict(field.split(":") for field in STRUCTURES[type_name].split())
         require(isinstance(value, dict) and value.keys() == fields.keys(), f"keys of {type_name}")

@@ -81,7 +81,8 @@ class Client:
     def __init__(self, genesis: Json) -> None:
         self.verifier = Verifier(genesis)
         self.network = self.verifier.network
-        self.ledger_nodes = [(node["key"], node["address"]) for node in genesis["ledger_nodes"]]
+        nodes = genesis["membership"]["nodes"] if "membership" in genesis else genesis["ledger_nodes"]
+        self.ledger_nodes = [(node["key"], node["address"]) for node in nodes]
         self.key = ed25519.Ed25519PrivateKey.generate()
         self.public_key = self.key.public_key().public_bytes_raw()
 

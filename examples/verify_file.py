@@ -16,12 +16,14 @@ from file_encoding import encode_value, require
 Json = dict[str, Any]
 
 MAX_FILE_BYTES = 1 << 20
+MAX_CONFIGURATION_CHANGES = 128
+MAX_LEDGER_NODES = 7
 # R is the identity and s is 0. ZIP-215 accepts that for exactly the keys of small order.
 IDENTITY_SIGNATURE = b"\1" + bytes(63)
 VOTE_TAG = b"\0"
 CHECKPOINT_TAG = b"\2"
 LOCKED_CHECKPOINT_TAG = b"\3"
-# A file has version 2 exactly if it has one of these keys or values.
+# A file with a certificate has version 3. Any other has version 2 exactly if it has one of these keys or values.
 VERSION_2_NAMES = ("lock_key", "fork", "lost_proof", "interrupted")
 
 
@@ -121,20 +123,34 @@ def parse_integer(text: str) -> int:
     return int(text)
 
 
+def verify_majority(keys: dict[int, str], digest: bytes, signatures: list[Json]) -> None:
+    indexes = [item["node_index"] for item in signatures]
+    require(len(indexes) == len(keys) // 2 + 1 and indexes == sorted(keys.keys() & indexes), "ledger signers")
+    for item in signatures:
+        verify_signature(keys[item["node_index"]], digest, item["signature"])
+
+
+def has_single_signer(value: Any) -> bool:
+    return isinstance(value, dict) and ("node_index" in value or any(map(has_single_signer, value.values())))
+
+
 class Verifier:
     """Each `verify_` method raises ValueError or InvalidSignature if its argument is invalid."""
 
     def __init__(self, genesis: Json) -> None:
         self.ledger_keys: list[str] = [node["key"] for node in genesis["ledger_nodes"]]
         self.network = hash_tagged("genesis", encode_value("key*", self.ledger_keys))
+        self.requires_majority: bool = genesis.get("requires_majority", False)
 
-    def verify_file(self, contents: bytes) -> None:
+    def verify_file(self, contents: bytes) -> bool:
+        """Returns False if a record in the file has the signature of only one of several ledger nodes."""
         require(len(contents) <= MAX_FILE_BYTES, "file size")
         file = json.loads(contents.decode("utf-8-sig"), object_pairs_hook=build_object, parse_int=parse_integer)
-        version = 2 if any(f'"{name}"' in json.dumps(file) for name in VERSION_2_NAMES) else 1
+        text = json.dumps(file)
+        version = 3 if '"certificate"' in text else 2 if any(f'"{name}"' in text for name in VERSION_2_NAMES) else 1
         formats = {
             f"bucketlog/proof-file/{version}": ("ProofFile", self.verify_proof),
-            "bucketlog/receipt-file/1": ("ReceiptFile", self.verify_receipt),
+            f"bucketlog/receipt-file/{3 if version == 3 else 1}": ("ReceiptFile", self.verify_receipt),
             f"bucketlog/continuity-file/{version}": ("ContinuityFile", self.verify_continuity),
             f"bucketlog/evidence-file/{version}": ("EvidenceFile", self.verify_evidence),
         }
@@ -143,13 +159,32 @@ class Verifier:
         encode_value(type_name, file)  # Validates every key and type.
         require(file["network"] == self.network.hex(), "network")
         verify_contents(file)
+        return len(self.ledger_keys) == 1 or not has_single_signer(file)
+
+    def verify_certificate(self, certificate: Json, digest: bytes) -> None:
+        keys = dict(enumerate(self.ledger_keys))
+        require(len(certificate["changes"]) <= MAX_CONFIGURATION_CHANGES, "change count")
+        for number, change in enumerate(certificate["changes"], start=1):
+            nodes = change["nodes"]
+            data = self.network + encode_value("u32", number) + encode_value("NodeKey*", nodes)
+            data += bytes.fromhex(change["addresses_hash"])
+            verify_majority(keys, hash_tagged("ledger-configuration", data), change["signatures"])
+            keys = {node["index"]: node["key"] for node in nodes}
+            require(1 <= len(set(keys.values())) == len(nodes) <= MAX_LEDGER_NODES, "nodes")
+            require(list(keys) == sorted(keys), "order of nodes")
+        verify_majority(keys, digest, certificate["signatures"])
 
     def verify_record(self, proof: Json, variant: str) -> Json:
         """Returns the value of the proven record, which must be a `variant`."""
-        require(proof["node_index"] < len(self.ledger_keys), "node_index")
         head = proof["head"]
-        digest = hash_tagged("ledger-head", self.network + encode_value("LedgerHead", head))
-        verify_signature(self.ledger_keys[proof["node_index"]], digest, proof["signature"])
+        data = self.network + encode_value("LedgerHead", head)
+        if "certificate" in proof:
+            self.verify_certificate(proof["certificate"], hash_bytes(b"bucketlog/ledger-head/2\0" + data))
+        else:
+            require(not self.requires_majority and proof["node_index"] < len(self.ledger_keys), "single signer")
+            verify_signature(
+                self.ledger_keys[proof["node_index"]], hash_tagged("ledger-head", data), proof["signature"]
+            )
         leaf = b"\1" + encode_value("u64", proof["time_ms"]) + encode_value("Record", proof["record"])
         require(compute_root(leaf, proof["index"], head["size"], proof["path"]).hex() == head["root"], "record path")
         return get_variant(proof["record"], variant)
@@ -275,10 +310,10 @@ def main() -> None:
     verifier = Verifier(json.loads(Path(sys.argv[1]).read_bytes()))
     for name in sys.argv[2:]:
         try:
-            verifier.verify_file(Path(name).read_bytes())
+            has_majority = verifier.verify_file(Path(name).read_bytes())
         except (ValueError, InvalidSignature) as error:
             sys.exit(f"{name}: {str(error) or 'invalid signature'}")
-        print(f"{name}: valid")
+        print(f"{name}: valid" + ("" if has_majority else ", but signed by only one ledger node"))
 
 
 if __name__ == "__main__":

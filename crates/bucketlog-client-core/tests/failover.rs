@@ -48,7 +48,7 @@ impl Device {
             max_resubscribe_delay: Duration::from_secs(15),
             is_following_leader: false,
         };
-        let genesis = Genesis { ledger_nodes: Vec::new(), window: Default::default(), market: Default::default() };
+        let genesis = Genesis::default();
         let key = SigningKey::from_seed(&[1; 32]);
         let (owner, primaries) = (key.public_key(), Primaries([0, 1, 2].map(|index| PublicKey([index; 32]))));
         let record = BucketRecord { bucket: BucketId::derive(&owner, 0), owner, epoch: 0, primaries };

@@ -38,7 +38,7 @@ fn run_appends(
     append_count: u8,
     mut answer_append: impl FnMut(usize, Duration) -> Option<Refusal>,
 ) -> Result<Answer, OperationError> {
-    let genesis = Genesis { ledger_nodes: Vec::new(), window: Default::default(), market: Default::default() };
+    let genesis = Genesis::default();
     let (key, network) = (SigningKey::from_seed(&[1; 32]), genesis.network_id());
     let (owner, primaries) = (key.public_key(), Primaries([0, 1, 2].map(|index| PublicKey([index; 32]))));
     let record = BucketRecord { bucket: BucketId::derive(&owner, 0), owner, epoch: 0, primaries };

@@ -35,7 +35,7 @@ fn upload_one_megabyte(bytes_per_second: u64) -> History {
 }
 
 fn upload_batch(blob_lengths: &[usize], bytes_per_second: u64) -> History {
-    let genesis = Genesis { ledger_nodes: Vec::new(), window: Default::default(), market: Default::default() };
+    let genesis = Genesis::default();
     let (key, network) = (SigningKey::from_seed(&[1; 32]), genesis.network_id());
     let (owner, primaries) = (key.public_key(), Primaries([2, 3, 4].map(|byte| PublicKey([byte; 32]))));
     let record = BucketRecord { bucket: BucketId::derive(&owner, 0), owner, epoch: 0, primaries };

@@ -1,14 +1,18 @@
 //! Explicit questions to the ledger about a bucket's epochs. Appends and reads follow a migration in the core.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bucketlog_proof::error::check_field;
-use bucketlog_proof::{BucketId, BucketRecord, RecordProof};
+use bucketlog_proof::{BucketId, BucketRecord, Record, RecordProof};
+use bucketlog_rpc::LedgerClient;
 use bucketlog_rpc::ledger::BucketEntry;
 
 use crate::client::Shared;
 use crate::state::{BucketState, Change};
 use crate::{Bucket, Error, InputError, VerificationCause};
+
+const PROOF_UPGRADE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Bucket {
     /// Asks the ledger for the active epoch, and returns its record. Appends and reads learn it by themselves.
@@ -23,17 +27,29 @@ impl Bucket {
     }
 
     /// Returns the ledger's proof of the primaries of `epoch`, from the store if it is there.
+    ///
+    /// A stored proof with a single signature is replaced, unless the ledger is unavailable.
     pub(crate) async fn get_record_proof(&self, epoch: u32) -> Result<RecordProof, Error> {
         let (shared, bucket) = (self.shared(), self.id());
-        if self.state.is_stored
-            && let Some(mut stored) = shared.persistence.load_bucket(bucket).await?
-            && let Some((_, proof)) = stored.epochs.remove(&epoch)
-        {
-            return Ok(proof);
-        }
-        let proof = self.client.ledger().prove_epoch(bucket, epoch).await?;
-        let proof = proof.ok_or(InputError::UnknownEpoch { bucket, epoch })?;
-        let record = shared.verify_bucket_record(bucket, &proof)?;
+        let stored = if self.state.is_stored { shared.persistence.load_bucket(bucket).await? } else { None };
+        let (record, stored_proof) = match stored.and_then(|mut stored| stored.epochs.remove(&epoch)) {
+            None => return self.fetch_record_proof(self.client.ledger(), epoch).await,
+            Some((_, proof)) if proof.has_certificate() => return Ok(proof),
+            Some(stored) => stored,
+        };
+        let result = self.fetch_record_proof(&self.client.ledger().with_timeout(PROOF_UPGRADE_TIMEOUT), epoch).await;
+        let Some(proof) = result.ok().filter(|proof| proof.record == Record::Bucket(record)) else {
+            return Ok(stored_proof);
+        };
+        // The proof is valid even if the store is not writable.
+        shared.persistence.queue_changes(bucket, vec![Change::UpgradeEpoch(Box::new(proof.clone()))], drop);
+        Ok(proof)
+    }
+
+    async fn fetch_record_proof(&self, ledger: &LedgerClient, epoch: u32) -> Result<RecordProof, Error> {
+        let bucket = self.id();
+        let proof = ledger.prove_epoch(bucket, epoch).await?.ok_or(InputError::UnknownEpoch { bucket, epoch })?;
+        let record = self.shared().verify_bucket_record(bucket, &proof)?;
         check_field("epoch", epoch, record.epoch).map(|()| proof).map_err(Error::from_ledger_proof)
     }
 }

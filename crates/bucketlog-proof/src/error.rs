@@ -13,6 +13,8 @@ pub enum VerifyError {
     NotPrimary { signer: ProviderId },
     #[error("signer {signer} signed twice; two different primaries are required")]
     DuplicateSigner { signer: ProviderId },
+    #[error("ledger record {index} is signed by a single node, as in releases before 0.4, but a majority is required")]
+    SingleSigner { index: u64 },
     #[error("index {index} is out of range for size {size}")]
     IndexOutOfRange { index: u64, size: u64 },
     #[error("Merkle path has the wrong length: {actual} hashes")]

@@ -54,6 +54,7 @@ pub struct SignedFreshStatement {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "the larger variant is the usual one")]
 pub enum FreshnessProof {
     /// The statements of all three primaries.
     Primaries([SignedFreshStatement; 3]),

@@ -6,18 +6,24 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::hash_tagged;
 use crate::market::MarketConfig;
-use crate::{NetworkId, PublicKey, VerifyError};
+use crate::{Member, Membership, NetworkId, PublicKey};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    /// A node's index in this list is its Raft node ID.
+    /// Configuration 0, whose keys define the network. A node's index is its position in this list.
     pub ledger_nodes: Vec<LedgerNode>,
     #[serde(default)]
     pub window: WindowConfig,
     /// The ledger stores these parameters with its first transaction, and ignores later edits.
     #[serde(default)]
     pub market: MarketConfig,
+    /// Rejects files with a single node's signature. It is set unless the network has run a release before 0.4.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub requires_majority: bool,
+    /// A later configuration, for callers that reach none of `ledger_nodes`. Verification does not use it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub membership: Option<Membership>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,9 +50,20 @@ impl Default for WindowConfig {
 }
 
 impl Genesis {
-    pub fn get_node_key(&self, node_index: u8) -> Result<PublicKey, VerifyError> {
-        let error = VerifyError::IndexOutOfRange { index: node_index.into(), size: self.ledger_nodes.len() as u64 };
-        self.ledger_nodes.get(usize::from(node_index)).map(|node| node.key).ok_or(error)
+    /// Returns the latest configuration in this file.
+    pub fn get_membership(&self) -> Membership {
+        self.membership.clone().unwrap_or_else(|| Membership { nodes: self.list_initial_nodes(), ..Default::default() })
+    }
+
+    /// Lists the nodes of configuration 0.
+    pub fn list_initial_nodes(&self) -> Vec<Member> {
+        let to_member = |(index, node): (u8, &LedgerNode)| Member {
+            index,
+            key: node.key,
+            address: node.address.clone(),
+            address_version: 0,
+        };
+        (0..=u8::MAX).zip(&self.ledger_nodes).map(to_member).collect()
     }
 
     pub fn network_id(&self) -> NetworkId {

@@ -31,7 +31,10 @@ pub const MAX_BUCKETS_PER_TRANSACTION: usize = 4096;
 pub const MAX_SUBMISSIONS_PER_TRANSACTION: usize = 1024;
 /// The most ledger nodes in a network.
 pub const MAX_LEDGER_NODES: usize = 7;
-/// The largest proof or receipt file. With the longest paths and indentation, one has about 30 KB.
+/// The most changes of the ledger's nodes or their addresses in the life of a network.
+pub const MAX_CONFIGURATION_CHANGES: usize = 128;
+/// The largest proof or receipt file. With the longest paths and indentation, one has about 30 KB, and up to 6 KB more
+/// for each change of the ledger's nodes.
 pub const MAX_FILE_BYTES: usize = 1 << 20;
 /// The time within which a receipt must be covered by an anchored checkpoint.
 pub const RECEIPT_DEADLINE_MS: u64 = 30_000;

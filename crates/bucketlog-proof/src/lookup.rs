@@ -1,12 +1,15 @@
 //! What the ledger tells a device about its bucket. Both answers verify offline, so any provider can relay them.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{hash_encoded_leaf, hash_tagged};
 use crate::error::check_field;
+use crate::membership::{ConfigurationChain, NodeSignature};
 use crate::{
-    BucketId, BucketRecord, Digest, Genesis, InclusionPath, MerkleTree, NetworkId, ProviderId, ProviderRecord, Record,
-    RecordProof, Signature, SignatureVerifier, SignedDigest, SigningKey, VerifyError,
+    BucketId, BucketRecord, Digest, Genesis, HeadSignature, InclusionPath, LedgerHead, MerkleTree, NetworkId,
+    ProviderId, ProviderRecord, Record, RecordProof, SignatureVerifier, SigningKey, VerifyError,
 };
 
 /// The most queries in one call, and so under one signature.
@@ -16,7 +19,7 @@ pub const MAX_PROGRESS_QUERIES: usize = 1024;
 ///
 /// A relayed lookup may be old. A reader adopts a bucket record only if its epoch is higher than the known one, and a
 /// provider record only if its [`RecordProof::index`] is.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BucketLookup {
     pub bucket: RecordProof,
     /// In the order of [`BucketRecord::primaries`].
@@ -32,9 +35,40 @@ impl BucketLookup {
         verifier: &impl SignatureVerifier,
     ) -> Result<(BucketRecord, [ProviderRecord; 3]), VerifyError> {
         let record = self.bucket.verify_bucket(bucket, genesis, verifier)?;
-        let [first, second, third] =
-            [0, 1, 2].map(|index| self.providers[index].verify_provider(&record.primaries.0[index], genesis, verifier));
+        let [first, second, third] = [0, 1, 2].map(|index| {
+            let proof = &self.providers[index];
+            if proof.has_head_of(&self.bucket) { proof.verify_path() } else { proof.verify(genesis, verifier) }?;
+            proof.get_provider_record(&record.primaries.0[index])
+        });
         Ok((record, [first?, second?, third?]))
+    }
+}
+
+/// A provider's proof omits a head and signature that equal the bucket's, which grow with each configuration.
+impl BorshSerialize for BucketLookup {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.bucket.serialize(writer)?;
+        self.providers.iter().try_for_each(|proof| {
+            let own_head = (!proof.has_head_of(&self.bucket)).then_some((&proof.head, &proof.signature));
+            (&proof.record, proof.time_ms, proof.index, &proof.path, own_head).serialize(writer)
+        })
+    }
+}
+
+impl BorshDeserialize for BucketLookup {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let bucket = RecordProof::deserialize_reader(reader)?;
+        let shared_head = (bucket.head, bucket.signature.clone());
+        let mut read_proof = || {
+            let (record, time_ms, index, path) = BorshDeserialize::deserialize_reader(reader)?;
+            let own_head = Option::<(LedgerHead, HeadSignature)>::deserialize_reader(reader)?;
+            if own_head.as_ref() == Some(&shared_head) {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "a provider's proof repeats the bucket's head"));
+            }
+            let (head, signature) = own_head.unwrap_or_else(|| shared_head.clone());
+            Ok(RecordProof { record, time_ms, index, path, head, signature })
+        };
+        Ok(Self { providers: [read_proof()?, read_proof()?, read_proof()?], bucket })
     }
 }
 
@@ -57,10 +91,17 @@ impl RecordProof {
         genesis: &Genesis,
         verifier: &impl SignatureVerifier,
     ) -> Result<ProviderRecord, VerifyError> {
-        let Record::Provider(record) = self.verify(genesis, verifier)? else {
-            return Err(self.reject_kind("provider"));
-        };
+        self.verify(genesis, verifier)?;
+        self.get_provider_record(provider)
+    }
+
+    fn get_provider_record(&self, provider: &ProviderId) -> Result<ProviderRecord, VerifyError> {
+        let Record::Provider(record) = &self.record else { return Err(self.reject_kind("provider")) };
         check_field("provider", provider, &record.provider).map(|()| record.clone())
+    }
+
+    fn has_head_of(&self, other: &Self) -> bool {
+        self.head == other.head && self.signature == other.signature
     }
 
     fn reject_kind(&self, expected_kind: &str) -> VerifyError {
@@ -79,7 +120,8 @@ pub struct ProgressQuery {
     pub bucket: BucketId,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+/// The derived order is that of time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct BucketProgress {
     /// The active epoch.
     pub epoch: u32,
@@ -87,93 +129,109 @@ pub struct BucketProgress {
     pub decided_round: u64,
 }
 
-/// A ledger node's answer to a [`ProgressQuery`]. It reflects every transaction acknowledged before the query arrived.
+/// One ledger node's answer to a [`ProgressQuery`]. It reflects every transaction acknowledged before the query arrived.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct NodeProgress {
+    pub progress: BucketProgress,
+    /// The path of the leaf `(query, progress)` in the node's batch.
+    pub inclusion: InclusionPath,
+    pub signature: NodeSignature,
+}
+
+/// The answers of a majority of the ledger. They can differ, because each node reads at its own time.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct SignedProgress {
+    /// The highest of `answers`, so no single node can understate it.
     pub progress: BucketProgress,
-    /// The path of the leaf `(query, progress)` in the signed batch.
-    pub inclusion: InclusionPath,
-    /// The signer's index in [`Genesis::ledger_nodes`].
-    pub node_index: u8,
-    pub signature: Signature,
+    pub changes: ConfigurationChain,
+    /// In ascending order of node index.
+    pub answers: Vec<NodeProgress>,
+}
+
+/// One node's answers to a list of queries, under one signature.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ProgressBatch {
+    /// `None` for a bucket that does not exist.
+    pub answers: Vec<Option<BucketProgress>>,
+    pub signature: NodeSignature,
+}
+
+impl ProgressBatch {
+    pub fn sign(
+        queries: &[ProgressQuery],
+        answers: Vec<Option<BucketProgress>>,
+        (node_index, key): (u8, &SigningKey),
+        network: &NetworkId,
+    ) -> Self {
+        let tree = build_progress_tree(queries, &answers);
+        let signature = key.sign_digest(&hash_progress_batch(network, tree.size(), &tree.root()));
+        Self { answers, signature: NodeSignature { node_index, signature } }
+    }
+
+    /// Returns one item for each of `queries`.
+    fn split_answers(&self, queries: &[ProgressQuery]) -> Vec<Option<NodeProgress>> {
+        let (tree, mut leaf_indexes) = (build_progress_tree(queries, &self.answers), 0..);
+        let prove_answer = |index| {
+            let progress = (*self.answers.get(index)?)?;
+            let inclusion = tree.prove_inclusion(leaf_indexes.next()?);
+            Some(NodeProgress { progress, inclusion, signature: self.signature })
+        };
+        (0..queries.len()).map(prove_answer).collect()
+    }
 }
 
 impl SignedProgress {
-    /// Signs `answers` as one batch and returns them in order.
-    pub fn sign_batch(
-        answers: &[(ProgressQuery, BucketProgress)],
-        key: &SigningKey,
-        node_index: u8,
-        network: &NetworkId,
-    ) -> Vec<Self> {
-        let tree = MerkleTree::new(answers.iter().map(hash_encoded_leaf).collect());
-        let signature = key.sign_digest(&hash_progress_batch(network, tree.size(), &tree.root()));
-        let build_answer = |(index, (_, progress)): (usize, &(ProgressQuery, BucketProgress))| Self {
-            progress: *progress,
-            inclusion: tree.prove_inclusion(index),
-            node_index,
-            signature,
+    /// Combines the `batches` of a majority into an answer to each of `queries` whose bucket all of them know.
+    pub fn combine_batches(
+        queries: &[ProgressQuery],
+        mut batches: Vec<ProgressBatch>,
+        changes: &ConfigurationChain,
+    ) -> Vec<Option<Self>> {
+        batches.sort_by_key(|batch| batch.signature.node_index);
+        let mut columns: Vec<_> = batches.iter().map(|batch| batch.split_answers(queries)).collect();
+        let combine_answers = |index: usize| {
+            let answers: Vec<_> = columns.iter_mut().map(|column| column[index].take()).collect::<Option<_>>()?;
+            let progress = answers.iter().map(|answer| answer.progress).max()?;
+            Some(Self { progress, changes: changes.clone(), answers })
         };
-        answers.iter().enumerate().map(build_answer).collect()
+        (0..queries.len()).map(combine_answers).collect()
     }
 
-    /// Checks that a ledger node of `genesis` gave this answer to `query`, and returns it.
+    /// Returns the answer of a ledger that has only ever had the node `key`.
+    pub fn sign_as_only_node(
+        query: ProgressQuery,
+        progress: BucketProgress,
+        key: &SigningKey,
+        network: &NetworkId,
+    ) -> Self {
+        let batch = ProgressBatch::sign(&[query], vec![Some(progress)], (0, key), network);
+        let answers = batch.split_answers(&[query]).into_iter().flatten().collect();
+        Self { progress, changes: ConfigurationChain::default(), answers }
+    }
+
+    /// Checks that a majority of the ledger of `genesis` answered `query`, and returns the highest answer.
     pub fn verify(
         &self,
         query: &ProgressQuery,
         genesis: &Genesis,
         verifier: &impl SignatureVerifier,
     ) -> Result<BucketProgress, VerifyError> {
-        let root = self.inclusion.compute_root(hash_encoded_leaf(&(query, self.progress)))?;
-        let digest = hash_progress_batch(&genesis.network_id(), self.inclusion.size, &root);
-        let signer = genesis.get_node_key(self.node_index)?;
-        verifier.verify_signature(&SignedDigest { signer, digest, signature: self.signature })?;
-        Ok(self.progress)
+        let network = genesis.network_id();
+        let hash_answer = |NodeProgress { progress, inclusion, signature }: &NodeProgress| {
+            let root = inclusion.compute_root(hash_encoded_leaf(&(query, progress)))?;
+            Ok((*signature, hash_progress_batch(&network, inclusion.size, &root)))
+        };
+        self.changes.verify(genesis, verifier)?.verify_majority(self.answers.iter().map(hash_answer), verifier)?;
+        let highest = self.answers.iter().map(|answer| answer.progress).max();
+        check_field("progress", highest, Some(self.progress)).map(|()| self.progress)
     }
+}
+
+fn build_progress_tree(queries: &[ProgressQuery], answers: &[Option<BucketProgress>]) -> MerkleTree {
+    let hash_answer = |(query, answer): (_, &Option<_>)| answer.map(|progress| hash_encoded_leaf(&(query, progress)));
+    MerkleTree::new(queries.iter().zip(answers).filter_map(hash_answer).collect())
 }
 
 fn hash_progress_batch(network: &NetworkId, size: u32, root: &Digest) -> Digest {
     hash_tagged("bucketlog/ledger-progress/1", &(network, size, root))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{DirectVerifier, LedgerNode};
-
-    #[test]
-    fn signed_progress_binds_its_nonce_bucket_epoch_round_and_signer() {
-        let keys = [SigningKey::generate(), SigningKey::generate()];
-        let ledger_nodes = keys.iter().map(|key| LedgerNode { key: key.public_key(), address: String::new() });
-        let genesis =
-            Genesis { ledger_nodes: ledger_nodes.collect(), window: Default::default(), market: Default::default() };
-        let answers = [1, 2, 3].map(|byte| {
-            let query = ProgressQuery {
-                nonce: ReadNonce([byte; 16]),
-                bucket: BucketId::derive(&keys[0].public_key(), byte.into()),
-            };
-            (query, BucketProgress { epoch: byte.into(), decided_round: 7 })
-        });
-        let batch = SignedProgress::sign_batch(&answers, &keys[1], 1, &genesis.network_id());
-        for ((query, progress), signed) in answers.iter().zip(&batch) {
-            assert_eq!(signed.verify(query, &genesis, &DirectVerifier), Ok(*progress));
-        }
-        let (query, other) = (answers[0].0, answers[1].0);
-        for altered in [ProgressQuery { nonce: other.nonce, ..query }, ProgressQuery { bucket: other.bucket, ..query }]
-        {
-            assert!(batch[0].verify(&altered, &genesis, &DirectVerifier).is_err());
-        }
-        let alterations: [fn(&mut SignedProgress); 5] = [
-            |signed| signed.progress.epoch += 1,
-            |signed| signed.progress.decided_round -= 1,
-            |signed| signed.inclusion.index = 1,
-            |signed| signed.node_index = 0,
-            |signed| signed.node_index = 2,
-        ];
-        for alter in alterations {
-            let mut signed = batch[0].clone();
-            alter(&mut signed);
-            assert!(signed.verify(&query, &genesis, &DirectVerifier).is_err());
-        }
-    }
 }

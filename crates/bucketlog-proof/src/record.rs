@@ -8,11 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::dispute::DisputeRecord;
 use crate::encoding::hash_encoded_leaf;
 use crate::market::AgreementRecord;
-use crate::mmr::verify_inclusion;
 use crate::verdict::Verdict;
 use crate::{
-    BatchPosition, BucketId, Canonical, Checkpoint, Digest, Genesis, MigrationRecord, ProviderId, PublicKey,
-    RoundValue, Signature, SignatureVerifier, SignedDigest, VerifyError,
+    BatchPosition, BucketId, Checkpoint, Digest, MigrationRecord, ProviderId, PublicKey, RoundValue, VerifyError,
 };
 
 /// The three providers that hold a bucket during one epoch.
@@ -124,43 +122,5 @@ impl Record {
     /// Returns the hash of the record's leaf in the ledger's history.
     pub fn hash_leaf(&self, time_ms: u64) -> Digest {
         hash_encoded_leaf(&(Self::VERSION, time_ms, self))
-    }
-}
-
-/// The committed size and root of the ledger's history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct LedgerHead {
-    pub size: u64,
-    pub root: Digest,
-}
-
-impl Canonical for LedgerHead {
-    const DOMAIN: &'static str = "bucketlog/ledger-head/1";
-}
-
-/// A record with its path to a head that one ledger node signed.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct RecordProof {
-    pub record: Record,
-    /// Ledger time, in milliseconds since the Unix epoch.
-    pub time_ms: u64,
-    pub index: u64,
-    pub path: Vec<Digest>,
-    pub head: LedgerHead,
-    /// The signer's index in [`Genesis::ledger_nodes`].
-    pub node_index: u8,
-    pub signature: Signature,
-}
-
-impl RecordProof {
-    /// Checks that the ledger of `genesis` committed the record, and returns it.
-    pub fn verify(&self, genesis: &Genesis, verifier: &impl SignatureVerifier) -> Result<&Record, VerifyError> {
-        let signer = genesis.get_node_key(self.node_index)?;
-        let digest = self.head.signing_digest(&genesis.network_id());
-        verifier.verify_signature(&SignedDigest { signer, digest, signature: self.signature })?;
-        verify_inclusion(self.record.hash_leaf(self.time_ms), self.index, self.head.size, &self.path, &self.head.root)?;
-        Ok(&self.record)
     }
 }

@@ -270,7 +270,7 @@ mod tests {
         let silent_ledger = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let ledger_address = silent_ledger.local_addr().unwrap();
         let ledger_nodes = vec![LedgerNode { key: key.public_key(), address: ledger_address.to_string() }];
-        let genesis = Genesis { ledger_nodes, window: Default::default(), market: MarketConfig::for_test_network() };
+        let genesis = Genesis { ledger_nodes, market: MarketConfig::for_test_network(), ..Genesis::default() };
         let (network, address) = (genesis.network_id(), SocketAddr::from(([127, 0, 0, 2], ledger_address.port())));
         let operator = OperatorCertificate::sign(&key, &network, &key.public_key());
         let config = ProviderConfig::new(directory.path().into(), address, address, operator);

@@ -143,8 +143,8 @@ fn start_nodes(behaviors: &[Behavior]) -> (LedgerClient, Vec<Arc<ScriptedNode>>)
     let ledger_nodes = keys.iter().zip(addresses).map(|(key, address)| LedgerNode { key: key.public_key(), address });
     let genesis = Genesis {
         ledger_nodes: ledger_nodes.collect(),
-        window: Default::default(),
         market: MarketConfig::for_test_network(),
+        ..Genesis::default()
     };
     let mut nodes = Vec::new();
     for ((&behavior, key), listener) in behaviors.iter().zip(&keys).zip(listeners) {

@@ -6,11 +6,12 @@ use bucketlog_ledger::state::{
 };
 use bucketlog_proof::dispute::DisputeOperation;
 use bucketlog_proof::equivocation::Equivocation;
+use bucketlog_proof::membership::{Certificate, NodeSignature};
 use bucketlog_proof::recovery::{LaterIncarnations, RecoveryOperation};
 use bucketlog_proof::verdict::Verdict;
 use bucketlog_proof::{
-    AnchorRecord, BatchPosition, BucketId, BucketLookup, Canonical, Digest, MigrationOperation, Operation, ProviderId,
-    Record, RecordProof, RoundValue, SignedDigest, SignedProgress, SigningKey, Transaction,
+    AnchorRecord, BatchPosition, BucketId, BucketLookup, Canonical, Digest, HeadSignature, MigrationOperation,
+    Operation, ProviderId, Record, RecordProof, RoundValue, SignedDigest, SignedProgress, SigningKey, Transaction,
 };
 
 use crate::disk::Image;
@@ -140,9 +141,9 @@ impl LedgerNode {
             }
             (_, Packet::GetProgress { read_id, query }) => {
                 let progress = self.state.view().get_bucket_progress(&query.bucket).expect(STORE_ERROR);
-                let answer = (query, progress.expect("the bucket exists"));
+                let progress = progress.expect("the bucket exists");
                 let signed =
-                    SignedProgress::sign_batch(&[answer], &env.topology.ledger_key, 0, &env.topology.network).remove(0);
+                    SignedProgress::sign_as_only_node(query, progress, &env.topology.ledger_key, &env.topology.network);
                 Some(Packet::ProgressReply { read_id, query, signed })
             }
             (_, Packet::Lookup { request_id, bucket, epoch }) => {
@@ -178,9 +179,11 @@ impl LedgerNode {
         let digest = head.signing_digest(&env.topology.network);
         let signature = key.sign_digest(&digest);
         env.verifier.insert_valid(SignedDigest { signer: key.public_key(), digest, signature });
+        let signatures = vec![NodeSignature { node_index: 0, signature }];
+        let signature = HeadSignature::Majority(Certificate { changes: Default::default(), signatures });
         let prove_record = |index| {
             let (row, path) = view.prove_record(index).expect(STORE_ERROR).expect("the record exists");
-            RecordProof { record: row.record, time_ms: row.time_ms, index, path, head, node_index: 0, signature }
+            RecordProof { record: row.record, time_ms: row.time_ms, index, path, head, signature: signature.clone() }
         };
         let get_provider =
             |provider| view.get_provider(&provider).expect(STORE_ERROR).expect("a primary is registered");

@@ -30,7 +30,12 @@ impl Topology {
     pub fn new(provider_count: usize, memberships: &[[usize; 3]], window: WindowConfig) -> Self {
         let ledger_key = derive_key("ledger", 0);
         let node = LedgerNode { key: ledger_key.public_key(), address: "ledger:1".into() };
-        let genesis = Genesis { ledger_nodes: vec![node], window, market: MarketConfig::for_test_network() };
+        let genesis = Genesis {
+            ledger_nodes: vec![node],
+            window,
+            market: MarketConfig::for_test_network(),
+            ..Genesis::default()
+        };
         let provider_keys: Vec<_> = (0..provider_count).map(|index| derive_key("provider", index)).collect();
         let owner_key = derive_key("owner", 0);
         let create_layout = |(members, bucket_index): (&[usize; 3], u32)| BucketLayout {

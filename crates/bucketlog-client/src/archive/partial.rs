@@ -323,7 +323,7 @@ mod tests {
     #[test]
     fn resumed_export_writes_the_kept_entries_again() {
         let (directory, bucket) = (tempfile::tempdir().unwrap(), BucketId([1; 32]));
-        let genesis = Genesis { ledger_nodes: Vec::new(), window: Default::default(), market: Default::default() };
+        let genesis = Genesis::default();
         let open = || PartialArchive::open(&directory.path().join("archive"), genesis.clone(), bucket).unwrap();
         let entry =
             Entry::new(bucket, EntryKind::Blob, WriteId([2; 16]), PublicKey([3; 32]), vec![4; 500_000].into()).unwrap();

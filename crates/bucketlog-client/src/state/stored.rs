@@ -69,6 +69,8 @@ pub(crate) enum Change {
     KeepSignatures(Box<SignedCheckpoint>),
     /// The verified proof of a bucket record.
     InsertEpoch(Box<RecordProof>),
+    /// The verified proof of a bucket record that is stored with a single signature.
+    UpgradeEpoch(Box<RecordProof>),
     KeepReceipt(Box<KeptReceipt>),
     /// Changes nothing, and fails with [`StoreError::ReceiptReleased`] unless the receipt is kept.
     RequireReceipt {
@@ -119,6 +121,12 @@ impl StoredBucket {
                 kept.extend(self.epochs.keys().rev().take(MAX_EARLIER_EPOCH_COUNT));
                 self.epochs.retain(|epoch, _| kept.contains(epoch));
                 self.epochs.entry(record.epoch).or_insert_with(|| (record, (**proof).clone()));
+            }
+            Change::UpgradeEpoch(proof) => {
+                let mut stored_proofs = self.epochs.values_mut().map(|(_, stored)| stored);
+                if let Some(stored) = stored_proofs.find(|stored| stored.record == proof.record) {
+                    stored.clone_from(proof);
+                }
             }
             Change::KeepReceipt(_) if self.receipts.len() >= MAX_KEPT_ENTRY_COUNT => {
                 return Err(StoreError::TooManyReceipts { limit: MAX_KEPT_ENTRY_COUNT }.into());

@@ -36,6 +36,7 @@ impl UnwrittenChanges {
                     self.signed = Some(signed);
                 }
             }
+            Change::UpgradeEpoch(_) => {}
             // A receipt that is not stored reaches no caller, and the next process resolves one that is not released.
             Change::KeepReceipt(_)
             | Change::RequireReceipt { .. }

@@ -210,7 +210,7 @@ mod tests {
         let (admission, key, genesis) = (
             Admission::new(bucketlog_rpc::Admission::new(&Default::default(), 1)),
             SigningKey::generate(),
-            Arc::new(Genesis { ledger_nodes: Vec::new(), window: Default::default(), market: Default::default() }),
+            Arc::new(Genesis::default()),
         );
         let admit = |operation| {
             admission.admit_transaction(

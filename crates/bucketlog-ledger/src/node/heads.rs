@@ -1,14 +1,17 @@
-//! Compares this node's history with the other nodes' before it signs anything.
+//! Collects a majority's signatures of this node's history.
 //!
 //! Raft makes the nodes agree on commands. A faulty release, memory or disk can still make one node derive other records
-//! from them, and a proof needs only one node's signature. So a node signs only a head that a majority has computed.
+//! from them. Each node signs only a root that it has computed itself, so such a history gets no certificate.
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::record::LedgerHead;
-use bucketlog_proof::{Canonical, Digest, Signature};
+use bucketlog_proof::membership::{Certificate, NodeSignature, count_majority};
+use bucketlog_proof::{
+    Canonical, Digest, DirectVerifier, LedgerHead, Membership, Signature, SignatureVerifier, SignedDigest,
+};
 use bucketlog_rpc::LedgerError;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{Notify, watch};
@@ -26,16 +29,14 @@ const MIN_COMPARISON_INTERVAL: Duration = Duration::from_millis(5);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A head that a majority of the nodes has computed, with this node's signature.
-#[derive(Clone, Copy)]
 pub struct SignedHead {
     pub head: LedgerHead,
-    pub signature: Signature,
+    pub certificate: Certificate,
 }
 
 #[derive(Default)]
 pub struct ConfirmedHeads {
-    latest: watch::Sender<Option<SignedHead>>,
+    latest: watch::Sender<Option<Arc<SignedHead>>>,
     /// Signals that a call waits for a later head. One comparison serves all that wait.
     demand: Notify,
 }
@@ -46,11 +47,11 @@ impl ConfirmedHeads {
     }
 
     /// Returns a head of at least `size` records, which the published state already has.
-    pub async fn wait_for_head(&self, size: u64) -> Result<SignedHead, LedgerError> {
+    pub async fn wait_for_head(&self, size: u64) -> Result<Arc<SignedHead>, LedgerError> {
         let mut receiver = self.latest.subscribe();
         let receive_head = async {
             loop {
-                if let Some(signed) = receiver.borrow_and_update().filter(|signed| signed.head.size >= size) {
+                if let Some(signed) = receiver.borrow_and_update().clone().filter(|signed| signed.head.size >= size) {
                     return signed;
                 }
                 self.demand.notify_one();
@@ -69,9 +70,11 @@ pub async fn confirm_heads(node: &Node, replica: &Replica) -> Result<Infallible,
             let state = replica.publisher.get_state();
             (state.id.index, state.summary.get_head())
         };
-        if replica.has_recent_state() && compare_head(node, applied_index, head).await? {
-            let signature = node.key.sign_digest(&head.signing_digest(&node.network));
-            replica.heads.latest.send_replace(Some(SignedHead { head, signature }));
+        let membership = node.genesis.get_membership();
+        if replica.has_recent_state()
+            && let Some(certificate) = certify_head(node, &membership, applied_index, head).await?
+        {
+            replica.heads.latest.send_replace(Some(Arc::new(SignedHead { head, certificate })));
             sleep(MIN_COMPARISON_INTERVAL).await;
             _ = timeout(COMPARISON_INTERVAL, replica.heads.demand.notified()).await;
         } else {
@@ -80,32 +83,54 @@ pub async fn confirm_heads(node: &Node, replica: &Replica) -> Result<Infallible,
     }
 }
 
-/// Returns true once a majority has `head`, and false if too few nodes answer.
-async fn compare_head(node: &Node, applied_index: u64, head: LedgerHead) -> Result<bool, NodeError> {
-    let request = &Request::Root { applied_index, size: head.size };
+/// Returns `None` if too few nodes of `membership` answer.
+async fn certify_head(
+    node: &Node,
+    membership: &Membership,
+    applied_index: u64,
+    head: LedgerHead,
+) -> Result<Option<Certificate>, NodeError> {
+    let (request, digest) = (&Request::Root { applied_index, size: head.size }, head.signing_digest(&node.network));
     let mut answers: FuturesUnordered<_> = node
         .peers
         .iter()
-        .map(|peer| async move { (peer.index, peer.send_control::<Option<Digest>>(request).await) })
+        .map(|peer| async move { (peer, peer.send_control::<Option<(Digest, Signature)>>(request).await) })
         .collect();
-    let required_peer_count = usize::from(node.get_node_count() / 2);
-    let (mut matching_count, mut node_indexes) = (0, Vec::new());
-    while matching_count < required_peer_count {
+    let (node_count, required_count) = (membership.nodes.len(), count_majority(membership.nodes.len()));
+    let mut signatures = vec![NodeSignature { node_index: node.index, signature: node.key.sign_digest(&digest) }];
+    let mut node_indexes = Vec::new();
+    while signatures.len() < required_count {
         match answers.next().await {
-            Some((_, Ok(root))) if root == Some(head.root) => matching_count += 1,
-            Some((index, Ok(_))) => node_indexes.push(index),
+            Some((peer, Ok(Some((root, signature))))) if root == head.root => {
+                if DirectVerifier.verify_signature(&SignedDigest { signer: peer.key, digest, signature }).is_ok() {
+                    signatures.push(NodeSignature { node_index: peer.index, signature });
+                }
+            }
+            Some((peer, Ok(_))) => node_indexes.push(peer.index),
             Some((_, Err(_))) => {}
-            None => return Ok(false),
+            None => return Ok(None),
         }
-        if node.peers.len() - node_indexes.len() < required_peer_count {
+        if node_count - node_indexes.len() < required_count {
             return Err(NodeError::Diverged { size: head.size, root: head.root, node_indexes });
         }
     }
-    Ok(true)
+    signatures.sort_by_key(|signed| signed.node_index);
+    Ok(Some(Certificate { changes: membership.changes.clone(), signatures }))
+}
+
+/// Returns the result of [`compute_root`], with this node's signature of that head.
+pub async fn sign_root(
+    node: &Node,
+    replica: &Replica,
+    applied_index: u64,
+    size: u64,
+) -> io::Result<Option<(Digest, Signature)>> {
+    let sign_head = |root| (root, node.key.sign_digest(&LedgerHead { size, root }.signing_digest(&node.network)));
+    Ok(compute_root(replica, applied_index, size).await?.map(sign_head))
 }
 
 /// Returns the root of the first `size` records, or `None` if there are fewer although entry `applied_index` is applied.
-pub async fn compute_root(replica: &Replica, applied_index: u64, size: u64) -> io::Result<Option<Digest>> {
+async fn compute_root(replica: &Replica, applied_index: u64, size: u64) -> io::Result<Option<Digest>> {
     if replica.publisher.get_state().id.index < applied_index {
         wait_until_applied(&replica.raft, applied_index).await?;
     }

@@ -4,6 +4,8 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
+use bucketlog_proof::error::check_limit;
+use bucketlog_proof::lookup::MAX_PROGRESS_QUERIES;
 use bucketlog_proof::{PublicKey, decode};
 use bucketlog_rpc::{RaftService, Status, encode_bytes};
 use bytes::Bytes;
@@ -11,7 +13,9 @@ use openraft::raft::VoteRequest;
 use openraft::storage::Snapshot;
 use tokio::time::timeout;
 
-use super::heads::compute_root;
+use super::callers::Reader;
+use super::classes::ReadClass;
+use super::heads::sign_root;
 use super::read_barrier::confirm_read_index;
 use super::replica::Replica;
 use super::{Node, Phase};
@@ -67,7 +71,15 @@ impl Node {
             }
             Request::Report => encode_reply(replica.create_report()),
             Request::Resume(_) => encode_reply(()),
-            Request::Root { applied_index, size } => encode_reply(compute_root(&replica, applied_index, size).await?),
+            Request::Root { applied_index, size } => {
+                encode_reply(sign_root(self, &replica, applied_index, size).await?)
+            }
+            Request::Progress(queries) => {
+                drop(replica);
+                check_limit("query count", queries.len(), MAX_PROGRESS_QUERIES).map_err(io::Error::other)?;
+                let reader = Reader { class: ReadClass::Provider, budget: None };
+                encode_reply(self.sign_progress(&reader, queries).await.map_err(io::Error::other)?)
+            }
             Request::ReadIndex => encode_reply(confirm_read_index(&replica.raft).await?),
             Request::Barrier => encode_reply(commit_barrier(&replica).await?),
             Request::Submit { transaction, is_provider } => {
@@ -158,8 +170,7 @@ mod tests {
         let (directory, keys) = (tempfile::tempdir().unwrap(), [(); 3].map(|()| SigningKey::generate()));
         let address = "127.0.0.1:0";
         let ledger_nodes = keys.iter().map(|key| LedgerNode { key: key.public_key(), address: address.to_owned() });
-        let genesis =
-            Genesis { ledger_nodes: ledger_nodes.collect(), window: Default::default(), market: Default::default() };
+        let genesis = Genesis { ledger_nodes: ledger_nodes.collect(), ..Genesis::default() };
         let config = LedgerConfig::new(directory.path().into(), address.parse().unwrap(), address.parse().unwrap());
         let identity = TlsIdentity::new(&keys[0], genesis.network_id());
         let node = Node::new(config, keys[0].clone(), genesis, std::sync::Arc::new(|| None), &identity).unwrap();

@@ -1,15 +1,26 @@
-//! The answers that this node signs. Each waits until a majority has [confirmed](super::heads) the records behind it.
+//! The answers that a majority of the nodes signs.
 
-use bucketlog_proof::{BucketId, BucketLookup, ProgressQuery, RecordProof, SignedProgress};
+use std::time::Duration;
+
+use bucketlog_proof::membership::count_majority;
+use bucketlog_proof::{
+    BucketId, BucketLookup, HeadSignature, ProgressBatch, ProgressQuery, RecordProof, SignedProgress,
+};
 use bucketlog_rpc::LedgerError;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::timeout;
 
 use super::Node;
 use super::admission::Query;
 use super::callers::Reader;
-use super::heads::SignedHead;
 use super::service::Consistency;
+use crate::raft::messages::Request;
+use crate::raft::network::Peer;
 use crate::state::{FeedRecord, StoreError, View};
 use crate::storage::tree::TreeStore;
+
+/// A node that takes this long for its progress, plus three round trips, counts as slow.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 
 impl Node {
     /// Proves the record whose index `find_index` returns.
@@ -70,25 +81,46 @@ impl Node {
         Ok(Some(BucketLookup { bucket, providers }))
     }
 
+    /// A majority of the nodes read at the same time. The others are asked only if one of those fails or is slow.
     pub(super) async fn prove_progress(
         &self,
         reader: &Reader,
         queries: Vec<ProgressQuery>,
     ) -> Result<Vec<Option<SignedProgress>>, LedgerError> {
-        let answer_queries = move |view: View<'_, TreeStore>| {
-            let answer_query =
-                |query: ProgressQuery| Ok(view.get_bucket_progress(&query.bucket)?.map(|progress| (query, progress)));
-            Ok((
-                queries.into_iter().map(answer_query).collect::<Result<Vec<_>, StoreError>>()?,
-                view.summary.frontier.size(),
-            ))
+        let (membership, request) = (self.genesis.get_membership(), Request::Progress(queries.clone()));
+        let peer_count = count_majority(membership.nodes.len()) - 1;
+        let mut peers = self.peers.clone();
+        peers.sort_by_cached_key(|peer| (!peer.is_voter(), peer.get_round_trip()));
+        let request_batches = async {
+            let (mut peers, mut calls, mut batches) = (peers.iter(), FuturesUnordered::new(), Vec::new());
+            let hedge_delay = peers.as_slice().get(peer_count).map_or(Duration::ZERO, Peer::get_round_trip) * 3;
+            let request_batch = |peer| Peer::send_control::<ProgressBatch>(peer, &request);
+            calls.extend(peers.by_ref().take(peer_count).map(request_batch));
+            while batches.len() < peer_count {
+                match timeout(MIN_HEDGE_DELAY + hedge_delay, calls.next()).await {
+                    Ok(Some(Ok(batch))) => batches.push(batch),
+                    Ok(Some(Err(_))) | Err(_) => calls.extend(peers.next().map(request_batch)),
+                    Ok(None) => return Err(LedgerError::Unavailable("no majority has signed the progress".to_owned())),
+                }
+            }
+            Ok(batches)
         };
-        let replica = self.get_current_replica()?;
-        let (answers, size) = self.query_state(reader, Consistency::Linearizable, answer_queries).await?;
-        replica.heads.wait_for_head(size).await?;
-        let found: Vec<_> = answers.iter().flatten().copied().collect();
-        let mut signed = SignedProgress::sign_batch(&found, &self.key, self.index, &self.network).into_iter();
-        Ok(answers.iter().map(|answer| answer.and_then(|_| signed.next())).collect())
+        let (own_batch, mut batches) = tokio::try_join!(self.sign_progress(reader, queries.clone()), request_batches)?;
+        batches.push(own_batch);
+        Ok(SignedProgress::combine_batches(&queries, batches, &membership.changes))
+    }
+
+    pub(super) async fn sign_progress(
+        &self,
+        reader: &Reader,
+        queries: Vec<ProgressQuery>,
+    ) -> Result<ProgressBatch, LedgerError> {
+        let (index, key, network) = (self.index, self.key.clone(), self.network);
+        let sign_batch = move |view: View<'_, TreeStore>| {
+            let answers = queries.iter().map(|query| view.get_bucket_progress(&query.bucket));
+            Ok(ProgressBatch::sign(&queries, answers.collect::<Result<_, _>>()?, (index, &key), &network))
+        };
+        self.query_state(reader, Consistency::Linearizable, sign_batch).await
     }
 
     /// Proves records of the published state under one head.
@@ -100,15 +132,16 @@ impl Node {
         let _permit = self.admission.admit_read(reader).await?;
         let replica = self.get_current_replica()?;
         let min_size = indexes.into_iter().max().map_or(0, |index| index + 1);
-        let SignedHead { head, signature } = replica.heads.wait_for_head(min_size).await?;
-        let (node_index, cache) = (self.index, replica.node_cache.clone());
+        let signed = replica.heads.wait_for_head(min_size).await?;
+        let (head, cache) = (signed.head, replica.node_cache.clone());
         let prove = move |view: View<'_, TreeStore>| {
             let mut proofs = Vec::with_capacity(N);
             for index in indexes {
                 if let Some((FeedRecord { record, time_ms, .. }, path)) =
                     view.prove_record_in_prefix(index, head.size, Some(&cache))?
                 {
-                    proofs.push(RecordProof { record, time_ms, index, path, head, node_index, signature });
+                    let signature = HeadSignature::Majority(signed.certificate.clone());
+                    proofs.push(RecordProof { record, time_ms, index, path, head, signature });
                 }
             }
             Ok(proofs)

@@ -1,7 +1,7 @@
 //! The requests between ledger nodes. A response is this node's clocks followed by the type that the request names.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::Transaction;
+use bucketlog_proof::{ProgressQuery, Transaction};
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse};
 
 use super::rejoin::Survey;
@@ -28,10 +28,13 @@ pub enum Request {
     Resume(Survey),
     /// Asks the leader for the index that a follower must apply before a linearizable read. Answered with a `u64`.
     ReadIndex,
-    /// Answered, once entry `applied_index` is applied, with the root of the first `size` records, or `None`.
+    /// Answered, once entry `applied_index` is applied, with the root of the first `size` records and the signature of
+    /// that head, or with `None`.
     Root { applied_index: u64, size: u64 },
     /// A caller's transaction, for the leader. Answered with a `Result<Outcome, LedgerError>`.
     Submit { transaction: Box<Transaction>, is_provider: bool },
+    /// Answered with a [`ProgressBatch`](bucketlog_proof::ProgressBatch), after a linearizable read.
+    Progress(Vec<ProgressQuery>),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
-use bucketlog_proof::{Genesis, decode};
+use bucketlog_proof::{Genesis, PublicKey, decode};
 use bucketlog_rpc::{RaftClient, TlsIdentity, connect_through, describe_status, encode_bytes};
 use openraft::EmptyNode;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
@@ -40,6 +40,7 @@ const ROUND_TRIP_SAMPLE_COUNT: usize = 3;
 #[derive(Clone)]
 pub struct Peer {
     pub index: NodeIndex,
+    pub key: PublicKey,
     /// Heartbeats and votes have their own connection, so they never wait behind entries.
     control_client: RaftClient,
     data_client: RaftClient,
@@ -72,6 +73,7 @@ impl Peer {
                     || RaftClient::new(connect_through(connector.clone(), identity, &node.address, node.key));
                 Self {
                     index,
+                    key: node.key,
                     control_client: create_client(),
                     data_client: create_client(),
                     transaction_clients: [create_client(), create_client()],
@@ -100,6 +102,11 @@ impl Peer {
     /// Returns the latest report, and whether the node answered the latest request for one.
     pub fn get_latest_report(&self) -> Option<(NodeReport, bool)> {
         self.observations.lock().report
+    }
+
+    /// Returns true if the node was a voter when it answered the latest request for a report.
+    pub fn is_voter(&self) -> bool {
+        self.get_latest_report().is_some_and(|(report, is_reachable)| is_reachable && report.is_voter)
     }
 
     pub fn get_round_trip(&self) -> Duration {

@@ -180,7 +180,7 @@ mod tests {
         let (listener, key) = (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), SigningKey::generate());
         let node = LedgerNode { key: key.public_key(), address: listener.local_addr().unwrap().to_string() };
         let genesis =
-            Genesis { ledger_nodes: vec![node], window: Default::default(), market: MarketConfig::for_test_network() };
+            Genesis { ledger_nodes: vec![node], market: MarketConfig::for_test_network(), ..Genesis::default() };
         let identity = TlsIdentity::new(&key, genesis.network_id());
         let load_genesis: GenesisLoader = Arc::new(|| None);
         let peer = Peer::list_all(&identity, &genesis, &load_genesis, &Arc::new(ClusterClock::new(1, None))).remove(0);

@@ -31,8 +31,7 @@ mod verdicts;
 
 use std::collections::BTreeMap;
 
-use bucketlog_proof::record::LedgerHead;
-use bucketlog_proof::{Frontier, ProviderId, VerifyError};
+use bucketlog_proof::{Frontier, LedgerHead, ProviderId, VerifyError};
 pub use bucketlog_rpc::ledger::{BucketEntry, FeedBatch, FeedRecord, Outcome, ProviderEntry};
 
 pub use self::audits::{AuditAction, AuditCommand, MAX_RUNNING_CHALLENGES, SAMPLE_DEPOSIT, SAMPLES_PER_SECOND};

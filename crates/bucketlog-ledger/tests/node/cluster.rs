@@ -83,7 +83,7 @@ impl Cluster {
             address: config.listen_address.to_string(),
         };
         let ledger_nodes = seeds.iter().zip(&configs).map(describe_node).collect();
-        let genesis = Genesis { ledger_nodes, window: Default::default(), market: MarketConfig::for_test_network() };
+        let genesis = Genesis { ledger_nodes, market: MarketConfig::for_test_network(), ..Genesis::default() };
         let client = LedgerClient::new(&TlsIdentity::generate(genesis.network_id()), &genesis).with_timeout(TIMEOUT);
         let parties = Parties::new(genesis.network_id(), provider_count);
         let children = configs.iter().map(|_| None).collect();

@@ -22,7 +22,7 @@ pub struct FailedChallengeEvidence {
 impl FailedChallengeEvidence {
     pub(super) fn verify(&self, genesis: &Genesis) -> Result<EvidenceSummary, VerifyError> {
         let (provider, network) = (self.provider, genesis.network_id());
-        let verdict = verify_verdict(&self.verdict, genesis, &provider)?;
+        let (verdict, verdict_signers) = verify_verdict(&self.verdict, genesis, &provider)?;
         let Fault::FailedChallenge(failed) = &verdict.fault else {
             return Err(to_malformed("verdict is not about a storage challenge"));
         };
@@ -31,7 +31,8 @@ impl FailedChallengeEvidence {
         let (checkpoint, bucket) = (signed.checkpoint, challenge.request.bucket());
         check_field("challenged provider", provider, challenge.request.provider)?;
         check_field("index of bucket_record", *bucket_record_index, self.bucket_record.index)?;
-        let record = verify_bucket_record(&self.bucket_record, &network, (bucket, checkpoint.epoch), genesis)?;
+        let (record, record_signers) =
+            verify_bucket_record(&self.bucket_record, &network, (bucket, checkpoint.epoch), genesis)?;
         record.primaries.get_index(&provider)?;
         signed.clone().verify(&network, &bucket, &record.primaries, &DirectVerifier)?;
         challenge.request.verify_vote(&network, &DirectVerifier)?;
@@ -76,6 +77,7 @@ impl FailedChallengeEvidence {
             bucket,
             verdict: Some(verdict.clone()),
             description,
+            ledger_signers: Some(verdict_signers.select_weaker(record_signers)),
         })
     }
 }

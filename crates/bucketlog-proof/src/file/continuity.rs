@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{FileFormat, format_json, format_time, to_malformed, verify_bucket_record};
 use crate::error::check_field;
+use crate::membership::LedgerSigners;
 use crate::mmr::check_root;
 use crate::{
     BucketId, BucketRecord, Digest, DirectVerifier, Genesis, NetworkId, Primaries, RecordProof, SignedCheckpoint,
@@ -45,7 +46,8 @@ impl ContinuityFile {
 
     pub fn verify(&self, genesis: &Genesis) -> Result<ContinuitySummary, VerifyError> {
         check_field("format", select_format([&self.seal, &self.first]), self.format)?;
-        let (source, target) = (self.seal.verify(&self.network, genesis)?, self.first.verify(&self.network, genesis)?);
+        let (source, source_signers) = self.seal.verify(&self.network, genesis)?;
+        let (target, target_signers) = self.first.verify(&self.network, genesis)?;
         let (seal, first) = (self.seal.checkpoint.checkpoint, self.first.checkpoint.checkpoint);
         let successor = seal.to_successor(first.epoch);
         let successor = successor.ok_or_else(|| to_malformed("seal is not a sealed checkpoint of an earlier epoch"))?;
@@ -61,20 +63,28 @@ impl ContinuityFile {
             epoch: target.epoch,
             providers: target.primaries,
             time_ms: self.first.bucket_record.time_ms,
+            ledger_signers: source_signers.select_weaker(target_signers),
         })
     }
 }
 
 fn select_format(parts: [&EpochCheckpoint; 2]) -> FileFormat {
+    if parts.iter().any(|part| part.bucket_record.has_certificate()) {
+        return FileFormat::ContinuityV3;
+    }
     let has_lock = parts.iter().any(|part| part.checkpoint.lock_key.is_some());
     if has_lock { FileFormat::ContinuityV2 } else { FileFormat::Continuity }
 }
 
 impl EpochCheckpoint {
-    pub(super) fn verify(&self, network: &NetworkId, genesis: &Genesis) -> Result<BucketRecord, VerifyError> {
+    pub(super) fn verify(
+        &self,
+        network: &NetworkId,
+        genesis: &Genesis,
+    ) -> Result<(BucketRecord, LedgerSigners), VerifyError> {
         let (bucket, epoch) = (self.checkpoint.checkpoint.bucket, self.checkpoint.checkpoint.epoch);
-        let record = verify_bucket_record(&self.bucket_record, network, (bucket, epoch), genesis)?;
-        self.checkpoint.clone().verify(network, &bucket, &record.primaries, &DirectVerifier).map(|_| record)
+        let (record, signers) = verify_bucket_record(&self.bucket_record, network, (bucket, epoch), genesis)?;
+        self.checkpoint.clone().verify(network, &bucket, &record.primaries, &DirectVerifier).map(|_| (record, signers))
     }
 }
 
@@ -90,6 +100,7 @@ pub struct ContinuitySummary {
     pub providers: Primaries,
     /// The ledger time of the activation, in milliseconds since the Unix epoch.
     pub time_ms: u64,
+    pub ledger_signers: LedgerSigners,
 }
 
 impl fmt::Display for ContinuitySummary {
@@ -99,6 +110,7 @@ impl fmt::Display for ContinuitySummary {
             .map(|primaries| primaries.0.map(|provider| format!("{provider:.12}")).join(", "));
         writeln!(formatter, "Bucket {bucket} moved at {}.", format_time(self.time_ms))?;
         writeln!(formatter, "Epoch {previous_epoch} ({old}) ended at size {size} with root {root}.")?;
-        write!(formatter, "Epoch {epoch} ({new}) started with exactly that size and root.")
+        writeln!(formatter, "Epoch {epoch} ({new}) started with exactly that size and root.")?;
+        self.ledger_signers.fmt(formatter)
     }
 }

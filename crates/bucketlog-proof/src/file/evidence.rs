@@ -10,6 +10,7 @@ use crate::dispute::DisputedEntry;
 use crate::equivocation::Equivocation;
 use crate::error::check_field;
 use crate::limits::RECEIPT_DEADLINE_MS;
+use crate::membership::LedgerSigners;
 use crate::verdict::{Exemption, Fault, Sanction, Verdict};
 use crate::{
     BucketId, Credits, DirectVerifier, EntryHeader, Genesis, NetworkId, ProviderId, Receipt, Record, RecordProof,
@@ -64,6 +65,8 @@ pub struct EvidenceSummary {
     pub verdict: Option<Verdict>,
     /// Sentences that state what the provider promised and what happened.
     pub description: Vec<String>,
+    /// `None` if the file has no ledger record.
+    pub ledger_signers: Option<LedgerSigners>,
 }
 
 impl EvidenceFile {
@@ -90,8 +93,19 @@ impl EvidenceFile {
 }
 
 impl Evidence {
+    fn has_certificate(&self) -> bool {
+        let proofs = match self {
+            Self::Equivocation(evidence) => return evidence.verdict.as_ref().is_some_and(RecordProof::has_certificate),
+            Self::Fork(evidence) => [&evidence.first.bucket_record, &evidence.second.bucket_record],
+            Self::LapsedReceipt(evidence) => [&evidence.bucket_record, &evidence.verdict],
+            Self::FailedChallenge(evidence) => [&evidence.bucket_record, &evidence.verdict],
+        };
+        proofs.into_iter().any(RecordProof::has_certificate)
+    }
+
     fn select_format(&self) -> FileFormat {
         let proof = match self {
+            _ if self.has_certificate() => return FileFormat::EvidenceV3,
             Self::Equivocation(_) => return FileFormat::Evidence,
             Self::Fork(_) => return FileFormat::EvidenceV2,
             Self::LapsedReceipt(evidence) => &evidence.verdict,
@@ -116,7 +130,7 @@ impl LapsedReceiptEvidence {
         let case = DisputedEntry { proposal: receipt.proposal, entry: entry.clone() }.id();
         let summary = ReceiptFile::new(genesis.network_id(), entry, receipt, bucket_record).verify(genesis)?;
         let (provider, bucket) = (summary.provider, summary.bucket);
-        let verdict = verify_verdict(&self.verdict, genesis, &provider)?;
+        let (verdict, signers) = verify_verdict(&self.verdict, genesis, &provider)?;
         check_field("case of verdict", case, verdict.case)?;
         let Fault::LapsedReceipt(lapse) = &verdict.fault else {
             return Err(to_malformed("verdict is not about a lapsed receipt"));
@@ -154,6 +168,7 @@ impl LapsedReceiptEvidence {
             bucket,
             verdict: Some(verdict.clone()),
             description,
+            ledger_signers: Some(signers.select_weaker(summary.ledger_signers)),
         })
     }
 }
@@ -198,7 +213,8 @@ impl EquivocationEvidence {
                     .into(),
             );
         }
-        let verdict = self.verdict.as_ref().map(|proof| verify_verdict(proof, genesis, &provider)).transpose()?;
+        let (verdict, ledger_signers) =
+            self.verdict.as_ref().map(|proof| verify_verdict(proof, genesis, &provider)).transpose()?.unzip();
         if let Some(verdict) = verdict {
             if !matches!(&verdict.fault, Fault::Equivocation(judged) if **judged == *statements) {
                 return Err(to_malformed("verdict is not about these statements"));
@@ -211,13 +227,15 @@ impl EquivocationEvidence {
             bucket,
             verdict: verdict.cloned(),
             description,
+            ledger_signers,
         })
     }
 }
 
 impl fmt::Display for EvidenceSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.description.join("\n"))
+        formatter.write_str(&self.description.join("\n"))?;
+        self.ledger_signers.map_or(Ok(()), |signers| write!(formatter, "\n{signers}"))
     }
 }
 
@@ -245,12 +263,12 @@ pub(super) fn verify_verdict<'a>(
     proof: &'a RecordProof,
     genesis: &Genesis,
     provider: &ProviderId,
-) -> Result<&'a Verdict, VerifyError> {
-    let Record::Verdict(verdict) = proof.verify(genesis, &DirectVerifier)? else {
+) -> Result<(&'a Verdict, LedgerSigners), VerifyError> {
+    let (Record::Verdict(verdict), signers) = proof.verify_in_file(genesis)? else {
         return Err(to_malformed("verdict does not contain a verdict record"));
     };
     check_field("provider of verdict", provider, &verdict.provider)?;
-    Ok(verdict)
+    Ok((verdict, signers))
 }
 
 /// Returns a sentence that states what `verdict` cost the provider.

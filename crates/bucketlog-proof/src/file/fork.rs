@@ -21,9 +21,8 @@ pub struct ForkEvidence {
 impl ForkEvidence {
     pub(super) fn verify(&self, genesis: &Genesis) -> Result<EvidenceSummary, VerifyError> {
         let parts = [&self.first, &self.second];
-        for part in parts {
-            part.verify(&genesis.network_id(), genesis)?;
-        }
+        let [first, second] = parts.map(|part| part.verify(&genesis.network_id(), genesis).map(|(_, signers)| signers));
+        let ledger_signers = Some(first?.select_weaker(second?));
         let checkpoints = parts.map(|part| &part.checkpoint.checkpoint);
         check_checkpoint_conflict(checkpoints, self.prefix.as_ref())?;
         let bucket = checkpoints[0].bucket;
@@ -34,6 +33,6 @@ impl ForkEvidence {
             format!("Its primaries co-signed roots {first} and {second}, which exclude each other."),
             "That takes two faulty primaries. The signatures do not show which two.".into(),
         ];
-        Ok(EvidenceSummary { kind: "fork", provider: None, bucket, verdict: None, description })
+        Ok(EvidenceSummary { kind: "fork", provider: None, bucket, verdict: None, description, ledger_signers })
     }
 }

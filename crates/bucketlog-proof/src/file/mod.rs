@@ -23,7 +23,8 @@ pub use self::proof::{AnchorProof, AnchorSummary, ProofFile, ProofSummary};
 pub use self::receipt::{ReceiptFile, ReceiptSummary};
 use crate::error::{check_field, check_limit};
 use crate::limits::MAX_FILE_BYTES;
-use crate::{BucketId, BucketRecord, DirectVerifier, Genesis, NetworkId, Record, RecordProof, VerifyError};
+use crate::membership::LedgerSigners;
+use crate::{BucketId, BucketRecord, Genesis, NetworkId, Record, RecordProof, VerifyError};
 
 /// The value of a file's `format` key. A file has the lowest version that can express it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +43,14 @@ pub enum FileFormat {
     ContinuityV2,
     #[serde(rename = "bucketlog/evidence-file/2")]
     EvidenceV2,
+    #[serde(rename = "bucketlog/proof-file/3")]
+    ProofV3,
+    #[serde(rename = "bucketlog/receipt-file/3")]
+    ReceiptV3,
+    #[serde(rename = "bucketlog/continuity-file/3")]
+    ContinuityV3,
+    #[serde(rename = "bucketlog/evidence-file/3")]
+    EvidenceV3,
 }
 
 /// What a valid file proves. `Display` states it in sentences.
@@ -78,14 +87,16 @@ pub fn verify_file(bytes: &[u8], genesis: &Genesis) -> Result<FileSummary, Verif
     let text = str::from_utf8(bytes).map_err(to_malformed)?;
     let text = text.strip_prefix('\u{feff}').unwrap_or(text);
     match serde_json::from_str::<Preamble>(text).map_err(to_malformed)?.format {
-        FileFormat::Proof | FileFormat::ProofV2 => {
+        FileFormat::Proof | FileFormat::ProofV2 | FileFormat::ProofV3 => {
             parse_canonical::<ProofFile>(text)?.verify(genesis).map(FileSummary::Proof)
         }
-        FileFormat::Receipt => parse_canonical::<ReceiptFile>(text)?.verify(genesis).map(FileSummary::Receipt),
-        FileFormat::Continuity | FileFormat::ContinuityV2 => {
+        FileFormat::Receipt | FileFormat::ReceiptV3 => {
+            parse_canonical::<ReceiptFile>(text)?.verify(genesis).map(FileSummary::Receipt)
+        }
+        FileFormat::Continuity | FileFormat::ContinuityV2 | FileFormat::ContinuityV3 => {
             parse_canonical::<ContinuityFile>(text)?.verify(genesis).map(FileSummary::Continuity)
         }
-        FileFormat::Evidence | FileFormat::EvidenceV2 => {
+        FileFormat::Evidence | FileFormat::EvidenceV2 | FileFormat::EvidenceV3 => {
             parse_canonical::<EvidenceFile>(text)?.verify(genesis).map(FileSummary::Evidence)
         }
     }
@@ -134,14 +145,14 @@ fn verify_bucket_record(
     network: &NetworkId,
     (bucket, epoch): (BucketId, u32),
     genesis: &Genesis,
-) -> Result<BucketRecord, VerifyError> {
+) -> Result<(BucketRecord, LedgerSigners), VerifyError> {
     check_field("network", genesis.network_id(), *network)?;
-    let Record::Bucket(record) = proof.verify(genesis, &DirectVerifier)? else {
+    let (Record::Bucket(record), signers) = proof.verify_in_file(genesis)? else {
         return Err(to_malformed("bucket_record does not contain a bucket record"));
     };
     check_field("bucket of bucket_record", bucket, record.bucket)?;
     check_field("epoch of bucket_record", epoch, record.epoch)?;
-    Ok(*record)
+    Ok((*record, signers))
 }
 
 /// Formats a time as RFC 3339, or as a number if its year has more than four digits.

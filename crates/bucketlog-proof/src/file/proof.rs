@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{FileFormat, format_json, format_time, to_malformed, verify_bucket_record};
 use crate::error::check_field;
+use crate::membership::LedgerSigners;
 use crate::mmr::{check_root, hash_leaf};
 use crate::{
     BucketId, Canonical, Digest, DirectVerifier, EntryHeader, EntryProof, Genesis, InclusionPath, Leaf, NetworkId,
@@ -45,7 +46,7 @@ impl ProofFile {
         anchor: Option<AnchorProof>,
     ) -> Self {
         Self {
-            format: select_format(&checkpoint),
+            format: select_format(&checkpoint, &bucket_record, anchor.as_ref()),
             network,
             leaf: proof.to_leaf(&entry).to_bytes(),
             index: proof.sequence,
@@ -65,10 +66,11 @@ impl ProofFile {
     }
 
     pub fn verify(&self, genesis: &Genesis) -> Result<ProofSummary, VerifyError> {
-        check_field("format", select_format(&self.checkpoint), self.format)?;
+        check_field("format", select_format(&self.checkpoint, &self.bucket_record, self.anchor.as_ref()), self.format)?;
         let checkpoint = self.checkpoint.checkpoint;
         let bucket = self.entry.bucket;
-        let record = verify_bucket_record(&self.bucket_record, &self.network, (bucket, checkpoint.epoch), genesis)?;
+        let (record, signers) =
+            verify_bucket_record(&self.bucket_record, &self.network, (bucket, checkpoint.epoch), genesis)?;
         let verified = self.checkpoint.clone().verify(&self.network, &bucket, &record.primaries, &DirectVerifier)?;
         check_field("size", checkpoint.size, self.size)?;
         check_root(&checkpoint.root, self.root)?;
@@ -76,6 +78,7 @@ impl ProofFile {
         check_field("index", leaf.sequence, self.index)?;
         check_field("entry ID", leaf.entry_id, self.entry.id())?;
         verified.verify_leaf(&leaf, &self.path)?;
+        let anchor = self.anchor.as_ref().map(|anchor| anchor.verify(&self.checkpoint, genesis)).transpose()?;
         Ok(ProofSummary {
             bucket,
             sequence: leaf.sequence,
@@ -86,7 +89,8 @@ impl ProofFile {
             size: checkpoint.size,
             root: checkpoint.root,
             signers: self.checkpoint.signatures.each_ref().map(|signature| signature.signer),
-            anchor: self.anchor.as_ref().map(|anchor| anchor.verify(&self.checkpoint, genesis)).transpose()?,
+            anchor,
+            ledger_signers: anchor.map_or(signers, |anchor| signers.select_weaker(anchor.ledger_signers)),
         })
     }
 }
@@ -104,12 +108,17 @@ pub struct AnchorProof {
 impl AnchorProof {
     /// Checks that the anchor contains `checkpoint`, including its signatures, which the caller verifies.
     pub fn verify(&self, checkpoint: &SignedCheckpoint, genesis: &Genesis) -> Result<AnchorSummary, VerifyError> {
-        let Record::Anchor(anchor) = self.record.verify(genesis, &DirectVerifier)? else {
+        let (Record::Anchor(anchor), ledger_signers) = self.record.verify_in_file(genesis)? else {
             return Err(to_malformed("anchor does not contain an anchor record"));
         };
         check_field("checkpoint count", anchor.checkpoint_count, self.inclusion.size)?;
         check_root(&anchor.root, self.inclusion.compute_root(hash_leaf(&checkpoint.digest().0))?)?;
-        Ok(AnchorSummary { provider: anchor.provider, record_index: self.record.index, time_ms: self.record.time_ms })
+        Ok(AnchorSummary {
+            provider: anchor.provider,
+            record_index: self.record.index,
+            time_ms: self.record.time_ms,
+            ledger_signers,
+        })
     }
 }
 
@@ -126,6 +135,7 @@ pub struct ProofSummary {
     pub root: Digest,
     pub signers: [ProviderId; 2],
     pub anchor: Option<AnchorSummary>,
+    pub ledger_signers: LedgerSigners,
 }
 
 /// What a valid [`AnchorProof`] proves.
@@ -135,6 +145,8 @@ pub struct AnchorSummary {
     pub record_index: u64,
     /// Ledger time, in milliseconds since the Unix epoch.
     pub time_ms: u64,
+    #[serde(skip)]
+    pub ledger_signers: LedgerSigners,
 }
 
 impl fmt::Display for ProofSummary {
@@ -144,6 +156,7 @@ impl fmt::Display for ProofSummary {
         writeln!(formatter, "Its blob has {blob_length} bytes and the BLAKE3 hash {blob_hash}.")?;
         writeln!(formatter, "It is in the checkpoint of size {size} with root {root}.")?;
         writeln!(formatter, "Primaries {first:.12} and {second:.12} of epoch {epoch} signed that checkpoint.")?;
+        writeln!(formatter, "{}", self.ledger_signers)?;
         match self.anchor {
             Some(AnchorSummary { record_index, time_ms, .. }) => {
                 write!(formatter, "The ledger anchored it at {} in record {record_index}.", format_time(time_ms))
@@ -153,6 +166,9 @@ impl fmt::Display for ProofSummary {
     }
 }
 
-fn select_format(signed: &SignedCheckpoint) -> FileFormat {
+fn select_format(signed: &SignedCheckpoint, bucket_record: &RecordProof, anchor: Option<&AnchorProof>) -> FileFormat {
+    if bucket_record.has_certificate() || anchor.is_some_and(|anchor| anchor.record.has_certificate()) {
+        return FileFormat::ProofV3;
+    }
     if signed.lock_key.is_some() { FileFormat::ProofV2 } else { FileFormat::Proof }
 }

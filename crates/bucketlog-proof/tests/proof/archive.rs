@@ -30,18 +30,22 @@ fn write_entries<'a>(fixture: &Fixture, entries: &[Entry], output: &'a mut Vec<u
     writer
 }
 
+pub fn build_archive(fixture: &Fixture) -> Vec<u8> {
+    let (trailer, mut bytes) = (sign_trailer(fixture, fixture.get_signed_checkpoint()), Vec::new());
+    write_entries(fixture, &fixture.entries, &mut bytes).finish(trailer).unwrap();
+    bytes
+}
+
 impl Sample {
     fn new() -> Self {
-        let (fixture, mut bytes) = (Fixture::new(), Vec::new());
+        let fixture = Fixture::new();
         let get_offset = |count| {
             let mut prefix = Vec::new();
             write_entries(&fixture, &fixture.entries[..count], &mut prefix);
             prefix.len()
         };
         let offsets = (0..=ENTRY_COUNT).map(get_offset).collect();
-        let trailer = sign_trailer(&fixture, fixture.get_signed_checkpoint());
-        write_entries(&fixture, &fixture.entries, &mut bytes).finish(trailer).unwrap();
-        Self { fixture, bytes, offsets }
+        Self { bytes: build_archive(&fixture), fixture, offsets }
     }
 
     /// Returns the offset, sequence number and message of the error.

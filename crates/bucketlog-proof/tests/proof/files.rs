@@ -152,7 +152,7 @@ fn errors_name_the_cause() {
     let root = fixture.checkpoint.root.to_string();
     for (text, expected) in [
         (PROOF.replacen(&root, &root.to_uppercase(), 1), "/root is missing or not in canonical form"),
-        (PROOF.replace("proof-file/1", "proof-file/3"), "unknown variant `bucketlog/proof-file/3`"),
+        (PROOF.replace("proof-file/1", "proof-file/4"), "unknown variant `bucketlog/proof-file/4`"),
         (PROOF.replacen("leaf", "\\u001b[2J", 1), "unknown field `\\u{1b}[2J`"),
         (" ".repeat(MAX_FILE_BYTES + 1), "file length"),
         (String::new(), "EOF"),

@@ -134,7 +134,7 @@ fn empty_range_before_the_end_is_rejected() {
 
 #[test]
 fn record_proofs_are_authenticated() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::new().with_changes(0);
     let (provider, operator) = (fixture.providers[0].public_key(), derive_key(30).public_key());
     let status = ProviderStatus::Active;
     for record in [

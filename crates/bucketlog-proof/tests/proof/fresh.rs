@@ -53,7 +53,11 @@ fn two_statements_must_reach_the_round_that_the_ledger_gave_for_this_read_and_ep
     let [first, second, _] = fixture.providers.each_ref().map(|key| sign_statement(&fixture, key, |_| ()));
     let verify_with = |second: &SignedFreshStatement, query, epoch, decided_round| {
         let answers = [(query, BucketProgress { epoch, decided_round })];
-        let progress = SignedProgress::sign_batch(&answers, &derive_key(3), 3, &fixture.network).remove(0);
+        let [(query, progress)] = answers;
+        let sign_batch =
+            |index| ProgressBatch::sign(&[query], vec![Some(progress)], (index, &derive_key(index)), &fixture.network);
+        let batches = [1, 3, 4].map(sign_batch).into();
+        let progress = SignedProgress::combine_batches(&[query], batches, &Default::default()).remove(0).unwrap();
         verify_proof(&fixture, FreshnessProof::Ledger([first.clone(), second.clone()], progress))
     };
     let query = ProgressQuery { nonce: NONCE, bucket: fixture.record.bucket };

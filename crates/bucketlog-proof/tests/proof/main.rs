@@ -10,6 +10,7 @@ mod fixture;
 mod formats;
 mod fresh;
 mod locks;
+mod membership;
 mod mmr;
 mod signatures;
 mod vectors;

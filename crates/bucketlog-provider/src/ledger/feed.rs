@@ -229,7 +229,7 @@ mod tests {
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
         let [address, http_address] = [11_000, 11_001].map(|port| SocketAddr::from((host, port)));
         let ledger_nodes = vec![LedgerNode { key: key.public_key(), address: address.to_string() }];
-        let genesis = Genesis { ledger_nodes, window: Default::default(), market: MarketConfig::for_test_network() };
+        let genesis = Genesis { ledger_nodes, market: MarketConfig::for_test_network(), ..Genesis::default() };
         let ledger = LedgerClient::new(&TlsIdentity::generate(genesis.network_id()), &genesis);
         // Every check uses the time of the last batch, so `LATE_TIMEOUT` never applies.
         let (state, batch_time) = (FeedState::default(), Instant::now());

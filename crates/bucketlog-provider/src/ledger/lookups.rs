@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::restoration::{fetch_activations, restore_epochs, store_closure};
+use super::restoration::{fetch_activations, list_outdated_closures, restore_epochs, store_closure};
 use crate::error::SessionError;
 use crate::node::run_blocking;
 use crate::session::Session;
@@ -55,9 +55,10 @@ pub(super) fn prepare_directory(session: &Session, directory: &Path) -> io::Resu
     create_directory(directory)
 }
 
-/// This file exists while no lookup is outdated. Without it, the next start scans the buckets.
+/// This file exists while no lookup is outdated. Without it, the next start scans the buckets. Releases before 0.4, whose
+/// proofs have a single signature, used another name.
 fn get_marker_path(session: &Session) -> PathBuf {
-    get_directory(session).join("complete")
+    get_directory(session).join("complete-2")
 }
 
 fn get_lookup_path(session: &Session, bucket: &BucketId) -> PathBuf {
@@ -116,7 +117,7 @@ pub(crate) async fn store_lookups(session: Arc<Session>) -> Result<(), SessionEr
     session.spawn_task("lost migrations", restore_epochs(session.clone()));
     let (lookups, has_marker) = (&session.lookups, get_marker_path(&session).exists());
     lookups.has_new_address.fetch_or(!has_marker, Ordering::Relaxed);
-    let is_complete = has_marker || scan_buckets(&session).await;
+    let is_complete = has_marker || (scan_buckets(&session).await & scan_closures(&session).await);
     loop {
         if lookups.has_new_address.swap(false, Ordering::Relaxed) {
             scan_addresses(&session).await;
@@ -200,6 +201,14 @@ async fn scan_buckets(session: &Arc<Session>) -> bool {
         }
         sleep(STEP_INTERVAL).await;
     }
+}
+
+/// Queues each closure whose stored proof has a single signature. Returns false if the files cannot be listed.
+async fn scan_closures(session: &Arc<Session>) -> bool {
+    let task_session = session.clone();
+    let Ok(closures) = run_blocking(move || list_outdated_closures(&task_session)).await else { return false };
+    session.lookups.outdated.lock().extend(closures.into_iter().map(|(bucket, index)| (bucket, Some(index))));
+    true
 }
 
 /// Queues each bucket whose stored lookup has a peer's former address.

@@ -61,6 +61,20 @@ fn get_closure_path(session: &Session, bucket: &BucketId) -> PathBuf {
     get_directory(session).join(format!("closed/{bucket}"))
 }
 
+/// Lists the closed buckets whose stored proofs the ledger no longer accepts, with each closure's history index. Blocks.
+pub(super) fn list_outdated_closures(session: &Session) -> io::Result<Vec<(BucketId, u64)>> {
+    let files = match std::fs::read_dir(get_directory(session).join("closed")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        result => result?,
+    };
+    let read_closure = |file: io::Result<std::fs::DirEntry>| {
+        let proof = decode::<Vec<RecordProof>>(&std::fs::read(file.ok()?.path()).ok()?).ok()?.pop()?;
+        let Record::Migration(MigrationRecord::Closed { bucket }) = proof.record else { return None };
+        (!proof.has_certificate()).then_some((bucket, proof.index))
+    };
+    Ok(files.filter_map(read_closure).collect())
+}
+
 /// Stores the proofs of the last activations of `bucket`, followed by that of its closure at `record_index`.
 pub(super) async fn store_closure(session: &Arc<Session>, bucket: BucketId, record_index: u64) -> io::Result<()> {
     let ledger = &session.node.ledger;

@@ -72,7 +72,7 @@ impl Cluster {
         let ledger_key = SigningKey::generate();
         let node = LedgerNode { key: ledger_key.public_key(), address: ledger_config.listen_address.to_string() };
         let genesis =
-            Genesis { ledger_nodes: vec![node], window: Default::default(), market: MarketConfig::for_test_network() };
+            Genesis { ledger_nodes: vec![node], market: MarketConfig::for_test_network(), ..Genesis::default() };
         let identity = TlsIdentity::generate(genesis.network_id());
         let keys = std::array::from_fn(|_| SigningKey::generate());
         let configs = std::array::from_fn(|index| {

@@ -169,7 +169,10 @@ impl LedgerClient {
         let request = proto::ProveProgressRequest { queries: encode_bytes(&queries) };
         let response =
             self.call(request, |mut node, request| async move { node.prove_progress(request).await }).await?;
-        let answers: Vec<_> = bucketlog_proof::decode(&response.answers).map_err(report_malformed)?;
+        let mut answers: Vec<Option<SignedProgress>> =
+            bucketlog_proof::decode(&response.answers).map_err(report_malformed)?;
+        let changes = bucketlog_proof::decode(&response.changes).map_err(report_malformed)?;
+        answers.iter_mut().flatten().for_each(|answer| answer.changes.clone_from(&changes));
         check_field("answer count", queries.len(), answers.len()).map(|()| answers).map_err(report_malformed)
     }
 
@@ -354,7 +357,13 @@ impl LedgerClient {
 }
 
 fn decode_proof(response: proto::RecordProofResponse) -> Result<Option<RecordProof>, LedgerError> {
-    decode_optional(response.proof).map_err(report_malformed)
+    match decode_optional::<RecordProof>(response.proof).map_err(report_malformed)? {
+        // The caller may put the proof into a file, whose verification accepts a single signature.
+        Some(proof) if !proof.has_certificate() => {
+            Err(report_malformed(VerifyError::SingleSigner { index: proof.index }))
+        }
+        proof => Ok(proof),
+    }
 }
 
 pub(super) fn report_malformed(error: VerifyError) -> LedgerError {

@@ -1,5 +1,6 @@
 //! The interface that a ledger node implements.
 
+use std::mem::take;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
@@ -68,7 +69,7 @@ pub trait LedgerService: Send + Sync + 'static {
         provider: ProviderId,
     ) -> impl Future<Output = Result<Option<RecordProof>, LedgerError>> + Send;
 
-    /// Answers each query whose bucket exists. Linearizable.
+    /// Answers each query whose bucket exists, all under one configuration. Linearizable.
     fn prove_progress(
         &self,
         queries: Vec<ProgressQuery>,
@@ -198,8 +199,12 @@ impl<S: LedgerService> Ledger for Adapter<S> {
         let queries: Vec<ProgressQuery> = decode_argument(&request.get_ref().queries)?;
         check_limit("query count", queries.len(), MAX_PROGRESS_QUERIES)
             .map_err(|error| Status::invalid_argument(error.to_string()))?;
-        let answers = service.prove_progress(queries).await?;
-        Ok(Response::new(proto::ProveProgressResponse { answers: encode_bytes(&answers) }))
+        let mut answers = service.prove_progress(queries).await?;
+        let changes = answers.iter_mut().flatten().fold(Default::default(), |_, answer| take(&mut answer.changes));
+        Ok(Response::new(proto::ProveProgressResponse {
+            answers: encode_bytes(&answers),
+            changes: encode_bytes(&changes),
+        }))
     }
 
     async fn prove_epoch(&self, request: Request<proto::ProveEpochRequest>) -> Reply<proto::RecordProofResponse> {

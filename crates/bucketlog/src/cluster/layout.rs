@@ -136,6 +136,8 @@ pub(super) fn create_layout(directory: &Path, options: &ClusterOptions) -> Resul
         ledger_nodes: nodes[..ledger_node_count].iter().map(to_ledger_node).collect(),
         window: options.window,
         market: options.market.clone(),
+        requires_majority: true,
+        membership: None,
     };
     map_in_parallel(nodes.iter(), |node| configure_node(node, &genesis, options))?;
     create_file(&directory.join(NETWORK_FILE_NAME), format_genesis(&genesis).as_bytes(), PUBLIC_MODE)?;

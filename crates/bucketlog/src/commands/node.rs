@@ -64,7 +64,8 @@ pub fn init_ledger_node(context: &Context, options: &NodeOptions) -> Result<()> 
 /// Sorts the nodes by key, so that operators who list them in different orders get the same network ID.
 pub fn print_genesis(mut ledger_nodes: Vec<LedgerNode>, window_ms: NonZeroU64, market: MarketConfig) -> Result<()> {
     ledger_nodes.sort_by_key(|node| node.key);
-    let genesis = Genesis { ledger_nodes, window: WindowConfig { length_ms: window_ms, is_aligned: false }, market };
+    let window = WindowConfig { length_ms: window_ms, is_aligned: false };
+    let genesis = Genesis { ledger_nodes, window, market, requires_majority: true, membership: None };
     check_genesis(&genesis)?;
     write_stdout(format_genesis(&genesis).as_bytes())
 }

@@ -83,6 +83,28 @@ fn stored_data_of_version_3_opens() {
     check_fixture("stored-formats-3.tar.gz", 0);
 }
 
+#[test]
+fn files_of_earlier_releases_verify_as_signed_by_one_node() {
+    let mut user = create_user();
+    run_tar(user.home.path(), &["-xzf", &format!("{DATA_DIRECTORY}/single-signer-files.tar.gz")]);
+    for release in ["0.1", "0.2", "0.3"] {
+        let network_file = user.get_path(&format!("{release}/network.json"));
+        user.network_file = Some(network_file.clone());
+        let names = ["proof.json", "continuity.json", "bucket.archive"].map(|name| format!("{release}/{name}"));
+        for name in &names {
+            let expected = json!({ "is_majority": false, "configuration": 0, "signer_count": 1, "node_count": 5 });
+            assert_eq!(user.get_json(&["verify", name])["ledger_signers"], expected, "{name}");
+            assert!(String::from_utf8(user.get_stdout(&["verify", name], b"")).unwrap().contains("ONLY ONE of the 5"));
+        }
+        let mut genesis: Value = serde_json::from_slice(&fs::read(&network_file).unwrap()).unwrap();
+        genesis["requires_majority"] = true.into();
+        fs::write(network_file, genesis.to_string()).unwrap();
+        for name in &names {
+            assert_eq!(user.run_command(&["verify", name], b"").status.code(), Some(3), "{name}");
+        }
+    }
+}
+
 /// `key_entry_count` is the number of key entries that the next blob needs before it.
 fn check_fixture(name: &str, key_entry_count: u64) {
     let user = create_user();
@@ -102,7 +124,10 @@ fn check_fixture(name: &str, key_entry_count: u64) {
         assert_eq!(user.get_stdout(&["read", "0", "--provider", provider.as_str().unwrap()], b""), BLOB);
     }
     assert_eq!(user.get_stdout(&["get", "kept", "-"], b""), FILE_CONTENTS);
-    user.get_stdout(&["verify", "-"], &user.get_stdout(&["continuity"], b""));
+    let continuity = user.get_stdout(&["continuity"], b"");
+    user.get_stdout(&["verify", "-"], &continuity);
+    let continuity: Value = serde_json::from_slice(&continuity).unwrap();
+    assert!(["seal", "first"].iter().all(|part| continuity[part]["bucket_record"]["certificate"].is_object()));
     assert_eq!(user.append_blob(b"new blob") - key_entry_count, expected["head"]["size"]);
 }
 

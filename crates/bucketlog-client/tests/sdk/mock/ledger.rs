@@ -3,7 +3,6 @@
 use std::sync::atomic::Ordering;
 
 use bucketlog_proof::market::{Listing, MarketAnswer, MarketConfig, MarketQuery, Offer};
-use bucketlog_proof::record::LedgerHead;
 use bucketlog_proof::*;
 use bucketlog_rpc::ledger::{BucketEntry, FeedBatch, LedgerStatus, Outcome, ProviderEntry};
 use bucketlog_rpc::{LedgerError, LedgerService};
@@ -40,8 +39,8 @@ impl World {
 
     fn sign_record(&self, record: Record) -> RecordProof {
         let head = LedgerHead { size: 1, root: record.hash_leaf(0) };
-        let signature = self.ledger_key.sign_digest(&head.signing_digest(&self.network));
-        RecordProof { record, time_ms: 0, index: 0, path: Vec::new(), head, node_index: 0, signature }
+        let signature = head.sign_as_only_node(&self.ledger_key, &self.network);
+        RecordProof { record, time_ms: 0, index: 0, path: Vec::new(), head, signature }
     }
 }
 

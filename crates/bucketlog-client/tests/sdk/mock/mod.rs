@@ -66,7 +66,7 @@ impl World {
         // One window covers all time, so the ranking never changes.
         let window = WindowConfig { length_ms: NonZeroU64::MAX, is_aligned: true };
         let ledger_nodes = vec![LedgerNode { key: ledger_key.public_key(), address: get_address(&ledger_listener) }];
-        let genesis = Genesis { ledger_nodes, window, market: MarketConfig::for_test_network() };
+        let genesis = Genesis { ledger_nodes, window, market: MarketConfig::for_test_network(), ..Genesis::default() };
         let primaries = Primaries(provider_keys.each_ref().map(SigningKey::public_key));
         let ranking = rank_primaries(&window, &BucketId::derive(&owner.public_key(), 0), &primaries, 0);
         provider_keys.sort_by_key(|key| ranking.iter().position(|provider| *provider == key.public_key()));

@@ -249,7 +249,7 @@ impl World {
             [first, second] if !self.is_ledger_paused.load(Ordering::SeqCst) => {
                 let progress = BucketProgress { epoch: 0, decided_round: self.decided_round.load(Ordering::SeqCst) };
                 let answer = (ProgressQuery { nonce, bucket: query.bucket }, progress);
-                let signed = SignedProgress::sign_batch(&[answer], &self.ledger_key, 0, &self.network).remove(0);
+                let signed = SignedProgress::sign_as_only_node(answer.0, answer.1, &self.ledger_key, &self.network);
                 FreshnessProof::Ledger([first, second].map(sign_fresh_statement), signed)
             }
             _ => return Response::Refused(Refusal::NoQuorum),

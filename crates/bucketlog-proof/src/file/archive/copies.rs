@@ -6,7 +6,7 @@ use std::io::{self, BufRead, Read, Seek, SeekFrom, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::frame::{EntryFrame, Frame, MAGIC, MAX_COPY_BYTES, write_frame};
+use super::frame::{EntryFrame, Frame, MAX_COPY_BYTES, write_frame};
 use super::{ArchiveError, FrameReader, to_malformed};
 use crate::{Entry, EntryKind, decode};
 
@@ -50,7 +50,7 @@ pub fn write_copies(
 ) -> Result<(), ArchiveError> {
     let mut frames = FrameReader::new(archive, 0, 0);
     frames.read_header()?;
-    let bytes = [MAGIC, frames.get_frame_bytes()].concat();
+    let bytes = [frames.get_magic(), frames.get_frame_bytes()].concat();
     write_frame(&mut output, &Frame::Copy(CopiedRange { offset: 0, bytes }))?;
     loop {
         let (offset, frame) = (frames.offset(), frames.read_frame()?);

@@ -11,11 +11,14 @@ use crate::limits::MAX_BLOB_BYTES;
 use crate::{BucketId, CollapsedRun, Entry, EntryHeader, Genesis, VerifyError, decode};
 
 /// The first bytes of an archive.
-pub(super) const MAGIC: &[u8] = b"bucketlog/archive/3\n";
+pub(super) const MAGIC: &[u8] = b"bucketlog/archive/4\n";
+/// This version starts with [`Frame::Version3Header`], and its trailer has no certificate.
+const VERSION_3_MAGIC: &[u8] = b"bucketlog/archive/3\n";
 /// These versions start with [`Frame::EarlierHeader`], and have fewer kinds of frames.
 const EARLIER_MAGICS: [&[u8]; 2] = [b"bucketlog/archive/1\n", b"bucketlog/archive/2\n"];
-/// The largest frame other than the header. An entry's has 127 bytes, and a trailer a few thousand.
-const MAX_FRAME_BYTES: usize = 64 << 10;
+/// The largest frame other than the header. An entry's has 127 bytes, and a trailer a few thousand, and up to 500
+/// more for each change of the ledger's nodes.
+const MAX_FRAME_BYTES: usize = 128 << 10;
 /// The header holds the genesis file, which has about 100 bytes per allocation.
 const MAX_HEADER_BYTES: usize = 1 << 30;
 /// The header's copy also has the magic, and the header's length and checksum.
@@ -28,12 +31,13 @@ pub(super) enum Frame {
     Trailer(Box<ArchiveTrailer>),
     Run(RunFrame),
     Tail(UnconfirmedTail),
-    /// Its tag puts the version under a checksum.
-    Header(ArchiveHeader),
+    Version3Header(ArchiveHeader),
     Copy(CopiedRange),
     End {
         copies_offset: u64,
     },
+    /// Its tag puts the version under a checksum.
+    Header(ArchiveHeader),
 }
 
 /// Entries of which the archive has only hashes.
@@ -91,12 +95,14 @@ pub struct FrameReader<R> {
     /// The entry that is being read, or is next.
     sequence: u64,
     buffer: Vec<u8>,
+    /// The first line, once the header has been read.
+    magic: Vec<u8>,
 }
 
 impl<R: Read> FrameReader<R> {
     /// `source` must be positioned at `offset`, where the frame of entry `sequence` starts.
     pub fn new(source: R, offset: u64, sequence: u64) -> Self {
-        Self { source, offset, sequence, buffer: Vec::new() }
+        Self { source, offset, sequence, buffer: Vec::new(), magic: Vec::new() }
     }
 
     pub fn offset(&self) -> u64 {
@@ -150,16 +156,23 @@ impl<R: Read> FrameReader<R> {
         let locate = self.get_locator();
         self.buffer.clear();
         self.extend_buffer(MAGIC.len()).map_err(|error| convert_read_error(error, &locate))?;
-        let is_current = self.buffer == MAGIC;
-        if !is_current && !EARLIER_MAGICS.contains(&&*self.buffer) {
+        let (is_current, is_version_3) = (self.buffer == MAGIC, self.buffer == VERSION_3_MAGIC);
+        if !is_current && !is_version_3 && !EARLIER_MAGICS.contains(&&*self.buffer) {
             return Err(locate(to_malformed(format!("it does not start with \"{}\"", MAGIC.escape_ascii()))));
         }
-        let header = match (self.read_limited_frame(MAX_HEADER_BYTES)?, is_current) {
-            (Frame::Header(header), true) | (Frame::EarlierHeader(header), false) => header,
+        self.magic.clone_from(&self.buffer);
+        let header = match (self.read_limited_frame(MAX_HEADER_BYTES)?, is_current, is_version_3) {
+            (Frame::Header(header), true, _)
+            | (Frame::Version3Header(header), _, true)
+            | (Frame::EarlierHeader(header), false, false) => header,
             _ => return Err(locate(to_malformed("it has no header of its version"))),
         };
         let to_error = |_| locate(to_malformed("genesis_json is not a genesis file"));
         Ok((serde_json::from_str(&header.genesis_json).map_err(to_error)?, header.bucket, is_current))
+    }
+
+    pub(super) fn get_magic(&self) -> &[u8] {
+        &self.magic
     }
 
     pub(super) fn read_frame(&mut self) -> Result<Frame, ArchiveError> {

@@ -39,6 +39,7 @@ pub fn verify_archive(source: impl Read, genesis: &Genesis) -> Result<ArchiveSum
     let mut scanner = ArchiveScanner::new(source)?;
     check_field("network", genesis.network_id(), scanner.genesis().network_id())
         .map_err(|cause| ArchiveError::Invalid { offset: MAGIC.len() as u64, sequence: 0, cause })?;
+    scanner.genesis.requires_majority = genesis.requires_majority;
     loop {
         if let Some(summary) = scanner.verify_next()? {
             return Ok(summary);
@@ -66,7 +67,7 @@ impl<R: Read> ArchiveScanner<R> {
         let mut frames = FrameReader::new(source, 0, 0);
         let (genesis, bucket, is_current_version) = frames.read_header()?;
         let mut originals = RangeHasher::default();
-        originals.add_range(0, &[MAGIC, frames.get_frame_bytes()]);
+        originals.add_range(0, &[frames.get_magic(), frames.get_frame_bytes()]);
         Ok(Self { frames, genesis, log: ArchivedLog::new(bucket), originals, is_current_version })
     }
 
@@ -115,7 +116,9 @@ impl<R: Read> ArchiveScanner<R> {
             Frame::Run(frame) => self.log.append_run(&frame).map(|()| None).map_err(locate),
             Frame::Trailer(trailer) => trailer.verify(&self.genesis, &self.log).map(Some).map_err(locate),
             Frame::Copy(_) | Frame::End { .. } => Err(locate(to_malformed("a copy precedes the trailer"))),
-            Frame::Header(_) | Frame::EarlierHeader(_) => Err(locate(to_malformed("it has a second header"))),
+            Frame::Header(_) | Frame::Version3Header(_) | Frame::EarlierHeader(_) => {
+                Err(locate(to_malformed("it has a second header")))
+            }
         }
     }
 }

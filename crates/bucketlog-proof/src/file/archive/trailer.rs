@@ -8,6 +8,7 @@ use serde::Serialize;
 use super::ArchivedLog;
 use crate::encoding::hash_tagged;
 use crate::file::{format_time, verify_bucket_record};
+use crate::membership::LedgerSigners;
 use crate::{
     Canonical, Checkpoint, Digest, DirectVerifier, Genesis, NetworkId, Primaries, PublicKey, RecordProof, Signature,
     SignatureVerifier, SignedCheckpoint, SignedDigest, SigningKey, VerifyError,
@@ -70,7 +71,8 @@ impl ArchiveTrailer {
         let digest = claims.signing_digest(&network);
         DirectVerifier.verify_signature(&SignedDigest { signer: *exporter, digest, signature: *signature })?;
         let checkpoint = claims.checkpoint.as_ref().map_or(Checkpoint::initial(bucket), |signed| signed.checkpoint);
-        let record = verify_bucket_record(&claims.bucket_record, &network, (bucket, checkpoint.epoch), genesis)?;
+        let (record, ledger_signers) =
+            verify_bucket_record(&claims.bucket_record, &network, (bucket, checkpoint.epoch), genesis)?;
         if let Some(signed) = &claims.checkpoint {
             signed.clone().verify(&network, &bucket, &record.primaries, &DirectVerifier)?;
         }
@@ -93,6 +95,7 @@ impl ArchiveTrailer {
             time_ms: claims.time_ms,
             is_fresh: claims.is_fresh,
             missing_count: claims.unavailable_size.saturating_sub(checkpoint.size),
+            ledger_signers,
         })
     }
 }
@@ -123,6 +126,7 @@ pub struct ArchiveSummary {
     pub is_fresh: bool,
     /// The number of entries after `checkpoint` that are known to be saved, and that no primary returned.
     pub missing_count: u64,
+    pub ledger_signers: LedgerSigners,
 }
 
 impl fmt::Display for ArchiveSummary {
@@ -143,6 +147,7 @@ impl fmt::Display for ArchiveSummary {
             writeln!(formatter, "The blobs of {} of them are deleted by later entries.", self.deleted_count)?;
         }
         writeln!(formatter, "Checkpoint: epoch {epoch}, size {size}, root {root}")?;
+        writeln!(formatter, "{}", self.ledger_signers)?;
         let role = if self.exporter == self.owner { "the owner" } else { "not the owner" };
         writeln!(formatter, "Key {:.12} ({role}) exported it at {}.", self.exporter, format_time(self.time_ms))?;
         if self.missing_count > 0 {
