@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use bucketlog_proof::transaction::OperatorCertificate;
@@ -40,10 +41,14 @@ pub struct ProviderConfig {
     /// The address of `/health` and `/metrics`.
     pub http_address: SocketAddr,
     pub operator: OperatorCertificate,
-    /// The number of shards, which is also the number of runtime threads.
+    /// The number of shards, and the most threads that drive them. As many serve handshakes and gRPC.
     #[serde(default = "get_default_threads")]
     pub threads: usize,
-    /// The longest interval for which a provider with one thread collects input when CPUs are scarce. 0 disables pacing.
+    /// The fewest threads that drive the shards. Further ones cost CPU time at a low load (journal/workers.md), but a
+    /// thread that the host pauses then delays fewer buckets.
+    #[serde(default = "get_default_min_threads")]
+    pub min_threads: usize,
+    /// The longest interval for which a busy provider collects input for one step. 0 disables pacing.
     #[serde(default = "get_default_step_interval", with = "humantime_serde")]
     pub max_step_interval: Duration,
     /// The shortest wait for a round's last vote before the ledger decides it.
@@ -73,6 +78,9 @@ pub struct ProviderConfig {
     #[cfg(not(feature = "test-hooks"))]
     #[serde(skip)]
     pub(crate) blob_hook: Option<Arc<dyn BlobHook>>,
+    /// Replaces the number of workers that the load selects, so that tests can move shards between them.
+    #[serde(skip)]
+    pub worker_count_hook: Option<Arc<AtomicUsize>>,
     /// Replaces [`StoreConfig::platform`], so that tests can inject disk faults.
     #[serde(skip)]
     pub platform: Option<Arc<dyn Platform>>,
@@ -95,6 +103,7 @@ impl ProviderConfig {
             http_address,
             operator,
             threads: get_default_threads(),
+            min_threads: get_default_min_threads(),
             max_step_interval: get_default_step_interval(),
             vote_timeout: None,
             cached_bucket_count: None,
@@ -105,6 +114,7 @@ impl ProviderConfig {
             dispute_retention: get_default_dispute_retention(),
             admission: AdmissionConfig::default(),
             blob_hook: None,
+            worker_count_hook: None,
             platform: None,
         }
     }
@@ -112,6 +122,10 @@ impl ProviderConfig {
     pub(crate) fn check_limits(&self) -> Result<(), RunError> {
         if !(1..=MAX_THREADS).contains(&self.threads) {
             return Err(RunError::Config(format!("threads is {}, expected 1 to {MAX_THREADS}", self.threads)));
+        }
+        if !(1..=self.threads).contains(&self.min_threads) {
+            let (min_threads, threads) = (self.min_threads, self.threads);
+            return Err(RunError::Config(format!("min_threads is {min_threads}, expected 1 to threads ({threads})")));
         }
         if self.audit_samples_per_second > MAX_AUDIT_SAMPLES_PER_SECOND {
             let (rate, limit) = (self.audit_samples_per_second, MAX_AUDIT_SAMPLES_PER_SECOND);
@@ -154,6 +168,10 @@ impl ProviderConfig {
 
 fn get_default_threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS)
+}
+
+fn get_default_min_threads() -> usize {
+    1
 }
 
 fn get_default_step_interval() -> Duration {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bucketlog_protocol::{Identity, Input, LogReader, Output};
 
-/// Runs on a shard's task around each step.
+/// Runs on a shard's worker around each step.
 pub trait ShardHook: Send {
     /// Called before the step, and may change its inputs.
     fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, reader: &dyn LogReader);

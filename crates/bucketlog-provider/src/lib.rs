@@ -21,9 +21,9 @@ mod reader;
 mod salvage;
 mod service;
 mod session;
-mod shard;
 mod startup;
 mod stuck;
+mod worker;
 
 #[cfg(feature = "test-hooks")]
 pub use audit::{BlobHook, RepairMode};

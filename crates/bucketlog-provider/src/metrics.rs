@@ -84,8 +84,8 @@ impl Monitor for ProviderMonitor {
             ("refused_appends", "Appends that a shard refused", sum(|shard| shard.refused_append_count)),
             ("invalid_messages", "Invalid messages from peers", sum(|shard| shard.invalid_message_count)),
             ("signed_batches", "Batch signatures created", sum(|shard| shard.signed_batch_count)),
-            ("steps", "Shard steps", counters.steps.get()),
-            ("step_inputs", "Inputs of all shard steps", counters.step_inputs.get()),
+            ("steps", "Steps of all workers", counters.steps.get()),
+            ("step_inputs", "Inputs of all steps", counters.step_inputs.get()),
             ("link_received_frames", "Frames received from peers", counters.received_frames.get()),
             ("link_received_bytes", "Bytes received from peers", counters.received_bytes.get()),
             ("link_dropped_messages", "Messages dropped at a full or closed link", counters.dropped_messages.get()),
@@ -113,6 +113,7 @@ impl Monitor for ProviderMonitor {
         }
         for (name, help, value) in [
             ("incarnation", "The provider's incarnation", session.identity.incarnation.into()),
+            ("workers", "Threads that drive the shards", session.shards.get_worker_count() as u64),
             ("queued_entries", "Entries that wait to be saved", sum(|shard| shard.queued_entry_count as u64)),
             ("lagging_buckets", "Buckets that catch up or recover", sum(|shard| shard.lagging_bucket_count as u64)),
             (

@@ -12,7 +12,7 @@ use bucketlog_store::{OpenError, Store, is_disk_full};
 use futures::TryFutureExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::disk_consent::save_consent;
 use crate::error::SessionError;
@@ -62,7 +62,7 @@ pub async fn run_provider_until(
         never = serve_monitoring(http_listener, node.monitor.clone()) => match never {},
         Err(error) = run_sessions(&node, &mut store) => Err(error),
     };
-    close_store(&mut store).await;
+    close_store(&node, &mut store).await;
     result
 }
 
@@ -77,6 +77,8 @@ pub(crate) struct Node {
     pub create_hook: Option<HookFactory>,
     pub admission: Arc<Admission>,
     pub monitor: Arc<ProviderMonitor>,
+    /// Has a token for each worker thread that is running.
+    pub worker_threads: TaskTracker,
 }
 
 impl Node {
@@ -86,7 +88,9 @@ impl Node {
         let ledger = LedgerClient::with_connector(ledger_route.clone(), &tls, &genesis);
         let admission = Admission::new(&config.admission, config.threads);
         let monitor = Arc::new(ProviderMonitor::new(admission.clone()));
-        Self { config, key, genesis, tls, ledger, ledger_route, create_hook, admission, monitor }
+        let worker_threads = TaskTracker::new();
+        worker_threads.close();
+        Self { config, key, genesis, tls, ledger, ledger_route, create_hook, admission, monitor, worker_threads }
     }
 }
 
@@ -137,7 +141,7 @@ async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Re
             Err(RunError::Storage(StorageError::Io(error))) if is_disk_full(&error) && !has_failed_store => {}
             result => result?,
         }
-        close_store(current_store).await;
+        close_store(node, current_store).await;
         if start_time.elapsed() > MAX_RESTART_DELAY {
             (restart_delay, backoff) = (Duration::ZERO, RESTART_BACKOFF);
         }
@@ -165,9 +169,11 @@ async fn open_store(node: &Node) -> Result<Store, OpenError> {
     }
 }
 
-async fn close_store(current_store: &mut Option<Store>) {
+/// The session must have ended.
+async fn close_store(node: &Node, current_store: &mut Option<Store>) {
     if let Some(store) = current_store.clone() {
         run_blocking(move || store.close()).await;
     }
+    node.worker_threads.wait().await;
     *current_store = None;
 }

@@ -28,8 +28,8 @@ use crate::node::{Node, run_blocking};
 use crate::peer::{self, PeerTable};
 use crate::reader::Reader;
 use crate::service::{self, Clients};
-use crate::shard::{self, ShardRouter};
 use crate::startup::activate_store;
+use crate::worker::{self, ShardRouter};
 use crate::{RunError, metadata, salvage};
 
 /// How long the shards wait for the session's first anchor and for its links.
@@ -56,7 +56,7 @@ pub(crate) struct Session {
     pub counters: Counters,
     pub stuck_buckets: Mutex<Vec<BucketId>>,
     is_started: AtomicBool,
-    cancellation: CancellationToken,
+    pub cancellation: CancellationToken,
     error_sender: mpsc::Sender<SessionError>,
 }
 
@@ -136,9 +136,7 @@ pub(crate) async fn run_session(
     // No receipt is dated by the local clock, even while the ledger is down.
     let time_ms = session.ledger_confirmation.time.lock().get_time_ms();
     session.shards.broadcast_input(Input::LedgerTime { time_ms });
-    for shard_index in 0..node.config.threads {
-        session.spawn_task("shard", shard::run_shard(session.clone(), shard_index));
-    }
+    worker::start_workers(&session).map_err(RunError::from)?;
     let feed_session = session.clone();
     session.spawn_task("feed", async move {
         feed_session.ledger_confirmation.wait_for_registration().await;
@@ -229,6 +227,7 @@ struct StopGuard(Arc<Session>);
 impl Drop for StopGuard {
     fn drop(&mut self) {
         self.0.cancellation.cancel();
+        self.0.shards.close_inboxes();
         self.0.node.ledger_route.close_tunnels();
         if let Err(error) = self.0.peers.save_last_batches(&self.0.store) {
             tracing::debug!(%error, "cannot save the peers' last batches");

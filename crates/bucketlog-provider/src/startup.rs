@@ -14,7 +14,7 @@ use crate::error::SessionError;
 use crate::ledger::{fetch_ledger_time, get_own_entry, register_incarnation};
 use crate::node::{Node, run_blocking};
 use crate::peer::witness::poll_peers;
-use crate::shard::get_unix_ms;
+use crate::worker::get_unix_ms;
 use crate::{RunError, metadata};
 
 /// How long the provider waits for the ledger before witnesses may replace it.

@@ -1,4 +1,4 @@
-//! Carries out a step's outputs, with one flush per peer and per append stream.
+//! Sends a step's messages, with one flush per peer.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -7,8 +7,7 @@ use std::time::Duration;
 use bucketlog_protocol::Output;
 use tokio::time::Instant;
 
-use crate::peer::{self, Outbox, QueueResult};
-use crate::service::ReplyQueue;
+use crate::peer::{Outbox, QueueResult};
 use crate::session::Session;
 
 /// How long a message that is not urgent waits for other traffic to its peer.
@@ -23,37 +22,20 @@ struct LazyFlush {
     flush_count: u64,
 }
 
-pub(super) struct Dispatcher {
+pub(super) struct MessageSender {
     session: Arc<Session>,
     /// In deadline order.
     lazy_flushes: VecDeque<LazyFlush>,
-    replies: ReplyQueue,
 }
 
-impl Dispatcher {
+impl MessageSender {
     pub fn new(session: Arc<Session>) -> Self {
-        Self { session, lazy_flushes: VecDeque::new(), replies: ReplyQueue::default() }
+        Self { session, lazy_flushes: VecDeque::new() }
     }
 
-    pub fn dispatch_outputs(&mut self, outputs: &mut Vec<Output>, now: Instant) {
-        self.send_messages(outputs, now);
-        for output in outputs.drain(..) {
-            match output {
-                Output::Reply { token, reply } => self.replies.add_reply(token, reply, now),
-                Output::RoundReached { token, result } => self.session.clients.finish_round_wait(token, result),
-                Output::Relay(output) => self.session.clients.handle_relay_output(output),
-                Output::Send { .. } => {}
-                Output::Fetch { peer, request, missing_bytes } => {
-                    peer::start_fetch(&self.session, peer, request, missing_bytes)
-                }
-                Output::CancelFetch { peer, request } => peer::cancel_fetch(&self.session, &peer, &request),
-                Output::Submit(submission) => self.session.submissions.add_submission(*submission),
-                Output::Migrate(step) => drop(self.session.migration_steps.try_send(step)),
-                Output::Claim(claim) => drop(self.session.claims.try_send(claim)),
-                Output::Locate(bucket) => crate::ledger::locate_bucket(&self.session, bucket),
-                Output::Committed { bucket } => self.session.clients.subscriptions.notify_subscribers(&bucket),
-            }
-        }
+    /// Sends the messages among `outputs`, and the earlier ones that are due.
+    pub fn send_messages<'a>(&mut self, outputs: impl Iterator<Item = &'a mut Output>, now: Instant) {
+        self.queue_messages(outputs, now);
         while let Some(lazy) = self.lazy_flushes.front() {
             if lazy.outbox.get_flush_count() == lazy.flush_count {
                 if lazy.deadline > now + LAZY_SLACK {
@@ -63,18 +45,15 @@ impl Dispatcher {
             }
             self.lazy_flushes.pop_front();
         }
-        self.replies
-            .send_due_replies(now, |stream_id, responses| self.session.clients.send_responses(stream_id, responses));
     }
 
-    /// Returns the time at which `dispatch_outputs` must next be called.
+    /// Returns the time at which `send_messages` must next be called.
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.lazy_flushes.front().map(|lazy| lazy.deadline).into_iter().chain(self.replies.get_deadline()).min()
+        self.lazy_flushes.front().map(|lazy| lazy.deadline)
     }
 
-    fn send_messages(&mut self, outputs: &mut [Output], now: Instant) {
-        let mut sends = Vec::with_capacity(outputs.len());
-        sends.extend(outputs.iter_mut().filter_map(|output| match output {
+    fn queue_messages<'a>(&mut self, outputs: impl Iterator<Item = &'a mut Output>, now: Instant) {
+        let mut sends = Vec::from_iter(outputs.filter_map(|output| match output {
             Output::Send { peer, message, is_urgent, transmission } => {
                 Some((&*peer, &*message, transmission, *is_urgent))
             }

@@ -1,0 +1,77 @@
+//! A shard with its connections and its inbox, which move between workers together.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bucketlog_proof::CachingVerifier;
+use bucketlog_protocol::{CACHED_SIGNATURE_COUNT, SendWindows, Shard};
+use bucketlog_store::Store;
+
+use super::connection_table::ConnectionTable;
+use super::inbox::{Delivery, Inbox};
+use super::router::move_inputs;
+use crate::hook::ShardHook;
+use crate::service::ReplyQueue;
+use crate::session::Session;
+
+/// The signature cache grows with the number of shards, up to this many.
+const MAX_CACHE_FACTOR: usize = 8;
+
+/// Everything but the shard, which its worker's group holds.
+pub(super) struct Partition {
+    pub index: usize,
+    pub inbox: Arc<Inbox>,
+    pub connections: ConnectionTable,
+    pub replies: ReplyQueue,
+    pub hook: Option<Box<dyn ShardHook>>,
+    delivery: Delivery,
+}
+
+pub(super) type MovedPartition = Box<(Partition, Shard<Store>)>;
+
+pub(super) fn create_partitions(session: &Session) -> io::Result<Vec<MovedPartition>> {
+    let (node, inboxes) = (&session.node, &session.shards.inboxes);
+    let verifier = Arc::new(CachingVerifier::new(CACHED_SIGNATURE_COUNT * inboxes.len().min(MAX_CACHE_FACTOR)));
+    let (config, windows) = (node.config.to_shard_config(node.genesis.window), SendWindows::default());
+    let create_partition = |(index, inbox): (usize, &Arc<Inbox>)| {
+        let partition = Partition {
+            index,
+            inbox: inbox.clone(),
+            connections: ConnectionTable::new(index, inbox.clone())?,
+            replies: ReplyQueue::default(),
+            hook: node.create_hook.as_ref().map(|create_hook| create_hook(&session.identity)),
+            delivery: Delivery::default(),
+        };
+        let (identity, store) = (session.identity.clone(), session.store.clone());
+        let shard = Shard::with_shared_state(config.clone(), identity, store, verifier.clone(), windows.clone());
+        Ok(Box::new((partition, shard)))
+    };
+    inboxes.iter().enumerate().map(create_partition).collect()
+}
+
+impl Partition {
+    /// Moves the inbox's inputs to `shard`, and returns their number.
+    pub fn take_inputs(&mut self, session: &Session, shard: &mut Shard<Store>) -> usize {
+        let (delivery, inputs) = (&mut self.delivery, shard.inputs_mut());
+        self.inbox.take_delivery(delivery);
+        if !delivery.inputs.is_empty() {
+            move_inputs(&mut delivery.inputs, inputs);
+        }
+        delivery.messages.drain(..).for_each(|messages| messages.decode_inputs(&session.peers, inputs));
+        if let Some(hook) = &mut self.hook {
+            hook.intercept_inputs(inputs, &session.store);
+        }
+        inputs.len()
+    }
+
+    /// Reports to the senders that their inputs have been handled.
+    pub fn release_senders(&mut self, session: &Session) {
+        let Delivery { connection_bytes, permits, barriers, .. } = &mut self.delivery;
+        if *connection_bytes > 0 {
+            session.shards.connection_bytes.fetch_sub(std::mem::take(connection_bytes), Ordering::Relaxed);
+        }
+        permits.clear();
+        barriers.drain(..).for_each(|barrier| _ = barrier.send(()));
+    }
+}
