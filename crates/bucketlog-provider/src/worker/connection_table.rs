@@ -240,3 +240,144 @@ fn get_slot_index(connection_id: u64) -> usize {
 fn get_slot(slots: &mut Slab<Slot>, connection_id: u64) -> Option<&mut Slot> {
     slots.get_mut(get_slot_index(connection_id)).filter(|slot| slot.id == connection_id)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::os::unix::net::UnixStream;
+
+    use bucketlog_protocol::api::{AppendReply, Refusal};
+    use bucketlog_rpc::provider::AppendResponse;
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    #[derive(Default)]
+    struct Observations {
+        id: u64,
+        waker: Option<Waker>,
+        bytes: Vec<u8>,
+        write_count: usize,
+        reply_count: usize,
+        is_paused: bool,
+        deadline: Option<Instant>,
+    }
+
+    /// Reads two bytes at a time.
+    struct TestConnection(UnixStream, Arc<Mutex<Observations>>);
+
+    impl Connection for TestConnection {
+        fn get_socket(&self) -> RawFd {
+            self.0.as_raw_fd()
+        }
+
+        fn is_link(&self) -> bool {
+            false
+        }
+
+        fn read_inputs(&mut self, context: &mut ConnectionContext<'_>) -> io::Result<ReadState> {
+            let (mut observations, mut buffer) = (self.1.lock(), [0; 2]);
+            (observations.id, observations.waker) = (context.connection_id, Some(context.waker.clone()));
+            if observations.is_paused {
+                return Ok(ReadState::Paused);
+            }
+            let length = match context.is_readable.then(|| self.0.read(&mut buffer)) {
+                Some(Ok(0)) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Some(Ok(length)) => length,
+                _ => 0,
+            };
+            observations.bytes.extend(&buffer[..length]);
+            Ok(if length == buffer.len() { ReadState::Readable } else { ReadState::Drained })
+        }
+
+        fn handle_replies(&mut self, replies: Vec<AppendResponse>, _: Instant) {
+            self.1.lock().reply_count += replies.len();
+        }
+
+        fn write_outputs(&mut self, _: &mut ConnectionContext<'_>) -> io::Result<()> {
+            self.1.lock().write_count += 1;
+            Ok(())
+        }
+
+        fn get_deadline(&self) -> Option<Instant> {
+            self.1.lock().deadline.take()
+        }
+    }
+
+    fn add_connection(table: &mut ConnectionTable) -> (UnixStream, Arc<Mutex<Observations>>) {
+        let ((socket, other_end), observations) = (UnixStream::pair().unwrap(), Arc::<Mutex<_>>::default());
+        socket.set_nonblocking(true).unwrap();
+        table.inbox.add_event(ConnectionEvent::Added(Box::new(TestConnection(socket, observations.clone()))));
+        run_steps(table, Instant::now());
+        run_steps(table, Instant::now());
+        (other_end, observations)
+    }
+
+    fn run_steps(table: &mut ConnectionTable, now: Instant) {
+        let mut inputs = InputBuffer::new(1);
+        table.poll_sockets(&mut Events::with_capacity(1)).unwrap();
+        table.collect_events(now);
+        while table.has_unread_connections() {
+            table.read_connections(false, &mut inputs, 1, now);
+        }
+        table.write_connections(&mut inputs, now);
+    }
+
+    fn send_reply(table: &mut ConnectionTable, connection_id: u64) {
+        let replies = vec![AppendResponse { request_id: 1, reply: AppendReply::Refused(Refusal::Overloaded) }];
+        table.inbox.add_event(ConnectionEvent::Replies { connection_id, replies });
+        run_steps(table, Instant::now());
+    }
+
+    #[test]
+    fn one_event_of_each_socket_suffices_for_all_bytes_and_the_end() {
+        let mut table = ConnectionTable::new(0, Arc::default()).unwrap();
+        let observations = [(); 3].map(|()| add_connection(&mut table)).map(|(mut socket, observations)| {
+            socket.write_all(b"12345").unwrap();
+            socket.shutdown(std::net::Shutdown::Write).unwrap();
+            observations
+        });
+        run_steps(&mut table, Instant::now());
+        assert!(observations.iter().all(|observations| observations.lock().bytes == b"12345"));
+        assert!(table.slots.is_empty());
+    }
+
+    #[test]
+    fn paused_connection_resumes_on_a_reply_a_wake_up_or_its_deadline() {
+        let mut table = ConnectionTable::new(0, Arc::default()).unwrap();
+        let ((mut socket, observations), deadline) =
+            (add_connection(&mut table), Instant::now() + Duration::from_hours(1));
+        let (id, waker) = observations.lock().waker.clone().map(|waker| (table.slots[0].id, waker)).unwrap();
+        for cause in 0..3 {
+            *observations.lock() = Observations { is_paused: true, deadline: Some(deadline), ..Default::default() };
+            socket.write_all(&[cause]).unwrap();
+            run_steps(&mut table, Instant::now());
+            observations.lock().is_paused = false;
+            run_steps(&mut table, Instant::now());
+            assert_eq!(observations.lock().write_count, 1);
+            match cause {
+                0 => send_reply(&mut table, id),
+                1 => waker.wake_by_ref(),
+                _ => run_steps(&mut table, deadline),
+            }
+            run_steps(&mut table, Instant::now());
+            assert_eq!(observations.lock().bytes, [cause]);
+        }
+        assert_eq!(table.get_deadline(), None);
+    }
+
+    #[test]
+    fn reply_to_a_closed_connection_does_not_reach_the_next_one_in_its_slot() {
+        let mut table = ConnectionTable::new(255, Arc::default()).unwrap();
+        let (socket, observations) = add_connection(&mut table);
+        socket.shutdown(std::net::Shutdown::Write).unwrap();
+        run_steps(&mut table, Instant::now());
+        let (_socket, new_observations) = add_connection(&mut table);
+        let ids = [&observations, &new_observations].map(|observations| observations.lock().id);
+        assert_eq!(ids.map(|id| (get_partition_index(id), get_slot_index(id))), [(Some(255), 0); 2]);
+        for (id, expected_count) in ids.into_iter().zip([0, 1]) {
+            send_reply(&mut table, id);
+            assert_eq!(new_observations.lock().reply_count, expected_count);
+        }
+    }
+}

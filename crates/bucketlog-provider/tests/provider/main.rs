@@ -20,3 +20,4 @@ mod sdk;
 mod service;
 mod slow_copies;
 mod startup;
+mod workers;
