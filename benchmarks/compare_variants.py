@@ -5,7 +5,7 @@ An argument is a load, followed by comma-separated provider settings and upper-c
 
     benchmarks/compare_variants.py c1 c64 c1024 c1024,min_threads=4 d500 s40000
 
-cN is N closed-loop clients of three providers, and rN the same with real sizes' mean of 60 KiB. dN is N new devices per
+cN is N closed-loop clients of three providers, and rN the same with 4 to 256 KiB. dN is N new devices per
 second on six providers. sN is N writes per second on 60 providers. It needs 24 CPUs.
 """
 
@@ -15,10 +15,11 @@ import subprocess
 import sys
 
 THREE_PROVIDERS = "--providers 3 --server-cpus 0-11 --generator-cpus 12-23"
+SIX_PROVIDERS = "--providers 6 --server-cpus 0-17 --generator-cpus 18-31"
 LOADS = {
     "c": f"{THREE_PROVIDERS} --buckets 100000 --blob-size 4096 --warm-up 1s --duration 3s --concurrency",
-    "r": f"{THREE_PROVIDERS} --buckets 20000 --blob-size 61440 --warm-up 1s --duration 3s --concurrency",
-    "d": "--providers 6 --server-cpus 0-17 --generator-cpus 18-31 --buckets 20000 --warm-up 7s --duration 4s --sessions",
+    "r": f"{THREE_PROVIDERS} --buckets 20000 --blob-size 4096..262144 --warm-up 1s --duration 3s --concurrency",
+    "d": f"{SIX_PROVIDERS} --buckets 20000 --warm-up 7s --duration 4s --sessions",
     "s": "--providers 60 --buckets 200000 --generator-threads 6 --warm-up 3s --duration 5s --rate",
 }
 FIGURES = ["saved_per_second", "saved_p50_ms", "saved_p99_ms", "server_cpu_us_per_write", "unsaved_count"]

@@ -106,7 +106,7 @@ impl Worker {
             group: ShardGroup::new(Vec::new()),
             inputs: InputBuffer::new(session.shards.inboxes.len()),
             sender: MessageSender::new(session.clone()),
-            pacer: Pacer::new(session.node.config.max_step_interval),
+            pacer: Pacer::new(session.node.config.max_step_interval, session.node.config.threads),
             durable_sequence: session.store.subscribe_durable(),
             claim: PositionClaim::NotNeeded,
             session,

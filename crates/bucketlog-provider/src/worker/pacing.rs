@@ -28,6 +28,8 @@ const DECAY_FACTOR: f64 = 0.85;
 /// Measures its thread's load and its wait for a CPU.
 pub(super) struct Pacer {
     max_interval: Duration,
+    /// True if the provider has a single thread. With several, their wake-ups of each other look like a lack of CPUs.
+    follows_scheduler: bool,
     /// The thread's scheduler statistics. Only Linux has them.
     statistics_file: Option<File>,
     sample_time: Instant,
@@ -46,11 +48,19 @@ struct SchedulerTimes {
 }
 
 impl Pacer {
-    pub fn new(max_interval: Duration) -> Self {
+    pub fn new(max_interval: Duration, thread_count: usize) -> Self {
         let statistics_file = File::open("/proc/thread-self/schedstat").ok();
         let totals = statistics_file.as_ref().and_then(read_scheduler_times).unwrap_or_default();
         let (sample_time, recent) = (Instant::now(), SchedulerTimes::default());
-        Self { max_interval, statistics_file, sample_time, idle_time: Duration::ZERO, totals, recent }
+        Self {
+            max_interval,
+            follows_scheduler: thread_count == 1,
+            statistics_file,
+            sample_time,
+            idle_time: Duration::ZERO,
+            totals,
+            recent,
+        }
     }
 
     /// Runs `wait`, whose duration does not count as load.
@@ -77,7 +87,8 @@ impl Pacer {
     pub fn get_interval(&self, active_bucket_count: usize) -> Option<Duration> {
         let multiply = |interval: Duration, count: usize| interval * u32::try_from(count).unwrap_or(u32::MAX);
         let seconds = UNIT_INTERVAL.as_secs_f64() * self.recent.wait_ns / self.recent.run_ns;
-        let contended = Duration::try_from_secs_f64(seconds).unwrap_or_default();
+        let contended =
+            Duration::try_from_secs_f64(seconds).ok().filter(|_| self.follows_scheduler).unwrap_or_default();
         let contended = contended.min(multiply(MAX_INTERVAL_PER_BUCKET, active_bucket_count));
         let uncontended = multiply(MIN_INTERVAL_PER_BUCKET, active_bucket_count.saturating_sub(UNPACED_BUCKET_COUNT));
         let interval = contended.max(uncontended.min(MAX_UNCONTENDED_INTERVAL)).min(self.max_interval);
@@ -126,7 +137,7 @@ mod tests {
     const MAX_INTERVAL: Duration = Duration::from_millis(25);
 
     fn get_interval(run_ns: f64, wait_ns: f64, active_bucket_count: usize) -> Option<Duration> {
-        let mut pacer = Pacer { totals: SchedulerTimes::default(), ..Pacer::new(MAX_INTERVAL) };
+        let mut pacer = Pacer { totals: SchedulerTimes::default(), ..Pacer::new(MAX_INTERVAL, 1) };
         pacer.record_totals(SchedulerTimes { run_ns, wait_ns });
         pacer.get_interval(active_bucket_count)
     }
