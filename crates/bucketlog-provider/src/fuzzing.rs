@@ -5,8 +5,7 @@ use bucketlog_protocol::rollback::LastBatch;
 use bucketlog_store::Store;
 
 use crate::metadata;
-use crate::peer::audits::{AUDIT_FRAME_TAG, AuditFrame};
-use crate::peer::messages::decode_message;
+use crate::peer::audits::AuditFrame;
 use crate::peer::witness::Hello;
 
 /// Decodes `bytes` as a link's handshake, an audit and a message from `peer`. No batch in them may verify as `peer`'s.
@@ -16,8 +15,7 @@ pub fn check_link_frame(bytes: &[u8], network: &NetworkId, peer: ProviderId) {
         assert_eq!(encode(&hello), bytes);
         last_batch = LastBatch::new(batch);
     }
-    if let Ok(message) = decode_message(bytes) {
-        assert_ne!(bytes[0], AUDIT_FRAME_TAG);
+    if let Ok(message) = decode(bytes) {
         last_batch.observe_message(&peer, &message);
     }
     if let Ok(frame) = decode::<AuditFrame>(bytes) {

@@ -4,11 +4,14 @@
 //! little-endian. Messages of one size class keep their order; messages of different classes do not.
 
 use std::collections::VecDeque;
+use std::io::Read;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::error::{check_field, check_limit};
-use bucketlog_proof::{VerifyError, decode};
+use bucketlog_proof::{EntryHeader, VerifyError, decode};
+use bytes::Bytes;
 
+use super::Request;
 use crate::value_buffer::ValueBuffer;
 
 /// The largest message that travels in one frame.
@@ -230,6 +233,22 @@ impl FrameDecoder {
 
     /// Consumes `input` up to the next event. Returns `None` once `input` is empty. An error ends the connection.
     pub fn decode_next<T: BorshDeserialize>(&mut self, input: &mut &[u8]) -> Result<Option<Decoded<T>>, VerifyError> {
+        self.decode_frame(input, |bytes| decode(&bytes))
+    }
+
+    /// Like [`Self::decode_next`]. The blob of a chunked append stays in the buffer in which it has arrived.
+    pub fn decode_request(&mut self, input: &mut &[u8]) -> Result<Option<Decoded<Request>>, VerifyError> {
+        self.decode_frame(input, |bytes| {
+            let bytes = Bytes::from(bytes);
+            decode_append(&bytes).map_or_else(|| decode(&bytes), Ok)
+        })
+    }
+
+    fn decode_frame<T: BorshDeserialize>(
+        &mut self,
+        input: &mut &[u8],
+        decode_chunked: fn(Vec<u8>) -> Result<T, VerifyError>,
+    ) -> Result<Option<Decoded<T>>, VerifyError> {
         if self.header.is_none() {
             self.header = self.buffer.take_value(input, HEADER_BYTES)?;
         }
@@ -245,7 +264,7 @@ impl FrameDecoder {
                 let message_length: Option<u32> = self.buffer.take_value(input, length)?;
                 message_length.map(|length| self.start_message(id, length as usize)).transpose()?
             }
-            FrameKind::Chunk => return self.decode_chunk(input, id, length),
+            FrameKind::Chunk => return self.decode_chunk(input, id, length, decode_chunked),
             FrameKind::Abort => {
                 check_field("frame length", 0, length)?;
                 self.incomplete.remove(self.find_message(id)?);
@@ -283,11 +302,12 @@ impl FrameDecoder {
         Ok(Decoded::Started { id, length })
     }
 
-    fn decode_chunk<T: BorshDeserialize>(
+    fn decode_chunk<T>(
         &mut self,
         input: &mut &[u8],
         id: u64,
         length: usize,
+        decode_chunked: fn(Vec<u8>) -> Result<T, VerifyError>,
     ) -> Result<Option<Decoded<T>>, VerifyError> {
         let index = self.find_message(id)?;
         let message = &mut self.incomplete[index];
@@ -307,7 +327,7 @@ impl FrameDecoder {
         self.header = (length > 0).then_some(FrameHeader { kind: FrameKind::Chunk, length, id });
         let complete_bytes = if message.missing_bytes == 0 { self.incomplete.remove(index).bytes } else { None };
         Ok(Some(match complete_bytes {
-            Some(bytes) => Decoded::Message { id, message: decode(&bytes)? },
+            Some(bytes) => Decoded::Message { id, message: decode_chunked(bytes)? },
             None => Decoded::Progress { id, byte_count },
         }))
     }
@@ -318,8 +338,22 @@ impl FrameDecoder {
     }
 }
 
+/// Decodes a [`Request::Append`] whose blob is a slice of `bytes`. Returns `None` for any other bytes.
+fn decode_append(bytes: &Bytes) -> Option<Request> {
+    let mut rest = &bytes[..];
+    let (_variant, _header, blob_length) = <(u8, EntryHeader, u32)>::deserialize(&mut rest).ok()?;
+    let prefix = &bytes[..bytes.len() - rest.len() - size_of::<u32>()];
+    let (blob, suffix) = rest.split_at_checked(blob_length as usize)?;
+    let mut request = borsh::from_reader(&mut prefix.chain(&[0; size_of::<u32>()][..]).chain(suffix)).ok()?;
+    let Request::Append(signed, ..) = &mut request else { return None };
+    signed.entry.blob = bytes.slice_ref(blob);
+    Some(request)
+}
+
 #[cfg(test)]
 mod tests {
+    use bucketlog_proof::{BucketId, Entry, EntryKind, NetworkId, SignedEntry, SigningKey, WriteId};
+
     use super::*;
 
     fn decode_events(decoder: &mut FrameDecoder, mut input: &[u8]) -> Result<Vec<Decoded<Vec<u8>>>, VerifyError> {
@@ -378,6 +412,23 @@ mod tests {
         decoder.discard_message(1);
         assert_eq!(decode_events(&mut decoder, input).unwrap(), [Decoded::Progress { id: 1, byte_count: 20_004 }]);
         assert_eq!(decoder.count_chunk_bytes(), encoder.count_sent_chunk_bytes());
+    }
+
+    #[test]
+    fn chunked_append_keeps_its_blob_in_the_buffer_of_the_message() {
+        let (key, blob) = (SigningKey::generate(), build_message(20_000).into());
+        let entry = Entry::new(BucketId([1; 32]), EntryKind::Blob, WriteId([2; 16]), key.public_key(), blob).unwrap();
+        let expected = Request::Append(SignedEntry::sign_entries(vec![entry], &key, &NetworkId([0; 32])).remove(0));
+        let bytes = Bytes::from(bucketlog_proof::encode(&expected));
+        let actual = decode_append(&bytes).unwrap();
+        assert_eq!(actual, expected);
+        assert!(
+            matches!(actual, Request::Append(signed, ..) if bytes.as_ptr_range().contains(&signed.entry.blob.as_ptr()))
+        );
+        for length in (0..300).chain(bytes.len() - 300..bytes.len()) {
+            assert_eq!(decode_append(&bytes.slice(..length)), None, "length {length}");
+        }
+        assert_eq!(decode_append(&[&bytes[..], &[0]].concat().into()), None);
     }
 
     #[test]

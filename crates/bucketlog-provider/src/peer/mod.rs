@@ -2,11 +2,12 @@
 
 pub(crate) mod audits;
 mod bulk;
+mod connection;
 mod fetch;
 pub(crate) mod link;
-pub(crate) mod messages;
 mod outbox;
 mod reachability;
+mod sender;
 mod server;
 mod tunnels;
 mod votes;
@@ -32,8 +33,9 @@ use self::fetch::{FetchSlots, PeerFetches};
 pub(crate) use self::fetch::{cancel_fetch, fetch_checkpoint, fetch_entry, start_fetch, wait_until_overdue};
 use self::link::Link;
 pub(crate) use self::link::accept_link;
-pub(crate) use self::outbox::{Outbox, QueueResult};
+use self::outbox::Outbox;
 pub(crate) use self::reachability::describe_unreachability;
+pub(crate) use self::sender::MessageSender;
 pub(crate) use self::server::create_server;
 pub(crate) use self::tunnels::accept_tunnel;
 use self::votes::{MAX_SAMPLED_VOTES, VoteSample};
@@ -66,8 +68,6 @@ struct Peer {
     /// Held during a probe that the peer has requested.
     probe_lock: tokio::sync::Mutex<()>,
     last_batch: Mutex<LastBatch>,
-    /// The number of handshakes that have read `last_batch`. It changes only under that lock.
-    hello_count: AtomicU32,
     /// True once a handshake has passed the rollback check in this session.
     has_confirmed_disk: AtomicBool,
     /// The position that the peer last announced in this session.
@@ -166,7 +166,6 @@ impl Peer {
             tunnel_slots: Arc::new(Semaphore::new(tunnels::MAX_TUNNELS_PER_PEER)),
             probe_lock: Default::default(),
             last_batch: Mutex::new(LastBatch::new(last_batch)),
-            hello_count: AtomicU32::new(0),
             has_confirmed_disk: AtomicBool::new(false),
             announced_position: Mutex::default(),
             bulk: BulkClient::default(),
@@ -174,12 +173,5 @@ impl Peer {
             audits: PeerAudits::default(),
             vote_sample: Mutex::default(),
         }
-    }
-
-    /// Returns the batch to show to the peer, and makes the shards drop the messages that it does not cover yet.
-    fn start_handshake(&self) -> Option<SignedBatch> {
-        let mut last_batch = self.last_batch.lock();
-        self.hello_count.fetch_add(1, Ordering::Relaxed);
-        last_batch.get_batch()
     }
 }

@@ -4,7 +4,7 @@
 
 use bucketlog_proof::SupportKind;
 use bucketlog_proof::audit::SignedVote;
-use bucketlog_protocol::{Input, Message};
+use bucketlog_protocol::Message;
 
 /// The most votes that are kept, of all peers together. A provider's peers therefore keep about as many of its own.
 pub(super) const MAX_SAMPLED_VOTES: usize = 8192;
@@ -17,23 +17,20 @@ pub(super) struct VoteSample {
 }
 
 impl VoteSample {
-    /// Samples the votes in `inputs` into a reservoir of `capacity`.
-    pub fn observe_inputs(&mut self, inputs: &[Input], capacity: usize) {
+    /// Samples `message`, if it is a vote, into a reservoir of `capacity`.
+    pub fn observe_message(&mut self, message: &Message, capacity: usize) {
+        let Message::Support { value, support, .. } = message else { return };
+        // No entry precedes round 1.
+        if support.kind != SupportKind::Vote || value.round <= 1 {
+            return;
+        }
         self.votes.truncate(capacity);
-        for input in inputs {
-            let Input::Message { message: Message::Support { value, support, .. }, .. } = input else { continue };
-            // No entry precedes round 1.
-            let is_useful = support.kind == SupportKind::Vote && value.round > 1;
-            if !is_useful {
-                continue;
-            }
-            self.seen_count += 1;
-            let build_vote = || SignedVote { value: *value, signature: support.signature.clone() };
-            if self.votes.len() < capacity {
-                self.votes.push(build_vote());
-            } else if let Some(vote) = self.votes.get_mut(rand::random_range(0..self.seen_count)) {
-                *vote = build_vote();
-            }
+        self.seen_count += 1;
+        let build_vote = || SignedVote { value: *value, signature: support.signature.clone() };
+        if self.votes.len() < capacity {
+            self.votes.push(build_vote());
+        } else if let Some(vote) = self.votes.get_mut(rand::random_range(0..self.seen_count)) {
+            *vote = build_vote();
         }
     }
 }

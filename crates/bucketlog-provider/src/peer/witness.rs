@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{BatchPosition, DirectVerifier, ProviderRecord, SignatureVerifier, SignedBatch, encode};
 use bucketlog_protocol::startup::{PeerAnswer, WitnessState};
-use bucketlog_rpc::{FrameReader, LinkStream};
+use bucketlog_rpc::LinkStream;
 use futures::future::join_all;
 use tokio::time::timeout;
 
@@ -15,11 +15,10 @@ use crate::node::Node;
 use crate::session::Session;
 use crate::startup::get_clock_offset;
 
-/// The first byte of a frame that holds the sender's [`BatchPosition`]. No protocol message starts with it.
+/// The first byte of a notice that holds the sender's [`BatchPosition`].
 pub(super) const POSITION_FRAME_TAG: u8 = u8::MAX - 1;
-const MAX_HELLO_BYTES: usize = 1024;
 
-/// The first frame of a link in each direction. Neither side waits for the other's before it sends its own.
+/// A link's greeting in each direction. Neither side waits for the other's before it sends its own.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Hello {
     /// The sender's own position.
@@ -38,14 +37,14 @@ impl Hello {
         let announced_position = *peer.announced_position.lock();
         Self {
             position: session.get_position(),
-            last_batch: peer.start_handshake(),
+            last_batch: peer.last_batch.lock().get_batch(),
             witness: WitnessState { is_ledger_confirmed: confirmation.is_confirmed(), announced_position },
             ledger_time_ms: confirmation.time.lock().get_time_ms(),
         }
     }
 
-    pub(super) async fn read_frame(reader: &mut FrameReader) -> io::Result<Self> {
-        borsh::from_slice(&reader.read_limited_frame(MAX_HELLO_BYTES).await?)
+    pub(super) async fn read_greeting(stream: &mut LinkStream) -> io::Result<Self> {
+        borsh::from_slice(&stream.read_greeting().await?)
     }
 
     /// Returns the position of `last_batch`, if the provider of `node` has signed that batch.
@@ -73,7 +72,7 @@ pub(crate) async fn poll_peers(node: &Node, providers: &[ProviderRecord], poll_t
 
 async fn poll_peer(node: &Node, record: &ProviderRecord) -> io::Result<PeerAnswer> {
     let mut stream = LinkStream::connect(&node.tls, &record.address, record.provider).await?;
-    let hello = Hello::read_frame(&mut stream.reader).await?;
+    let hello = Hello::read_greeting(&mut stream).await?;
     let (signed_position, clock_offset_ms) =
         (hello.verify_signed_position(node), get_clock_offset(hello.ledger_time_ms));
     Ok(PeerAnswer { state: hello.witness, signed_position, clock_offset_ms })

@@ -24,7 +24,7 @@ use crate::session::Session;
 const MAX_BUCKET_LOOKUPS: usize = 128;
 
 /// Unbounded, because a stream's budget bounds the requests that can have replies.
-type ResponseSender = mpsc::UnboundedSender<Vec<AppendResponse>>;
+pub(super) type ResponseSender = mpsc::UnboundedSender<Vec<AppendResponse>>;
 /// The requests that wait for one answer of a shard.
 type Waiters<T> = Registry<oneshot::Sender<Result<T, Refusal>>>;
 

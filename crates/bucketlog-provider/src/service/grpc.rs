@@ -16,13 +16,14 @@ use bucketlog_rpc::{
     AppendBatches, ConnectionBudget, ResponsePermits, Wire, encode_bytes, encode_overload, encode_stream, get_caller,
     proto, take_append_batches,
 };
-use futures::FutureExt;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::RequestError;
 use super::append::{AppendResult, Appends};
+use super::clients::{Registration, ResponseSender};
 use super::costs::{self, READ_COST};
 use super::read::{ReadCall, ReadResult};
 use super::subscribe::Subscriber;
@@ -46,8 +47,13 @@ impl Provider for ClientService {
 
     async fn append(&self, request: Request<Streaming<proto::AppendBatch>>) -> Reply<Self::AppendStream> {
         let budget = ConnectionBudget::from_request(&request)?;
+        let (sender, shard_responses) = mpsc::unbounded_channel();
+        let registration = self.0.clients.append_streams.register_value(sender);
         let stream = Box::new(AppendStream {
-            appends: Appends::new(self.0.clone(), budget.clone()),
+            session: self.0.clone(),
+            appends: Appends::new(self.0.clone(), budget.clone(), registration.id),
+            _registration: registration,
+            shard_responses,
             budget,
             batches: Some(take_append_batches(&request)?),
             paused_batch: None,
@@ -124,7 +130,10 @@ impl From<RequestError> for Status {
 
 /// Runs inside its response stream, so a client that reads no replies is not read from either.
 struct AppendStream {
+    session: Arc<Session>,
     appends: Appends,
+    _registration: Registration<ResponseSender>,
+    shard_responses: mpsc::UnboundedReceiver<Vec<AppendResponse>>,
     budget: ConnectionBudget,
     /// `None` once the client has closed its half.
     batches: Option<AppendBatches>,
@@ -148,12 +157,15 @@ impl AppendStream {
             let resume_time = self.paused_batch.as_ref().map(|batch| batch.resume_time);
             tokio::select! {
                 biased;
-                results = poll_fn(|context| self.appends.poll_results(context)) => {
+                results = poll_fn(|context| self.appends.poll_held_requests(context)) => {
                     self.outgoing.extend(results.into_iter().map(encode_result));
+                }
+                Some(responses) = self.shard_responses.recv() => {
+                    self.handle_responses(responses);
                     while self.outgoing.len() < FULL_BATCH_LENGTH
-                        && let Some(results) = poll_fn(|context| self.appends.poll_results(context)).now_or_never()
+                        && let Ok(responses) = self.shard_responses.try_recv()
                     {
-                        self.outgoing.extend(results.into_iter().map(encode_result));
+                        self.handle_responses(responses);
                     }
                 }
                 () = sleep_until(resume_time.unwrap_or_else(Instant::now)), if resume_time.is_some() => {
@@ -169,17 +181,24 @@ impl AppendStream {
         Ok(Some(proto::AppendReplyBatch { responses: std::mem::take(&mut self.outgoing) }))
     }
 
-    async fn handle_requests(&mut self, mut requests: std::vec::IntoIter<proto::AppendRequest>) -> Result<(), Status> {
+    fn handle_responses(&mut self, responses: Vec<AppendResponse>) {
         let now = Instant::now();
+        let results = responses.into_iter().filter_map(|response| self.appends.handle_response(response, now));
+        self.outgoing.extend(results.map(encode_result));
+    }
+
+    async fn handle_requests(&mut self, mut requests: std::vec::IntoIter<proto::AppendRequest>) -> Result<(), Status> {
+        let (now, mut inputs, mut byte_count) = (Instant::now(), Vec::new(), 0);
         while let Some(message) = requests.next() {
             let request_id = message.request_id;
             let delay = self.budget.charge_work(costs::get_append_cost(message.blob.len()));
+            byte_count += message.blob.len();
             let result = match decode_request(message) {
                 Ok(request) if self.appends.has_conflict(&request) => {
                     let reason = format!("request_id {request_id} is in use for another entry");
                     return Err(encode_refusal(Refusal::Invalid(reason)));
                 }
-                Ok(request) => self.appends.admit_append(request, now),
+                Ok(request) => self.appends.admit_append(request, now).map(|input| inputs.extend(input)),
                 Err(error) => Err(report_invalid(error)),
             };
             self.outgoing.extend(result.err().map(|error| encode_result((request_id, Err(error)))));
@@ -188,7 +207,7 @@ impl AppendStream {
                 break;
             }
         }
-        self.appends.send_inputs().await;
+        self.session.shards.send_inputs(inputs, byte_count).await;
         Ok(())
     }
 }

@@ -20,7 +20,7 @@ use std::time::Duration;
 use bucketlog_proof::{BucketId, PublicKey};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::device::Overload;
-use bucketlog_rpc::{CallerClass, ConnectionBudget, ConnectionHandler, LinkStream, TlsSocket};
+use bucketlog_rpc::{CallerClass, ConnectionHandler, DeviceSocket, LinkStream};
 use tokio::time::{Instant, timeout};
 
 pub(crate) use self::clients::{Clients, wait_for_round};
@@ -58,8 +58,8 @@ impl ConnectionHandler for Session {
         crate::peer::accept_tunnel(self, request);
     }
 
-    fn serve_device(self: Arc<Self>, stream: TlsSocket, budget: ConnectionBudget) -> impl Future<Output = ()> {
-        device::serve_connection(self, stream, budget)
+    fn accept_device(self: Arc<Self>, device: DeviceSocket) {
+        self.shards.add_connection(Box::new(device::DeviceConnection::new(self.clone(), device)));
     }
 }
 

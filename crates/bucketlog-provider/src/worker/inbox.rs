@@ -11,7 +11,6 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::Connection;
-use crate::peer::messages::EncodedMessages;
 
 /// Ends a worker's wait for events.
 pub(super) struct Signal {
@@ -47,8 +46,6 @@ impl Wake for Signal {
 #[derive(Default)]
 pub(super) struct Delivery {
     pub inputs: Vec<Input>,
-    /// They follow `inputs`, as if the network had delayed them.
-    pub messages: Vec<EncodedMessages>,
     /// What the inputs from connections count as.
     pub connection_bytes: usize,
     pub permits: Vec<Arc<OwnedSemaphorePermit>>,

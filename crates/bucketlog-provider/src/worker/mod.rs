@@ -3,17 +3,14 @@
 //! A *partition* is a shard with its connections and its inbox. A *worker* is a thread that drives several partitions,
 //! in steps that share one batch of signature checks, one sync, one signature and one write to each socket.
 
-#[expect(dead_code, reason = "no connection implements it yet")]
 mod connection;
 mod connection_table;
 mod dispatch;
 mod inbox;
-mod message_sender;
 mod pacing;
 mod partition;
 mod pool;
 mod reports;
-#[expect(dead_code, reason = "no connection is added yet")]
 mod router;
 
 use std::io;
@@ -34,7 +31,6 @@ use tokio::time::Instant;
 
 pub(crate) use self::connection::{Connection, ConnectionContext, ReadState};
 use self::inbox::Signal;
-use self::message_sender::MessageSender;
 use self::pacing::{Pacer, block_until_complete};
 use self::partition::{MovedPartition, Partition};
 pub(crate) use self::pool::start_workers;
@@ -43,6 +39,7 @@ use self::router::InputBuffer;
 pub(crate) use self::router::ShardRouter;
 use crate::RunError;
 use crate::error::SessionError;
+use crate::peer::MessageSender;
 use crate::session::Session;
 
 /// No connection is read while this many bytes of their input wait for all shards.

@@ -58,7 +58,6 @@ impl Partition {
         if !delivery.inputs.is_empty() {
             move_inputs(&mut delivery.inputs, inputs);
         }
-        delivery.messages.drain(..).for_each(|messages| messages.decode_inputs(&session.peers, inputs));
         if let Some(hook) = &mut self.hook {
             hook.intercept_inputs(inputs, &session.store);
         }

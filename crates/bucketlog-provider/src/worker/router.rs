@@ -12,7 +12,6 @@ use tokio::time::Instant;
 use super::Connection;
 use super::connection_table::get_partition_index;
 use super::inbox::{ConnectionEvent, Inbox};
-use crate::peer::messages::EncodedMessages;
 
 /// The most bytes of input from tasks that wait for all shards. Senders wait, in arrival order, for space.
 const MAX_TASK_BYTES: usize = 48 << 20;
@@ -53,20 +52,6 @@ impl ShardRouter {
         for (shard_index, inputs, _) in buffer.drain_batches() {
             self.inboxes[shard_index].update_delivery(|delivery| {
                 delivery.inputs.append(inputs);
-                delivery.permits.push(permit.clone());
-            });
-        }
-    }
-
-    /// Like [`Self::send_inputs`], for the `parts` of a peer's frame, each with its shard's index.
-    pub async fn send_messages(&self, parts: Vec<(usize, EncodedMessages)>, byte_count: usize) {
-        if parts.is_empty() {
-            return;
-        }
-        let permit = self.reserve_space(parts.iter().map(|(_, part)| part.count_messages()).sum(), byte_count).await;
-        for (shard_index, part) in parts {
-            self.inboxes[shard_index].update_delivery(|delivery| {
-                delivery.messages.push(part);
                 delivery.permits.push(permit.clone());
             });
         }

@@ -75,10 +75,10 @@ async fn only_registered_providers_may_link_and_only_primaries_may_fetch() {
     assert_eq!(client.fetch(call.clone()).await.unwrap_err().code(), Code::PermissionDenied);
     let (address, provider) = (&cluster.configs[0].advertised_address, cluster.keys[0].public_key());
     let mut link = LinkStream::connect(&cluster.identity, address, provider).await.unwrap();
-    assert!(link.reader.read_frame().await.is_err());
+    assert!(link.read_greeting().await.is_err());
     let primary = TlsIdentity::new(&cluster.keys[1], cluster.identity.network());
     let mut link = LinkStream::connect(&primary, address, provider).await.unwrap();
-    assert!(link.reader.read_frame().await.is_ok());
+    assert!(link.read_greeting().await.is_ok());
     assert!(ReplicationClient::new(cluster.open_channel(0, &primary)).fetch(call.clone()).await.is_ok());
 
     let non_primary = cluster.register_idle_provider().await;
@@ -213,7 +213,7 @@ async fn one_provider_cannot_hold_many_unfinished_link_handshakes() {
     let primary = TlsIdentity::new(&cluster.keys[1], cluster.identity.network());
     let open_link = async |_| {
         let mut link = LinkStream::connect(&primary, address, provider).await.unwrap();
-        link.reader.read_frame().await.is_ok().then_some(link)
+        link.read_greeting().await.is_ok().then_some(link)
     };
     let links = futures::future::join_all((0..16).map(open_link)).await;
     let accepted_count = links.iter().flatten().count();

@@ -11,6 +11,7 @@ mod disks;
 mod faults;
 mod ledger_route;
 mod limits;
+mod links;
 mod losses;
 mod migrations;
 mod ordering;

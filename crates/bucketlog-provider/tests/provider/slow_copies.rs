@@ -5,8 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use bucketlog_proof::encode;
-use bucketlog_rpc::{LinkStream, TlsIdentity};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpSocket;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -116,22 +114,6 @@ async fn repair_over_a_slow_link_outlasts_the_reads_that_need_it() {
     };
     wait_until("the entry is repaired", is_repaired).await;
     assert!(throttle.byte_count.load(Ordering::Relaxed) < BLOB_BYTES * 5 / 2, "a peer has sent the blob twice");
-}
-
-#[tokio::test]
-async fn link_stays_open_while_a_frame_arrives() {
-    let (mut cluster, _, _) = start_cluster().await;
-    cluster.stop_provider(1);
-    let identity = TlsIdentity::new(&cluster.keys[1], cluster.identity.network());
-    let (address, provider) = (&cluster.configs[0].advertised_address, cluster.keys[0].public_key());
-    let LinkStream { mut reader, mut writer, .. } = LinkStream::connect(&identity, address, provider).await.unwrap();
-    let hello = encode(&((1u32, 7u32, 0u64), None::<u8>, true, None::<u8>, 0u64));
-    writer.write_frame(&hello).await.unwrap();
-    tokio::spawn(async move { writer.write_frame(&vec![0; 100 * BYTES_PER_SECOND]).await });
-    // A provider sends its `Hello` and at most 6 keepalives on a link that it finds silent.
-    for _ in 0..9 {
-        reader.read_frame().await.unwrap();
-    }
 }
 
 #[tokio::test]

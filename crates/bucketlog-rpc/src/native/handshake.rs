@@ -25,7 +25,7 @@ use crate::native::proxy_header::read_client_budget;
 use crate::native::server::get_node_source;
 use crate::native::tunnel::TUNNEL_PROTOCOL;
 use crate::tls::parse_binding;
-use crate::{ConnectionBudget, ConnectionHandler, LinkStream, Permit, TlsIdentity, TlsSocket, TunnelRequest};
+use crate::{ConnectionBudget, ConnectionHandler, LinkStream, Permit, Stream, TlsIdentity, TunnelRequest};
 
 /// The estimated CPU time of accepting and closing one connection.
 const HANDSHAKE_COST: Duration = Duration::from_micros(200);
@@ -107,9 +107,10 @@ impl<H: ConnectionHandler> Acceptor<H> {
             return self.accept_device(start, budget).await;
         }
         if is_link {
-            let (socket, tls) = start.into_stream(self.default_config.clone()).await?.into_inner();
-            let peer = self.get_caller(&tls)?.ok_or("a link needs a client certificate")?;
-            return Ok(Accepted::Link(LinkStream::new((socket, tls), peer)?));
+            let start = StartHandshake::from_parts(start.accepted, Stream::from(start.io));
+            let stream = start.into_stream(self.default_config.clone()).await?;
+            let peer = self.get_caller(stream.get_ref().1)?.ok_or("a link needs a client certificate")?;
+            return Ok(Accepted::Link(LinkStream::new(stream.into(), peer)?));
         }
         if is_tunnel {
             let stream = start.into_stream(self.default_config.clone()).await?;
@@ -158,7 +159,7 @@ impl<H: ConnectionHandler> Acceptor<H> {
         &self,
         start: Box<StartHandshake<TcpStream>>,
         budget: &ConnectionBudget,
-    ) -> Result<TlsSocket, Box<dyn Error + Send + Sync>> {
+    ) -> Result<TlsStream<TcpStream>, Box<dyn Error + Send + Sync>> {
         let share = self.get_device_share(budget);
         let Some(delay) = self.schedule_device(share, MAX_DEVICE_DELAY) else {
             let overload = budget.admission().record_refusal(OverloadCause::Connections, MAX_DEVICE_DELAY);
@@ -174,8 +175,7 @@ impl<H: ConnectionHandler> Acceptor<H> {
         // A small response can overtake only those bytes of a download that are not yet in the kernel.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&start.io).set_tcp_notsent_lowat(16 << 10)?;
-        let stream = timeout(HANDSHAKE_TIMEOUT, start.into_stream(self.device_config.clone())).await??;
-        Ok(TlsSocket::new(stream.into_inner()))
+        Ok(timeout(HANDSHAKE_TIMEOUT, start.into_stream(self.device_config.clone())).await??)
     }
 
     /// Returns the delay of one more handshake, unless it exceeds `max_delay`.

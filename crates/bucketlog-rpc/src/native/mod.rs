@@ -25,14 +25,16 @@ pub use call::{AppendBatches, encode_stream, take_append_batches};
 pub use certificate::accept_device;
 pub use channel::{connect, connect_metered, connect_through, probe_node};
 pub use handshake::wait_unless_zero;
-pub use link::{FrameReader, FrameWriter, LinkStream};
+pub use link::LinkStream;
 #[cfg(unix)]
 pub use monitoring::wait_for_termination;
 pub use monitoring::{Metrics, Monitor, serve_monitoring};
 pub use paced_stream::{SOCKET_BYTE_COST, SOCKET_READ_COST};
 pub use proxy_header::encode_proxy_header;
 pub use raft::{RaftClient, RaftService, create_raft_server};
-pub use server::{ConnectionHandler, RecentTasks, accept_stream, bind_listener, get_caller, serve, serve_callers};
+pub use server::{
+    ConnectionHandler, DeviceSocket, RecentTasks, accept_stream, bind_listener, get_caller, serve, serve_callers,
+};
 pub use socket::TlsSocket;
 pub use system_connector::SystemConnector;
 pub use tonic::service::Routes;

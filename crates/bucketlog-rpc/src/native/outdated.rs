@@ -2,18 +2,18 @@
 //!
 //! They are recognized by the versions in their ALPN names and gRPC paths. See `journal/release-refusal.md`.
 
-use std::future::poll_fn;
 use std::io;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::device::{Decoded, FrameDecoder, FrameEncoder, MAX_REQUEST_BYTES, Response};
-use bytes::BytesMut;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
+use tokio_rustls::server::TlsStream;
 use tonic::Status;
 
-use crate::TlsSocket;
 use crate::provider::encode_refusal;
 
 pub(crate) const OUTDATED_DEVICE_PROTOCOL: &[u8] = b"bucketlog-device/1";
@@ -33,16 +33,19 @@ pub(crate) fn check_call_path(path: &str) -> Result<(), Status> {
 }
 
 /// Refuses every request of a device, until it closes the connection or [`CONNECTION_TIMEOUT`] has passed.
-pub(crate) async fn refuse_device(socket: TlsSocket) {
-    let result = timeout(CONNECTION_TIMEOUT, refuse_requests(socket)).await;
+pub(crate) async fn refuse_device(stream: TlsStream<TcpStream>) {
+    let result = timeout(CONNECTION_TIMEOUT, refuse_requests(stream)).await;
     tracing::debug!(?result, "refused a device of an earlier release");
 }
 
-async fn refuse_requests(mut socket: TlsSocket) -> io::Result<()> {
+async fn refuse_requests(mut stream: TlsStream<TcpStream>) -> io::Result<()> {
     let mut decoder = FrameDecoder::new(MAX_REQUEST_BYTES);
     loop {
-        let (mut bytes, mut encoder, mut frames) = (BytesMut::new(), FrameEncoder::default(), Vec::new());
-        poll_fn(|context| socket.poll_read(context, &mut bytes, MAX_READ_BYTES)).await?;
+        let mut bytes = Vec::with_capacity(MAX_READ_BYTES);
+        if stream.read_buf(&mut bytes).await? == 0 {
+            return Ok(());
+        }
+        let (mut encoder, mut frames) = (FrameEncoder::default(), Vec::new());
         let mut input = &bytes[..];
         while let Some(decoded) = decoder.decode_next::<AnyRequest>(&mut input).map_err(io::Error::other)? {
             if let Decoded::Message { id, .. } | Decoded::Started { id, .. } = decoded {
@@ -51,8 +54,8 @@ async fn refuse_requests(mut socket: TlsSocket) -> io::Result<()> {
             }
         }
         encoder.write_frames(&mut frames, 0);
-        socket.write_plaintext([&frames])?;
-        poll_fn(|context| socket.poll_flush(context)).await?;
+        stream.write_all(&frames).await?;
+        stream.flush().await?;
     }
 }
 
@@ -70,8 +73,6 @@ mod tests {
     use std::sync::Arc;
 
     use bucketlog_proof::NetworkId;
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::TcpStream;
     use tokio_rustls::TlsAcceptor;
     use tonic::Code;
     use tonic::body::Body;

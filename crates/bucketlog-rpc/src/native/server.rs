@@ -2,13 +2,16 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::error::Error;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::PublicKey;
 use futures::FutureExt;
+use futures::future::{BoxFuture, Either, select};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -29,15 +32,22 @@ use crate::native::channel::{KEEPALIVE_TIMEOUT, Socket};
 use crate::native::handshake::{Accepted, Acceptor, offers_protocol};
 use crate::native::outdated::refuse_device;
 use crate::native::paced_stream::PacedStream;
-use crate::{
-    Admission, AdmissionConfig, CallerClass, ConnectionBudget, LinkStream, Permit, Source, TlsIdentity, TlsSocket,
-};
+use crate::{Admission, AdmissionConfig, CallerClass, LinkStream, Permit, Source, TlsIdentity, TlsSocket};
 
 const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
 const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A client's answer to a ping may wait behind megabytes on a slow link.
 const CLIENT_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(75);
+
+/// A device's established connection.
+pub struct DeviceSocket {
+    pub socket: TlsSocket,
+    /// Counts the connection, and has its budget.
+    pub permit: Permit,
+    /// Completes when the connection must close for one of another address.
+    pub eviction: BoxFuture<'static, ()>,
+}
 
 /// The parts of a listener that differ between nodes. The defaults serve only gRPC, and only to clients.
 pub trait ConnectionHandler: Send + Sync + 'static {
@@ -55,10 +65,7 @@ pub trait ConnectionHandler: Send + Sync + 'static {
 
     fn accept_tunnel(self: Arc<Self>, _request: crate::TunnelRequest) {}
 
-    /// The connection closes when the future completes.
-    fn serve_device(self: Arc<Self>, _stream: TlsSocket, _budget: ConnectionBudget) -> impl Future<Output = ()> + Send {
-        async {}
-    }
+    fn accept_device(self: Arc<Self>, _device: DeviceSocket) {}
 }
 
 impl ConnectionHandler for () {}
@@ -96,7 +103,7 @@ pub async fn serve(listener: &TcpListener, identity: &TlsIdentity, routes: Route
     serve_callers(listener, identity, routes, Admission::new(&AdmissionConfig::default(), 1), Arc::new(())).await
 }
 
-/// Serves `routes` and `handler` until the future is dropped, which closes every connection except the links.
+/// Serves `routes` and `handler` until the future is dropped, which closes every connection that `handler` does not have.
 pub async fn serve_callers(
     listener: &TcpListener,
     identity: &TlsIdentity,
@@ -110,51 +117,57 @@ pub async fn serve_callers(
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
-                    (stream, address) = accept_stream(listener) => {
-                        let budget = admission.create_budget(Source::from_address(address.ip()));
-                        match acceptor.clone().start_handshake(stream, budget) {
-                            Ok(handshake) => handshakes.spawn_task(handshake.map(move |result| (address, result))).await,
-                            Err(overload) => tracing::debug!(%address, %overload, "refused a connection"),
-                        }
-                    }
-                    Some((address, result)) = handshakes.join_next() => match result {
-                        Ok(Accepted::Link(link)) => handler.clone().accept_link(link),
-                        Ok(Accepted::Tunnel(request)) => handler.clone().accept_tunnel(request),
-                        Ok(Accepted::Device { start, permit }) => {
-                    let budget = permit.budget().clone();
-                    let connection = serve_device(start, permit, acceptor.clone(), handler.clone());
-                    connections.spawn(run_until_evicted(budget, Box::pin(connection)));
+            (stream, address) = accept_stream(listener) => {
+                let budget = admission.create_budget(Source::from_address(address.ip()));
+                match acceptor.clone().start_handshake(stream, budget) {
+                    Ok(handshake) => handshakes.spawn_task(handshake.map(move |result| (address, result))).await,
+                    Err(overload) => tracing::debug!(%address, %overload, "refused a connection"),
+                }
+            }
+            Some((address, result)) = handshakes.join_next() => match result {
+                Ok(Accepted::Link(link)) => handler.clone().accept_link(link),
+                Ok(Accepted::Tunnel(request)) => handler.clone().accept_tunnel(request),
+                Ok(Accepted::Device { start, permit }) => {
+                    connections.spawn(accept_device(start, permit, acceptor.clone(), handler.clone()));
                 }
                 Ok(Accepted::Http2 { stream, caller, permit }) => {
-                            let budget = permit.budget().clone();
-        let connection = serve_calls(stream, caller, permit, routes.clone(), handler.clone());
-        connections.spawn(run_until_evicted(budget, Box::pin(connection)));
-                        }
-                        Err(error) => tracing::debug!(%address, %error, "a handshake failed"),
-                    },
-                    Some(_) = connections.join_next() => {}
+                    let eviction = watch_eviction(&permit);
+                    let connection = serve_calls(stream, caller, permit, routes.clone(), handler.clone());
+                    connections.spawn(select(connection.boxed(), eviction).map(drop));
                 }
+                Err(error) => tracing::debug!(%address, %error, "a handshake failed"),
+            },
+            Some(_) = connections.join_next() => {}
+        }
     }
 }
 
-async fn serve_device<H: ConnectionHandler>(
+/// Completes a device's handshake, and passes its connection to `handler`.
+async fn accept_device<H: ConnectionHandler>(
     start: Box<StartHandshake<TcpStream>>,
     permit: Permit,
     acceptor: Arc<Acceptor<H>>,
     handler: Arc<H>,
 ) {
-    let is_outdated = !offers_protocol(&start, DEVICE_PROTOCOL);
-    // Boxed, so that the connection does not keep the handshake's memory.
-    let result = Box::pin(acceptor.finish_device(start, permit.budget())).await;
-    match result {
-        Ok(stream) if is_outdated => Box::pin(refuse_device(stream)).await,
-        Ok(stream) => handler.serve_device(stream, permit.budget().clone()).await,
-        Err(error) => tracing::debug!(%error, "a device's handshake failed"),
+    let (is_outdated, budget) = (!offers_protocol(&start, DEVICE_PROTOCOL), permit.budget().clone());
+    let handshake = pin!(async {
+        let stream = acceptor.finish_device(start, &budget).await?;
+        if is_outdated {
+            Box::pin(refuse_device(stream)).await;
+            return Err("the device runs an earlier release".into());
+        }
+        Ok::<_, Box<dyn Error + Send + Sync>>(TlsSocket::new(stream.into_inner())?)
+    });
+    match select(watch_eviction(&permit), handshake).await {
+        Either::Right((Ok(socket), eviction)) => handler.accept_device(DeviceSocket { socket, permit, eviction }),
+        Either::Right((Err(error), _)) => tracing::debug!(%error, "a device's handshake failed"),
+        Either::Left(_) => {}
     }
 }
 
-async fn run_until_evicted(budget: ConnectionBudget, connection: impl Future<Output = ()> + Unpin) {
-    futures::future::select(connection, std::pin::pin!(budget.wait_for_eviction())).await;
+fn watch_eviction(permit: &Permit) -> BoxFuture<'static, ()> {
+    let budget = permit.budget().clone();
+    Box::pin(async move { budget.wait_for_eviction().await })
 }
 
 /// Returns the identity that the caller proved in the TLS handshake.

@@ -1,13 +1,12 @@
-//! An established TLS connection of a device or a link. It holds buffers only for the bytes in transit.
+//! An established TLS connection of a device or a link, which needs no runtime and never blocks.
+//!
+//! It holds buffers only for the bytes in transit.
 
 use std::cell::RefCell;
-use std::io::{self, BufRead, IoSlice, Write};
-use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::io::{self, BufRead, IoSlice, Read, Write};
+use std::net::TcpStream;
 
-use bytes::BytesMut;
-use rustls::Connection;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use rustls::{ClientConnection, Connection};
 
 use crate::Stream;
 
@@ -19,102 +18,133 @@ thread_local! {
 }
 
 pub struct TlsSocket {
-    socket: Stream,
+    transport: Transport,
     tls: Box<Connection>,
+    /// True once the other end's `close_notify` has arrived.
+    is_closed: bool,
+}
+
+/// The non-blocking counterpart of a [`Stream`].
+struct Transport {
+    socket: TcpStream,
+    proxy_tls: Option<Box<ClientConnection>>,
 }
 
 impl TlsSocket {
-    pub(crate) fn new((socket, tls): (impl Into<Stream>, impl Into<Connection>)) -> Self {
-        let mut tls = Box::new(tls.into());
+    /// Takes the socket out of its runtime.
+    pub(crate) fn new((stream, tls): (impl Into<Stream>, impl Into<Connection>)) -> io::Result<Self> {
+        let ((socket, proxy_tls), mut tls) = (stream.into().into_parts(), Box::new(tls.into()));
         // The caller writes again only after a flush, which bounds the buffer.
         tls.set_buffer_limit(None);
-        Self { socket: socket.into(), tls }
+        let is_closed = tls.process_new_packets().map_err(io::Error::other)?.peer_has_closed();
+        Ok(Self { transport: Transport { socket: socket.into_std()?, proxy_tls }, tls, is_closed })
     }
 
-    /// Reads up to `max_bytes` from the socket at most once, and appends the plaintext that is complete, which may be
-    /// none. The end of the stream is an error.
-    pub fn poll_read(
+    /// Returns the socket, for a poll. Reading or writing it corrupts the connection.
+    pub fn get_socket(&self) -> &TcpStream {
+        &self.transport.socket
+    }
+
+    /// Reads up to `max_bytes` from the socket once, and passes each record's plaintext to `consume`.
+    ///
+    /// Returns false if the socket has no further bytes. The end of the stream is an error of a call that reads nothing else.
+    pub fn read_plaintext(
         &mut self,
-        context: &mut Context<'_>,
-        plaintext: &mut BytesMut,
         max_bytes: usize,
-    ) -> Poll<io::Result<()>> {
-        let old_length = plaintext.len();
+        mut consume: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> io::Result<bool> {
         // The handshake's last read may have included the first request.
-        self.take_plaintext(plaintext, old_length)?;
-        if plaintext.len() > old_length {
-            return Poll::Ready(Ok(()));
+        if self.take_plaintext(&mut consume)? {
+            return Ok(true);
+        }
+        if self.is_closed {
+            return Err(io::ErrorKind::UnexpectedEof.into());
         }
         READ_BUFFER.with_borrow_mut(|buffer| {
-            let mut buffer = ReadBuf::new(&mut buffer[..max_bytes.min(READ_BUFFER_BYTES)]);
-            ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
-            let mut ciphertext = buffer.filled();
-            plaintext.reserve(ciphertext.len());
-            loop {
-                let is_at_end = self.tls.read_tls(&mut ciphertext)? == 0;
-                self.tls.process_new_packets().map_err(io::Error::other)?;
-                self.take_plaintext(plaintext, old_length)?;
-                if is_at_end || ciphertext.is_empty() {
-                    return Poll::Ready(Ok(()));
+            let buffer = &mut buffer[..max_bytes.min(READ_BUFFER_BYTES)];
+            let length = match self.transport.read(buffer) {
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+                result => result?,
+            };
+            let mut ciphertext = &buffer[..length];
+            while !ciphertext.is_empty() {
+                self.tls.read_tls(&mut ciphertext)?;
+                self.is_closed = self.tls.process_new_packets().map_err(io::Error::other)?.peer_has_closed();
+                self.take_plaintext(&mut consume)?;
+                if self.is_closed {
+                    return Ok(true);
                 }
             }
+            Ok(length == buffer.len() || self.transport.proxy_tls.is_some())
         })
     }
 
-    /// Encrypts the concatenation of `parts` for the next [`Self::poll_flush`].
-    pub fn write_plaintext<const N: usize>(&mut self, parts: [&[u8]; N]) -> io::Result<()> {
-        let length = self.tls.writer().write_vectored(&parts.map(IoSlice::new))?;
-        if length == parts.map(<[u8]>::len).iter().sum::<usize>() {
-            Ok(())
-        } else {
-            Err(io::ErrorKind::WriteZero.into())
-        }
+    /// Encrypts the concatenation of `parts` for the next [`Self::flush`].
+    pub fn write_plaintext(&mut self, parts: &[IoSlice<'_>]) -> io::Result<()> {
+        let is_complete =
+            self.tls.writer().write_vectored(parts)? == parts.iter().map(|part| part.len()).sum::<usize>();
+        if is_complete { Ok(()) } else { Err(io::ErrorKind::WriteZero.into()) }
     }
 
-    pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        while self.tls.wants_write() {
-            match self.tls.write_tls(&mut SocketWriter(&mut self.socket, context)) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Poll::Pending,
-                result => _ = result?,
+    /// Returns false if the socket is full. Its next event for writing calls for another flush.
+    pub fn flush(&mut self) -> io::Result<bool> {
+        let mut write_records = || {
+            while self.tls.wants_write() {
+                self.tls.write_tls(&mut self.transport)?;
             }
-        }
-        Pin::new(&mut self.socket).poll_flush(context)
+            self.transport.flush().map(|()| true)
+        };
+        write_records().or_else(|error| if error.kind() == io::ErrorKind::WouldBlock { Ok(false) } else { Err(error) })
     }
 
-    /// The end of the stream is an error only if `plaintext` still has `old_length` bytes.
-    fn take_plaintext(&mut self, plaintext: &mut BytesMut, old_length: usize) -> io::Result<()> {
-        let mut reader = self.tls.reader();
+    /// Returns true if there was any plaintext.
+    fn take_plaintext(&mut self, consume: &mut impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<bool> {
+        let (mut reader, mut has_plaintext) = (self.tls.reader(), false);
         loop {
             let bytes = match reader.fill_buf() {
-                Ok([]) if plaintext.len() == old_length => return Err(io::ErrorKind::UnexpectedEof.into()),
-                Ok([]) => return Ok(()),
-                Ok(bytes) => bytes,
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
-                Err(error) => return Err(error),
+                Ok([]) => return Ok(has_plaintext),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(has_plaintext),
+                result => result?,
             };
             let length = bytes.len();
-            plaintext.extend_from_slice(bytes);
+            consume(bytes)?;
             reader.consume(length);
+            has_plaintext = true;
         }
     }
 }
 
-/// `WouldBlock` means that the context's task will be woken.
-struct SocketWriter<'a, 'b>(&'a mut Stream, &'a mut Context<'b>);
+// `rustls::Stream` does not read while it cannot write, so two ends that both write would wait for each other.
+impl Read for Transport {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(tls) = &mut self.proxy_tls else { return self.socket.read(buffer) };
+        while tls.wants_read() && tls.read_tls(&mut self.socket)? > 0 {
+            tls.process_new_packets().map_err(io::Error::other)?;
+        }
+        tls.reader().read(buffer)
+    }
+}
 
-impl Write for SocketWriter<'_, '_> {
+impl Write for Transport {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.write_vectored(&[IoSlice::new(bytes)])
     }
 
     fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        match self.0.poll_send(self.1, slices) {
-            Poll::Ready(result) => result,
-            Poll::Pending => Err(io::ErrorKind::WouldBlock.into()),
+        self.flush()?;
+        match (&mut self.proxy_tls, slices) {
+            (Some(tls), _) => tls.writer().write_vectored(slices),
+            // `send` skips the file layer that `writev` passes through.
+            (None, [slice]) => self.socket.write(slice),
+            (None, _) => self.socket.write_vectored(slices),
         }
     }
 
     fn flush(&mut self) -> io::Result<()> {
+        while let Some(tls) = self.proxy_tls.as_mut().filter(|tls| tls.wants_write()) {
+            tls.write_tls(&mut self.socket)?;
+        }
         Ok(())
     }
 }

@@ -2,8 +2,9 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
+use rustls::ClientConnection;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
@@ -37,18 +38,13 @@ impl Stream {
         }
     }
 
-    /// Like `poll_write_vectored`, but a plain socket that accepts bytes uses none of the task's scheduling budget.
-    pub(crate) fn poll_send(&mut self, context: &mut Context<'_>, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
-        let Transport::Tcp(socket) = &self.0 else { return Pin::new(self).poll_write_vectored(context, slices) };
-        loop {
-            let result = match slices {
-                // `send` skips the file layer that `writev` passes through.
-                [slice] => socket.try_write(slice),
-                _ => socket.try_write_vectored(slices),
-            };
-            match result {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => ready!(socket.poll_write_ready(context))?,
-                result => return Poll::Ready(result),
+    /// Returns the socket, and the TLS connection to the proxy if there is one.
+    pub(crate) fn into_parts(self) -> (TcpStream, Option<Box<ClientConnection>>) {
+        match self.0 {
+            Transport::Tcp(socket) => (socket, None),
+            Transport::Tls(stream) => {
+                let (socket, tls) = stream.into_inner();
+                (socket, Some(tls.into()))
             }
         }
     }

@@ -1,7 +1,6 @@
 //! A device connection's unsent responses.
 
-use std::io;
-use std::task::Context;
+use std::io::{self, IoSlice};
 
 use bucketlog_protocol::device::{FrameEncoder, MAX_WHOLE_MESSAGE_BYTES, Response};
 use bucketlog_rpc::{Permit, TlsSocket};
@@ -14,6 +13,8 @@ const MAX_SMALL_BYTES: usize = 32 << 10;
 /// response cannot overtake, and a fast one needs few system calls.
 const MIN_WRITE_BYTES: usize = 8 << 10;
 const MAX_WRITE_BYTES: usize = 256 << 10;
+/// These writes have about 2 MiB, so a fast download delays its worker's step by about a millisecond.
+const MAX_WRITE_COUNT: usize = 12;
 
 pub(super) struct OutputQueue {
     encoder: FrameEncoder,
@@ -44,6 +45,11 @@ impl OutputQueue {
     /// Returns true if the socket has not accepted all of the latest write.
     pub fn is_blocked(&self) -> bool {
         self.is_blocked
+    }
+
+    /// Returns true if [`Self::write_responses`] has more to do without an event of the socket.
+    pub fn is_writable(&self) -> bool {
+        !self.is_blocked && !self.encoder.is_empty()
     }
 
     /// Returns the time of the latest write.
@@ -79,23 +85,24 @@ impl OutputQueue {
         }
     }
 
-    /// Writes until the queue is empty or the socket is full. Returns the IDs of the [`Self::queue_read`]s written.
-    pub fn write_responses(&mut self, context: &mut Context<'_>, stream: &mut TlsSocket) -> io::Result<Vec<u64>> {
+    /// Writes a bounded number of bytes. Returns the IDs of the [`Self::queue_read`]s written.
+    pub fn write_responses(&mut self, socket: &mut TlsSocket, now: Instant) -> io::Result<Vec<u64>> {
         let (mut sent_ids, mut write_bytes) = (Vec::new(), MIN_WRITE_BYTES);
-        loop {
-            self.is_blocked = stream.poll_flush(context)?.is_pending();
-            if self.is_blocked || self.encoder.is_empty() {
-                return Ok(sent_ids);
+        self.is_blocked = !socket.flush()?;
+        for _ in 0..MAX_WRITE_COUNT {
+            if !self.is_writable() {
+                break;
             }
             let mut frames = Vec::new();
             for id in self.encoder.write_frames(&mut frames, write_bytes) {
                 sent_ids.extend(self.chunked_permits.remove(&id).map(|_| id));
             }
             sent_ids.extend(std::mem::take(&mut self.small_permits).into_iter().map(|(id, _)| id));
-            stream.write_plaintext([&frames])?;
-            (self.small_byte_count, self.progress_time) = (0, Instant::now());
+            socket.write_plaintext(&[IoSlice::new(&frames)])?;
+            (self.is_blocked, self.small_byte_count, self.progress_time) = (!socket.flush()?, 0, now);
             write_bytes = MAX_WRITE_BYTES.min(2 * write_bytes);
         }
+        Ok(sent_ids)
     }
 
     /// Returns the length of the message's frames.

@@ -15,6 +15,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
+use crate::native::link::tests::{check_echo, run_echo_node};
 use crate::tls::CRYPTO;
 use crate::{LinkStream, TlsIdentity};
 
@@ -24,24 +25,13 @@ const KEY_VARIABLE: &str = "BUCKETLOG_TEST_NODE_KEY";
 const TEST_NAME: &str = "native::system_connector::tls_tests::https_proxy_is_used_only_with_a_trusted_certificate";
 const REQUEST: &[u8] = b"CONNECT node.test:7 HTTP/1.1\r\nHost: node.test:7\r\nProxy-Authorization: Basic dTpw\r\n\r\n";
 
-/// Sends frames that exceed the sockets' buffers, and expects their echoes.
+/// Sends more bytes than the sockets' buffers hold, and expects their echoes.
 async fn run_client(node_key: &str) {
     let (identity, node_key) = (TlsIdentity::generate(NETWORK), node_key.parse().unwrap());
-    let mut link = LinkStream::connect(&identity, "node.test:7", node_key).await.unwrap();
+    let mut socket = LinkStream::connect(&identity, "node.test:7", node_key).await.unwrap().into_socket().unwrap();
     // Some of these lengths end while the socket is full, so their last bytes need a flush of the proxy's TLS.
     for length in (1..600_000).step_by(20_000) {
-        let frame = Vec::from_iter((0..length).map(|index| (index % 251) as u8));
-        link.writer.write_frame(&frame).await.unwrap();
-        assert!(link.reader.read_frame().await.unwrap() == frame, "length {length}");
-    }
-}
-
-async fn run_echo_node(listener: TcpListener, identity: TlsIdentity) {
-    let acceptor = TlsAcceptor::from(Arc::new(identity.build_server_config()));
-    let stream = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
-    let mut link = LinkStream::new(stream.into_inner(), identity.public_key()).unwrap();
-    while let Ok(frame) = link.reader.read_frame().await {
-        link.writer.write_frame(&frame).await.unwrap();
+        check_echo(&mut socket, length).await;
     }
 }
 
@@ -78,7 +68,7 @@ async fn connect_through_proxy(
     let key = proxy.signing_key.serialize_der().try_into().unwrap();
     let config = builder.with_no_client_auth().with_single_cert(vec![proxy.cert.der().clone()], key).unwrap();
     let proxy_task = tokio::spawn(run_proxy(proxy_listener, config, node_listener.local_addr().unwrap()));
-    let node_task = tokio::spawn(run_echo_node(node_listener, identity));
+    let node_task = tokio::spawn(run_echo_node(node_listener, identity, u64::MAX));
     let output = spawn_blocking(move || command.output()).await.unwrap().unwrap();
     if !output.status.success() {
         return Err(String::from_utf8_lossy(&output.stdout).into());

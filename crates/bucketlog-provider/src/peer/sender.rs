@@ -7,7 +7,7 @@ use std::time::Duration;
 use bucketlog_protocol::Output;
 use tokio::time::Instant;
 
-use crate::peer::{Outbox, QueueResult};
+use super::Outbox;
 use crate::session::Session;
 
 /// How long a message that is not urgent waits for other traffic to its peer.
@@ -22,7 +22,7 @@ struct LazyFlush {
     flush_count: u64,
 }
 
-pub(super) struct MessageSender {
+pub(crate) struct MessageSender {
     session: Arc<Session>,
     /// In deadline order.
     lazy_flushes: VecDeque<LazyFlush>,
@@ -67,18 +67,14 @@ impl MessageSender {
                 self.session.counters.dropped_messages.add(group.len());
                 continue;
             };
-            let mut messages =
-                Vec::from_iter(group.iter_mut().map(|(_, message, transmission, _)| (*message, transmission.take())));
-            match outbox.queue_messages(&mut messages, is_urgent) {
-                QueueResult::Dropped { message_count } => {
-                    self.session.counters.dropped_messages.add(message_count);
-                    outbox.flush();
-                }
-                QueueResult::Queued => {}
-                QueueResult::NeedsFlush => outbox.flush(),
-                QueueResult::NeedsLazyFlush { flush_count } => {
-                    self.lazy_flushes.push_back(LazyFlush { deadline: now + LAZY_DELAY, outbox, flush_count });
-                }
+            let messages = group.iter_mut().map(|(_, message, transmission, _)| (*message, transmission.take()));
+            if let dropped_count @ 1.. = outbox.queue_messages(messages) {
+                self.session.counters.dropped_messages.add(dropped_count);
+            }
+            if is_urgent {
+                outbox.flush();
+            } else if let Some(flush_count) = outbox.schedule_lazy_flush() {
+                self.lazy_flushes.push_back(LazyFlush { deadline: now + LAZY_DELAY, outbox, flush_count });
             }
         }
     }

@@ -1,0 +1,159 @@
+//! An established link, as a worker drives it: it reads the peer's frames, and sends keepalives.
+
+use std::io;
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bucketlog_proof::BatchPosition;
+use bucketlog_protocol::Input;
+use bucketlog_protocol::link_frames::{LinkDecoder, LinkEvent};
+use bucketlog_rpc::TlsSocket;
+use tokio::time::Instant;
+
+use super::audits::{self, AUDIT_FRAME_TAG};
+use super::witness::{POSITION_FRAME_TAG, announce_position};
+use super::{Outbox, Peer};
+use crate::session::Session;
+use crate::worker::{Connection, ConnectionContext, ReadState};
+
+const MAX_READ_BYTES: usize = 256 << 10;
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(1500);
+/// A link closes after this many intervals without a received byte.
+const MAX_SILENT_TICKS: u32 = 5;
+
+/// Dropping it ends the link.
+pub(super) struct LinkConnection {
+    pub outbox: Arc<Outbox>,
+    session: Arc<Session>,
+    peer: Arc<Peer>,
+    socket: RawFd,
+    decoder: LinkDecoder,
+    tick_time: Instant,
+    /// The outbox's flush count at the previous tick.
+    flush_count: u64,
+    /// The ticks since bytes last arrived.
+    silent_tick_count: u32,
+    announced_position: Option<BatchPosition>,
+}
+
+impl LinkConnection {
+    pub fn new(session: Arc<Session>, peer: Arc<Peer>, socket: TlsSocket) -> Self {
+        Self {
+            session,
+            peer,
+            socket: socket.get_socket().as_raw_fd(),
+            outbox: Arc::new(Outbox::new(socket)),
+            decoder: LinkDecoder::default(),
+            tick_time: Instant::now() + KEEPALIVE_INTERVAL,
+            flush_count: 0,
+            silent_tick_count: 0,
+            announced_position: None,
+        }
+    }
+
+    fn handle_notice(&self, notice: &[u8]) -> io::Result<()> {
+        match notice.split_first() {
+            None => {}
+            Some((&AUDIT_FRAME_TAG, bytes)) => audits::handle_frame(&self.session, &self.peer, bytes)?,
+            Some((&POSITION_FRAME_TAG, bytes)) => {
+                *self.peer.announced_position.lock() = Some(borsh::from_slice(bytes)?)
+            }
+            Some((tag, _)) => return Err(io::Error::other(format!("a notice has the unknown tag {tag}"))),
+        }
+        Ok(())
+    }
+
+    /// Sends a frame unless one was sent since the previous tick.
+    fn handle_tick(&mut self, now: Instant) -> io::Result<()> {
+        (self.tick_time, self.silent_tick_count) = (now + KEEPALIVE_INTERVAL, self.silent_tick_count + 1);
+        if self.silent_tick_count > MAX_SILENT_TICKS {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        announce_position(&self.session, &self.outbox, &mut self.announced_position);
+        if self.outbox.get_flush_count() == self.flush_count {
+            self.outbox.send_frame(Vec::new());
+        }
+        self.flush_count = self.outbox.get_flush_count();
+        self.outbox.release_buffers();
+        Ok(())
+    }
+}
+
+impl Connection for LinkConnection {
+    fn get_socket(&self) -> RawFd {
+        self.socket
+    }
+
+    fn is_link(&self) -> bool {
+        true
+    }
+
+    fn read_inputs(&mut self, context: &mut ConnectionContext<'_>) -> io::Result<ReadState> {
+        if !context.is_readable {
+            return Ok(ReadState::Drained);
+        }
+        let Self { session, peer, outbox, decoder, .. } = self;
+        let (mut notices, mut message_count, mut byte_count) = (Vec::new(), 0, 0);
+        let vote_capacity = session.peers.vote_capacity.load(Ordering::Relaxed);
+        // A handshake that closes this link then finds the signature of every message that the shards get from it.
+        let (mut last_batch, mut vote_sample) = (peer.last_batch.lock(), peer.vote_sample.lock());
+        outbox.check_open(context.waker)?;
+        let has_more = outbox.read_plaintext(MAX_READ_BYTES, |mut plaintext| {
+            byte_count += plaintext.len();
+            while let Some(event) = decoder.decode_next(&mut plaintext).map_err(io::Error::other)? {
+                match event {
+                    LinkEvent::Notice(notice) => notices.push(notice),
+                    LinkEvent::Message(message) => {
+                        last_batch.observe_message(&peer.id, &message);
+                        vote_sample.observe_message(&message, vote_capacity);
+                        let entry_bytes = message.count_entry_bytes();
+                        context.push_input(Input::Message { sender: peer.id, message }, entry_bytes);
+                        message_count += 1;
+                    }
+                }
+            }
+            Ok(())
+        });
+        drop((last_batch, vote_sample));
+        session.counters.received_frames.add(message_count + notices.len());
+        session.counters.received_bytes.add(byte_count);
+        self.silent_tick_count = 0;
+        let result = notices.iter().try_for_each(|notice| self.handle_notice(notice)).and(has_more);
+        let has_more =
+            result.inspect_err(|error| tracing::debug!(peer = ?self.peer.id, %error, "cannot read a link"))?;
+        Ok(if has_more { ReadState::Readable } else { ReadState::Drained })
+    }
+
+    fn write_outputs(&mut self, context: &mut ConnectionContext<'_>) -> io::Result<()> {
+        self.outbox.check_open(context.waker)?;
+        // The shards may be too far behind for a read.
+        if context.is_readable {
+            self.silent_tick_count = 0;
+        }
+        if context.now >= self.tick_time {
+            self.handle_tick(context.now)?;
+        }
+        self.outbox.resume_flush();
+        Ok(())
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        Some(self.tick_time)
+    }
+}
+
+impl Drop for LinkConnection {
+    fn drop(&mut self) {
+        self.outbox.close_socket();
+        self.peer.link.send_if_modified(|current| {
+            let is_removed = current.take_if(|link| Arc::ptr_eq(&link.outbox, &self.outbox)).is_some();
+            if is_removed {
+                tracing::debug!(peer = ?self.peer.id, "the link is down");
+                self.session.shards.broadcast_input(Input::PeerLink { peer: self.peer.id, is_connected: false });
+            }
+            is_removed
+        });
+    }
+}
