@@ -171,6 +171,10 @@ impl CachingVerifier {
         results
     }
 
+    pub fn is_cached(&self, signed: &SignedDigest) -> bool {
+        self.valid.contains_key(signed)
+    }
+
     /// Caches a signature that this process created, or that [`Self::verify_in_batches`] accepted.
     pub fn insert_valid(&self, signed: SignedDigest) {
         self.valid.insert(signed, ());

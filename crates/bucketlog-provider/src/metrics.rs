@@ -37,6 +37,7 @@ pub(crate) struct Counters {
     pub anchors: Counter,
     pub dispute_answers: Counter,
     pub reads: Counter,
+    pub memory_reads: Counter,
     pub ledger_queries: Counter,
     pub repaired_entries: Counter,
 }
@@ -94,6 +95,7 @@ impl Monitor for ProviderMonitor {
             ("dispute_answers", "Answers to receipt disputes that were submitted", counters.dispute_answers.get()),
             ("anchors", "Anchors that the ledger confirmed", counters.anchors.get()),
             ("reads", "Read, proof and subscription responses", counters.reads.get()),
+            ("memory_reads", "Those of them that needed no read thread", counters.memory_reads.get()),
             ("fresh_read_ledger_queries", "Fresh reads that asked the ledger", counters.ledger_queries.get()),
             ("repaired_entries", "Damaged entries replaced by a peer's copy", counters.repaired_entries.get()),
             ("audit_passed_samples", "Blobs for which a peer returned the expected hash", audits.passed_samples.get()),

@@ -258,9 +258,21 @@ impl ReadCall {
             self.budget.wait_for_response_space().await;
             let rate_wait = self.is_above_rate(access).then(|| self.budget.wait_for_response_rate());
             let _rate_guard = OptionFuture::from(rate_wait).await;
-            let (call, job_access, read) = (self.clone(), access.clone(), read.clone());
-            let job = move |verifier: &CachingVerifier| call.read_store(&job_access, verifier, read);
-            match self.get_queue(access).run_read(self.budget.source(), access.grant, job).await {
+            let (queue, read) = (self.get_queue(access), read.clone());
+            let read_inline = |verifier: &CachingVerifier| self.read_store(access, verifier, read.clone());
+            // A bulk read would hold up the other work of this thread.
+            let result = match (!access.is_bulk).then(|| queue.run_from_memory(access.grant, read_inline)).flatten() {
+                Some(result) => {
+                    self.session.counters.memory_reads.add(matches!(result, Ok(Some(_))).into());
+                    result
+                }
+                None => {
+                    let (call, job_access) = (self.clone(), access.clone());
+                    let job = move |verifier: &CachingVerifier| call.read_store(&job_access, verifier, read);
+                    queue.run_read(self.budget.source(), access.grant, job).await
+                }
+            };
+            match result {
                 Ok(None) => {}
                 Ok(Some(result)) => return Ok(result),
                 Err(ReadError::Storage(StorageError::DamagedEntry { bucket, sequence }))

@@ -1,4 +1,4 @@
-//! Runs clients' reads on a few threads, and verifies their grants in batches.
+//! Runs clients' reads that need the disk on a few threads, and verifies their grants in batches.
 //!
 //! Small and bulk reads have separate queues and threads, so each keeps a minimum share.
 
@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bucketlog_proof::{CachingVerifier, SignedDigest};
 use bucketlog_rpc::Source;
+use bucketlog_store::platform::read_from_memory;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -58,6 +59,16 @@ impl ReadQueue {
     pub fn is_full(&self, source: Source, now: Instant) -> bool {
         let jobs = &self.0.state.lock().jobs;
         jobs.len() >= MIN_QUEUE_LENGTH && jobs.get_wait_start(source).is_some_and(|time| now > time + MAX_QUEUE_DELAY)
+    }
+
+    /// Runs `read` on the calling thread, unless it needs the disk or a signature check for `grant`.
+    pub fn run_from_memory<T>(
+        &self,
+        grant: Option<SignedDigest>,
+        read: impl FnOnce(&CachingVerifier) -> T,
+    ) -> Option<T> {
+        let verifier = &self.0.grant_verifier;
+        grant.is_none_or(|signed| verifier.is_cached(&signed)).then(|| read_from_memory(|| read(verifier)))?
     }
 
     /// Runs `read` with a verifier that probably has `grant` in its cache. Dropping the future cancels a queued read.

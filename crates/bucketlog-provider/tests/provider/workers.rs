@@ -65,3 +65,20 @@ async fn provider_starts_with_its_minimum_number_of_workers() {
     }
     assert_eq!(cluster.get_metric(2, "workers").await, Some(3));
 }
+
+#[tokio::test]
+async fn head_of_a_bucket_in_memory_needs_no_read_thread() {
+    let cluster = Cluster::start().await;
+    let (bucket, mut device) = (Bucket::create(&cluster).await, Device::connect(&cluster, 0, 1).await);
+    for index in 0..3 {
+        cluster.wait_for_metric(index, "buckets", 1).await;
+    }
+    assert_eq!(device.read_fresh(&cluster, &bucket).await.unwrap().0.size, 0);
+    assert_eq!(cluster.get_metric(0, "memory_reads_total").await, Some(1));
+    // A read thread checks the signature of a new grant.
+    let read = Request::Read { query: device.build_query(&bucket, &bucket.owner, 0), max_bytes: 1 };
+    for expected_count in [1, 2] {
+        assert!(matches!(device.call_provider(read.clone()).await, Response::Read(_)));
+        assert_eq!(cluster.get_metric(0, "memory_reads_total").await, Some(expected_count));
+    }
+}

@@ -249,6 +249,7 @@ impl Journal {
         }
         match self.segments.read_bytes(location) {
             Err(error) if is_data_unreadable(&error) => Ok(None),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(error),
             Err(error) => {
                 let file = self.segments.open_reader(location.position).ok();
                 let (path, offset) = file.as_ref().map(|(reader, offset)| (reader.path(), *offset)).unzip();

@@ -4,6 +4,7 @@
 //! it cannot reach a volume that was mounted over that path later.
 
 mod interceptor;
+mod memory_only;
 mod native;
 mod simulated;
 
@@ -16,6 +17,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 pub use self::interceptor::{Interceptor, intercept_platform};
+pub use self::memory_only::read_from_memory;
 #[cfg(feature = "fuzzing")]
 pub(crate) use self::native::NativeFile;
 pub use self::native::NativePlatform;

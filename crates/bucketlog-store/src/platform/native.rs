@@ -11,6 +11,7 @@ use bytes::Bytes;
 use rustix::fs::{AtFlags, Mode, OFlags};
 use rustix::io::Errno;
 
+use super::memory_only::{check_disk_access, is_memory_only};
 use super::{Caching, Directory, FileReader, FileWriter, LockGuard, Platform};
 use crate::journal::batch::{BLOCK_BYTES, BUFFER_ALIGNMENT};
 use crate::progress::is_disk_full;
@@ -59,6 +60,7 @@ impl NativeDirectory {
     }
 
     fn open_file(&self, name: &str, flags: OFlags) -> io::Result<File> {
+        check_disk_access()?;
         Ok(rustix::fs::openat(&self.file, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
     }
 
@@ -205,10 +207,15 @@ impl FileReader for NativeFile {
     }
 
     fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        if is_memory_only() && linux::read_cached(&self.buffered, bytes, offset) {
+            return Ok(());
+        }
+        check_disk_access()?;
         self.buffered.read_exact_at(bytes, offset)
     }
 
     fn read_uncached(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        check_disk_access()?;
         let file = self.direct.as_ref().ok_or(io::ErrorKind::Unsupported)?;
         let skipped_length = offset as usize % BUFFER_ALIGNMENT;
         let aligned_length = (skipped_length + length).next_multiple_of(BUFFER_ALIGNMENT);
@@ -222,7 +229,7 @@ impl FileReader for NativeFile {
     }
 
     fn prefetch_bytes(&self, offset: u64, length: u32) -> io::Result<()> {
-        linux::prefetch_bytes(&self.buffered, offset, length)
+        if is_memory_only() { Ok(()) } else { linux::prefetch_bytes(&self.buffered, offset, length) }
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -250,6 +257,7 @@ impl FileWriter for NativeFile {
 mod linux {
     use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
     use rustix::fs::{StatxFlags, statx};
+    use rustix::io::{ReadWriteFlags, preadv2};
 
     use super::{AtFlags, BLOCK_BYTES, File, OFlags, io};
 
@@ -259,6 +267,12 @@ mod linux {
     pub fn get_direct_alignment(file: &File) -> usize {
         let status = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
         BLOCK_BYTES.max(status.map_or(0, |status| status.stx_dio_offset_align.max(status.stx_dio_mem_align) as usize))
+    }
+
+    /// Returns true if the page cache has filled all of `bytes`.
+    pub fn read_cached(file: &File, bytes: &mut [u8], offset: u64) -> bool {
+        let length = bytes.len();
+        preadv2(file, &mut [io::IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT) == Ok(length)
     }
 
     pub fn disable_read_ahead(file: &File) -> io::Result<()> {
@@ -283,6 +297,10 @@ mod linux {
 
     pub fn get_direct_alignment(_file: &File) -> usize {
         BLOCK_BYTES
+    }
+
+    pub fn read_cached(_file: &File, _bytes: &mut [u8], _offset: u64) -> bool {
+        false
     }
 
     pub fn disable_read_ahead(_file: &File) -> io::Result<()> {

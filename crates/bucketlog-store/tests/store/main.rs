@@ -9,6 +9,7 @@ mod faults;
 mod features;
 mod fixtures;
 mod index;
+mod memory_reads;
 mod model;
 mod packs;
 mod random_operations;
