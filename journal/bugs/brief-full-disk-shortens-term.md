@@ -1,6 +1,6 @@
 # A replacement's briefly full disk makes a repair select a far more expensive provider
 
-Status: open. Rank 3. Promise: the price limit of repairs in docs/marketplace.md.
+Status: fixed. Rank 3. Promise: the price limit of repairs in docs/marketplace.md.
 
 **Found by** an independent model-run test of [the fix that caused it](failing-repair-blocks-migration.md).
 
@@ -16,4 +16,5 @@ a permanently full provider block the repair again.
 
 **Workaround.** Run on real processes: `migrate` to the cheap provider restored 364 days and the allowance of 26 GB, and `fund` the last day.
 
-**Test.** `tests/known-bugs/3-rules/brief-full-disk-shortens-term.py`, an expected failure.
+**Fix.** A repair tries a full, cheap destination again for `repair_delay_ms`. The test is `repair_retries_a_cheap_destination_for_the_repair_delay_before_it_takes_an_expensive_one`.
+[plan-changes.md](../plan-changes.md) has the options.

@@ -153,6 +153,8 @@ pub enum MigrationStep {
     Decline { bucket: BucketId, epoch: u32 },
     /// A checkpoint of the active epoch, which shows how long the open migration's copy may take.
     ProveSize(Box<SignedCheckpoint>),
+    /// The last checkpoint that the sender held of a closed bucket, which shows the written bytes that it is owed for.
+    ReportUsage { bucket: BucketId, checkpoint: Option<Box<SignedCheckpoint>> },
 }
 
 impl MigrationStep {
@@ -161,7 +163,7 @@ impl MigrationStep {
             Self::PostSeal(signed) | Self::Activate { seal: signed, .. } | Self::ProveSize(signed) => {
                 signed.checkpoint.bucket
             }
-            Self::Confirm { bucket, .. } | Self::Decline { bucket, .. } => *bucket,
+            Self::Confirm { bucket, .. } | Self::Decline { bucket, .. } | Self::ReportUsage { bucket, .. } => *bucket,
         }
     }
 }

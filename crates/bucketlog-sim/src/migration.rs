@@ -2,6 +2,7 @@
 
 use bucketlog_ledger::state::{Command, Outcome};
 use bucketlog_proof::market::MarketConfig;
+use bucketlog_proof::market::{GIB, MarketAction, MarketOperation, Plan};
 use bucketlog_proof::{BucketId, MigrationOperation, MigrationRequest, Operation, Primaries};
 
 use crate::cluster::Cluster;
@@ -28,6 +29,14 @@ impl Cluster {
             Outcome::Buckets(mut results) => results.remove(0).map(|record| record.epoch),
             outcome => unreachable!("a migration request has no outcome {outcome:?}"),
         }
+    }
+
+    /// Lowers the quota of `bucket` to 1 GiB. It must be the owner's first operation on its account.
+    pub fn request_plan_reduction(&mut self, bucket: BucketId) {
+        let action = MarketAction::LowerPlans { buckets: vec![bucket], max_plan: Plan::for_quota(GIB) };
+        let operation = Operation::Market(MarketOperation { nonce: 0, request_id: 0, action });
+        let outcome = self.ledger.submit_operation(&self.env.topology.owner_key.clone(), operation, &mut self.env);
+        assert_eq!(outcome, Outcome::Items(vec![Ok(())]));
     }
 
     /// Requires that no migration of `buckets` stays open, and that every other provider deletes its copy.

@@ -3,6 +3,7 @@
 mod buckets;
 mod ownership;
 mod rebalance;
+mod reduction;
 mod renewal;
 mod sampled_audit;
 mod selection;
@@ -10,7 +11,8 @@ mod sign_up;
 
 use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::market::{
-    Account, Agreement, Listing, MarketAction, MarketAnswer, MarketOperation, MarketQuery, Purchase,
+    Account, AccountStatement, Agreement, Listing, MarketAction, MarketAnswer, MarketOperation, MarketQuery,
+    PeriodicJob, Purchase,
 };
 use bucketlog_proof::random::generate_u64;
 use bucketlog_proof::{BucketId, Credits, Operation, ProviderId, PublicKey, SigningKey};
@@ -30,6 +32,36 @@ impl Client {
         match self.ledger().query_market(&MarketQuery::Account(key)).await? {
             MarketAnswer::Account(account) => Ok(account),
             _ => Err(report_mismatch()),
+        }
+    }
+
+    /// Returns the daily totals of the payments of `key`, from the UTC day that contains the ledger time `from_ms` on.
+    pub async fn get_statement(&self, key: PublicKey, from_ms: u64) -> Result<AccountStatement, Error> {
+        match self.ledger().query_market(&MarketQuery::Statement(key, from_ms)).await? {
+            MarketAnswer::Statement(statement) if statement.is_reconciled() => Ok(statement),
+            _ => Err(report_mismatch()),
+        }
+    }
+
+    /// Returns true if no process of `account` holds a lease of `job`.
+    pub async fn is_lease_available(&self, account: PublicKey, job: PeriodicJob) -> Result<bool, Error> {
+        match self.ledger().query_market(&MarketQuery::LeaseEnd(account, job)).await? {
+            MarketAnswer::LeaseEnd(end_ms) => Ok(end_ms <= self.get_ledger_time_ms().await?),
+            _ => Err(report_mismatch()),
+        }
+    }
+
+    /// Returns true if this call has taken the lease of `job` until the ledger time `end_ms`. No other call gets it
+    /// before then.
+    pub async fn acquire_lease(&self, sender: &SigningKey, job: PeriodicJob, end_ms: u64) -> Result<bool, Error> {
+        match self.execute_action(sender, MarketAction::AcquireLease { job, end_ms }).await {
+            Err(Error::LedgerRejected(_))
+                if !self.is_lease_available(sender.public_key(), job).await?
+                    || end_ms <= self.get_ledger_time_ms().await? =>
+            {
+                Ok(false)
+            }
+            result => result.map(|()| true),
         }
     }
 

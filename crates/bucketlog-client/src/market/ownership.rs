@@ -1,11 +1,17 @@
 //! What only a bucket's owner can do on the ledger: delegate the bucket, and delete it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use bucketlog_proof::market::{Delegation, DelegationRequest, ManagementOperation};
-use bucketlog_proof::{BucketId, Operation, PublicKey, SigningKey};
+use bucketlog_proof::market::{Delegation, DelegationRequest, ManagementOperation, MarketAnswer, MarketQuery};
+use bucketlog_proof::{BucketId, Credits, Operation, PublicKey, SigningKey};
+use bucketlog_runtime::time::{sleep, timeout};
 
 use crate::{Client, Error};
+
+/// How long a deletion waits for the whole refund. Without two primaries' reports, it arrives 10 minutes later.
+const REFUND_TIMEOUT: Duration = Duration::from_secs(5);
+const REFUND_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Client {
     /// Returns a delegation to `manager` that allows the operators that have a staked provider now.
@@ -44,10 +50,19 @@ impl Client {
         self.submit_item_operation(operation, 1, owner).await
     }
 
-    /// Has all providers delete `owner`'s `bucket` for good. Its escrow beyond one day returns to those who paid it.
+    /// Has all providers delete `owner`'s `bucket` for good. Its escrow beyond one day returns to those who paid it,
+    /// less the price of the write allowance that it has used in advance.
     pub async fn delete_bucket(&self, owner: &SigningKey, bucket: BucketId) -> Result<(), Error> {
         Box::pin(self.record_logged_successor(owner, bucket)).await?;
         self.submit_operation(Operation::Management(ManagementOperation::DeleteBucket(bucket)), owner).await?;
+        let wait_for_refund = async {
+            while let Ok(MarketAnswer::HeldRefund(Credits(1..))) =
+                self.ledger().query_market(&MarketQuery::HeldRefund(bucket)).await
+            {
+                sleep(REFUND_POLL_INTERVAL).await;
+            }
+        };
+        _ = timeout(REFUND_TIMEOUT, wait_for_refund).await;
         Ok(())
     }
 }

@@ -44,7 +44,7 @@ impl Client {
     ) -> Result<Vec<Result<BucketRecord, Error>>, Error> {
         let max_monthly_cost = match max_monthly_cost {
             Some(limit) => limit,
-            None => self.get_median_cost().await? * 3 * MAX_PRICE_FACTOR,
+            None => self.get_default_sign_up_limit().await?,
         };
         let initial_quota_bytes = self.genesis().market.initial_plan.quota_bytes;
         let limit = max_quota_bytes.max(initial_quota_bytes);
@@ -91,13 +91,13 @@ impl Client {
         Ok(results)
     }
 
-    /// Returns the median monthly cost of the initial plan at the providers that can take it.
-    async fn get_median_cost(&self) -> Result<Credits, Error> {
+    /// Returns twice the monthly cost of the initial plan at the median price of the providers that can take it.
+    pub async fn get_default_sign_up_limit(&self) -> Result<Credits, Error> {
         let (listings, config) = (self.list_listings().await?, &self.genesis().market);
         let prices = listings.iter().filter_map(|listing| listing.quote_prices(config, &config.initial_plan).ok());
         let mut costs: Vec<Credits> = prices.map(|prices| prices.get_monthly_cost(&config.initial_plan)).collect();
         costs.sort_unstable();
-        Ok(costs.get(costs.len() / 2).copied().unwrap_or_default())
+        Ok(costs.get(costs.len() / 2).copied().unwrap_or_default() * 3 * MAX_PRICE_FACTOR)
     }
 
     /// The ledger rejects a request that it has applied before, once the bucket has moved or its delegation has changed.
@@ -127,10 +127,9 @@ impl Client {
 
     /// An import that fills the quota uses half of the first month's writes.
     async fn build_quota_renewal(&self, request: &SignUpRequest) -> Result<Renewal, Error> {
-        let quota_bytes = request.quota_bytes;
         let purchase = Purchase {
             buckets: vec![request.creation.bucket()],
-            min_plan: Plan { quota_bytes, monthly_write_bytes: quota_bytes.saturating_mul(2) },
+            min_plan: Plan::for_quota(request.quota_bytes),
             min_paid_until_ms: self.get_ledger_time_ms().await? + MONTH_MS,
             max_cost: Credits(u128::MAX),
         };

@@ -37,6 +37,8 @@ pub(super) enum Deadline {
     RowDeletion(Vec<u8>),
     /// A provider, a generation of its possession claims, and the claimed bucket.
     ClaimExpiry((ProviderId, u64, BucketId)),
+    /// The end of the wait for the primaries of this deleted bucket to report its written bytes.
+    UsageReportTimeout(BucketId),
 }
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -93,6 +95,7 @@ impl<S: Store> Ledger<S> {
             Deadline::Replacement(bucket, epoch, provider) => self.replace_primary(&bucket, epoch, provider)?,
             Deadline::RowDeletion(key) => self.store.delete(&key),
             Deadline::ClaimExpiry(key) => self.expire_claim(key)?,
+            Deadline::UsageReportTimeout(bucket) => self.settle_held_refund(&bucket)?,
             Deadline::Dispute(case) => self.uphold_dispute(&case)?,
         }
         Ok(())

@@ -45,7 +45,7 @@ pub use self::faults::{AVOIDANCE_MS, MAX_RECENT_DOWNTIME_MS};
 pub use self::feeds::Audience;
 pub use self::history::{AppendedRecord, NodeCache};
 pub use self::management::{ManagementCommand, VerifiedDelegationRequest};
-pub use self::market::{MarketRejection, MarketSummary, OPERATION_FEE, Supply};
+pub use self::market::{MarketRejection, MarketSummary, OPERATION_FEE, Supply, USAGE_REPORT_TIMEOUT_MS};
 use self::migration::{CustodyTable, RepairCandidate};
 pub use self::migration::{
     EpochCause, MAX_OPEN_REPAIRS, MIN_REPAIR_TIMEOUT_MS, MigrationCommand, MigrationRejection, SEAL_TIMEOUT_MS,

@@ -146,6 +146,12 @@ pub(crate) enum TableId {
     Successors = 208,
     FirstKeys = 209,
     CurrentKeys = 210,
+    StatementDays = 211,
+    JobLeases = 212,
+    HeldRefunds = 213,
+    PlanReductions = 214,
+    UsedGracePeriods = 215,
+    FirstRepairFailures = 216,
 }
 
 /// An integer key whose encoding sorts in numeric order.

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use bucketlog_ledger::state::{BucketEntry, VerifiedMigrationRequest};
-use bucketlog_proof::market::{Agreement, DAY_MS, MarketAction, MarketConfig};
+use bucketlog_ledger::state::{BucketEntry, USAGE_REPORT_TIMEOUT_MS, VerifiedMigrationRequest};
+use bucketlog_proof::market::{Agreement, DAY_MS, GIB, MarketAction, MarketAnswer, MarketConfig, MarketQuery, Plan};
 use bucketlog_proof::{BucketId, BucketRecord, Credits, MigrationStep, Primaries, PublicKey};
 use rand::rngs::StdRng;
 use rand::seq::index::sample;
@@ -195,6 +195,19 @@ fn payer_without_a_monthly_limit_pays_at_most_its_initial_rate() {
 
 /// Lets all terms end, and settles each provider.
 fn check_final_supply(harness: &mut Harness) {
+    let is_held = |index| {
+        let answer = harness.view().answer_market_query(&MarketQuery::HeldRefund(get_bucket_id(index)));
+        answer.unwrap() != MarketAnswer::HeldRefund(Credits::ZERO)
+    };
+    if (0..BUCKET_COUNT).any(is_held) {
+        harness.run_heartbeats(USAGE_REPORT_TIMEOUT_MS + 1000, &[]);
+    }
+    for account in
+        BUYERS.into_iter().chain((0..PROVIDER_COUNT).flat_map(|index| [get_operator(index), get_provider(index)]))
+    {
+        let answer = harness.view().answer_market_query(&MarketQuery::Statement(account, 0));
+        assert!(matches!(&answer, Ok(MarketAnswer::Statement(statement)) if statement.is_reconciled()), "{answer:?}");
+    }
     harness.advance_days(4000);
     (0..PROVIDER_COUNT).for_each(|index| harness.publish_offer(index, create_offer(1, 1)).unwrap());
     let supply = harness.view().get_supply().unwrap();
@@ -209,7 +222,7 @@ fn apply_random_step(harness: &mut Harness, random: &mut StdRng) {
     let [sender, recipient] = [(); 2].map(|()| [PAYER, OWNER, operator, provider][random.random_range(0..4)]);
     let amount = Credits(random.random::<u64>().into()) / (1 << random.random_range(18..50));
     let bucket_index = random.random_range(0..BUCKET_COUNT);
-    let (sender, action) = match random.random_range(0..155) {
+    let (sender, action) = match random.random_range(0..165) {
         0..15 => return harness.advance_days(random.random_range(1..15)),
         100..140 => return advance_migration(harness, random, bucket_index),
         140..143 => return harness.run_heartbeats(4000, &[]),
@@ -225,6 +238,11 @@ fn apply_random_step(harness: &mut Harness, random: &mut StdRng) {
             let sender = if random.random_bool(0.3) { MANAGER } else { sender };
             return drop(harness.renew_buckets(sender, purchase, Some(amount).filter(|amount| amount.0 % 2 > 0)));
         }
+        155..164 => {
+            let [quota_bytes, monthly_write_bytes] = [(); 2].map(|()| random.random_range(0..3 * GIB));
+            return drop(harness.lower_plan(sender, bucket_index, Plan { quota_bytes, monthly_write_bytes }));
+        }
+        164 => return drop(harness.close_bucket(OWNER, bucket_index)),
         15..30 => {
             let primaries = draw_providers(random);
             return drop(harness.create_buckets(sender, bucket_index..BUCKET_COUNT.min(bucket_index + 2), primaries));

@@ -14,6 +14,7 @@ mod migration;
 mod obligations;
 mod overdue;
 mod payer;
+mod plans;
 mod release;
 mod repair_choice;
 mod repair_timeouts;

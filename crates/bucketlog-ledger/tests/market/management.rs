@@ -28,7 +28,17 @@ impl Harness {
         }
     }
 
+    /// Deletes an empty bucket, whose primaries then report that.
     pub fn delete_bucket(&mut self, sender: PublicKey, bucket_index: u32) -> Result<Outcome, Rejection> {
+        let outcome = self.close_bucket(sender, bucket_index)?;
+        let BucketRecord { bucket, primaries, .. } = self.get_entry(bucket_index).record;
+        for primary in primaries.0 {
+            self.report_step(primary, MigrationStep::ReportUsage { bucket, checkpoint: None });
+        }
+        Ok(outcome)
+    }
+
+    pub fn close_bucket(&mut self, sender: PublicKey, bucket_index: u32) -> Result<Outcome, Rejection> {
         self.apply_command(&Command::Management(ManagementCommand::DeleteBucket {
             sender,
             bucket: get_bucket_id(bucket_index),

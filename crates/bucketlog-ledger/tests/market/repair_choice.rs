@@ -79,6 +79,24 @@ fn repair_tries_every_destination_before_it_repeats_one() {
 }
 
 #[test]
+fn repair_retries_a_cheap_destination_for_the_repair_delay_before_it_takes_an_expensive_one() {
+    let mut harness = Harness::with_bucket();
+    harness.publish_offer(4, create_offer(50, 10)).unwrap();
+    harness.publish_offer(5, create_offer(1, 0)).unwrap();
+    harness.apply_command(&build_exit(&harness)).unwrap();
+    let start_ms = harness.time_ms;
+    while let Some(target) =
+        harness.get_entry(0).migration.target.filter(|target| target.primaries.0[0] == get_provider(3))
+    {
+        assert!(harness.time_ms - start_ms < 31 * 60_000, "the full provider blocks the repair");
+        harness.report_step(get_provider(3), MigrationStep::Decline { bucket: target.bucket, epoch: target.epoch });
+        harness.run_heartbeats(6_000, &[]);
+    }
+    assert_eq!(harness.get_entry(0).migration.target.unwrap().primaries.0[0], get_provider(4));
+    assert!(harness.time_ms - start_ms >= 30 * 60_000);
+}
+
+#[test]
 fn repair_prefers_the_operators_that_the_delegation_lists() {
     let mut harness = Harness::with_offers();
     harness.create_buckets(PAYER, 0..6, [0, 1, 2]);

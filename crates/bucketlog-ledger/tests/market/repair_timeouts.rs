@@ -109,6 +109,14 @@ fn full_replacement_blocks_neither_a_more_expensive_one_nor_the_owner() {
         harness.run_heartbeats(15_000, &[]);
         if is_requested {
             harness.request_migration(harness.get_entry(0).migration.latest_epoch + 1, Some([4, 1, 2])).unwrap();
+        } else {
+            // The full provider is tried again for the repair delay of 30 minutes.
+            for _ in 0..=30 * 4 {
+                let epoch = harness.get_entry(0).migration.latest_epoch;
+                let step = bucketlog_proof::MigrationStep::Decline { bucket: target.bucket, epoch };
+                harness.report_step(get_provider(3), step);
+                harness.run_heartbeats(15_000, &[]);
+            }
         }
         let expected = get_primaries([if is_requested { 4 } else { 5 }, 1, 2]);
         assert_eq!(harness.get_entry(0).migration.target.unwrap().primaries, expected);

@@ -5,6 +5,7 @@ mod management;
 mod offer;
 mod query;
 mod replacement;
+mod statement;
 
 use std::num::NonZeroU32;
 
@@ -22,6 +23,7 @@ pub use self::query::{
     TrackRecord,
 };
 pub use self::replacement::{LineageRecord, Replacement, ReplacementState, ReplacementStep};
+pub use self::statement::{AccountStatement, MAX_STATEMENT_DAYS, PaymentKind, PaymentTotals, StatementDay};
 use crate::{BucketId, Credits, ProviderId, PublicKey, VerifyError};
 
 pub const GIB: u64 = 1 << 30;
@@ -36,6 +38,9 @@ pub const MAX_PLAN_BYTES: u64 = 1 << 50;
 /// A [`MarketAction::Renew`] may take any unused one of its account's next this many nonces, so that several can be in
 /// flight.
 pub const RENEWAL_NONCE_WINDOW: u64 = 16;
+
+/// The most buckets in one [`MarketAction::LowerPlans`].
+pub const MAX_REDUCTIONS_PER_TRANSACTION: usize = 1024;
 
 /// The economic parameters in the genesis file.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -135,6 +140,30 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// No reduction takes a quota below this, so that holding a bucket is never free.
+    pub const MIN_REDUCED_QUOTA_BYTES: u64 = 1 << 20;
+
+    /// Returns the plan with `quota_bytes` whose write allowance fills that quota twice a month.
+    pub fn for_quota(quota_bytes: u64) -> Self {
+        Self { quota_bytes, monthly_write_bytes: quota_bytes.saturating_mul(2).min(MAX_PLAN_BYTES) }
+    }
+
+    /// Returns the higher value of each field.
+    pub fn raise_to(self, min_plan: Self) -> Self {
+        Self {
+            quota_bytes: self.quota_bytes.max(min_plan.quota_bytes),
+            monthly_write_bytes: self.monthly_write_bytes.max(min_plan.monthly_write_bytes),
+        }
+    }
+
+    /// Returns the lower value of each field.
+    pub fn lower_to(self, max_plan: Self) -> Self {
+        Self {
+            quota_bytes: self.quota_bytes.min(max_plan.quota_bytes),
+            monthly_write_bytes: self.monthly_write_bytes.min(max_plan.monthly_write_bytes),
+        }
+    }
+
     pub fn check_limits(&self) -> Result<(), VerifyError> {
         check_bound("quota_bytes", self.quota_bytes, MAX_PLAN_BYTES)?;
         check_bound("monthly_write_bytes", self.monthly_write_bytes, MAX_PLAN_BYTES)
@@ -270,12 +299,31 @@ pub enum MarketAction {
     },
     Replace(Replacement),
     RecordLineage(LineageRecord),
+    /// Starts to lower each bucket's plan to `max_plan`, or to the bucket's use if that is higher. It takes effect with
+    /// the bucket's next epoch. Each bucket succeeds or fails alone.
+    LowerPlans {
+        buckets: Vec<BucketId>,
+        max_plan: Plan,
+    },
+    /// Succeeds only if the account's previous lease of `job` has ended. `end_ms` is a ledger time within 30 days.
+    AcquireLease {
+        job: PeriodicJob,
+        end_ms: u64,
+    },
+}
+
+/// A job that costs credits each time that it runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum PeriodicJob {
+    Audit,
+    Rebalance,
 }
 
 impl MarketAction {
     pub fn buckets(&self) -> &[BucketId] {
         match self {
             Self::Purchase(Purchase { buckets, .. }) | Self::Close { buckets, .. } => buckets,
+            Self::LowerPlans { buckets, .. } => buckets,
             Self::Renew(renewal) => &renewal.purchase.buckets,
             Self::RecordLineage(record) => std::slice::from_ref(&record.bucket),
             Self::SetSuccessor { bucket, .. } | Self::Replace(Replacement { bucket, .. }) => {
@@ -289,6 +337,7 @@ impl MarketAction {
         match self {
             Self::Transfer { .. } | Self::Purchase(_) | Self::Renew(_) | Self::SetSuccessor { .. } => None,
             Self::NameSuccessor { .. } | Self::TakeOver { .. } | Self::Replace(_) | Self::RecordLineage(_) => None,
+            Self::LowerPlans { .. } | Self::AcquireLease { .. } => None,
             Self::Stake { provider, .. }
             | Self::Exit { provider }
             | Self::Unstake { provider }

@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use super::{Delegation, FaultRecord, Limits, MarketConfig, Offer, Plan, Prices, Purchase, Renewal, ReplacementState};
+use super::{
+    AccountStatement, Delegation, FaultRecord, Limits, MarketConfig, Offer, PeriodicJob, Plan, Prices, Purchase,
+    Renewal, ReplacementState,
+};
 use crate::migration::{AbortReason, Custody};
 use crate::{
     BucketId, BucketRecord, Credits, MigrationRecord, Primaries, ProviderId, ProviderRecord, ProviderStatus, PublicKey,
@@ -44,6 +47,12 @@ pub enum MarketQuery {
     LaterIncarnations(ProviderId, u32),
     /// Whether no successor of this owner's buckets has to be inferred. See [`super::LineageRecord`].
     HasRecordedLineage(PublicKey),
+    /// This account's payments since the start of the day that contains this ledger time.
+    Statement(PublicKey, u64),
+    /// The part of this deleted bucket's refund that waits for its primaries to report its written bytes.
+    HeldRefund(BucketId),
+    /// The ledger time at which this account's latest lease of this job ends, or 0.
+    LeaseEnd(PublicKey, PeriodicJob),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -65,6 +74,9 @@ pub enum MarketAnswer {
     Replacement(Option<Box<(ReplacementState, Agreement)>>),
     LaterIncarnations(crate::recovery::LaterIncarnations),
     HasRecordedLineage(bool),
+    Statement(AccountStatement),
+    HeldRefund(Credits),
+    LeaseEnd(u64),
 }
 
 /// Records that have no effect on a provider that has missed nothing.

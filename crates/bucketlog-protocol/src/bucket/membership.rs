@@ -4,7 +4,9 @@
 //! epoch is new or it can undo no activation. A pruned feed omits records, so none requires an earlier one, except that a release follows the
 //! activation that it rests on. The ledger repeats both for a provider that has read a pruned feed.
 
-use bucketlog_proof::{BucketRecord, Checkpoint, LogPosition, MigrationRecord, Policy, SignedCheckpoint};
+use bucketlog_proof::{
+    BucketRecord, Checkpoint, LogPosition, MigrationRecord, MigrationStep, Policy, SignedCheckpoint,
+};
 
 use super::Bucket;
 use super::persistence::Change;
@@ -81,7 +83,14 @@ impl Bucket {
                 self.retire(context);
                 self.is_released = true;
             }
-            MigrationRecord::Closed { .. } => {
+            MigrationRecord::Closed { bucket } => {
+                // A checkpoint that cannot be read must not keep the bucket from being deleted.
+                if self.is_active()
+                    && let Ok(checkpoint) = context.storage.get_checkpoint(&bucket)
+                {
+                    let step = MigrationStep::ReportUsage { bucket, checkpoint: checkpoint.map(Box::new) };
+                    context.outputs.push(Output::Migrate(step));
+                }
                 self.retire(context);
                 self.queue = Default::default();
                 self.retention.discard_proposals();

@@ -100,9 +100,22 @@ impl ReadCall {
         Ok(((response, proof), permit))
     }
 
+    /// The payer and the manager may ask for an entry by its ID, which they know only from a receipt.
     pub async fn prove_entry(&self, request: ProveRequest) -> ReadResult<ProveResponse> {
         let ProveRequest { bucket, grant, entry, is_earliest, min_round } = request;
-        let access = self.build_granted_access(bucket, min_round, grant);
+        let (key, access) = (grant.reader, self.build_granted_access(bucket, min_round, grant));
+        match self.prove_with_access(access.clone(), entry, is_earliest).await {
+            Err(RequestError::Refused(Refusal::Unauthorized))
+                if matches!(entry, EntryKey::Id(_)) && audit::is_payer_or_manager(&self.session, bucket, key).await =>
+            {
+                self.prove_with_access(Access { reader: None, ..access }, entry, is_earliest).await
+            }
+            result => result,
+        }
+    }
+
+    async fn prove_with_access(&self, access: Access, entry: EntryKey, is_earliest: bool) -> ReadResult<ProveResponse> {
+        let bucket = access.bucket;
         let budget = self.budget.clone();
         self.run_read(access, move |session, _| {
             let store = &session.store;

@@ -10,6 +10,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
+use bucketlog_proof::Credits;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -74,6 +75,12 @@ impl Metrics {
 
     pub fn add_gauge(&mut self, name: &str, help: &str, value: u64) {
         self.0.register(name, help, ConstGauge::new(value));
+    }
+
+    /// Adds the gauge `bucketlog_{name}_credits`.
+    pub fn add_credits(&mut self, name: &str, help: &str, amount: Credits) {
+        let value = amount.0 as f64 / Credits::from_whole(1).0 as f64;
+        self.0.register(format!("{name}_credits"), help, ConstGauge::new(value));
     }
 }
 

@@ -98,7 +98,7 @@ async fn list_former_primaries(buckets: &[Bucket]) -> Result<BTreeSet<ProviderId
 }
 
 /// Returns the file's description as JSON and as text.
-fn write_evidence(bucket: &Bucket, file: &EvidenceFile, directory: &Path) -> Result<(Value, String)> {
+pub fn write_evidence(bucket: &Bucket, file: &EvidenceFile, directory: &Path) -> Result<(Value, String)> {
     let summary = file.verify(bucket.client().genesis())?;
     let subject = Digest(summary.provider.map_or(summary.bucket.0, |provider| provider.0));
     let case = summary.verdict.as_ref().map_or(subject, |verdict| verdict.case);

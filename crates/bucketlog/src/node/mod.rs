@@ -14,8 +14,8 @@ use bucketlog_relay::RelayConfig;
 
 pub use self::config::{KEY_FILE_NAME, NodeSetup, ProviderIdentity, Role, create_bootstrap_file, write_node_config};
 pub(crate) use self::process::PARENT_PID_VARIABLE;
-pub use self::process::raise_open_file_limit;
-use self::process::{build_runtime, prepare_process};
+use self::process::build_runtime;
+pub use self::process::{prepare_process, raise_open_file_limit};
 use crate::files::check_public_address;
 
 /// Runs the ledger node of `config_file` until SIGTERM. Call it from the main thread, outside any runtime.

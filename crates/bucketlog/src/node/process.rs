@@ -13,7 +13,7 @@ pub(crate) const PARENT_PID_VARIABLE: &str = "BUCKETLOG_PARENT_PID";
 const MAX_THREADS: usize = 1024;
 
 /// Sets up logging and the allocator, binds the process to its parent if requested, and raises the open-file limit.
-pub(super) fn prepare_process() -> Result<()> {
+pub fn prepare_process() -> Result<()> {
     if let Ok(parent_pid) = std::env::var(PARENT_PID_VARIABLE) {
         #[cfg(target_os = "linux")]
         rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;

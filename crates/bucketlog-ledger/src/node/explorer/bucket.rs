@@ -168,6 +168,7 @@ fn render_epoch(
             Some(EpochCause::ManagerMigration) => "Migration by the manager",
             Some(EpochCause::Repair(provider)) => { "Repair, replacing " (render_provider_link(&provider)) }
             Some(EpochCause::Exit(provider)) => { "Exit of " (render_provider_link(&provider)) }
+            Some(EpochCause::PlanReduction) => "Reduction of the plan",
             Some(EpochCause::Resumption) => "Resumption after a failed migration",
             None if record.epoch == 0 => "Creation",
             None => span.note { "Not recorded" },

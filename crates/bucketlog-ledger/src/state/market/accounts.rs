@@ -1,7 +1,7 @@
 //! Balances, deposits and the credit supply.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::market::MarketConfig;
+use bucketlog_proof::market::{MarketConfig, PaymentKind};
 use bucketlog_proof::{Credits, PublicKey};
 
 use super::MarketRejection;
@@ -45,13 +45,13 @@ impl<S: Store> Ledger<S> {
         recipient: &PublicKey,
         amount: Credits,
     ) -> Result<(), ApplyError> {
-        self.hold_credits(sender, amount)?;
-        Ok(self.release_credits(recipient, amount)?)
+        self.debit_account(sender, amount, PaymentKind::Transfers)?;
+        Ok(self.credit_account(recipient, amount, PaymentKind::Transfers)?)
     }
 
     /// Takes a deposit from the balance of `account`. The caller records `amount`, and later releases or burns it.
     pub(in crate::state) fn hold_credits(&mut self, account: &PublicKey, amount: Credits) -> Result<(), ApplyError> {
-        self.debit_account(account, amount)?;
+        self.debit_account(account, amount, PaymentKind::DepositsAndFees)?;
         Ok(self.update_supply(|supply| supply.held += amount)?)
     }
 
@@ -62,7 +62,7 @@ impl<S: Store> Ledger<S> {
         amount: Credits,
     ) -> Result<(), StoreError> {
         self.update_supply(|supply| supply.held -= amount)?;
-        self.update_account(recipient, |account| account.balance += amount)
+        self.credit_account(recipient, amount, PaymentKind::DepositsAndFees)
     }
 
     /// Destroys `amount` of held credits.
@@ -74,19 +74,44 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Subtracts `amount` from a balance. The caller adds it to another row.
-    pub(super) fn debit_account(&mut self, account: &PublicKey, amount: Credits) -> Result<(), ApplyError> {
+    pub(super) fn debit_account(
+        &mut self,
+        account: &PublicKey,
+        amount: Credits,
+        kind: PaymentKind,
+    ) -> Result<(), ApplyError> {
         let balance = self.view().get_balance(account)?;
         if balance < amount {
             return Err(MarketRejection::InsufficientBalance { account: *account, balance, required: amount }.into());
         }
-        Ok(self.update_account(account, |row| row.balance -= amount)?)
+        Ok(self.set_balance(account, balance - amount, kind)?)
     }
 
-    pub(super) fn update_account(
+    /// Adds `amount` to a balance. The caller subtracts it from another row.
+    pub(super) fn credit_account(
         &mut self,
-        key: &PublicKey,
-        update: impl FnOnce(&mut AccountRow),
+        account: &PublicKey,
+        amount: Credits,
+        kind: PaymentKind,
     ) -> Result<(), StoreError> {
+        self.set_balance(account, self.view().get_balance(account)? + amount, kind)
+    }
+
+    pub(super) fn set_balance(
+        &mut self,
+        account: &PublicKey,
+        balance: Credits,
+        kind: PaymentKind,
+    ) -> Result<(), StoreError> {
+        self.record_payment(account, kind, self.view().get_balance(account)?, balance)?;
+        self.update_account(account, |row| row.balance = balance)
+    }
+
+    pub(super) fn set_nonce(&mut self, account: &PublicKey, nonce: u64) -> Result<(), StoreError> {
+        self.update_account(account, |row| row.nonce = nonce)
+    }
+
+    fn update_account(&mut self, key: &PublicKey, update: impl FnOnce(&mut AccountRow)) -> Result<(), StoreError> {
         let stored = ACCOUNTS.get(&self.store, key)?;
         let is_required = stored.is_some() || self.summary.rules < RulesVersion::V2;
         let mut row = match stored {

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::market::{
-    Agreement, DAY_MS, Ineligibility, Limits, MAX_TERM_MS, MONTH_MS, MarketConfig, Plan, Prices,
+    Agreement, DAY_MS, Ineligibility, Limits, MAX_TERM_MS, MONTH_MS, MarketConfig, PaymentKind, Plan, Prices,
 };
 use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, ProviderId, ProviderStatus, PublicKey};
 
@@ -25,8 +25,8 @@ const RETENTION_PERIODS: Table<BucketId, u64> = Table::new(TableId::RetentionPer
 
 /// The factor by which a migration without the payer's consent may raise a price, unless it is a repair's last choice.
 const MAX_PRICE_FACTOR: u64 = 2;
-/// The primaries of a deleted bucket are paid for this much longer, so that creating and deleting buckets is not free.
-const DELETION_NOTICE_MS: u64 = DAY_MS;
+/// The primaries are paid for this much longer after a deletion or a reduction, so that reserving capacity is not free.
+pub(super) const NOTICE_PERIOD_MS: u64 = DAY_MS;
 
 /// What bounds the prices of a migration's target.
 #[derive(Clone, Copy, PartialEq)]
@@ -183,7 +183,8 @@ impl<S: Store> Ledger<S> {
 
     pub(in crate::state) fn finish_initial_purchase(&mut self, purchase: InitialPurchase) -> Result<(), StoreError> {
         if purchase.batch.cost > Credits::ZERO {
-            self.update_account(&purchase.payer, |account| account.balance -= purchase.batch.cost)?;
+            let balance = self.view().get_balance(&purchase.payer)? - purchase.batch.cost;
+            self.set_balance(&purchase.payer, balance, PaymentKind::Storage)?;
         }
         self.commit_escrow(purchase.batch)
     }
@@ -305,7 +306,7 @@ impl<S: Store> Ledger<S> {
     pub(in crate::state) fn close_agreement(&mut self, record: &BucketRecord) -> Result<(), StoreError> {
         let (mut batch, mut row, escrow) = self.view().reopen_agreement(record)?;
         let old_row = row.clone();
-        let notice_count = count_periods(&self.summary.market.config, DELETION_NOTICE_MS);
+        let notice_count = count_periods(&self.summary.market.config, NOTICE_PERIOD_MS);
         row.end_period = row.end_period.min(self.summary.get_billing_period() + notice_count);
         (row.is_closed, batch.is_silent) = (true, true);
         if self.summary.rules < RulesVersion::V3 {
@@ -314,8 +315,17 @@ impl<S: Store> Ledger<S> {
             batch.add_refund(record.owner, owner_refund);
             batch.add_agreement(&self.view(), record.bucket, record.primaries, row, escrow - owner_refund)?;
         } else {
-            batch.replace_agreement(&self.view(), (record, &old_row), (record.primaries, row), old_row.payer)?;
+            batch.replace_agreement(
+                &self.view(),
+                (record, &old_row),
+                (record.primaries, row.clone()),
+                old_row.payer,
+            )?;
+            if self.summary.rules >= RulesVersion::V4 {
+                self.hold_write_refund(&mut batch, record, &old_row, &row)?;
+            }
         }
+        self.save_used_grace(&record.bucket, 0)?;
         PAYER_TERMS.delete(&mut self.store, &record.bucket);
         super::manager_terms::MANAGER_TERMS.delete(&mut self.store, &record.bucket);
         RETENTION_PERIODS.delete(&mut self.store, &record.bucket);
@@ -343,14 +353,14 @@ impl<S: Store> View<'_, S> {
         let successor_index = super::successors::REPLACED_BUCKETS.get(self.store, bucket)?;
         let config = &self.summary.market.config;
         let row = AGREEMENTS.get(self.store, bucket)?.map(|row| self.resolve_payer(row)).transpose()?;
-        let retained_row = self.find_retained_term(bucket)?;
+        let (retained_row, used_grace_ms) = (self.find_retained_term(bucket)?, self.get_used_grace_ms(bucket)?);
         Ok(row.map(|row| Agreement {
             payer: row.payer,
             plan: row.plan,
             limits: row.get_limits(config),
             prices: row.prices,
             escrow: row.get_escrow(self.summary),
-            kept_until_ms: retained_row.as_ref().unwrap_or(&row).get_kept_until_ms(config),
+            kept_until_ms: retained_row.as_ref().unwrap_or(&row).get_kept_until_ms(config) - used_grace_ms,
             is_closed: row.is_closed,
             successor_index,
             time_ms: self.summary.clock.time_ms,
@@ -387,7 +397,10 @@ impl<S: Store> View<'_, S> {
 
     /// Starts a batch without the agreement of `record`, which the caller changes and adds again. Also returns its
     /// escrow.
-    fn reopen_agreement(&self, record: &BucketRecord) -> Result<(EscrowBatch, AgreementRow, Credits), StoreError> {
+    pub(super) fn reopen_agreement(
+        &self,
+        record: &BucketRecord,
+    ) -> Result<(EscrowBatch, AgreementRow, Credits), StoreError> {
         let row = self.load_agreement(&record.bucket)?;
         let mut batch = EscrowBatch::default();
         let escrow = batch.remove_agreement(self, &record.primaries, &row)?;

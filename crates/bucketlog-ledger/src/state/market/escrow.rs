@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use bucketlog_proof::market::PaymentKind;
 use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, ProviderId, PublicKey};
 
 use super::agreements::{AGREEMENTS, AgreementRow};
 use super::listings::{EXPIRIES, ListingRow, Load, SettledListing};
-use super::shares::Shares;
+use super::shares::{Payment, Shares, split_amount};
 use crate::state::{Ledger, RulesVersion, Store, StoreError, View};
 
 /// Changes that take effect in [`Ledger::commit_escrow`]. Dropping the batch discards them.
@@ -36,11 +37,18 @@ impl EscrowBatch {
         view: &View<'_, impl Store>,
         provider: &ProviderId,
     ) -> Result<&mut ListingRow, StoreError> {
-        Ok(&mut match self.listings.entry(*provider) {
+        Ok(&mut self.settle_listing(view, provider)?.row)
+    }
+
+    fn settle_listing(
+        &mut self,
+        view: &View<'_, impl Store>,
+        provider: &ProviderId,
+    ) -> Result<&mut SettledListing, StoreError> {
+        Ok(match self.listings.entry(*provider) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(view.settle_listing(provider)?),
-        }
-        .row)
+        })
     }
 
     /// Starts the payments of `row`, which replaces an agreement that had `old_escrow`.
@@ -84,7 +92,42 @@ impl EscrowBatch {
             let repriced_escrow = (row.get_rate(&view.summary.market.config) * paid_count).clamp(old_escrow, escrow);
             shares.add_payment(sender, repriced_escrow - old_escrow, escrow - repriced_escrow);
         }
-        for (account, amount) in shares.take_amount(old_escrow.saturating_sub(escrow)) {
+        self.refund_shares(record, &row, shares, old_escrow.saturating_sub(escrow));
+        self.add_agreement(view, record.bucket, primaries, row, old_escrow.min(escrow))
+    }
+
+    /// Replaces `old_row`, the removed agreement of `record`, with the cheaper `row`. Of the difference, the primaries
+    /// get `payments`, and the rest returns to the accounts that paid it.
+    pub(super) fn reduce_agreement(
+        &mut self,
+        view: &View<'_, impl Store>,
+        (record, old_row): (&BucketRecord, &AgreementRow),
+        row: AgreementRow,
+        payments: [Credits; 3],
+    ) -> Result<(), StoreError> {
+        let (mut shares, escrow) = (view.load_shares(record, old_row)?, row.get_escrow(view.summary));
+        for (provider, amount) in record.primaries.0.iter().zip(payments) {
+            self.settle_listing(view, provider)?.add_earnings(amount);
+            shares.consume_amount(amount);
+        }
+        let refund = old_row.get_escrow(view.summary) - escrow - payments.into_iter().sum();
+        self.refund_shares(record, &row, shares, refund);
+        self.add_agreement(view, record.bucket, record.primaries, row, escrow)
+    }
+
+    /// Takes `amount` from the refunds in proportion, and returns each account's part. It stays in the escrow.
+    pub(super) fn take_refunds(&mut self, amount: Credits) -> Vec<Payment> {
+        let parts = split_amount(amount, self.refunds.values().copied().collect());
+        let take_part = |((account, refund), part): ((&PublicKey, &mut Credits), Credits)| {
+            *refund -= part;
+            (*account, part)
+        };
+        self.refunds.iter_mut().zip(parts).map(take_part).collect()
+    }
+
+    /// Returns `total` of `shares` to the accounts that paid it, and stores the rest.
+    fn refund_shares(&mut self, record: &BucketRecord, row: &AgreementRow, mut shares: Shares, total: Credits) {
+        for (account, amount) in shares.take_amount(total) {
             self.add_refund(account, amount);
             if account == row.payer || account != record.owner {
                 let manager = (account != row.payer).then_some(account);
@@ -92,7 +135,6 @@ impl EscrowBatch {
             }
         }
         self.shares.insert(record.bucket, shares);
-        self.add_agreement(view, record.bucket, primaries, row, old_escrow.min(escrow))
     }
 
     /// Returns `amount` of escrow to `account`.
@@ -141,7 +183,7 @@ impl<S: Store> Ledger<S> {
             supply.escrow = supply.escrow + batch.cost - batch.refunds.values().copied().sum()
         })?;
         for (payer, refund) in batch.refunds {
-            self.update_account(&payer, |account| account.balance += refund)?;
+            self.credit_account(&payer, refund, PaymentKind::Storage)?;
         }
         for (provider, listing) in batch.listings {
             self.save_listing(&provider, listing)?;

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::error::check_limit;
-use bucketlog_proof::market::{Finances, Listing, MAX_REGION_BYTES, MONTH_MS, Offer, Prices, TrackRecord};
+use bucketlog_proof::market::{Finances, Listing, MAX_REGION_BYTES, MONTH_MS, Offer, PaymentKind, Prices, TrackRecord};
 use bucketlog_proof::{Credits, ProviderId, PublicKey, decode};
 
 use super::MarketRejection;
@@ -64,6 +64,11 @@ impl SettledListing {
     fn earn_until(&mut self, period: u64) {
         let earned = self.row.load.rate * (period - self.row.settled_period);
         self.row.settled_period = period;
+        self.add_earnings(earned);
+    }
+
+    /// Pays `earned` out of the escrow.
+    pub fn add_earnings(&mut self, earned: Credits) {
         self.row.finances.earnings += earned;
         self.row.finances.total_earned += earned;
         self.earned += earned;
@@ -144,7 +149,7 @@ impl<S: Store> Ledger<S> {
         provider: &ProviderId,
         amount: Credits,
     ) -> Result<(), ApplyError> {
-        self.debit_account(operator, amount)?;
+        self.debit_account(operator, amount, PaymentKind::Stakes)?;
         Ok(self.update_listing(provider, |row| row.finances.stake += amount)?)
     }
 
@@ -173,7 +178,7 @@ impl<S: Store> Ledger<S> {
             row.finances.earnings -= amount;
             row.finances.total_withdrawn += amount;
         })?;
-        Ok(self.update_account(operator, |account| account.balance += amount)?)
+        Ok(self.credit_account(operator, amount, PaymentKind::Earnings)?)
     }
 
     pub(super) fn start_exit(&mut self, provider: &ProviderId) -> Result<(), ApplyError> {
@@ -204,7 +209,14 @@ impl<S: Store> Ledger<S> {
             row.finances.unpaid_fees -= fees;
         })?;
         self.update_supply(|supply| supply.burned += fees)?;
-        Ok(self.update_account(operator, |account| account.balance += finances.stake - fees)?)
+        Ok(self.credit_account(operator, finances.stake - fees, PaymentKind::Stakes)?)
+    }
+
+    /// Pays `amount` out of the escrow to `provider`.
+    pub(super) fn pay_earnings(&mut self, provider: &ProviderId, amount: Credits) -> Result<(), StoreError> {
+        let mut listing = self.view().settle_listing(provider)?;
+        listing.add_earnings(amount);
+        self.save_listing(provider, listing)
     }
 
     pub(super) fn save_listing(&mut self, provider: &ProviderId, listing: SettledListing) -> Result<(), StoreError> {

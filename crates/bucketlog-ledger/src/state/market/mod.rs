@@ -5,14 +5,18 @@
 mod accounts;
 mod agreements;
 mod escrow;
+mod held_refunds;
+mod leases;
 mod lineage;
 mod listings;
 mod manager_terms;
 mod purchases;
+mod reductions;
 mod replacement;
 mod reservations;
 mod rotation;
 mod shares;
+mod statements;
 mod successors;
 
 use std::ops::ControlFlow;
@@ -29,6 +33,7 @@ use humantime::format_duration;
 
 pub use self::accounts::Supply;
 pub(super) use self::agreements::{InitialPurchase, PriceLimit, encode_agreement_key, get_max_repair_cost};
+pub use self::held_refunds::USAGE_REPORT_TIMEOUT_MS;
 use super::allowances::Allowance;
 use super::store::{Table, TableId};
 use super::{ApplyError, Ledger, Outcome, Rejection, Store, StoreError, Summary, View, split_error};
@@ -129,6 +134,12 @@ pub enum MarketRejection {
     NotSuccessor { predecessor: PublicKey },
     #[error("this key is retired; use the key of account {current}, which has taken over")]
     RetiredKey { current: PublicKey },
+    #[error("only the payer and the owner of bucket {bucket} can lower its plan; use the key of one of them")]
+    ReductionNotAllowed { bucket: BucketId },
+    #[error("another account has paid for part of the term of bucket {bucket}, so only its owner can lower its plan")]
+    SharedEscrow { bucket: BucketId },
+    #[error("the job's previous lease has not ended, or end_ms is not within the next 30 days")]
+    LeaseUnavailable,
 }
 
 impl Summary {
@@ -195,7 +206,7 @@ impl<S: Store> Ledger<S> {
             self.schedule_row_deletion(OPERATIONS.encode_key(&(*sender, nonce)));
             nonce += 1;
         }
-        self.update_account(sender, |account| account.nonce = nonce)?;
+        self.set_nonce(sender, nonce)?;
         Ok(outcome)
     }
 
@@ -234,6 +245,10 @@ impl<S: Store> Ledger<S> {
             }
             MarketAction::Replace(replacement) => self.advance_replacement(sender, replacement)?,
             MarketAction::RecordLineage(record) => self.record_lineage(sender, record)?,
+            MarketAction::LowerPlans { buckets, max_plan } => {
+                outcome = self.execute_plan_reductions(sender, buckets, *max_plan)?
+            }
+            &MarketAction::AcquireLease { job, end_ms } => self.acquire_lease(sender, job, end_ms)?,
             MarketAction::NameSuccessor { successor } => self.name_successor(sender, successor)?,
             MarketAction::TakeOver { predecessor } => self.take_over_account(sender, predecessor)?,
         }
@@ -281,6 +296,9 @@ impl<S: Store> View<'_, S> {
             MarketQuery::HasRecordedLineage(owner) => {
                 MarketAnswer::HasRecordedLineage(self.has_recorded_lineage(owner)?)
             }
+            MarketQuery::Statement(account, from_ms) => MarketAnswer::Statement(self.get_statement(account, *from_ms)?),
+            MarketQuery::HeldRefund(bucket) => MarketAnswer::HeldRefund(self.get_held_refund(bucket)?),
+            MarketQuery::LeaseEnd(account, job) => MarketAnswer::LeaseEnd(self.get_lease_end_ms(account, *job)?),
             MarketQuery::Time => MarketAnswer::Time(self.summary.clock.time_ms),
             MarketQuery::Listings => MarketAnswer::Listings(self.list_listings()?),
             &MarketQuery::ExpiredBuckets { provider, from_index } => {

@@ -10,7 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::error::check_limit;
 use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::market::{
-    Ineligibility, Limits, MAX_TERM_MS, MONTH_MS, MarketConfig, Plan, Prices, Purchase, Renewal, RenewalQuote,
+    Ineligibility, Limits, MAX_TERM_MS, MONTH_MS, MarketConfig, PaymentKind, Plan, Prices, Purchase, Renewal,
+    RenewalQuote,
 };
 use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, PublicKey};
 
@@ -56,6 +57,10 @@ struct PurchaseBatch {
     manager_terms: Vec<(BucketId, ManagerTerms)>,
     /// The buckets whose delegations the sender accepts by naming them.
     accepted_buckets: Vec<BucketId>,
+    /// Each changed bucket's used grace periods.
+    used_grace_counts: Vec<(BucketId, u64)>,
+    /// The buckets whose owners have stopped paying for a larger plan, each with its payer and the payer's plan.
+    lapsed_plans: Vec<(BucketId, PublicKey, Plan)>,
 }
 
 impl PayerTerms {
@@ -90,6 +95,12 @@ impl PurchaseBatch {
             is_changed: row != old_row || is_accepted || view.summary.rules < RulesVersion::V2,
         };
         if quote.is_changed {
+            let payer_plan = payer_terms.map(|terms| terms.plan).filter(|plan| *plan != row.plan);
+            let used_count = view.count_used_grace(&record.bucket, (&old_row, &row), payer_plan.is_some())?;
+            self.used_grace_counts.push((record.bucket, used_count));
+            if let Some(plan) = payer_plan.filter(|_| used_count > 0) {
+                self.lapsed_plans.push((record.bucket, row.payer, plan));
+            }
             self.escrow.remove_agreement(view, &record.primaries, &old_row)?;
             self.escrow.replace_agreement(view, (&record, &old_row), (record.primaries, row), *sender)?;
             self.manager_terms.extend(manager_terms.map(|terms| (record.bucket, terms)));
@@ -177,7 +188,7 @@ impl<S: Store> Ledger<S> {
     }
 
     fn commit_purchase(&mut self, sender: &PublicKey, batch: PurchaseBatch) -> Result<(), ApplyError> {
-        self.debit_account(sender, batch.escrow.cost)?;
+        self.debit_account(sender, batch.escrow.cost, PaymentKind::Storage)?;
         for (bucket, former_limits, payer_terms) in &batch.buckets {
             self.record_former_limits(bucket, former_limits)?;
             if let Some(terms) = payer_terms {
@@ -188,7 +199,23 @@ impl<S: Store> Ledger<S> {
             MANAGER_TERMS.put(&mut self.store, bucket, terms);
         }
         batch.accepted_buckets.iter().for_each(|bucket| self.accept_delegation(bucket));
-        Ok(self.commit_escrow(batch.escrow)?)
+        for (bucket, period_count) in &batch.used_grace_counts {
+            self.save_used_grace(bucket, *period_count)?;
+        }
+        self.commit_escrow(batch.escrow)?;
+        for (bucket, payer, plan) in batch.lapsed_plans {
+            // The next renewal repeats a rejected request.
+            _ = split_error(self.request_plan_reduction(&payer, &bucket, plan))?;
+        }
+        Ok(())
+    }
+
+    /// Notes that the plan of `bucket` has been lowered to `plan`.
+    pub(super) fn lower_payer_plan(&mut self, bucket: &BucketId, plan: Plan) -> Result<(), StoreError> {
+        let Some(terms) = PAYER_TERMS.get(&self.store, bucket)? else { return Ok(()) };
+        PAYER_TERMS.put(&mut self.store, bucket, &PayerTerms { plan: terms.plan.lower_to(plan), ..terms });
+        // The payer's renewals pay for such a plan in full.
+        if terms.plan.lower_to(plan) == plan { self.save_used_grace(bucket, 0) } else { Ok(()) }
     }
 }
 
@@ -264,7 +291,7 @@ impl<S: Store> View<'_, S> {
         if is_manager && max_monthly_cost.is_none() {
             return Err(MarketRejection::MonthlyLimitRequired { bucket }.into());
         }
-        let plan = raise_plan(old_row.plan, purchase.min_plan);
+        let plan = old_row.plan.raise_to(purchase.min_plan);
         plan.check_limits()?;
         // The grace period reserves the plan for free, so a larger plan is first paid for about as long.
         let (is_version_3, period) = (self.summary.rules >= RulesVersion::V3, self.summary.get_billing_period());
@@ -336,7 +363,7 @@ impl<S: Store> View<'_, S> {
         max_monthly_cost: Option<Credits>,
     ) -> Result<PayerTerms, MarketRejection> {
         let (config, bucket) = (&self.summary.market.config, record.bucket);
-        let plan = raise_plan(terms.plan, min_plan);
+        let plan = terms.plan.raise_to(min_plan);
         let limit = max_monthly_cost.unwrap_or_else(|| get_monthly_cost(&terms.prices, &plan));
         // After a repair or the owner's migration, the agreed prices may be above those that the payer has accepted.
         let max_offered_cost = max_monthly_cost.unwrap_or_else(|| limit.max(get_monthly_cost(&old_row.prices, &plan)));
@@ -400,13 +427,6 @@ impl<S: Store> View<'_, S> {
 
 pub(super) fn get_monthly_cost(prices: &[Prices; 3], plan: &Plan) -> Credits {
     prices.iter().map(|prices| prices.get_monthly_cost(plan)).sum()
-}
-
-fn raise_plan(plan: Plan, min_plan: Plan) -> Plan {
-    Plan {
-        quota_bytes: plan.quota_bytes.max(min_plan.quota_bytes),
-        monthly_write_bytes: plan.monthly_write_bytes.max(min_plan.monthly_write_bytes),
-    }
 }
 
 pub(super) fn check_monthly_cost(

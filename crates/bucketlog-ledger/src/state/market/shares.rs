@@ -22,7 +22,7 @@ pub(super) const MAX_SHARE_COUNT: usize = 64;
 /// Beyond this, the first two tranches are merged.
 const MAX_TRANCHE_COUNT: usize = 16;
 
-type Payment = (PublicKey, Credits);
+pub(super) type Payment = (PublicKey, Credits);
 
 /// Each account's positive share of the payment for some consecutive billing periods. They are earned in proportion.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -33,7 +33,7 @@ pub(super) struct Shares(Vec<Tranche>);
 
 /// Splits `amount` in proportion to `weights`, whose sum is positive unless `amount` is zero. If `amount` is at most that
 /// sum, no part exceeds its weight.
-fn split_amount(mut amount: Credits, weights: Vec<Credits>) -> impl Iterator<Item = Credits> {
+pub(super) fn split_amount(mut amount: Credits, weights: Vec<Credits>) -> impl Iterator<Item = Credits> {
     let mut total: Credits = weights.iter().copied().sum();
     weights.into_iter().map(move |weight| {
         // Without the shift, the product of two very large amounts would overflow.

@@ -19,6 +19,8 @@ pub enum EpochCause {
     Exit(ProviderId),
     /// The same primaries continued after a migration had failed.
     Resumption,
+    /// The same primaries continued with a smaller plan.
+    PlanReduction,
 }
 
 impl<S: Store> Ledger<S> {
@@ -48,6 +50,7 @@ impl<S: Store> View<'_, S> {
             Cause::Owner => EpochCause::OwnerMigration,
             Cause::Manager(_) => EpochCause::ManagerMigration,
             Cause::Restoration => return Ok(None),
+            Cause::PlanReduction => EpochCause::PlanReduction,
             Cause::Resumption => EpochCause::Resumption,
             Cause::Repair(provider) => match self.get_provider(&provider)?.map(|entry| entry.record.status) {
                 Some(ProviderStatus::Exiting) => EpochCause::Exit(provider),

@@ -10,6 +10,7 @@ mod closure;
 mod command;
 mod custody;
 mod missed;
+mod reduction;
 mod repair;
 mod replacement;
 mod requests;
@@ -83,6 +84,8 @@ enum Cause {
     Manager(PublicKey),
     /// The ledger has lost the migration and its cause, and repeats the activation.
     Restoration,
+    /// The same primaries continue with a smaller plan.
+    PlanReduction,
 }
 
 impl Cause {
@@ -91,7 +94,7 @@ impl Cause {
         match self {
             Self::Owner => Some(owner),
             Self::Manager(manager) => Some(manager),
-            Self::Repair(_) | Self::Resumption | Self::Restoration => None,
+            Self::Repair(_) | Self::Resumption | Self::Restoration | Self::PlanReduction => None,
         }
     }
 }
@@ -185,6 +188,9 @@ impl<S: Store> Ledger<S> {
     fn abort_migration(&mut self, migration: &mut Migration, reason: AbortReason) {
         let Some(target) = migration.get_target() else { return };
         self.record_delayed_repair(migration);
+        if migration.row.open.is_some_and(|open| open.cause == Cause::PlanReduction) {
+            self.discard_plan_reduction(&target.bucket);
+        }
         migration.row.abandoned = migration.list_joining();
         let latest = reason.get_provider().map_or_else(|| migration.list_joining(), |provider| vec![provider]);
         let suspects = &mut migration.row.suspects;

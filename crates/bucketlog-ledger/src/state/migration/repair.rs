@@ -6,12 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::market::Delegation;
 use bucketlog_proof::migration::AbortReason;
-use bucketlog_proof::{Primaries, ProviderId, ProviderStatus, PublicKey, Record};
+use bucketlog_proof::{BucketId, Primaries, ProviderId, ProviderStatus, PublicKey, Record};
 
 use super::{Cause, Migration};
 use crate::state::history::get_record;
 use crate::state::market::PriceLimit;
 use crate::state::providers::ProviderRow;
+use crate::state::store::{Table, TableId};
 use crate::state::{Ledger, MarketRejection, Rejection, RulesVersion, Store, StoreError, split_error};
 
 /// The most repairs that are open at once. A slow ledger or slow providers then slow the repair down.
@@ -27,6 +28,9 @@ const MAX_STEP_REPAIRS: u64 = 32;
 const STEP_INTERVAL_MS: u64 = 80;
 /// The uptime between the end of one pass and the next.
 const PASS_INTERVAL_MS: u64 = 5_000;
+
+/// The uptime of the first retry of a repair after a destination had no space for this epoch of this bucket.
+const FIRST_FAILURES: Table<(BucketId, u32), u64> = Table::new(TableId::FirstRepairFailures);
 
 /// The progress of the pass over one provider's buckets.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -96,25 +100,46 @@ impl<S: Store> Ledger<S> {
     /// provider is a later choice.
     pub(super) fn open_repair(&mut self, migration: &mut Migration, provider: ProviderId) -> Result<(), StoreError> {
         let avoided: Vec<ProviderId> = self.view().list_avoided_providers()?.into_keys().collect();
-        let attempt_count = if avoided.is_empty() { 2 } else { 3 };
         let mut first_excluded = avoided.clone();
         // A cheap provider that cannot copy the bucket would otherwise be chosen in every attempt.
-        if self.summary.rules >= RulesVersion::V3
-            && matches!(migration.row.last_abort, Some((_, AbortReason::DestinationFull(_) | AbortReason::CopyTimeout)))
-        {
+        let has_failed = self.summary.rules >= RulesVersion::V3
+            && matches!(
+                migration.row.last_abort,
+                Some((_, AbortReason::DestinationFull(_) | AbortReason::CopyTimeout))
+            );
+        if has_failed {
             first_excluded.extend(&migration.row.suspects);
             first_excluded.sort_unstable();
         }
-        for (excluded, price_limit) in
-            [(&first_excluded[..], PriceLimit::Repair), (&avoided, PriceLimit::None), (&[], PriceLimit::None)]
-                .into_iter()
-                .take(attempt_count)
-        {
+        let is_cheap_retry_allowed = matches!(migration.row.last_abort, Some((_, AbortReason::DestinationFull(_))))
+            && self.is_failure_recent(migration)?;
+        let attempts = [
+            Some((&first_excluded[..], PriceLimit::Repair)),
+            is_cheap_retry_allowed.then_some((&avoided, PriceLimit::Repair)),
+            Some((&avoided, PriceLimit::None)),
+            (!avoided.is_empty()).then_some((&[], PriceLimit::None)),
+        ];
+        for (excluded, price_limit) in attempts.into_iter().flatten() {
             if migration.row.open.is_none() {
                 self.try_repair(migration, provider, excluded, price_limit)?;
             }
         }
         Ok(())
+    }
+
+    /// Returns true for `repair_delay_ms` from its first call in the active epoch. A destination gets as long to recover
+    /// as a primary, before a far more expensive provider takes its place.
+    fn is_failure_recent(&mut self, migration: &Migration) -> Result<bool, StoreError> {
+        if self.summary.rules < RulesVersion::V4 {
+            return Ok(false);
+        }
+        let (key, uptime_ms) = ((migration.active.bucket, migration.active.epoch), self.summary.clock.uptime_ms);
+        let first_ms = FIRST_FAILURES.get(&self.store, &key)?;
+        if first_ms.is_none() {
+            FIRST_FAILURES.put(&mut self.store, &key, &uptime_ms);
+            self.schedule_row_deletion(FIRST_FAILURES.encode_key(&key));
+        }
+        Ok(uptime_ms - first_ms.unwrap_or(uptime_ms) < self.summary.market.config.repair_delay_ms)
     }
 
     /// `excluded` is sorted.

@@ -30,6 +30,8 @@ pub enum MigrationRejection {
     NotCancellable { epoch: u32 },
     #[error("a failed migration has delayed the repair of this bucket; retry after the repair to epoch {epoch}")]
     RepairDelayed { epoch: u32 },
+    #[error("a primary of the bucket is being replaced; retry after that repair")]
+    RepairDue,
     #[error("the bucket already has these primaries")]
     SamePrimaries,
     #[error("provider {provider} takes no buckets, because its status is {status:?}; choose another")]

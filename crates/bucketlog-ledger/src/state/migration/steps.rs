@@ -44,6 +44,17 @@ impl<S: Store> Ledger<S> {
                 MigrationStep::ProveSize(signed) if is_checkpoint_of(&migration.active, signed) => {
                     migration.row.open.iter_mut().for_each(|open| open.record_size(&signed.checkpoint));
                 }
+                MigrationStep::ReportUsage { bucket, checkpoint: None } => {
+                    ledger.record_final_usage(sender, bucket, 0)?
+                }
+                MigrationStep::ReportUsage { bucket, checkpoint: Some(signed) } => {
+                    let epoch = ledger.view().find_epoch(bucket, signed.checkpoint.epoch)?;
+                    if signed.checkpoint.bucket == *bucket
+                        && epoch.is_some_and(|(record, _)| is_signed_by(&record, signed))
+                    {
+                        ledger.record_final_usage(sender, bucket, signed.checkpoint.byte_count)?;
+                    }
+                }
                 MigrationStep::Confirm { .. } | MigrationStep::Decline { .. } | MigrationStep::ProveSize(_) => {}
             }
             Ok(())
@@ -90,6 +101,9 @@ impl<S: Store> Ledger<S> {
         // A fresh read then refuses a primary that has not reached this epoch, and may have missed whole earlier ones.
         let decision = RoundValue { bucket, epoch, round: first.checkpoint.round, proposal: first.checkpoint.digest() };
         self.replace_active_epoch(&target, migration.active_index, decision);
+        if migration.row.open.is_some_and(|open| open.cause == Cause::PlanReduction) {
+            self.apply_plan_reduction(&target, &first.checkpoint)?;
+        }
 
         let row = &mut migration.row;
         (row.open, row.is_sealed, row.timeout_count) = (None, false, 0);

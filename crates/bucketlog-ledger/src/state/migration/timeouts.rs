@@ -46,6 +46,7 @@ impl OpenMigration {
         let max_us_per_byte = if rules >= RulesVersion::V3 { MAX_COPY_US_PER_BYTE } else { 0 };
         let max_timeout_ms = MAX_COPY_TIMEOUT_MS.max(self.byte_count.saturating_mul(max_us_per_byte) / 1000);
         match self.cause {
+            Cause::PlanReduction => return MIN_REPAIR_TIMEOUT_MS,
             Cause::Repair(_) => {}
             Cause::Owner | Cause::Manager(_) if is_repair_due => {}
             _ => return max_timeout_ms,

@@ -320,3 +320,24 @@ fn primary_survives_the_loss_of_its_activation_record() {
         script.check_final_state();
     }
 }
+
+#[test]
+fn smaller_plan_starts_an_epoch_on_the_same_primaries_despite_one_outage_at_any_step() {
+    // Nobody joins, so no copy is fetched or confirmed before the seal.
+    let steps = STEPS.into_iter().filter(|(step, _)| step.starts_with("seal") || *step == "activation");
+    for (step, is_step) in steps {
+        for provider in [X, A, B] {
+            println!("provider {provider} at step {step}");
+            let mut script = Script::start_for_migration();
+            script.env.is_tracing = false;
+            let bucket = script.bucket;
+            script.request_plan_reduction(bucket);
+            script.run_until_sent(is_step);
+            script.cut_power(provider);
+            script.run_with_writes(3 * SECOND_US);
+            assert_eq!(script.get_history().epochs.keys().collect::<Vec<_>>(), [&0, &1]);
+            script.power_on(provider);
+            script.check_final_state();
+        }
+    }
+}

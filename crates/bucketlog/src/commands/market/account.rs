@@ -6,16 +6,18 @@ use anyhow::{Context as _, Result, bail, ensure};
 use bucketlog::files::{load_key, load_or_create_key};
 use bucketlog_client::{Client, Error};
 use bucketlog_proof::market::{Account, MarketAction, SignUpRequest};
-use bucketlog_proof::{Credits, PublicKey, SigningKey};
+use bucketlog_proof::{BucketId, Credits, PublicKey, SigningKey};
 use bucketlog_vault::Keys;
 use serde_json::json;
 
 use super::arguments::AccountCommand;
 use super::buckets::{list_buckets, renew_buckets};
+use super::daemon::run_daemon;
 use super::failures::Failures;
 use super::fund::fund_buckets;
 use super::provider_audit::audit_provider;
 use super::rebalance::rebalance_buckets;
+use super::statement::print_statement;
 use crate::commands::read_input;
 use crate::context::Context;
 use crate::progress::create_count_bar;
@@ -59,9 +61,11 @@ pub async fn run_account_command(
         Some(AccountCommand::CreateBuckets { file, max_quota, max_monthly_cost }) => {
             create_buckets(context, &key, &file, max_quota, max_monthly_cost).await
         }
-        Some(AccountCommand::Buckets { expiring_within, provider }) => {
-            list_buckets(context, key.public_key(), provider, expiring_within).await
+        Some(AccountCommand::Buckets { expiring_within, provider, no_usage }) => {
+            list_buckets(context, &key, provider, expiring_within, !no_usage).await
         }
+        Some(AccountCommand::Statement { from, to }) => print_statement(context, key.public_key(), from, to).await,
+        Some(AccountCommand::Run(options)) => run_daemon(context, key, options).await,
         Some(AccountCommand::Renew { expiring_within, except, options }) => {
             let skipped_buckets = except.map(|file| parse_lines(&file, |line| Ok(line.parse()?))).transpose()?;
             renew_buckets(context, &key, expiring_within, skipped_buckets.unwrap_or_default(), &options).await
@@ -119,27 +123,45 @@ async fn create_buckets(
     max_quota: Option<u64>,
     max_monthly_cost: Option<Credits>,
 ) -> Result<()> {
-    let parse_request = |line: &str| line.parse().ok().context("expected the output of `bucketlog init --request`");
-    let (requests, client): (Vec<SignUpRequest>, _) =
-        (read_list(file, parse_request)?, context.create_transient_client()?);
-    let (bar, mut created, mut rejected) =
-        (create_count_bar("creating", requests.len()), Vec::new(), Failures::default());
+    let (requests, client) = (read_list(file, parse_sign_up_request)?, context.create_transient_client()?);
+    let bar = create_count_bar("creating", requests.len());
+    let report_progress = |count| bar.inc(count as u64);
+    let (created, rejected) =
+        submit_sign_ups(&client, payer, &requests, max_quota, max_monthly_cost, report_progress).await?;
+    drop(bar);
+    let text = Vec::from_iter(created.iter().map(BucketId::to_string)).join("\n");
+    context.print_result(json!({ "buckets": created, "rejected": rejected }), &text)?;
+    rejected.check_empty("create")
+}
+
+pub(super) fn parse_sign_up_request(line: &str) -> Result<SignUpRequest> {
+    line.parse().ok().context("expected the output of `bucketlog init --request`")
+}
+
+/// Returns the created and the rejected buckets.
+pub(super) async fn submit_sign_ups(
+    client: &Client,
+    payer: &SigningKey,
+    requests: &[SignUpRequest],
+    max_quota: Option<u64>,
+    max_monthly_cost: Option<Credits>,
+    report_progress: impl Fn(usize),
+) -> Result<(Vec<BucketId>, Failures)> {
+    let (mut created, mut rejected) = (Vec::new(), Failures::default());
     for chunk in requests.chunks(CREATION_CHUNK_LENGTH) {
         let results = client.sign_up_users_with_limit(payer, chunk, max_quota.unwrap_or(0), max_monthly_cost).await?;
         for (request, result) in chunk.iter().zip(results) {
             match result {
-                Ok(record) => created.push(record.bucket.to_string()),
+                Ok(record) => created.push(record.bucket),
                 Err(error @ Error::InvalidInput(_)) if request.quota_bytes > max_quota.unwrap_or(0) => {
                     rejected.add_failure(request.creation.bucket(), format!("{error}; see --max-quota"))
                 }
                 Err(error) => rejected.add_failure(request.creation.bucket(), error),
             }
         }
-        bar.inc(chunk.len() as u64);
+        report_progress(chunk.len());
     }
-    drop(bar);
-    context.print_result(json!({ "buckets": created, "rejected": rejected }), &created.join("\n"))?;
-    rejected.check_empty("create")
+    Ok((created, rejected))
 }
 
 /// Like [`parse_lines`], but an empty list is an error.
@@ -150,10 +172,15 @@ fn read_list<T>(file: &Path, parse_line: impl Fn(&str) -> Result<T>) -> Result<V
 }
 
 /// Parses each line of `file` that is not blank.
-fn parse_lines<T>(file: &Path, parse_line: impl Fn(&str) -> Result<T>) -> Result<Vec<T>> {
+pub(super) fn parse_lines<T>(file: &Path, parse_line: impl Fn(&str) -> Result<T>) -> Result<Vec<T>> {
     let (bytes, name) = (read_input(file, MAX_LIST_BYTES)?, file.display());
     ensure!(bytes.len() <= MAX_LIST_BYTES, "{name} exceeds the limit of {MAX_LIST_BYTES} bytes; split it");
-    let text = str::from_utf8(&bytes).with_context(|| format!("{name} is not UTF-8; save it as UTF-8"))?;
+    parse_text_lines(&bytes, &name.to_string(), parse_line)
+}
+
+/// Parses each line of `bytes` that is not blank. `name` describes them in an error.
+pub(super) fn parse_text_lines<T>(bytes: &[u8], name: &str, parse_line: impl Fn(&str) -> Result<T>) -> Result<Vec<T>> {
+    let text = str::from_utf8(bytes).with_context(|| format!("{name} is not UTF-8; save it as UTF-8"))?;
     let lines =
         text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty());
     let items =

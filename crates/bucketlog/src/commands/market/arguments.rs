@@ -1,15 +1,16 @@
 //! The grammar of the marketplace's commands. Doc comments here are the `--help` text.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, anyhow, ensure};
-use bucketlog_client::MoveOptions;
+use bucketlog_client::{Goal, MoveOptions};
 use bucketlog_proof::market::MAX_TERM_MS;
 use bucketlog_proof::{BucketId, Credits, ProviderId, PublicKey};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand, ValueEnum, value_parser};
 
+use super::daemon::DaemonOptions;
 use crate::arguments::parse_duration;
 
 #[derive(Subcommand)]
@@ -22,7 +23,7 @@ pub enum MarketCommand {
         #[arg(long)]
         publish: bool,
     },
-    /// Extend the bucket's paid term, or raise its quota or write allowance
+    /// Extend the bucket's paid term, or change its quota or write allowance
     Fund(FundOptions),
     /// Show, set or revoke the account that may move, audit and renew the bucket
     Manager {
@@ -84,7 +85,7 @@ pub enum AccountCommand {
         #[command(flatten)]
         options: FundOptions,
     },
-    /// List the buckets that this account pays for or manages, with their expiry
+    /// List the buckets that this account pays for or manages, with their expiry, use and health
     Buckets {
         /// Only those whose paid term ends within this time, such as 7d
         #[arg(long, value_name = "DURATION", value_parser = parse_term)]
@@ -92,7 +93,21 @@ pub enum AccountCommand {
         /// Only those on this provider
         #[arg(long, value_name = "ID")]
         provider: Option<ProviderId>,
+        /// Omit the used bytes, which take a request to each bucket's providers
+        #[arg(long)]
+        no_usage: bool,
     },
+    /// Show what this account has paid and received on each day, with its opening and closing balance
+    Statement {
+        /// The first day, in UTC, such as 2027-01-01 [default: 30 days that end with --to]
+        #[arg(long, value_name = "DATE", value_parser = parse_date)]
+        from: Option<u64>,
+        /// The last day [default: today]
+        #[arg(long, value_name = "DATE", value_parser = parse_date)]
+        to: Option<u64>,
+    },
+    /// Run a daemon that renews, moves and audits this account's buckets, and takes sign-ups and receipts over HTTP
+    Run(DaemonOptions),
     /// Pay for all buckets that this account created or manages; resumes when repeated
     Renew {
         /// Only those whose paid term ends within this time [default: 99% of --term; all with --quota or --writes]
@@ -196,17 +211,31 @@ pub enum Criterion {
     Latency,
 }
 
+impl Criterion {
+    pub fn to_goal(self) -> Option<Goal> {
+        match self {
+            Self::Record => None,
+            Self::Price => Some(Goal::Cheapest),
+            Self::Latency => Some(Goal::Fastest),
+        }
+    }
+}
+
 #[derive(Args)]
+#[command(group = clap::ArgGroup::new("plan").multiple(true))]
 pub struct FundOptions {
     /// Pay until this long from now, such as 90d or 1year [default: 30d without --quota and --writes]
     #[arg(long, value_name = "DURATION", value_parser = parse_term)]
     pub term: Option<u64>,
     /// Raise the quota to this size, such as 50GiB
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, group = "plan", value_name = "SIZE", value_parser = parse_size)]
     pub quota: Option<u64>,
-    /// Raise the monthly write allowance to this size
-    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    /// Raise the monthly write allowance to this size [default: twice --quota]
+    #[arg(long, group = "plan", value_name = "SIZE", value_parser = parse_size)]
     pub writes: Option<u64>,
+    /// Also lower a larger plan to these sizes, as far as the bucket's use allows, and refund the savings
+    #[arg(long, requires = "plan", conflicts_with = "dry_run")]
+    pub lower: bool,
     /// Fail if the total cost is higher
     #[arg(long, value_name = "CREDITS")]
     pub max_cost: Option<Credits>,
@@ -309,4 +338,11 @@ pub fn parse_term(text: &str) -> Result<u64> {
     ensure!(!text.trim_end().ends_with(['m', 'M']), "the unit `m` is ambiguous; write days, such as 90d, or `months`");
     let term_ms = u64::try_from(humantime::parse_duration(text)?.as_millis()).ok();
     term_ms.filter(|term_ms| *term_ms <= MAX_TERM_MS).ok_or_else(|| anyhow!("expected a duration of at most 3600d"))
+}
+
+/// Returns the milliseconds from the Unix epoch to the start of the day.
+fn parse_date(text: &str) -> Result<u64> {
+    let time = humantime::parse_rfc3339(&format!("{}T00:00:00Z", text.trim()));
+    let time = time.map_err(|_| anyhow!("expected a date, such as 2027-01-31"))?;
+    Ok(u64::try_from(time.duration_since(UNIX_EPOCH)?.as_millis())?)
 }

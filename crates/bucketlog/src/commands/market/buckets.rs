@@ -1,10 +1,13 @@
 //! `account buckets` and `account renew`.
 
+use std::collections::HashMap;
+use std::pin::pin;
+
 use anyhow::Result;
 use bucketlog_client::{BucketStatus, Client};
 use bucketlog_proof::file::format_time;
-use bucketlog_proof::market::{BucketFilter, BucketSummary, Plan};
-use bucketlog_proof::{BucketId, Credits, ProviderId, PublicKey, SigningKey};
+use bucketlog_proof::market::{BucketFilter, BucketSummary, Listing, Plan};
+use bucketlog_proof::{BucketId, Checkpoint, Credits, ProviderId, ProviderStatus, PublicKey, SigningKey};
 use bytesize::ByteSize;
 use futures::TryStreamExt;
 use serde_json::json;
@@ -17,25 +20,37 @@ use crate::progress::create_spinner;
 
 /// The output is written in pieces of about this size, so that its memory does not grow with the buckets.
 const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
+const MAX_CONCURRENT_READS: usize = 256;
 /// `renew` skips a bucket that lacks at most the term divided by this, so that a repeat does not renew all again.
 const TERM_TOLERANCE_DIVISOR: u64 = 100;
 
 pub async fn list_buckets(
     context: &Context,
-    account: PublicKey,
+    key: &SigningKey,
     provider: Option<ProviderId>,
     expiring_within_ms: Option<u64>,
+    includes_usage: bool,
 ) -> Result<()> {
-    let client = context.create_transient_client()?;
+    let (client, account) = (context.create_transient_client()?, key.public_key());
+    let listings = client.list_listings().await?.into_iter().map(|listing| (listing.id(), listing)).collect();
     let filter = BucketFilter { provider, ..build_filter(&client, account, expiring_within_ms).await? };
     let mut output = match context.json {
         true => r#"{"buckets":["#.to_owned(),
-        false => format_row(["BUCKET", "PAID UNTIL", "CREDITS/MONTH", "QUOTA", "MANAGED", "PROVIDERS"]),
+        false => {
+            format_row(["BUCKET", "PAID UNTIL", "CREDITS/MONTH", "USED", "QUOTA", "HEALTH", "MANAGED", "PROVIDERS"])
+        }
     };
-    let (mut statuses, mut bucket_count, mut total_cost) = (client.list_buckets(filter), 0, Credits::ZERO);
-    while let Some(status) = statuses.try_next().await? {
+    let read_head = async |status: BucketStatus| {
+        let bucket = client.attach_bucket(status.summary.record, key.clone(), None);
+        let head = if includes_usage { Some(bucket.head().await.map(|head| head.checkpoint)) } else { None };
+        Ok((status, head))
+    };
+    let mut statuses = pin!(client.list_buckets(filter).map_ok(read_head).try_buffered(MAX_CONCURRENT_READS));
+    let (mut bucket_count, mut total_cost) = (0, Credits::ZERO);
+    while let Some((status, head)) = statuses.try_next().await? {
         output += if context.json && bucket_count > 0 { "," } else { "" };
-        output += &format_bucket(&status, &account, context.json);
+        let health = get_health(&status.summary, &listings, head.as_ref().is_some_and(Result::is_err));
+        output += &format_bucket(&status, head.and_then(Result::ok), health, &account, context.json);
         (bucket_count, total_cost) = (bucket_count + 1, total_cost + status.summary.agreement.get_monthly_cost());
         if output.len() >= OUTPUT_BUFFER_BYTES {
             write_stdout(std::mem::take(&mut output).as_bytes())?;
@@ -87,7 +102,36 @@ async fn build_filter(client: &Client, account: PublicKey, expiring_within_ms: O
     Ok(BucketFilter { expires_before_ms, ..BucketFilter::new(account) })
 }
 
-fn format_bucket(BucketStatus { summary, delegation }: &BucketStatus, account: &PublicKey, is_json: bool) -> String {
+/// Returns the bucket's worst condition.
+fn get_health(summary: &BucketSummary, listings: &HashMap<ProviderId, Listing>, is_unreadable: bool) -> &'static str {
+    let primaries = summary.record.primaries.0.each_ref().map(|provider| listings.get(provider));
+    let has_primary = |is_match: fn(&Listing) -> bool| primaries.into_iter().flatten().any(is_match);
+    if is_unreadable {
+        "unavailable"
+    } else if summary.agreement.successor_index.is_some() {
+        "replaced"
+    } else if !summary.agreement.is_paid() {
+        "unpaid"
+    } else if has_primary(|listing| {
+        matches!(listing.record.status, ProviderStatus::Offline | ProviderStatus::Unreachable | ProviderStatus::Evicted)
+    }) {
+        "degraded"
+    } else if summary.target.is_some() {
+        "moving"
+    } else if has_primary(|listing| listing.faults.is_avoided()) {
+        "avoided"
+    } else {
+        "healthy"
+    }
+}
+
+fn format_bucket(
+    BucketStatus { summary, delegation }: &BucketStatus,
+    head: Option<Checkpoint>,
+    health: &str,
+    account: &PublicKey,
+    is_json: bool,
+) -> String {
     let BucketSummary { record, agreement, target, .. } = summary;
     let manager = delegation.as_ref().map(|delegation| delegation.manager);
     if is_json {
@@ -99,6 +143,11 @@ fn format_bucket(BucketStatus { summary, delegation }: &BucketStatus, account: &
             "providers": record.primaries,
             "target": target,
             "plan": agreement.plan,
+            "limits": agreement.limits,
+            "live_bytes": head.map(|head| head.live_byte_count),
+            "written_bytes": head.map(|head| head.byte_count),
+            "entry_count": head.map(|head| head.size),
+            "health": health,
             "monthly_cost": agreement.get_monthly_cost(),
             "paid_until_ms": agreement.limits.paid_until_ms,
             "kept_until_ms": agreement.kept_until_ms,
@@ -109,12 +158,16 @@ fn format_bucket(BucketStatus { summary, delegation }: &BucketStatus, account: &
         &record.bucket.to_string(),
         &format_time(agreement.limits.paid_until_ms),
         &agreement.get_monthly_cost().round().to_string(),
+        &head.map_or("-".to_owned(), |head| ByteSize(head.live_byte_count).to_string()),
         &ByteSize(agreement.plan.quota_bytes).to_string(),
+        health,
         if manager == Some(*account) { "yes" } else { "no" },
         &record.primaries.0.map(|provider| format!("{provider:.12}")).join(" "),
     ])
 }
 
-fn format_row([bucket, paid_until, cost, quota, is_managed, providers]: [&str; 6]) -> String {
-    format!("{bucket:64}  {paid_until:24}  {cost:13}  {quota:10}  {is_managed:7}  {providers}\n")
+fn format_row([bucket, paid_until, cost, used, quota, health, is_managed, providers]: [&str; 8]) -> String {
+    format!(
+        "{bucket:64}  {paid_until:24}  {cost:13}  {used:10}  {quota:10}  {health:11}  {is_managed:7}  {providers}\n"
+    )
 }

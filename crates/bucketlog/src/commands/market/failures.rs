@@ -25,6 +25,10 @@ impl Failures {
         self.0.push(Failure { bucket, reason: reason.to_string() });
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
     /// Fails with the first reasons, unless there is no failure. `action` is a verb, such as "renew".
     pub fn check_empty(&self, action: &str) -> Result<()> {
         let lines = self.0.iter().take(MAX_PRINTED_COUNT).map(|item| format!("\n  {}: {}", item.bucket, item.reason));

@@ -6,7 +6,9 @@ use anyhow::{Context as _, Result, ensure};
 use bucketlog_client::{Client, Error};
 use bucketlog_proof::file::format_time;
 use bucketlog_proof::market::{MONTH_MS, Plan, Purchase, Renewal, RenewalQuote};
+use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BucketId, Credits, SigningKey};
+use bytesize::ByteSize;
 use serde::Serialize;
 use serde_json::json;
 
@@ -26,6 +28,15 @@ struct Totals {
     /// Those of them that are paid for less than the requested term.
     shortened: Vec<ShortenedTerm>,
     rejected: Failures,
+    /// With `--lower`, the buckets whose use needs a larger plan than the requested one.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    oversized: Vec<OversizedPlan>,
+}
+
+#[derive(Serialize)]
+struct OversizedPlan {
+    bucket: BucketId,
+    plan: Plan,
 }
 
 #[derive(Serialize)]
@@ -52,7 +63,13 @@ impl Totals {
 
 impl FundOptions {
     pub fn get_min_plan(&self) -> Plan {
-        Plan { quota_bytes: self.quota.unwrap_or(0), monthly_write_bytes: self.writes.unwrap_or(0) }
+        let plan = Plan::for_quota(self.quota.unwrap_or(0));
+        Plan { monthly_write_bytes: self.writes.unwrap_or(plan.monthly_write_bytes), ..plan }
+    }
+
+    /// Returns the plan that `--lower` lowers to.
+    fn get_max_plan(&self) -> Plan {
+        Plan { quota_bytes: self.quota.unwrap_or(u64::MAX), ..self.get_min_plan() }
     }
 
     pub fn get_term_ms(&self) -> Option<u64> {
@@ -104,6 +121,10 @@ async fn pay_buckets(
     buckets.sort_unstable();
     buckets.dedup();
     let client = context.create_transient_client()?;
+    let mut totals = Totals::default();
+    if options.lower {
+        buckets = lower_plans(&client, key, &buckets, options.get_max_plan(), &mut totals).await?;
+    }
     let time_ms = client.get_ledger_time_ms().await?;
     let purchase = Purchase {
         buckets,
@@ -113,14 +134,41 @@ async fn pay_buckets(
     };
     let renewal = Renewal { purchase, max_monthly_cost: options.max_monthly_cost };
     if let Some(max_cost) = options.max_cost.filter(|_| !options.dry_run) {
-        let cost = run_renewal(&client, key, &renewal, true).await?.cost;
+        let cost = run_renewal(&client, key, &renewal, true, Totals::default()).await?.cost;
         ensure!(
             cost <= max_cost,
             "the cost of {cost} credits exceeds --max-cost, of which {max_cost} credits remain; this cost was not paid"
         );
     }
-    let totals = run_renewal(&client, key, &renewal, options.dry_run).await?;
+    let totals = run_renewal(&client, key, &renewal, options.dry_run, totals).await?;
     Ok((renewal, totals))
+}
+
+/// Returns the buckets that have not failed.
+async fn lower_plans(
+    client: &Client,
+    key: &SigningKey,
+    buckets: &[BucketId],
+    max_plan: Plan,
+    totals: &mut Totals,
+) -> Result<Vec<BucketId>> {
+    let (bar, mut lowered) = (create_count_bar("lowering", buckets.len()), Vec::new());
+    let add_result = |bucket, result: Result<Plan, Error>| {
+        match result {
+            Ok(plan) => {
+                lowered.push(bucket);
+                totals.oversized.extend((plan.lower_to(max_plan) != plan).then_some(OversizedPlan { bucket, plan }));
+            }
+            Err(Error::MigrationAborted { reason: Some(AbortReason::CopyTimeout), .. }) => totals
+                .rejected
+                .add_failure(bucket, "its primaries did not start a new epoch in time; two of them must be running"),
+            Err(error) => totals.rejected.add_failure(bucket, error),
+        }
+        bar.inc(1);
+    };
+    let result = client.lower_plans(key, buckets, max_plan, add_result).await;
+    result.context("not every plan is lowered; repeat the command")?;
+    Ok(lowered)
 }
 
 async fn print_payment(
@@ -129,13 +177,17 @@ async fn print_payment(
     unaccepted_buckets: &[BucketId],
     options: &FundOptions,
 ) -> Result<()> {
-    if totals.bucket_count == 0 && renewal.purchase.buckets.len() == 1 {
+    if totals.bucket_count == 0 && renewal.purchase.buckets.len() <= 1 && totals.rejected.len() == 1 {
         return totals.rejected.check_empty("pay for");
     }
     let (mut json, count) = (json!(totals), format_count(totals.bucket_count, "bucket"));
     json["is_paid"] = (!options.dry_run).into();
     let mut text = match totals.cost {
         cost if options.dry_run => format!("This would cost {cost} credits for {count}."),
+        Credits::ZERO if options.lower => format!("Changed the plan of {count}, with nothing to pay."),
+        Credits::ZERO if options.get_min_plan() != Plan::default() => {
+            "There was nothing to pay. To lower a larger plan, pass --lower.".to_owned()
+        }
         Credits::ZERO => "There was nothing to pay. To buy more, pass a longer --term, such as 90d.".to_owned(),
         cost => format!("Paid {cost} credits for {count}."),
     };
@@ -153,6 +205,14 @@ async fn print_payment(
         ));
     }
     context.print_result(json, &text)?;
+    if let Some(OversizedPlan { bucket, plan }) = totals.oversized.first() {
+        print_diagnostic(&format!(
+            "warning: the use of {} needs a larger plan. Bucket {bucket} now has a quota of {} and {} of writes a month",
+            format_count(totals.oversized.len(), "bucket"),
+            ByteSize(plan.quota_bytes),
+            ByteSize(plan.monthly_write_bytes),
+        ));
+    }
     if let Some(first) = totals.shortened.iter().min_by_key(|term| term.paid_until_ms) {
         print_diagnostic(&format!(
             "warning: a larger plan or a move has raised the cost of {} above the monthly limit, so the payment covers \
@@ -166,9 +226,14 @@ async fn print_payment(
     totals.rejected.check_empty("pay for")
 }
 
-async fn run_renewal(client: &Client, key: &SigningKey, renewal: &Renewal, is_dry_run: bool) -> Result<Totals> {
+async fn run_renewal(
+    client: &Client,
+    key: &SigningKey,
+    renewal: &Renewal,
+    is_dry_run: bool,
+    mut totals: Totals,
+) -> Result<Totals> {
     let bar = create_count_bar(if is_dry_run { "quoting" } else { "paying" }, renewal.purchase.buckets.len());
-    let mut totals = Totals::default();
     let add_result = |bucket, result| {
         totals.add_result(renewal, bucket, result);
         bar.inc(1);

@@ -3,6 +3,7 @@
 mod account;
 mod arguments;
 mod buckets;
+mod daemon;
 mod delegation;
 mod failures;
 mod fund;
@@ -13,6 +14,7 @@ mod provider_audit;
 mod providers;
 mod rebalance;
 mod selection;
+mod statement;
 mod status;
 
 use anyhow::Result;

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context as _, Result, ensure};
 use bucketlog_client::{
-    Client, Error, Goal, Move, MoveOptions, MoveOutcome, RebalanceOptions, RebalancePlan, Source, UnavailableCause,
+    Client, Error, Move, MoveOptions, MoveOutcome, RebalanceOptions, RebalancePlan, Source, UnavailableCause,
 };
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::{Credits, ProviderId, SigningKey, decode, encode};
 use serde_json::{Value, json};
 
-use super::arguments::{Criterion, RebalanceArguments};
+use super::arguments::RebalanceArguments;
 use super::failures::Failures;
 use super::plan_file::PlanFile;
 use crate::context::Context;
@@ -86,11 +86,7 @@ pub async fn rebalance_buckets(context: &Context, key: &SigningKey, arguments: R
 
 fn build_options(arguments: &RebalanceArguments) -> RebalanceOptions {
     RebalanceOptions {
-        goal: match arguments.by {
-            Criterion::Record => None,
-            Criterion::Price => Some(Goal::Cheapest),
-            Criterion::Latency => Some(Goal::Fastest),
-        },
+        goal: arguments.by.to_goal(),
         excluded_providers: arguments.exclude.clone(),
         max_monthly_cost: arguments.max_monthly_cost,
         max_move_count: arguments.limit,

@@ -9,22 +9,22 @@ use super::{Market, QUOTA_BYTES, parse_credits};
 use crate::harness::{User, generate_bytes, wait_until};
 
 /// Providers 0 to 2 cost four times as much as the others.
-fn start_market(provider_count: usize) -> Market {
+pub(super) fn start_market(provider_count: usize) -> Market {
     let market = Market::start(provider_count);
     (0..provider_count).for_each(|index| market.open_provider(index, if index < 3 { "0.4" } else { "0.1" }));
     market
 }
 
-fn build_arguments<'a>(arguments: &[&'a str]) -> Vec<&'a str> {
+pub fn build_arguments<'a>(arguments: &[&'a str]) -> Vec<&'a str> {
     [&["account", "--key-file", "payer.key"], arguments].concat()
 }
 
-fn run_as_company(market: &Market, arguments: &[&str]) -> Value {
+pub(super) fn run_as_company(market: &Market, arguments: &[&str]) -> Value {
     market.treasury.get_json(&build_arguments(arguments))
 }
 
 /// Returns users without credits, each with one note in a managed bucket on providers 0 to 2.
-fn sign_up_users<const N: usize>(market: &Market) -> [User; N] {
+pub(super) fn sign_up_users<const N: usize>(market: &Market) -> [User; N] {
     let (account, providers) =
         (run_as_company(market, &[]), [0, 1, 2].map(|index| market.get_provider_id(index)).join(","));
     let users = [(); N].map(|()| market.cluster.create_user());

@@ -1,0 +1,68 @@
+//! Keeps an account's payments within its daily budget.
+
+use anyhow::{Result, ensure};
+use bucketlog_proof::Credits;
+use bucketlog_proof::market::PaymentKind;
+use parking_lot::Mutex;
+
+use super::Daemon;
+
+pub struct Budget {
+    daily_limit: Credits,
+    /// The payments of this process that have started, and that the ledger's statement may not show yet.
+    reserved: Mutex<Credits>,
+    /// Held from the query of the statement until the reservation.
+    turn: tokio::sync::Mutex<()>,
+}
+
+/// A part of the budget, which is free again when this is dropped.
+pub struct Reservation<'a> {
+    budget: &'a Budget,
+    pub amount: Credits,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{required} credits are required, but {remaining} remain of today's --daily-budget")]
+pub struct BudgetExhausted {
+    required: Credits,
+    remaining: Credits,
+}
+
+impl Budget {
+    pub fn new(daily_limit: Credits) -> Self {
+        Self { daily_limit, reserved: Mutex::default(), turn: tokio::sync::Mutex::default() }
+    }
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        *self.budget.reserved.lock() -= self.amount;
+    }
+}
+
+impl Daemon {
+    /// Reserves as much of `max_amount` as the budget has, and fails with [`BudgetExhausted`] if that is below `min_amount`.
+    pub(super) async fn reserve_budget(&self, min_amount: Credits, max_amount: Credits) -> Result<Reservation<'_>> {
+        let budget = &self.budget;
+        let _turn = budget.turn.lock().await;
+        // It is read first, so a payment that ends during the query counts twice instead of not at all.
+        let reserved = *budget.reserved.lock();
+        let remaining = budget.daily_limit.saturating_sub(self.fetch_daily_spending().await? + reserved);
+        ensure!(remaining >= min_amount, BudgetExhausted { required: min_amount, remaining });
+        let amount = max_amount.min(remaining);
+        *budget.reserved.lock() += amount;
+        Ok(Reservation { budget, amount })
+    }
+
+    /// Returns what the account has paid today for storage, and for deposits that have not been returned.
+    pub(super) async fn fetch_daily_spending(&self) -> Result<Credits> {
+        let time_ms = self.client.get_ledger_time_ms().await?;
+        let statement = self.client.get_statement(self.key.public_key(), time_ms).await?;
+        let get_totals =
+            |kind| statement.days.last().and_then(|day| day.payments.get(&kind)).copied().unwrap_or_default();
+        let deposits = get_totals(PaymentKind::DepositsAndFees);
+        let spending = get_totals(PaymentKind::Storage).paid + deposits.paid.saturating_sub(deposits.received);
+        *self.statistics.balance_and_spending.lock() = Some([statement.balance, spending]);
+        Ok(spending)
+    }
+}

@@ -1,0 +1,186 @@
+//! `account run`, `account statement` and smaller plans, on real processes.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::process::{Child, Stdio};
+
+use bucketlog_proof::Credits;
+use serde_json::{Value, json};
+
+use super::company::{build_arguments, run_as_company, sign_up_users, start_market};
+use super::{Market, parse_credits};
+use crate::harness::{User, generate_bytes, wait_until};
+
+struct Daemon {
+    child: Child,
+    address: String,
+    token: String,
+}
+
+impl Daemon {
+    fn start(market: &Market, options: &[&str]) -> Self {
+        let arguments = [&["--json", "run", "--listen", "127.0.0.1:0", "--interval", "200ms"], options].concat();
+        let mut command = market.treasury.build_command(&build_arguments(&arguments));
+        let mut child = command.stderr(Stdio::inherit()).spawn().unwrap();
+        let mut line = String::new();
+        BufReader::new(child.stdout.take().unwrap()).read_line(&mut line).unwrap();
+        let started: Value = serde_json::from_str(&line).unwrap();
+        let token = std::fs::read_to_string(market.treasury.get_path(started["token_file"].as_str().unwrap())).unwrap();
+        Self { child, address: started["url"].as_str().unwrap().replace("http://", ""), token: token.trim().into() }
+    }
+
+    /// Returns the status and the body.
+    fn send_request(&self, request: &str, token: &str, body: &[u8]) -> (u16, String) {
+        let (mut stream, mut response) = (TcpStream::connect(&self.address).unwrap(), String::new());
+        let head =
+            format!("{request} HTTP/1.0\r\nAuthorization: Bearer {token}\r\nContent-Length: {}\r\n\r\n", body.len());
+        stream.write_all(&[head.as_bytes(), body].concat()).unwrap();
+        stream.read_to_string(&mut response).unwrap();
+        (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.to_owned())
+    }
+
+    fn post_body(&self, path: &str, body: &[u8]) -> (u16, Value) {
+        let (status, body) = self.send_request(&format!("POST {path}"), &self.token, body);
+        (status, serde_json::from_str(&body).unwrap())
+    }
+
+    fn get_counter(&self, name: &str) -> u64 {
+        let (text, prefix) = (self.send_request("GET /metrics", "", b"").1, format!("bucketlog_account_{name}_total "));
+        text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+    }
+}
+
+impl Drop for Daemon {
+    fn drop(&mut self) {
+        self.child.kill().unwrap();
+        self.child.wait().unwrap();
+    }
+}
+
+/// Returns what the company has paid for `kind`, less what it has got back.
+fn get_net_payment(market: &Market, kind: &str) -> Credits {
+    let totals = run_as_company(market, &["statement"])["totals"][kind].take();
+    if totals.is_null() { Credits::ZERO } else { parse_credits(&totals["paid"]) - parse_credits(&totals["received"]) }
+}
+
+fn list_buckets(market: &Market, options: &[&str]) -> Vec<Value> {
+    serde_json::from_value(run_as_company(market, &[&["buckets"], options].concat())["buckets"].take()).unwrap()
+}
+
+#[test]
+fn daemon_signs_up_users_once_for_callers_with_the_token_and_within_its_budget() {
+    let market = start_market(3);
+    // A sign-up costs 1.2 credits, and needs twice that of the budget.
+    let daemon = Daemon::start(&market, &["--daily-budget", "3", "--term", "20d", "--samples", "0"]);
+    let users = [(); 2].map(|()| market.cluster.create_user());
+    let requests = users.each_ref().map(|user| user.get_stdout(&["init", "--request"], b""));
+    assert_eq!(daemon.send_request("POST /sign-ups", &daemon.token[1..], &requests[0]).0, 401);
+    let (status, body) = daemon.post_body("/sign-ups", b"\r\nhello");
+    assert!(status == 400 && body["error"].as_str().unwrap().contains("line 2 of the body"), "{body}");
+    let results = [(); 2].map(|()| daemon.post_body("/sign-ups", &requests[0]));
+    let expected = json!({ "buckets": [users[0].get_json(&["init"])["bucket"]], "rejected": [] });
+    assert_eq!(results, [(200, expected.clone()), (200, expected)]);
+    assert_eq!(daemon.post_body("/sign-ups", &requests[1]).0, 402);
+    // Each billing period of 200 ms is rounded up, which adds 0.4%.
+    assert_eq!(get_net_payment(&market, "storage").0 / Credits::from_millis(10).0, 120);
+}
+
+#[test]
+fn concurrent_and_killed_daemons_renew_move_and_audit_each_once() {
+    let market = start_market(6);
+    let users: [User; 3] = sign_up_users(&market);
+    let initial_cost = get_net_payment(&market, "storage");
+    let start_daemon = |directory, options: &[&str]| {
+        Daemon::start(
+            &market,
+            &[&["--daily-budget", "100", "--term", "90d", "--state-dir", directory], options].concat(),
+        )
+    };
+    let options = ["--move-by", "record", "--samples", "10", "--audit-period", "30d"];
+    for delay_ms in [0, 20, 50, 100] {
+        let _daemons = ["first", "second"].map(|directory| start_daemon(directory, &options));
+        std::thread::sleep(std::time::Duration::from_millis(delay_ms));
+    }
+    let daemons = ["first", "second"].map(|directory| start_daemon(directory, &options));
+    let count_audits = || daemons.iter().map(|daemon| daemon.get_counter("passed_audits")).sum::<u64>();
+    wait_until("the buckets are renewed", || {
+        list_buckets(&market, &["--expiring-within", "89d"]).is_empty().then_some(())
+    });
+    wait_until("a provider is audited", || (count_audits() > 0).then_some(()));
+    let percent = get_net_payment(&market, "storage").0 * 100 / initial_cost.0;
+    assert!((299..=300).contains(&percent), "90 days cost {percent}% of the first 30");
+    assert_eq!((count_audits(), get_net_payment(&market, "deposits_and_fees")), (1, Credits::from_millis(10)));
+    drop(daemons);
+
+    let daemon = start_daemon("first", &["--samples", "0", "--daily-move-percent", "14400000"]);
+    wait_until("the buckets have moved", || (daemon.get_counter("moves") >= 3).then_some(()));
+    for (bucket, user) in list_buckets(&market, &[]).iter().zip(&users) {
+        assert_eq!((&bucket["health"], &bucket["entry_count"]), (&json!("healthy"), &json!(1)));
+        assert_eq!(parse_credits(&bucket["monthly_cost"]).round(), Credits(300_000_000));
+        assert_eq!(user.read_blob(0), b"note");
+    }
+}
+
+#[test]
+fn daemon_renews_the_most_urgent_buckets_that_its_budget_pays_for() {
+    let market = start_market(3);
+    let users: [User; 2] = sign_up_users(&market);
+    let later_bucket = users[0].get_json(&["status"])["bucket"].take();
+    let arguments = build_arguments(&["fund", "-", "--term", "60d"]);
+    market.treasury.get_stdout(&arguments, later_bucket.as_str().unwrap().as_bytes());
+    // 3.6 credits are spent. The two renewals cost 12 and 13.2.
+    let daemon = Daemon::start(&market, &["--daily-budget", "20", "--term", "360d", "--samples", "0"]);
+    let get_failure = || Some(daemon.send_request("GET /health", "", b"")).filter(|(status, _)| *status == 503);
+    assert!(wait_until("the daemon reports its budget", get_failure).1.contains("--daily-budget"));
+    let expiring = list_buckets(&market, &["--expiring-within", "300d", "--no-usage"]);
+    assert_eq!(Vec::from_iter(expiring.iter().map(|bucket| &bucket["bucket"])), [&later_bucket]);
+}
+
+#[test]
+fn daemon_keeps_a_receipt_through_a_restart_and_pays_nothing_for_an_honored_one() {
+    let market = start_market(3);
+    let ([user], stranger) = (sign_up_users(&market), market.create_owner());
+    let [receipt, other_receipt] = [&user, &stranger].map(|user| {
+        user.get_stdout(&["append", "-", "--receipt", "receipt.json"], b"note");
+        std::fs::read(user.get_path("receipt.json")).unwrap()
+    });
+    let options = ["--daily-budget", "10", "--term", "20d", "--samples", "0"];
+    let daemon = Daemon::start(&market, &options);
+    let proof = user.get_stdout(&["prove", "0"], b"");
+    let statuses = [&proof, &receipt[1..], &other_receipt, &receipt].map(|body| daemon.post_body("/receipts", body).0);
+    assert_eq!(statuses, [400, 400, 403, 202]);
+    drop(daemon);
+    let daemon = Daemon::start(&market, &options);
+    wait_until("the receipt is resolved", || (daemon.get_counter("resolved_receipts") == 1).then_some(()));
+    assert_eq!(
+        (daemon.get_counter("lapsed_receipts"), get_net_payment(&market, "deposits_and_fees")),
+        (0, Credits::ZERO)
+    );
+}
+
+#[test]
+fn payer_lowers_a_plan_to_its_live_bytes_while_a_primary_is_down() {
+    let market = start_market(3);
+    let [user] = sign_up_users(&market);
+    let bucket = user.get_json(&["status"])["bucket"].take();
+    let fund = |options: &[&str]| -> Value {
+        let arguments = build_arguments(&[&["--json", "fund", "-"], options].concat());
+        serde_json::from_slice(&market.treasury.get_stdout(&arguments, bucket.as_str().unwrap().as_bytes())).unwrap()
+    };
+    fund(&["--quota", "900MB"]);
+    assert_eq!(list_buckets(&market, &[])[0]["plan"]["monthly_write_bytes"], 1_800_000_000);
+    let blob = generate_bytes(800_000);
+    wait_until("the larger quota applies", || user.run_command(&["append", "-"], &blob).status.success().then_some(()));
+    let sequence = user.append_blob(&blob[1..]);
+    let (paid, live_bytes) = (get_net_payment(&market, "storage"), list_buckets(&market, &[])[0]["live_bytes"].take());
+    market.cluster.kill_node("provider-0");
+
+    assert_eq!(fund(&["--quota", "1MB", "--lower"])["oversized"][0]["plan"]["quota_bytes"], live_bytes);
+    assert!(get_net_payment(&market, "storage") < paid / 10);
+    assert_eq!(user.read_blob(sequence), blob[1..]);
+    user.assert_failure(&["append", "-"], b"note", 1, "quota");
+    fund(&["--quota", "3MB"]);
+    wait_until("the bucket takes writes again", || {
+        user.run_command(&["append", "-"], b"x").status.success().then_some(())
+    });
+}

@@ -1,0 +1,50 @@
+# Smaller plans, and paying for what a bucket has used
+
+## Problem
+
+A company could not take back a plan of 50 GiB from a user who had cancelled. Three open bugs were related: a deletion refunded write allowance that was
+[already used](bugs/known-refund-after-write-allowance.md), a small payment [restarted a large plan's grace period](bugs/second-payer-restarts-grace-period.md), and a disk that was
+[full for 20 s](bugs/brief-full-disk-shortens-term.md) cost a bucket 354 of its 365 days.
+
+The first three share one cause. The ledger sees no write, so it does not know a bucket's use, and whoever gains from a low figure can present an old checkpoint.
+
+The options below were compared by argument. Only the chosen ones were built.
+
+## Lowering a plan
+
+| Option | Outcome |
+|---|---|
+| The payer sends a checkpoint | Rejected. An old one lets it store a terabyte at the price of a megabyte. |
+| Lower at once, and let a primary object | Rejected. With a refund, a payer can end its user's term early. If the old term is kept to prevent that, an owner stores for years without paying. Without a refund, a reduction from 50 GiB to 1 locks the credits for over 10 years. |
+| The ledger asks the primaries, and waits for two answers | Rejected. The quota would fall within an epoch. A proposer with the old quota could then make a proposal that both followers refuse for good, and disputes assume that limits only rise. |
+| **A new epoch on the same primaries** | Chosen. The seal is final and co-signed, limits may already fall between epochs, and a receipt across an epoch is already exempt. |
+
+It costs one migration's records and pause. **Two wrong guesses:** the first was that no provider code would change, since the ledger already resumes a failed migration on the same primaries. The first test, with one
+primary down, timed out, and the second guess blamed that primary. But it also timed out with all three. Only a joining primary's `Ready` started a seal, and a resumption is sealed already. Active primaries now start it themselves
+if nobody joins. The timeout is 30 s, because an open reduction keeps a repair from opening.
+
+The write limit also bounds the entry count, and with it deletions and revocations. So a reduction keeps enough allowance for the log's entries, not only for its bytes.
+The primaries get the old price for one more day, as after a deletion. Otherwise a reservation that is lowered within its billing period would be free.
+
+## Used allowance in a deletion
+
+| Option | Outcome |
+|---|---|
+| Never refund the current month's allowance | Rejected. It charges honest users, and leaves the later months of a long term open. |
+| Primaries post a checkpoint whenever a bucket runs ahead | Rejected. It would also cover migrations, but at an estimated 37 transactions a second at full size. |
+| The SDK lowers the plan first, and a deletion refunds no allowance | Rejected. An owner whose providers are down would silently lose credits. |
+| Refund at once, and charge after the reports | Rejected. The balance can be transferred in between. |
+| **Hold the write share until two primaries report** | Chosen. Without reports the owner gets everything after 10 minutes, so a failure never costs the owner. |
+
+A migration still does not settle used allowance. An owner that moves its bucket to three free providers of different operators, and then deletes it, pays only for time.
+
+## The grace period under a lapsed plan
+
+An earlier attempt rejected a renewal that buys less than the used grace period, and so let an honest company's bucket expire. Counting the used grace period alone would do the same, even to an empty bucket.
+With reductions, the same renewal can fall back to the payer's plan, which ends the debt. Only a bucket that holds more than anyone pays for runs out of grace, like any unpaid bucket.
+Time that a move to higher prices has cost does not count, and neither does an outage of the ledger.
+
+## A full destination
+
+The repair now retries a cheap destination that declined for lack of space, for `repair_delay_ms`, which is what a primary gets to return. A copy that times out is not retried, because one attempt can take a day.
+The cost is that a bucket whose only cheap replacement stays full has two copies for up to twice the delay.
