@@ -76,7 +76,7 @@ impl LedgerNode {
     }
 
     /// Registers the next incarnation of `provider`, which is its own operator, and returns it.
-    pub(crate) fn register_incarnation(&mut self, provider: ProviderId, env: &mut Environment) -> u32 {
+    pub fn register_incarnation(&mut self, provider: ProviderId, env: &mut Environment) -> u32 {
         let previous = self.state.view().get_provider(&provider).expect(STORE_ERROR);
         let incarnation = self.get_incarnation(&provider) + 1;
         let registration = VerifiedRegistration {
@@ -111,9 +111,12 @@ impl LedgerNode {
             is_held.then(|| AuditAction::AnswerChallenge { case, challenge: challenge.digest() })
         });
         let recovery = status.recovery.filter(|_| is_current);
-        for action in
-            answers.chain(recovery.map(|period| AuditAction::FinishRecovery { record_index: period.record_index }))
-        {
+        let finish = recovery.map(|period| AuditAction::FinishRecovery { record_index: period.record_index });
+        // No simulated provider supplies the answer to a challenge.
+        let report = status
+            .supply_report_index
+            .map(|end_index| AuditAction::ReportNoOutageSupply { since_time_ms: 0, end_index });
+        for action in answers.chain(finish).chain(report) {
             self.apply_command(
                 &Command::Audit(AuditCommand { sender: provider, entropy: Digest([0; 32]), action }),
                 env,
