@@ -10,7 +10,8 @@ provider stays unhealthy, and reads exit 4. This is a regression of `44f5a19c`.
 **Cause.** Until the disk is confirmed, `Store::open` enables the extra directories only if the journal ends in one, so the boot
 record has no space.
 
-**Fix.** The boot record is written after the disk is [confirmed](../disk-confirmation.md), to the disk with the most free space.
+**Fix.** The boot record is written after the disk is [confirmed](../disk-confirmation.md). It first went to the disk with the most free space. Since the journal
+[stays on one disk](../store-layout.md), it goes into one of two spare files of zeros, which is renamed. Deleting a reserve instead would hand its space to the other program.
 
-**Test.** `provider_starts_on_its_extra_disk_if_the_disk_with_the_end_of_its_journal_is_full`, and
+**Test.** `provider_with_an_extra_disk_starts_if_the_disk_of_its_journal_is_full`, and
 [a script with a full file system](../../tests/known-bugs/fixed/full-larger-data-disk-blocks-start.py).

@@ -28,7 +28,7 @@ const MAX_DELAY: Duration = Duration::from_secs(2);
 #[serde(deny_unknown_fields)]
 pub struct ProviderConfig {
     pub data_directory: PathBuf,
-    /// Existing directories on further disks, over which the journal is spread.
+    /// Existing directories on further disks, to which blobs move from `data_directory`.
     #[serde(default)]
     pub extra_data_directories: Vec<PathBuf>,
     /// Rebuilds an empty or old `data_directory` without the operator's consent, even if its volume is only unmounted.
@@ -58,8 +58,12 @@ pub struct ProviderConfig {
     pub cached_bucket_count: Option<usize>,
     /// The size of the index's block cache.
     pub cache_bytes: Option<u64>,
-    /// New writes are refused while every disk has less free space than this.
+    /// New writes are refused while `data_directory` has less free space than this.
     pub min_free_bytes: Option<u64>,
+    /// Blobs move to `extra_data_directories` once `data_directory` has this many new bytes, or earlier if it lacks the space.
+    pub move_window_bytes: Option<u64>,
+    /// The share of each disk's time that compaction and the scrub take together, from 1 to 100.
+    pub background_disk_percent: Option<u32>,
     /// The bytes per second on which this provider audits the other primaries of its buckets. 0 disables audits.
     #[serde(default = "get_default_audit_rate")]
     pub audit_samples_per_second: u32,
@@ -109,6 +113,8 @@ impl ProviderConfig {
             cached_bucket_count: None,
             cache_bytes: None,
             min_free_bytes: None,
+            move_window_bytes: None,
+            background_disk_percent: None,
             audit_samples_per_second: get_default_audit_rate(),
             scrub_interval: get_default_scrub_interval(),
             dispute_retention: get_default_dispute_retention(),
@@ -130,6 +136,9 @@ impl ProviderConfig {
         if self.audit_samples_per_second > MAX_AUDIT_SAMPLES_PER_SECOND {
             let (rate, limit) = (self.audit_samples_per_second, MAX_AUDIT_SAMPLES_PER_SECOND);
             return Err(RunError::Config(format!("audit_samples_per_second is {rate}, expected at most {limit}")));
+        }
+        if let Some(percent) = self.background_disk_percent.filter(|percent| !(1..=100).contains(percent)) {
+            return Err(RunError::Config(format!("background_disk_percent is {percent}, expected 1 to 100")));
         }
         for (name, delay) in [("max_step_interval", Some(self.max_step_interval)), ("vote_timeout", self.vote_timeout)]
         {
@@ -160,6 +169,8 @@ impl ProviderConfig {
             cache_bytes: self.cache_bytes.unwrap_or(defaults.cache_bytes),
             max_sync_delay: defaults.max_sync_delay.min(self.max_step_interval),
             min_free_bytes: self.min_free_bytes.unwrap_or(defaults.min_free_bytes),
+            move_window_bytes: self.move_window_bytes.unwrap_or(defaults.move_window_bytes),
+            background_disk_percent: self.background_disk_percent.unwrap_or(defaults.background_disk_percent),
             platform: self.platform.clone().unwrap_or(defaults.platform),
             ..defaults
         }

@@ -117,6 +117,7 @@ fn open_store(platform: &SimulatedPlatform, random: &mut Random) -> (Store, Jour
         extra_directories: vec!["/second".into()],
         cache_bytes: random.draw_value(&[0, 1 << 20]),
         segment_bytes: 64 << 10,
+        move_window_bytes: 1,
         zero_fill_bytes: random.draw_value(&[0, 16 << 10]),
         memtable_bytes: random.draw_value(&[1 << 10, 16 << 10]),
         min_deleted_bytes: 100,

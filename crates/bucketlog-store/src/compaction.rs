@@ -1,4 +1,4 @@
-//! Rewrites journal segments without deleted blobs, packed rounds, deleted logs, superseded votes and padding.
+//! Rewrites journal segments without deleted and moved blobs, packed rounds, deleted logs, superseded votes and padding.
 //!
 //! A record keeps its position, so the index does not change, and replaying the remaining records gives the same
 //! state. A record is removed only after the record that supersedes it is durable.
@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bucketlog_protocol::StorageError;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLockWriteGuard};
 
-use crate::Store;
+use crate::budget::DiskBudget;
 use crate::journal::compacted::{CompactedWriter, MIN_FILE_BYTES};
 use crate::journal::frame::{HEADER_BYTES, Header, Location};
 use crate::journal::scan::{ScanItem, scan_journal};
@@ -21,7 +21,8 @@ use crate::progress::{is_data_unreadable, is_disk_full};
 use crate::retention::Retention;
 use crate::segment_check::SegmentChecks;
 use crate::store::Shared;
-use crate::usage::SegmentSize;
+use crate::usage::{JournalUsage, SegmentSize};
+use crate::{Store, StoreConfig};
 
 /// Lets a burst of deletions finish before compaction starts.
 const START_DELAY: Duration = Duration::from_millis(250);
@@ -30,15 +31,38 @@ const FAILURE_DELAY: Duration = Duration::from_secs(30);
 /// A compacted file up to this length is merged when a neighbor is compacted, so that its tables take little space.
 const MAX_MERGED_FILE_BYTES: u64 = 8 * MIN_FILE_BYTES;
 
-#[derive(Default)]
+/// The most segments of a moved window that become one file.
+const MAX_MERGED_SEGMENT_COUNT: usize = 16;
+/// Compaction charges the disk's budget after reading this many bytes.
+const BUDGET_STEP_BYTES: u64 = 4 << 20;
+
 pub(crate) struct JournalCompactor {
+    /// That of the data directory's disk.
+    pub budget: DiskBudget,
     pub signal: Signal,
-    /// Held during each step. The value is true if the last selection found a segment.
+    /// Held during each step. The value is true if the last selection by garbage found a segment.
     pub lock: Mutex<bool>,
     pub written_bytes: AtomicU64,
     pub checks: Mutex<SegmentChecks>,
     /// The time of each recent failure, by the segment's start.
     failure_times: Mutex<BTreeMap<u64, Instant>>,
+}
+
+impl JournalCompactor {
+    pub fn new(config: &StoreConfig) -> Self {
+        let (signal, lock, written_bytes, checks, failure_times) = Default::default();
+        Self { budget: DiskBudget::new(config), signal, lock, written_bytes, checks, failure_times }
+    }
+}
+
+/// What one compaction does.
+struct Selection {
+    /// Those of one or more segments.
+    positions: Range<u64>,
+    /// The disk of the new file.
+    disk_index: usize,
+    /// True if the garbage must go faster than the disk's budget allows.
+    is_urgent: bool,
 }
 
 impl Store {
@@ -74,6 +98,7 @@ impl Shared {
         let (journal, platform) = (&self.journal, &self.config.platform);
         journal.check_active()?;
         self.update_time_marks()?;
+        self.apply_blob_releases()?;
         if self.check_next_segment()? || self.release_deleted_entries()? || self.remove_expired_anchors()? {
             return Ok(true);
         }
@@ -81,38 +106,36 @@ impl Shared {
             // Removing rows faster than they are flushed would stop writes. The flush signals its end.
             return if self.is_flush_due() { Ok(false) } else { self.remove_deleted_rows(log_end, log).map(|()| true) };
         }
-        self.state.global.write().summary.usage.release_expired_bytes(self.get_expired_unix_seconds());
         let mut sizes = journal.segments.list_sizes(journal.get_end());
         let mut failure_times = self.journal_compactor.failure_times.lock();
         failure_times.retain(|_, time| platform.get_monotonic_time() - *time < FAILURE_DELAY);
         sizes.retain(|(positions, _)| !failure_times.contains_key(&positions.start));
         drop(failure_times);
-        let spaces = journal.list_available_bytes();
-        let disk_index = (0..spaces.len()).max_by_key(|&index| spaces[index]).unwrap_or(0);
-        let positions = self.select_segment(&sizes, spaces[0], spaces[disk_index], *is_running);
-        *is_running = positions.is_some();
-        let Some(positions) = positions else {
+        let selection = self.select_segments(&sizes, &mut is_running);
+        let Some(Selection { positions, disk_index, is_urgent }) = selection else {
             self.flush_obsolete_rows();
             return Ok(false);
         };
         let start = positions.start;
         // Recovery looks for a torn write only in the last file, so a later one must exist.
-        match journal.segments.find_next_start(start) {
+        let last_start = journal.segments.find_start(positions.end.saturating_sub(1).max(start)).unwrap_or(start);
+        match journal.segments.find_next_start(last_start) {
             Some(next_start) => journal.block_until_durable(next_start + 1)?,
             None => journal.end_segment()?,
         }
-        let end = journal.segments.find_next_start(start).expect("a later segment exists");
+        let [end, merged_end] =
+            [start, last_start].map(|start| journal.segments.find_next_start(start).expect("a later segment exists"));
         // A file that is missing or has no intact table is left as it is.
         let is_damaged = |start| journal.segments.open_reader(start).is_err_and(|error| is_data_unreadable(&error));
         let is_readable = |positions: &Range<u64>| {
             let starts = std::iter::successors(Some(positions.start), |&start| journal.segments.find_next_start(start));
             starts.take_while(|start| *start < positions.end).all(|start| !is_damaged(start))
         };
-        let merged = journal.segments.add_small_neighbors(start..end, MAX_MERGED_FILE_BYTES);
-        let positions = Some(merged).filter(is_readable).unwrap_or(start..end);
+        let merged = journal.segments.add_small_neighbors(start..merged_end, MAX_MERGED_FILE_BYTES);
+        let positions = Some(merged).filter(|merged| disk_index == 0 && is_readable(merged)).unwrap_or(start..end);
         let earlier_usage = self.state.global.read().summary.usage.get_usage(&positions);
         let file_bytes = if is_readable(&positions) {
-            self.compact_segments(positions.clone(), disk_index).inspect_err(|error| {
+            self.compact_segments(positions.clone(), disk_index, is_urgent).inspect_err(|error| {
                 if !matches!(error, StorageError::Io(error) if is_disk_full(error)) {
                     self.journal_compactor.failure_times.lock().insert(start, platform.get_monotonic_time());
                     self.journal_compactor.signal.request_work();
@@ -127,38 +150,72 @@ impl Shared {
         Ok(true)
     }
 
-    /// Returns the positions of the segment to rewrite to the disk with the most free space, which is `max_free_bytes`.
-    fn select_segment(
-        &self,
-        sizes: &[SegmentSize],
-        first_free_bytes: u64,
-        max_free_bytes: u64,
-        is_running: bool,
-    ) -> Option<Range<u64>> {
-        let (config, segments) = (&self.config, &self.journal.segments);
-        let state = self.state.global.read();
-        let positions = match max_free_bytes < config.min_free_bytes {
-            true => state.summary.usage.select_segment_of_full_disk(config, sizes, max_free_bytes),
-            false => state.summary.usage.select_segment(config, sizes, is_running),
+    fn select_segments(&self, sizes: &[SegmentSize], is_running: &mut bool) -> Option<Selection> {
+        let (config, segments, usage) = (&self.config, &self.journal.segments, self.copy_usage());
+        let available_bytes = self.journal.read_available_bytes(0);
+        let is_full = available_bytes < config.min_free_bytes;
+        let (needed_bytes, file_bytes) =
+            sizes.iter().fold((0, 0), |sums, size| (sums.0 + usage.count_needed_bytes(size), sums.1 + size.1));
+        let is_urgent = is_full || 3 * needed_bytes < 2 * file_bytes;
+        // The index needs space to grow and to be merged.
+        let spare_bytes =
+            available_bytes.saturating_sub(config.min_free_bytes.saturating_add(self.tree.get_disk_bytes()));
+        let get_target_index = |size: &SegmentSize| match segments.get_disk_index(size.0.start) {
+            Some(disk_index) if usage.count_needed_bytes(size) > spare_bytes / 2 => disk_index,
+            _ => 0,
         };
-        drop(state);
-        // The index cannot leave the first disk, and needs space there to grow and to be merged.
-        if positions.is_some() || first_free_bytes >= config.min_free_bytes.saturating_add(self.tree.get_disk_bytes()) {
-            return positions;
+        let moved_ranges = self.load_moved_ranges();
+        let is_freeable = |size: &SegmentSize| {
+            let is_moved = moved_ranges.iter().any(|range| range.start <= size.0.start && size.0.end <= range.end);
+            is_moved
+                && segments.get_segment(size.0.start).is_some_and(|segment| match segment.disk_index {
+                    0 if segment.compacted_bytes.is_none() => 5 * usage.count_needed_bytes(size) <= 4 * size.1,
+                    0 => usage.has_deleted_share(size) && size.1 >= config.min_deleted_bytes,
+                    _ => get_target_index(size) == 0,
+                })
+        };
+        if let Some(first_index) = sizes.iter().position(is_freeable).filter(|_| !is_full) {
+            let (mut positions, mut byte_count) =
+                (sizes[first_index].0.clone(), usage.count_needed_bytes(&sizes[first_index]));
+            for size in sizes[first_index + 1..].iter().take(MAX_MERGED_SEGMENT_COUNT - 1) {
+                byte_count += usage.count_needed_bytes(size);
+                if size.0.start != positions.end
+                    || byte_count > (config.segment_bytes / 4).min(spare_bytes / 2)
+                    || !is_freeable(size)
+                {
+                    break;
+                }
+                positions.end = size.0.end;
+            }
+            return Some(Selection { positions, disk_index: 0, is_urgent });
         }
-        let is_movable = |(positions, file_bytes): &&SegmentSize| {
-            segments.get_disk_index(positions.start) == Some(0)
-                && max_free_bytes.saturating_sub(*file_bytes)
-                    > config.min_free_bytes.max(first_free_bytes.saturating_add(*file_bytes))
+        let positions = match is_full {
+            true => usage.select_segment_of_full_disk(config, sizes, available_bytes),
+            false => usage.select_segment(config, sizes, *is_running),
         };
-        sizes.iter().find(is_movable).map(|(positions, _)| positions.clone())
+        *is_running = positions.is_some();
+        let positions = positions?;
+        // A segment that an earlier release has put on a bulk disk stays there until its blobs have moved.
+        Some(Selection { disk_index: segments.get_disk_index(positions.start).unwrap_or(0), positions, is_urgent })
+    }
+
+    /// Holds the writers' lock only for a few segments at a time.
+    fn copy_usage(&self) -> JournalUsage {
+        let (mut copy, mut next_start, expired_seconds) =
+            (JournalUsage::default(), Some(0), self.get_expired_unix_seconds());
+        while let Some(start) = next_start {
+            let mut state = self.state.global.write();
+            next_start = state.summary.usage.copy_segments(start, expired_seconds, &mut copy);
+            RwLockWriteGuard::unlock_fair(state);
+        }
+        copy
     }
 
     /// Replaces the segments at `positions` with a file on disk `disk_index`, and returns its length.
-    fn compact_segments(&self, positions: Range<u64>, disk_index: usize) -> Result<u64, StorageError> {
+    fn compact_segments(&self, positions: Range<u64>, disk_index: usize, is_urgent: bool) -> Result<u64, StorageError> {
         let (journal, start) = (&self.journal, positions.start);
         let writer = CompactedWriter::new(journal.segments.create_temporary_file(start, disk_index)?);
-        let result = self.copy_needed_records(positions.clone(), writer).and_then(|file_bytes| {
+        let result = self.copy_needed_records(positions.clone(), writer, is_urgent).and_then(|file_bytes| {
             // The deletions and checkpoints that made records unnecessary must survive a power loss.
             journal.block_until_durable(journal.get_end())?;
             journal.segments.install_compacted(positions, disk_index, file_bytes)?;
@@ -173,10 +230,23 @@ impl Shared {
         &self,
         Range { start, end }: Range<u64>,
         mut writer: CompactedWriter,
+        is_urgent: bool,
     ) -> Result<u64, StorageError> {
-        let (seed, mut retention) = (self.journal.seed, Retention::new(self));
+        let segments = &self.journal.segments;
+        let starts = std::iter::successors(Some(start), |&start| segments.find_next_start(start));
+        let may_pack = starts.take_while(|start| *start < end).all(|start| segments.get_disk_index(start) == Some(0));
+        let (seed, mut retention) = (self.journal.seed, Retention::new(self, may_pack));
+        let budget = &self.journal_compactor.budget;
+        let (mut step_time, mut step_bytes) = (self.config.platform.get_monotonic_time(), 0);
         scan_journal(&self.journal.segments, seed, start..end, |item| {
             self.journal.progress.check_failure()?;
+            if let ScanItem::Record { location, .. } = &item {
+                step_bytes += u64::from(location.length);
+            }
+            if step_bytes >= BUDGET_STEP_BYTES && !is_urgent {
+                budget.charge_since(step_time);
+                (step_time, step_bytes) = (budget.wait_for_turn(), 0);
+            }
             let (position, retained) = match item {
                 ScanItem::Record { kind, location, body } => {
                     (location.position, retention.retain_record(kind, location.position, body)?)

@@ -13,13 +13,13 @@ use crate::platform::{NativePlatform, Platform};
 pub struct StoreConfig {
     /// Created if it does not exist.
     pub directory: PathBuf,
-    /// Existing directories on other disks. Each new segment goes to the disk with the most free space.
+    /// Existing directories on other disks, to which blobs move from the journal.
     pub extra_directories: Vec<PathBuf>,
     pub network: NetworkId,
     pub provider: ProviderId,
     /// The memory for cached bucket states and index blocks. The default holds 150,000 small buckets.
     pub cache_bytes: u64,
-    /// `has_capacity` is false while every disk has less free space than this.
+    /// `has_capacity` is false while `directory` has less free space than this. Moves leave as much on each other disk.
     pub min_free_bytes: u64,
     /// `has_capacity` is false while more journal bytes than this wait for a sync.
     pub max_unsynced_bytes: u64,
@@ -27,6 +27,11 @@ pub struct StoreConfig {
     pub max_sync_delay: Duration,
     /// The size at which the journal starts a new segment file at the latest. At most 2 GiB.
     pub segment_bytes: u64,
+    /// Blobs move once the journal has this many unmoved bytes, or earlier if `directory` lacks the space. A bucket's blobs
+    /// of one window become adjacent.
+    pub move_window_bytes: u64,
+    /// The share of each disk's time that compaction and the scrub take together, from 1 to 100.
+    pub background_disk_percent: u32,
     /// The journal is compacted while deleted blobs and logs take a fifth of it, and at least this many bytes.
     pub min_deleted_bytes: u64,
     /// It is also compacted while all garbage, with superseded votes and padding, takes half and at least this much.
@@ -57,6 +62,8 @@ impl StoreConfig {
             max_unsynced_bytes: 64 << 20,
             max_sync_delay: Duration::from_millis(2),
             segment_bytes: 1 << 30,
+            move_window_bytes: 32 << 30,
+            background_disk_percent: 40,
             min_deleted_bytes: 1 << 20,
             min_garbage_bytes: 1 << 30,
             dispute_retention: Duration::from_millis(7 * DISPUTE_WINDOW_MS),

@@ -43,7 +43,7 @@ impl Shared {
         let entries = self.read_entry_rows(log_key, remaining_size..size)?;
         let runs = self.list_runs(log_key, remaining_size..size)?;
         let summary = &mut self.state.global.write().summary;
-        summary.usage.release_entry_records(&self.journal.segments, &entries);
+        summary.usage.release_entry_records(&self.journal.segments, log_key, &entries);
         summary.unreleased_logs[0].size = skip_run(remaining_size, &runs);
         summary.unreleased_logs.pop_front_if(|log| log.size == 0);
         Ok(true)

@@ -1,13 +1,15 @@
-//! The directories, one for each disk, over which the journal's segments are spread.
+//! The data directory and the extra ones, each on its own disk.
 //!
 //! Each extra directory holds a random ID, and the data directory lists the IDs in use. So a start notices a disk that
-//! was replaced or removed, and refuses one whose segments belong to an abandoned history.
+//! was replaced or removed. The list also says which disks hold only [blobs](crate::bulk). Releases up to 0.3 put journal
+//! segments on them, whose removal is lost state.
 
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, OnceLock};
 
 use crate::directory::{DataDirectory, Marker};
 use crate::identity::DiskIdentity;
+use crate::journal::listing::SegmentFile;
 use crate::platform::{Directory, Platform, ignore_missing};
 use crate::progress::is_device_error;
 use crate::{OpenError, StoreConfig};
@@ -15,13 +17,16 @@ use crate::{OpenError, StoreConfig};
 const MAX_EXTRA_DIRECTORIES: usize = 63;
 pub(crate) const ID_FILE_NAME: &str = "disk-id";
 pub(crate) const JOURNAL_NAME: &str = "journal";
+pub(crate) const BULK_NAME: &str = "bulk";
 const LIST_FILE_NAME: &str = "disks";
+/// Follows the listed ID of a disk without journal segments.
+const BULK_ONLY_SUFFIX: &str = " bulk";
 
 /// The data directory or an extra one.
 #[derive(Clone)]
 pub(crate) struct Disk {
     pub root: Arc<dyn Directory>,
-    /// A new disk has none until the store is activated.
+    /// A new data directory has none until the store is activated, and a new extra one never has.
     journal: OnceLock<Arc<dyn Directory>>,
 }
 
@@ -39,22 +44,22 @@ impl Disk {
         Ok(self.journal.get().map(|journal| &**journal))
     }
 
-    /// Requires that the disk has a segment, or that the store is active.
+    /// Requires that the disk has a segment, or is the data directory of an active store.
     pub fn get_journal(&self) -> &(dyn Directory + 'static) {
         &**self.journal.get().expect("the journal directory is open")
     }
 
-    pub fn create_journal(&self, platform: &dyn Platform) -> io::Result<()> {
+    /// Durably creates the subdirectory `name`, unless it exists.
+    fn create_subdirectory(&self, platform: &dyn Platform, name: &str) -> io::Result<()> {
+        let is_new = !self.root.contains_name(name)?;
         // Whoever created a new disk's directory may not have synced its name. An ancestor may be unreadable or read-only.
-        for path in self.root.path().ancestors().skip(1).filter(|_| self.journal.get().is_none()) {
+        for path in self.root.path().ancestors().skip(1).filter(|_| is_new) {
             match platform.open_directory(path).and_then(|ancestor| ancestor.sync()) {
                 Err(error) if is_device_error(&error) => return Err(error),
                 _ => (),
             }
         }
-        let journal = self.root.open_or_create_directory(JOURNAL_NAME)?;
-        self.journal.get_or_init(|| journal);
-        Ok(())
+        self.root.open_or_create_directory(name).map(drop)
     }
 
     /// Fails if the path of the disk or of its journal no longer leads to the open directory.
@@ -76,15 +81,15 @@ impl Disk {
 /// The stored list of extra disks, compared with the configured ones.
 pub(crate) struct DiskList {
     /// The ID of each extra directory, or `None` if it is new.
-    ids: Vec<Option<String>>,
+    pub ids: Vec<Option<String>>,
     text: String,
-    /// True if a disk in use is no longer configured.
+    /// True if a disk with journal segments is no longer configured.
     pub has_removed_disk: bool,
 }
 
 impl DiskList {
     /// Checks the extra directories against `directory`, which has `identity`, and locks those in use. Returns all disks,
-    /// the data directory first. Reports lost state if a disk in use is no longer configured.
+    /// the data directory first. Reports lost state if a disk with journal segments is no longer configured.
     pub fn open_disks(
         config: &StoreConfig,
         directory: &DataDirectory,
@@ -109,70 +114,114 @@ impl DiskList {
             present_ids.push(read_text(&*root, ID_FILE_NAME)?);
             disks.push(Disk::new(root));
         }
-        let missing_id = text.lines().find(|listed_id| present_ids.iter().flatten().all(|id| id != listed_id));
+        let is_missing = |id: &str| present_ids.iter().flatten().all(|present_id| present_id != id);
+        let missing_disks = Vec::from_iter(parse_list(&text).filter(|(id, _)| is_missing(id)));
         let is_own_id = |id: &str| identity.is_some_and(|identity| id.starts_with(&identity.get_disk_id_prefix()));
         let mut ids = Vec::new();
         for ((path, disk), id) in config.extra_directories.iter().zip(&disks[1..]).zip(&present_ids) {
             let refuse = |reason| Err(OpenError::ExtraDirectory { directory: path.clone(), reason });
-            let is_in_use = text.lines().any(|listed_id| Some(listed_id) == id.as_deref()) && !ids.contains(id);
-            let journal = disk.find_journal()?;
-            if is_in_use {
-                if journal.is_none() {
+            let unique_id = id.clone().filter(|_| !ids.contains(id));
+            let listed_disk = parse_list(&text).find(|(listed_id, _)| Some(*listed_id) == unique_id.as_deref());
+            let has_files = |name| {
+                Ok::<_, io::Error>(match ignore_missing(disk.root.open_directory(name))? {
+                    Some(directory) => !directory.list_names()?.is_empty(),
+                    None => false,
+                })
+            };
+            if let Some((_, is_bulk_only)) = listed_disk {
+                if !disk.root.contains_name(if is_bulk_only { BULK_NAME } else { JOURNAL_NAME })? {
                     return refuse(
-                        "has no journal directory; restore it, or if it is lost, start once without this directory in \
-                         extra_data_directories",
+                        "lacks its bulk or journal directory; restore it, or if it is lost, start once without this \
+                         directory in extra_data_directories",
                     );
                 }
-                // A copy of the data directory lists the same disks.
-                directory.add_lock(&*disk.root, ID_FILE_NAME)?;
-            } else if missing_id.is_some() {
-                // An empty mount point cannot be told from a new disk, and abandoning a disk cannot be undone.
+            } else if !missing_disks.is_empty() {
+                // An empty mount point cannot be told from a new disk.
                 return refuse(
                     "is not in use while a disk in use is missing; mount that disk, or if it is lost, start once without \
                      this directory in extra_data_directories",
                 );
-            } else if journal.map(Directory::list_names).transpose()?.is_some_and(|names| !names.is_empty())
+            } else if has_files(JOURNAL_NAME)?
                 || id.as_deref().is_some_and(|id| !is_own_id(id))
+                || (unique_id.is_none() && has_files(BULK_NAME)?)
             {
                 return refuse(
                     "holds segments or a disk-id that the data directory does not list; mount the volume of \
                      data_directory, or if this disk's data is no longer needed, empty it to use it as a new disk",
                 );
             }
+            // A copy of the data directory lists the same disks.
+            unique_id.iter().try_for_each(|_| directory.add_lock(&*disk.root, ID_FILE_NAME))?;
             // Another store must not take a new disk into use before this one is activated.
             directory.add_lock(&*disk.root, ".")?;
-            ids.push(id.clone().filter(|_| is_in_use));
+            // A disk that returns keeps its ID, and so its blobs.
+            ids.push(unique_id);
         }
-        if let Some(missing_id) = missing_id {
-            tracing::error!(missing_id, "a data disk was removed from the configuration, so its records are lost");
-            directory.set_marker(Marker::LostState)?;
-            directory.set_marker(Marker::RebuildIndex)?;
+        for &(missing_id, is_bulk_only) in &missing_disks {
+            if is_bulk_only {
+                tracing::warn!(
+                    missing_id,
+                    "a bulk disk was removed from the configuration; peers supply its blobs, if any"
+                );
+            } else {
+                tracing::error!(missing_id, "a disk with journal segments was removed, so its records are lost");
+                directory.set_marker(Marker::LostState)?;
+                directory.set_marker(Marker::RebuildIndex)?;
+            }
         }
-        Ok((Self { ids, has_removed_disk: missing_id.is_some(), text }, disks))
+        let has_removed_disk = missing_disks.iter().any(|(_, is_bulk_only)| !is_bulk_only);
+        Ok((Self { ids, has_removed_disk, text }, disks))
     }
 
-    /// Takes the new ones of `disks` into use.
+    /// Takes the new ones of `disks`, which have `files`, into use. Returns the ID of each extra directory.
     pub fn save(
         self,
         config: &StoreConfig,
         directory: &DataDirectory,
         disks: &[Disk],
+        files: &[SegmentFile],
         identity: &DiskIdentity,
-    ) -> Result<(), OpenError> {
-        disks.iter().try_for_each(|disk| disk.create_journal(&*config.platform))?;
+    ) -> Result<Vec<Option<String>>, OpenError> {
+        disks[0].create_subdirectory(&*config.platform, JOURNAL_NAME)?;
+        disks[0].find_journal()?;
         let create_id = |disk: &Disk| {
             let [high, low] = [(); 2].map(|()| config.platform.generate_u64());
             let id = format!("{}{high:016x}{low:016x}", identity.get_disk_id_prefix());
             disk.root.replace_file(ID_FILE_NAME, id.as_bytes())?;
             directory.add_lock(&*disk.root, ID_FILE_NAME).map(|()| id)
         };
-        let ids = disks[1..].iter().zip(self.ids).map(|(disk, id)| id.map_or_else(|| create_id(disk), Ok));
-        let text = ids.collect::<Result<Vec<_>, _>>()?.join("\n");
-        if text != self.text {
-            directory.root.replace_file(LIST_FILE_NAME, text.as_bytes())?;
+        let (mut ids, mut lines) = (Vec::new(), Vec::new());
+        for ((disk_index, disk), id) in disks.iter().enumerate().skip(1).zip(self.ids) {
+            let id = id.map_or_else(|| create_id(disk), Ok)?;
+            let listed_disk = parse_list(&self.text).find(|(listed_id, _)| *listed_id == id);
+            if listed_disk.is_none() {
+                disk.create_subdirectory(&*config.platform, BULK_NAME)?;
+            }
+            let is_bulk_only = listed_disk.is_none_or(|(_, is_bulk_only)| is_bulk_only)
+                && files.iter().all(|file| file.segment.disk_index != disk_index);
+            lines.push(format!("{id}{}", if is_bulk_only { BULK_ONLY_SUFFIX } else { "" }));
+            ids.push(Some(id));
         }
-        Ok(())
+        if lines.join("\n") != self.text {
+            directory.root.replace_file(LIST_FILE_NAME, lines.join("\n").as_bytes())?;
+        }
+        Ok(ids)
     }
+}
+
+/// Records in the data directory `root` that the disk with `id` has no journal segment. The caller excludes other writers.
+pub(crate) fn mark_bulk_only(root: &(dyn Directory + 'static), id: &str) -> io::Result<()> {
+    let text = read_text(root, LIST_FILE_NAME)?.unwrap_or_default();
+    let lines = text.lines().map(|line| format!("{line}{}", if line == id { BULK_ONLY_SUFFIX } else { "" }));
+    match Vec::from_iter(lines).join("\n") {
+        new_text if new_text == text => root.sync(),
+        new_text => root.replace_file(LIST_FILE_NAME, new_text.as_bytes()),
+    }
+}
+
+/// Lists each ID, with true if its disk has no journal segment.
+fn parse_list(text: &str) -> impl Iterator<Item = (&str, bool)> {
+    text.lines().map(|line| line.strip_suffix(BULK_ONLY_SUFFIX).map_or((line, false), |id| (id, true)))
 }
 
 fn read_text(directory: &(dyn Directory + 'static), name: &str) -> io::Result<Option<String>> {

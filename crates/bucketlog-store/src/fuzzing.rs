@@ -5,6 +5,8 @@ use std::fs::File;
 use bucketlog_proof::{BucketRecord, Checkpoint, Digest, LogPosition, NodeId, encode};
 use bucketlog_protocol::storage::BucketInfo;
 
+use crate::bulk::segment::Footer;
+use crate::bulk::{BulkRecord, ExtentRow, SegmentRow};
 use crate::index::{EntryRow, HeadPrefix, IndexedEntry, ProviderTable, decode_row};
 use crate::journal::compacted::ExtentTable;
 use crate::platform::{FileReader, NativeFile};
@@ -29,6 +31,14 @@ pub fn decode_rows(bytes: &[u8]) {
     crate::index::BlockCursor::new(bytes.to_vec().into()).seek(&crate::index::Key::MAX);
     let _ = crate::index::pages::PageBuilder::from_page(bytes, 0, &(1..2));
     let _ = decode_row::<RunRow>(bytes).map(|row| row.record.find_node(NodeId { level: 0, index: 0 }));
+}
+
+/// Decodes `bytes` as each record and row for bulk disks, and reads the footer of the bulk segment `file`.
+pub fn decode_bulk(bytes: &[u8], file: &File) {
+    let _ = (borsh::from_slice::<BulkRecord>(bytes), decode_row::<SegmentRow>(bytes).map(|row| row.count_garbage()));
+    let _ = decode_row::<ExtentRow>(bytes).map(|row| row.records.last().map(|last| row.find_record(last.position)));
+    let footer = Footer::load(&NativeFile::from(file.try_clone().expect("a descriptor is available")));
+    footer.iter().flat_map(|footer| &footer.extents).for_each(|extent| _ = extent.count_bytes());
 }
 
 /// Reads `length` bytes at `offset` through the table of the compacted `file`, in each version's format.

@@ -14,7 +14,7 @@ use crate::progress::is_data_unreadable;
 use crate::{OpenError, StoreConfig};
 
 /// A journal of an earlier version is read as it is.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 /// An index of an earlier version is rebuilt.
 const MIN_INDEX_VERSION: u32 = 2;
 const FILE_NAME: &str = "identity";

@@ -3,6 +3,8 @@
 //! [`Store`] implements [`bucketlog_protocol::Storage`]. `docs/storage.md` describes the layout and the recovery rules.
 
 mod anchor;
+mod budget;
+mod bulk;
 mod compaction;
 mod config;
 mod deleted_logs;
@@ -43,6 +45,7 @@ mod usage;
 mod writer;
 
 pub use anchor::{Anchor, AnchorProof};
+pub use bulk::{DiskState, DiskStatus, set_draining};
 pub use config::StoreConfig;
 pub use loss::Loss;
 pub use progress::is_disk_full;

@@ -80,7 +80,7 @@ impl Recovery<'_> {
                 gap.start += (HEADER_BYTES + record.body.len()) as u64;
                 match record.kind {
                     // An entry is repaired when it is read, and the others hold no vote or promise.
-                    Entry | Identity | Commit | AnchorChunk | Anchor | AnchorConfirmation | IndexSnapshot => (),
+                    Entry | Identity | Commit | AnchorChunk | Anchor | AnchorConfirmation | IndexSnapshot | Bulk => (),
                     Metadata | Boot => effect.is_unknown = true,
                     Update | Repair | Pack | PackReference | Run => {
                         let buckets = self.list_named_buckets(&record)?;

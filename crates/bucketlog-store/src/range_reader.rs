@@ -42,13 +42,14 @@ impl Shared {
     ) -> Result<Vec<StoredEntry>, StorageError> {
         let mut rows = self.list_entry_rows(bucket, sequences.clone(), max_bytes as u64)?;
         loop {
+            let bulk_version = self.get_bulk_version();
             let entries = self.read_indexed_entries(bucket, sequences.start, &rows, max_bytes)?;
             if !entries.is_empty() || rows.is_empty() {
                 return Ok(entries);
             }
-            // The entry may have been deleted or packed, and compacted away, since its row was read.
+            // The entry may have been deleted, packed or moved, and compacted away, since its row was read.
             let current_rows = self.list_entry_rows(bucket, sequences.clone(), max_bytes as u64)?;
-            if current_rows.first() == rows.first() {
+            if current_rows.first() == rows.first() && self.get_bulk_version() == bulk_version {
                 self.damaged_entry_count.fetch_add(1, Ordering::Relaxed);
                 return Err(StorageError::DamagedEntry { bucket: *bucket, sequence: sequences.start });
             }
@@ -79,7 +80,11 @@ impl Shared {
         max_bytes: usize,
     ) -> Result<Vec<StoredEntry>, StorageError> {
         let unpacked_rows: Vec<_> = rows.iter().filter_map(IndexedEntry::as_row).collect();
-        let mut unpacked_entries = self.read_intact_entries(&unpacked_rows)?.into_iter();
+        let moved_entries = self.read_moved_entries(bucket, &unpacked_rows)?;
+        let other_rows = unpacked_rows.iter().zip(&moved_entries).filter(|(_, entry)| entry.is_none());
+        let mut journal_entries =
+            self.read_intact_entries(&Vec::from_iter(other_rows.map(|(row, _)| *row)))?.into_iter();
+        let mut moved_entries = moved_entries.into_iter();
         let (mut entries, mut byte_count) = (Vec::with_capacity(rows.len()), 0);
         let runs = match rows.contains(&IndexedEntry::Absent) {
             true => self.list_runs(self.get_log_key(bucket)?, first_sequence..first_sequence + rows.len() as u64)?,
@@ -87,7 +92,10 @@ impl Shared {
         };
         for (sequence, row) in (first_sequence..).zip(rows) {
             let stored = match row {
-                IndexedEntry::Row(_) => unpacked_entries.next(),
+                IndexedEntry::Row(row) => match moved_entries.next().flatten() {
+                    Some(entry) => Some(row.to_stored_entry(entry)),
+                    None => journal_entries.next(),
+                },
                 IndexedEntry::Absent => {
                     let run = runs.get(runs.partition_point(|row| row.record.get_sequences().end <= sequence));
                     let run = run.map(|row| &row.record.run).filter(|run| run.bounds.sequences.contains(&sequence));
@@ -111,7 +119,7 @@ impl Shared {
         Ok(entries)
     }
 
-    /// Returns the entries of `rows` up to the first damaged one.
+    /// Reads the entries of `rows` from the journal, up to the first one that is damaged or moved.
     pub fn read_intact_entries(&self, rows: &[&EntryRow]) -> Result<Vec<StoredEntry>, StorageError> {
         let spans = self.list_spans(rows);
         spans
@@ -152,7 +160,7 @@ impl Shared {
     }
 
     /// Returns the entry of `row` from `bytes`, which start at journal position `start`, if it is intact.
-    fn verify_entry(&self, bytes: &Bytes, start: u64, row: &EntryRow) -> Option<Entry> {
+    pub fn verify_entry(&self, bytes: &Bytes, start: u64, row: &EntryRow) -> Option<Entry> {
         let record = bytes.get((row.location.position - start) as usize..)?;
         let entry = if row.blob.deleted_by.is_some() {
             // The ID authenticates the header, so the blob's bytes need not be read.

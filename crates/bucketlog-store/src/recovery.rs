@@ -116,6 +116,7 @@ fn replay_journal<'a>(
         segments,
         config,
     };
+    recovery.state.load_bulk_segments(&recovery.tree)?;
     recovery.end = scan_journal(segments, seed, start..u64::MAX, |item| {
         match item {
             ScanItem::Record { kind, location, body } if recovery.replay_record(kind, location, body)? => (),
@@ -225,6 +226,9 @@ impl Recovery<'_> {
                     self.replay_run(record, location)?;
                 }
             }
+            RecordKind::Bulk => {
+                self.state.replay_bulk_record((&self.tree, self.segments), &decode_body!(), location)?
+            }
             RecordKind::Repair => self.replay_repair(decode_body!())?,
             RecordKind::Metadata => self.state.global.get_mut().apply_metadata(decode_body!()),
             RecordKind::Boot => self.state.global.get_mut().apply_boot(&decode_body!()),
@@ -301,7 +305,7 @@ impl Recovery<'_> {
             let mut rows = self.state.read_entry_rows(&self.tree, log_key, sequences)?;
             self.state.get_stripe(log_key).write().apply_pack(log_key, record, location, &rows);
             rows.retain(|row| row.as_row().is_some());
-            self.state.global.get_mut().add_pack(self.segments, record, location, &rows);
+            self.state.global.get_mut().add_pack(self.segments, log_key, record, location, &rows);
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use foldhash::{HashMap, HashSet};
 use crate::index::{IndexedEntry, Varint};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::pack::{PackRecord, PackReference};
-use crate::record::{MetadataRecord, UpdateRecord};
+use crate::record::{EMPTY_ENTRY_RECORD_BYTES, MetadataRecord, UpdateRecord};
 use crate::runs::RunRecord;
 use crate::store::Shared;
 
@@ -23,6 +23,8 @@ pub(crate) type Retained<'a> = Option<(RecordKind, Cow<'a, [u8]>)>;
 
 pub(crate) struct Retention<'a> {
     shared: &'a Shared,
+    /// False for a segment on a bulk disk, where a pack would take a seek for each entry.
+    may_pack: bool,
     /// For each bucket, the entries that were last examined for packing.
     examined_runs: HashMap<BucketId, Range<u64>>,
     /// By a pack's position, the positions of the updates that it replaces.
@@ -34,9 +36,16 @@ pub(crate) struct Retention<'a> {
 }
 
 impl<'a> Retention<'a> {
-    pub fn new(shared: &'a Shared) -> Self {
+    pub fn new(shared: &'a Shared, may_pack: bool) -> Self {
         let (examined_runs, packed_updates, referenced_packs) = Default::default();
-        Self { shared, examined_runs, packed_updates, referenced_packs, update_count: MIN_UPDATES_PER_SNAPSHOT }
+        Self {
+            shared,
+            may_pack,
+            examined_runs,
+            packed_updates,
+            referenced_packs,
+            update_count: MIN_UPDATES_PER_SNAPSHOT,
+        }
     }
 
     /// Call it for the segment's records in order. A record that cannot be decoded is kept.
@@ -88,6 +97,7 @@ impl<'a> Retention<'a> {
                 let rows = self.shared.list_runs(log_key, record.get_sequences())?;
                 whole_record.filter(|_| rows.iter().any(|row| row.location.position == position))
             }
+            RecordKind::Bulk => whole_record.filter(|_| self.shared.is_bulk_record_needed(position, body)),
             RecordKind::Metadata => {
                 let record: MetadataRecord = decode_body!();
                 let current = &self.shared.state.global.read().summary.metadata;
@@ -127,7 +137,7 @@ impl<'a> Retention<'a> {
         self.referenced_packs.clear();
     }
 
-    /// Keeps an entry of the log without the writer's signature and, if it is deleted, without the blob.
+    /// Keeps an entry of the log without the writer's signature and, if it is deleted or moved, without the blob.
     fn retain_entry<'b>(
         &mut self,
         header: &EntryHeader,
@@ -153,6 +163,7 @@ impl<'a> Retention<'a> {
         };
         let mut found = find_row()?;
         if let Some((sequence, row)) = &found
+            && self.may_pack
             && (row.blob.deleted_by.is_some() || !row.blob.is_deletable)
             && !self.examined_runs.get(bucket).is_some_and(|run| run.contains(sequence))
             // The index of a salvage would not learn of a new pack.
@@ -161,8 +172,12 @@ impl<'a> Retention<'a> {
             self.examined_runs.insert(*bucket, shared.pack_runs(bucket, *sequence)?);
             found = find_row()?;
         }
+        let has_blob = HEADER_BYTES + body.len() > EMPTY_ENTRY_RECORD_BYTES as usize;
         Ok(match found {
             Some((_, row)) if row.blob.deleted_by.is_some() => Some(encode(&(header, &[] as &[u8])).into()),
+            Some((_, row)) if has_blob && shared.has_bulk_copy(shared.get_log_key(bucket)?, &row)? => {
+                Some(encode(&(header, &[] as &[u8])).into())
+            }
             Some((_, row)) => {
                 body.get(..row.blob.get_record_length() as usize - HEADER_BYTES).or(Some(body)).map(Cow::from)
             }

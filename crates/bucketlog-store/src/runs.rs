@@ -90,7 +90,7 @@ impl State {
         let keys = Key::for_run(log_key, sequences.start.saturating_add(1))..=Key::for_run(log_key, u64::MAX);
         // `None` is a deleted row.
         let mut rows: BTreeMap<Key, Option<RunRow>> = BTreeMap::new();
-        for unflushed_rows in self.get_stripe(log_key).read().memtables.list_run_rows(&keys) {
+        for unflushed_rows in self.get_stripe(log_key).read().memtables.list_ordered_rows(&keys) {
             for (key, value) in unflushed_rows {
                 let row: Option<RunRow> = (!value.is_empty()).then(|| decode_row(value)).transpose()?;
                 if row.as_ref().is_some_and(|row| row.record.get_sequences().start >= sequences.end) {
@@ -139,7 +139,7 @@ impl State {
         let (sequences, entries): (Vec<_>, Vec<_>) = replaced_rows.into_iter().unzip();
         stripe.delete_entry_rows(log_key, sequences, entry_ids, &pages);
         let (memtable, usage) = (&mut stripe.memtables.active, &mut self.global.write().summary.usage);
-        usage.release_entries(segments, &entries);
+        usage.release_entries(segments, log_key, &entries);
         usage.add_bytes(segments, location.position, location.length);
         for RunRow { location, record } in replaced_runs {
             usage.release_bytes(segments, location.position, location.length);

@@ -145,7 +145,7 @@ impl Shared {
         Ok(bytes.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default())
     }
 
-    fn run_build(&self, bucket: BucketId, truncation: Truncation) {
+    fn run_build(self: &Arc<Self>, bucket: BucketId, truncation: Truncation) {
         tracing::info!(%bucket, "indexing the records after a lost one, for a salvage");
         let result = catch_unwind(AssertUnwindSafe(|| self.build_copy(bucket, truncation)));
         let state = match result.unwrap_or_else(|_| Err(StorageError::Damaged("the replay panicked".into()))) {
@@ -159,7 +159,7 @@ impl Shared {
         self.salvage.build_finished.notify_all();
     }
 
-    fn build_copy(&self, bucket: BucketId, truncation: Truncation) -> Result<Store, StorageError> {
+    fn build_copy(self: &Arc<Self>, bucket: BucketId, truncation: Truncation) -> Result<Store, StorageError> {
         // It keeps the segments unchanged, and makes `close` wait.
         let _compaction_lock = self.journal_compactor.lock.lock();
         self.journal.progress.check_failure()?;
@@ -174,6 +174,7 @@ impl Shared {
         let tree = Tree::new(Box::new(create_directory), config.get_block_cache_bytes());
         let (state, tree) = replay_bucket(self, &config, tree, bucket, truncation.journal_end)?;
         let copy = Store::new(Shared::new(config, directory, self.journal.open_view(), tree, state, 0), None);
+        copy.shared.bulk.owner.get_or_init(|| Arc::downgrade(self));
         copy.drop_damaged_pending()?;
         let own_size = self.load_head(&bucket)?.map_or(0, |head| head.checkpoint.size);
         if let Some(checkpoint) = copy.get_checkpoint(&bucket)?.map(|signed| signed.checkpoint)

@@ -66,11 +66,12 @@ impl Store {
     /// fails only at times, also makes an entry appear damaged. This reads the entry.
     pub fn is_entry_lost(&self, bucket: &BucketId, sequence: u64) -> Result<bool, StorageError> {
         let shared = &*self.shared;
-        let position = shared.get_entry_row(bucket, shared.get_log_key(bucket)?, sequence)?.location.position;
+        let row = shared.get_entry_row(bucket, shared.get_log_key(bucket)?, sequence)?;
         for _ in 0..LOSS_CONFIRMATION_COUNT {
             let result = self.read_entries(bucket, sequence..sequence + 1, 0);
             if !matches!(result, Err(StorageError::DamagedEntry { .. }))
-                || !shared.journal.segments.is_disk_readable(position)
+                || !shared.journal.segments.is_disk_readable(row.location.position)
+                || !shared.is_bulk_disk_readable(bucket, &row)?
             {
                 return Ok(false);
             }

@@ -67,7 +67,7 @@ impl Store {
     /// Lists the bucket and sequence number of each entry whose record is in a lost part of the journal, although its
     /// update is not. A catch-up does not copy those. Reads the whole index unless the journal has no gap, and blocks.
     pub fn list_missing_entries(&self) -> Result<Vec<(BucketId, u64)>, StorageError> {
-        let (shared, mut entries) = (&*self.shared, Vec::new());
+        let (shared, mut entries) = (&*self.shared, self.shared.list_missing_blobs()?);
         let gaps = merge_ranges(shared.state.load_known_gaps());
         if gaps.is_empty() {
             return Ok(entries);
@@ -96,7 +96,9 @@ impl Store {
         let statistics = self.get_statistics();
         // The entries of runs are counted but not read. Each other entry takes some bytes of the journal, even in a pack.
         let entry_count = statistics.entry_count.min(statistics.journal_file_bytes / MIN_STORED_ENTRY_BYTES);
-        statistics.journal_file_bytes + (statistics.bucket_count + entry_count) * MIN_ITEM_BYTES
+        statistics.journal_file_bytes
+            + statistics.bulk_file_bytes
+            + (statistics.bucket_count + entry_count) * MIN_ITEM_BYTES
     }
 
     /// Lists up to `max_count` buckets that follow `after`, in an order that is fixed for this disk. Blocks.

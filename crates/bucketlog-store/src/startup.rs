@@ -14,6 +14,7 @@ use crate::journal::Journal;
 use crate::journal::frame::RecordKind;
 use crate::journal::listing::{Listing, SegmentFile};
 use crate::journal::segments::Segments;
+use crate::progress::is_disk_full;
 use crate::record::BootRecord;
 use crate::recovery::{Recovery, recover_state};
 use crate::store::Shared;
@@ -101,8 +102,10 @@ impl Store {
         global.write_full_chunk(&mut appender);
         drop(appender);
 
+        let disk_ids = disk_list.ids.clone();
         let activation = Activation { identity, disk_list, files, listing, missing_end, has_stored_index };
         let store = Self::new(Shared::new(config, directory, journal, tree, state, boot_id), Some(activation));
+        store.shared.attach_bulk_disks(&disk_ids);
         store.shared.add_truncations(&[&truncated_buckets[..], &unknown_buckets].concat(), end)?;
         store.shared.add_known_gaps(gaps)?;
         truncated_buckets.iter().try_for_each(|(bucket, _)| store.record_truncation(bucket))?;
@@ -122,10 +125,13 @@ impl Store {
 
     /// Fails if the path of a disk leads to another directory than at the start, as after a mount. Blocks.
     pub fn check_directories(&self) -> Result<(), OpenError> {
-        self.shared.journal.segments.check_paths(&*self.shared.config.platform)
+        // An active store only stops writing to such a bulk disk.
+        let disks = self.shared.journal.segments.disks();
+        let checked_disks = if self.is_active() { &disks[..1] } else { disks };
+        checked_disks.iter().try_for_each(|disk| disk.check_paths(&*self.shared.config.platform))
     }
 
-    /// Makes all changes since [`Self::open_read_only`] durable, with a new boot, and starts writing to all disks. Blocks.
+    /// Makes all changes since [`Self::open_read_only`] durable, with a new boot, and starts the background work. Blocks.
     ///
     /// It does nothing if the store is active. After an error the store must be closed.
     pub fn activate(&self, has_consent: bool) -> Result<(), OpenError> {
@@ -159,13 +165,20 @@ impl Store {
         }
         directory.enable_writes()?;
         activation.identity.save_file(&*directory.root)?;
-        activation.disk_list.save(config, directory, disks, &activation.identity)?;
+        let disk_ids = activation.disk_list.save(config, directory, disks, &files, &activation.identity)?;
+        self.shared.attach_bulk_disks(&disk_ids);
         activation.listing.remove_other_files(disks)?;
         self.shared.save_truncations()?;
         directory.install_index(!activation.has_stored_index && tree.has_files())?;
         tree.enable_writes()?;
-        let alignments = disks.iter().map(|disk| disk.get_journal().get_write_alignment());
-        journal.activate(alignments.collect::<io::Result<Vec<_>>>()?.into_iter().max().unwrap_or(0))?;
+        if disks.len() > 1 {
+            // A start that finds the disk full has none to replace those that it uses.
+            journal
+                .segments
+                .create_spare_files()
+                .or_else(|error| if is_disk_full(&error) { Ok(()) } else { Err(error) })?;
+        }
+        journal.activate(disks[0].get_journal().get_write_alignment()?)?;
         Ok(self.workers.start()?)
     }
 }

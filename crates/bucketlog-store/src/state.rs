@@ -2,7 +2,7 @@
 //!
 //! Buckets are spread over stripes with a lock each, so that shards rarely wait for each other. A record is journaled
 //! and applied under one lock, so a snapshot that holds all locks matches a position in the journal. The lock order is
-//! a row lock, stripes by index, the global state, then the journal's end.
+//! a row lock, the bulk tables, stripes by index, the global state, then the journal's end.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -16,6 +16,7 @@ use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::anchor::AnchorState;
+use crate::bulk::BulkTables;
 use crate::deleted_logs::DeletedLog;
 use crate::index::{BucketKey, Head, HeadPrefix, Key, KeyHasher, Memtable, Memtables, STRIPE_COUNT, Tree};
 use crate::journal::frame::Location;
@@ -28,6 +29,8 @@ pub(crate) struct State {
     pub stripes: Vec<RwLock<Stripe>>,
     /// One for each stripe. It is held from reading an entry's row until that row is replaced.
     row_locks: [Mutex<()>; STRIPE_COUNT],
+    /// No write to a bucket takes this lock.
+    pub bulk: RwLock<BulkTables>,
     pub global: CachePadded<RwLock<GlobalState>>,
     /// The size of the rows that writes have added since the last snapshot.
     pub unflushed_bytes: CachePadded<AtomicUsize>,
@@ -93,6 +96,7 @@ impl State {
                 .map(|summary| RwLock::new(Stripe::new(summary, hasher, head_cache_bytes as usize / STRIPE_COUNT)))
                 .collect(),
             row_locks: Default::default(),
+            bulk: RwLock::default(),
             global: RwLock::new(GlobalState { summary: snapshot.global, memtables: Memtables::default() }).into(),
             unflushed_bytes: AtomicUsize::new(0).into(),
             snapshot_position: AtomicU64::new(snapshot.id.location.get_end()),
@@ -189,15 +193,18 @@ impl State {
         &self,
         write_record: impl FnOnce() -> Result<SnapshotId, StorageError>,
     ) -> Result<Vec<Arc<Memtable>>, StorageError> {
+        let mut bulk = self.bulk.write();
         let mut stripes: Vec<_> = self.stripes.iter().map(RwLock::write).collect();
         let global = &mut *self.global.write();
         let id = write_record()?;
         let stripe_summaries: [_; STRIPE_COUNT] = std::array::from_fn(|index| &stripes[index].summary);
         global.memtables.active.insert_row(Key::for_snapshot(), &(id, &global.summary, stripe_summaries));
+        global.memtables.active.insert_row(Key::for_blob_releases(), &global.summary.usage.blob_releases);
         self.snapshot_position.store(id.location.get_end(), Ordering::Relaxed);
         self.unflushed_bytes.store(0, Ordering::Relaxed);
         self.is_flushing.store(true, Ordering::Relaxed);
-        let memtables = stripes.iter_mut().map(|stripe| &mut stripe.memtables).chain([&mut global.memtables]);
+        let memtables =
+            stripes.iter_mut().map(|stripe| &mut stripe.memtables).chain([&mut global.memtables, &mut bulk.memtables]);
         Ok(memtables.map(Memtables::freeze).collect())
     }
 
@@ -205,6 +212,7 @@ impl State {
     pub fn finish_flush(&self) {
         self.stripes.iter().for_each(|stripe| stripe.write().memtables.drop_frozen());
         self.global.write().memtables.drop_frozen();
+        self.bulk.write().memtables.drop_frozen();
         self.flushed_position.store(self.snapshot_position.load(Ordering::Relaxed), Ordering::Relaxed);
         self.is_flushing.store(false, Ordering::Relaxed);
     }

@@ -13,6 +13,7 @@ use bucketlog_protocol::storage::JournalSequence;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::bulk::Bulk;
 use crate::compaction::JournalCompactor;
 use crate::directory::{DataDirectory, Marker};
 use crate::expiry::RetentionClock;
@@ -58,6 +59,10 @@ pub struct StoreStatistics {
     pub journal_bytes: u64,
     /// The length of the journal's files.
     pub journal_file_bytes: u64,
+    /// The length of the files on bulk disks.
+    pub bulk_file_bytes: u64,
+    /// The bytes that moves have written to bulk disks since the store was opened.
+    pub moved_bytes: u64,
     /// The bytes that compaction has written since the store was opened.
     pub compacted_bytes: u64,
     pub unsynced_bytes: u64,
@@ -129,10 +134,7 @@ impl Store {
     /// Returns true if the journal reaches as far as it did when a batch was signed at `position`. The incarnation
     /// is not compared, and damage before the end is reported by [`Self::has_lost_state`] instead.
     pub fn covers_position(&self, position: &BatchPosition) -> bool {
-        let state = self.shared.state.global.read();
-        let boot = state.summary.boots.iter().rev().find(|boot| boot.boot_id == position.boot_id);
-        let durable_sequence = self.shared.journal.progress.get_durable_sequence();
-        boot.is_some_and(|boot| position.journal_sequence <= boot.end.unwrap_or(durable_sequence))
+        self.shared.covers_sequence(position.boot_id, position.journal_sequence)
     }
 
     /// Returns true if durable records were lost since the last [`Self::acknowledge_lost_state`].
@@ -206,11 +208,16 @@ impl Store {
             journal_bytes: journal.get_end(),
             journal_file_bytes: journal.segments.count_bytes(journal.get_end()),
             compacted_bytes: self.shared.journal_compactor.written_bytes.load(Ordering::Relaxed),
+            bulk_file_bytes: state.bulk.read().get_file_bytes(),
+            moved_bytes: self.shared.bulk.moved_bytes.load(Ordering::Relaxed),
             unsynced_bytes: journal.get_unsynced_bytes(),
             index_bytes: tree.get_disk_bytes(),
             index_run_count: backlog.run_count as u64,
             deferred_merge_count: backlog.deferred_count as u64,
-            available_bytes: journal.available_bytes.load(Ordering::Relaxed),
+            available_bytes: journal
+                .available_bytes
+                .load(Ordering::Relaxed)
+                .saturating_add(self.shared.bulk.sum_available_bytes()),
             sync_count: journal.sync_count.load(Ordering::Relaxed),
             damaged_entry_count: damaged_entry_count.load(Ordering::Relaxed),
             repaired_index_page_count: tree.count_repaired_pages(),
@@ -241,6 +248,7 @@ pub(crate) struct Shared {
     /// For the index's first tier, and for its later tiers.
     pub compaction_signals: [Signal; 2],
     pub journal_compactor: JournalCompactor,
+    pub bulk: Bulk,
     pub merge_backlog: Mutex<MergeBacklog>,
     pub is_compaction_behind: AtomicBool,
     /// True while the index has too many runs, and no space to merge them. Deletions continue, since they free space.
@@ -248,7 +256,7 @@ pub(crate) struct Shared {
     pub damaged_entry_count: AtomicU64,
     pub salvage: SalvageCopies,
     pub directory: Arc<DataDirectory>,
-    boot_id: u32,
+    pub boot_id: u32,
 }
 
 impl Shared {
@@ -270,7 +278,8 @@ impl Shared {
             flush_percent: draw_flush_percent(&config).into(),
             frozen_memtables: Mutex::default(),
             compaction_signals: Default::default(),
-            journal_compactor: JournalCompactor::default(),
+            journal_compactor: JournalCompactor::new(&config),
+            bulk: Bulk::new(&config, journal.segments.disks()),
             merge_backlog: Mutex::default(),
             is_compaction_behind: AtomicBool::new(false),
             lacks_merge_space: AtomicBool::new(false),
@@ -282,6 +291,13 @@ impl Shared {
             tree,
             boot_id,
         }
+    }
+
+    /// Returns true if the journal has all records of the boot with `boot_id` up to `sequence`.
+    pub fn covers_sequence(&self, boot_id: u32, sequence: JournalSequence) -> bool {
+        let state = self.state.global.read();
+        let boot = state.summary.boots.iter().rev().find(|boot| boot.boot_id == boot_id);
+        boot.is_some_and(|boot| sequence <= boot.end.unwrap_or(self.journal.progress.get_durable_sequence()))
     }
 
     /// If `error` reports damage, stops the store and makes the next start rebuild the index. Returns `error`.
@@ -331,12 +347,26 @@ impl Workers {
         self.spawn("store-flush", Shared::run_flushes)?;
         self.spawn("store-compact", Shared::run_first_tier_compactions)?;
         self.spawn("store-compact", Shared::run_later_tier_compactions)?;
-        self.spawn("store-reclaim", Shared::run_journal_compactions)
+        self.spawn("store-reclaim", Shared::run_journal_compactions)?;
+        self.spawn("store-move", Shared::run_moves)?;
+        for disk_index in 0..self.shared.bulk.disks.len() {
+            // It is never joined, because its disk may hang.
+            self.start_thread("store-bulk", move |shared| shared.run_disk_worker(disk_index))?;
+        }
+        Ok(())
     }
 
     fn spawn(&self, name: &'static str, run_worker: fn(&Shared)) -> io::Result<()> {
+        self.start_thread(name, run_worker).map(|thread| self.threads.lock().push(thread))
+    }
+
+    fn start_thread(
+        &self,
+        name: &'static str,
+        run_worker: impl FnOnce(&Shared) + Send + 'static,
+    ) -> io::Result<JoinHandle<()>> {
         let shared = Arc::clone(&self.shared);
-        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+        thread::Builder::new().name(name.into()).spawn(move || {
             if catch_unwind(AssertUnwindSafe(|| run_worker(&shared))).is_err() {
                 let reason = format!("thread {name} panicked");
                 if name == SYNC_THREAD_NAME {
@@ -346,9 +376,7 @@ impl Workers {
                     shared.handle_index_error(StorageError::Damaged(reason));
                 }
             }
-        })?;
-        self.threads.lock().push(thread);
-        Ok(())
+        })
     }
 
     fn stop(&self) {
@@ -357,6 +385,7 @@ impl Workers {
         self.shared.flush_signal.request_stop();
         self.shared.compaction_signals.iter().for_each(Signal::request_stop);
         self.shared.journal_compactor.signal.request_stop();
+        self.shared.bulk.request_stop();
         self.shared.journal.start_close();
         while !self.shared.config.platform.has_threads() && matches!(self.shared.journal.run_sync_step(), Ok(true)) {}
         // A worker catches its own panic.
@@ -368,6 +397,7 @@ impl Workers {
         join_results.for_each(drop);
         // A caller of `compact_journal` must not replace a file after the directory has been opened again.
         let _compaction_lock = self.shared.journal_compactor.lock.lock();
+        self.shared.bulk.wait_for_steps();
         self.shared.directory.unlock();
     }
 }

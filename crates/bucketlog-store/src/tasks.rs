@@ -14,11 +14,22 @@ pub enum BackgroundTask {
     MergeLaterTiers,
     /// One step of the journal's compaction, or of its checks and expiry.
     CompactJournal,
+    /// Plans or finishes the move of a window, or counts a bulk segment's live bytes.
+    PlanMoves,
+    /// One step for each bulk disk: a check, a move, a removal or a compaction.
+    WriteBulkDisks,
 }
 
 impl BackgroundTask {
-    pub const ALL: [Self; 5] =
-        [Self::SyncJournal, Self::FlushIndex, Self::MergeFirstTier, Self::MergeLaterTiers, Self::CompactJournal];
+    pub const ALL: [Self; 7] = [
+        Self::SyncJournal,
+        Self::FlushIndex,
+        Self::MergeFirstTier,
+        Self::MergeLaterTiers,
+        Self::CompactJournal,
+        Self::PlanMoves,
+        Self::WriteBulkDisks,
+    ];
 }
 
 impl Store {
@@ -35,6 +46,8 @@ impl Store {
             BackgroundTask::MergeFirstTier => shared.merge_first_tier(),
             BackgroundTask::MergeLaterTiers => shared.merge_later_tiers(),
             BackgroundTask::CompactJournal => shared.run_compaction_step(),
+            BackgroundTask::PlanMoves => shared.run_move_step(),
+            BackgroundTask::WriteBulkDisks => shared.run_disk_steps(),
         }
     }
 

@@ -13,6 +13,7 @@ use crate::journal::segments::Segments;
 use crate::record::UpdateRecord;
 use crate::state::{GlobalState, State};
 use crate::stripe::Stripe;
+use crate::usage::BlobRelease;
 
 /// An update with everything that applying it would otherwise read from the disk or compute under a lock.
 pub(crate) struct PreparedUpdate<'a> {
@@ -117,7 +118,7 @@ impl State {
     /// Points `row`, which is at `key` of `stripe`, at the entry's new copy.
     pub fn move_entry(&self, segments: &Segments, stripe: &mut Stripe, key: Key, row: EntryRow, location: Location) {
         let usage = &mut self.global.write().summary.usage;
-        usage.release_bytes(segments, row.location.position, row.blob.get_record_length());
+        usage.release_entry_record(segments, key.get_log_key(), &row);
         usage.add_bytes(segments, location.position, row.blob.get_record_length());
         stripe.memtables.active.replace_row(key, &IndexedEntry::Row(EntryRow { location, ..row }));
     }
@@ -141,7 +142,7 @@ impl State {
                 let row = newer_row.or_else(|| covered_rows.get(&sequence).cloned()).or_else(find_in_page);
                 let Some(IndexedEntry::Row(mut row)) = row else { continue };
                 if row.blob.is_deletable && row.blob.deleted_by.is_none_or(|other| other > deletion.deleted_by) {
-                    released.push((row.location.position, row.blob.get_stored_length()));
+                    released.push(BlobRelease::new(log_key, &row));
                     row.blob.deleted_by = Some(deletion.deleted_by);
                     memtable.replace_row(key, &IndexedEntry::Row(row));
                 }
@@ -149,7 +150,7 @@ impl State {
         }
         if !released.is_empty() {
             let usage = &mut self.global.write().summary.usage;
-            released.into_iter().for_each(|(position, byte_count)| usage.release_bytes(segments, position, byte_count));
+            released.into_iter().for_each(|release| usage.release_blob(segments, release));
         }
     }
 }

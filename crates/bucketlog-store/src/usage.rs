@@ -6,15 +6,44 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::StoreConfig;
-use crate::index::IndexedEntry;
+use crate::index::{BucketKey, EntryRow, IndexedEntry};
 use crate::journal::segments::Segments;
+use crate::record::EMPTY_ENTRY_RECORD_BYTES;
 
 /// A segment's positions, and the length of its file.
 pub(crate) type SegmentSize = (Range<u64>, u64);
 
-/// By the start of each segment. An error costs disk space or a needless compaction, but never a record.
+/// The segments whose usage is copied while the writers' lock is held.
+const COPY_STEP_COUNT: usize = 256;
+
+/// An error costs disk space or a needless compaction, but never a record.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct JournalUsage(BTreeMap<u64, SegmentUsage>);
+pub(crate) struct JournalUsage {
+    /// By the start of each segment.
+    segments: BTreeMap<u64, SegmentUsage>,
+    /// No blob from this position on has moved to a bulk disk.
+    #[borsh(skip)]
+    moved_end: u64,
+    /// Those before `moved_end`. Finding their segments takes a lookup, for which no write waits.
+    #[borsh(skip)]
+    pub blob_releases: Vec<BlobRelease>,
+}
+
+/// A blob whose record is no longer needed.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BlobRelease {
+    pub log_key: BucketKey,
+    pub position: u64,
+    pub blob_bytes: u32,
+    is_movable: bool,
+}
+
+impl BlobRelease {
+    pub fn new(log_key: BucketKey, row: &EntryRow) -> Self {
+        let (position, blob_bytes) = (row.location.position, row.blob.get_stored_length());
+        Self { log_key, position, blob_bytes, is_movable: row.is_movable() }
+    }
+}
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SegmentUsage {
@@ -38,16 +67,33 @@ impl JournalUsage {
         usage.deleted_bytes += u64::from(byte_count);
     }
 
+    pub fn release_blob(&mut self, segments: &Segments, release: BlobRelease) {
+        match release.is_movable && release.position < self.moved_end {
+            true => self.blob_releases.push(release),
+            false => self.release_bytes(segments, release.position, release.blob_bytes),
+        }
+    }
+
+    pub fn extend_moved_end(&mut self, position: u64) {
+        self.moved_end = self.moved_end.max(position);
+    }
+
     /// Releases the records of consecutive entries: their own and their updates, or their packs.
-    pub fn release_entries(&mut self, segments: &Segments, entries: &[IndexedEntry]) {
-        self.release_entry_records(segments, entries);
+    pub fn release_entries(&mut self, segments: &Segments, log_key: BucketKey, entries: &[IndexedEntry]) {
+        self.release_entry_records(segments, log_key, entries);
         self.release_updates(segments, entries);
     }
 
-    pub fn release_entry_records(&mut self, segments: &Segments, entries: &[IndexedEntry]) {
-        for row in entries.iter().filter_map(IndexedEntry::as_row) {
-            self.release_bytes(segments, row.location.position, row.blob.get_record_length());
-        }
+    pub fn release_entry_records(&mut self, segments: &Segments, log_key: BucketKey, entries: &[IndexedEntry]) {
+        entries
+            .iter()
+            .filter_map(IndexedEntry::as_row)
+            .for_each(|row| self.release_entry_record(segments, log_key, row));
+    }
+
+    pub fn release_entry_record(&mut self, segments: &Segments, log_key: BucketKey, row: &EntryRow) {
+        self.release_bytes(segments, row.location.position, EMPTY_ENTRY_RECORD_BYTES);
+        self.release_blob(segments, BlobRelease::new(log_key, row));
     }
 
     /// Releases the updates or packs of consecutive entries.
@@ -71,17 +117,33 @@ impl JournalUsage {
         usage.pack_unix_seconds = usage.pack_unix_seconds.max(unix_seconds);
     }
 
-    /// Counts the checkpoints of the packs up to `expired_unix_seconds` as deleted.
-    pub fn release_expired_bytes(&mut self, expired_unix_seconds: u64) {
-        for usage in self.0.values_mut().filter(|usage| usage.pack_unix_seconds <= expired_unix_seconds) {
-            usage.needed_bytes = usage.needed_bytes.saturating_sub(usage.expiring_bytes);
-            usage.deleted_bytes += std::mem::take(&mut usage.expiring_bytes);
+    /// Adds some segments from `start` on to `copy`, and returns the start of the next ones. It first counts the checkpoints
+    /// of their packs up to `expired_unix_seconds` as deleted.
+    pub fn copy_segments(&mut self, start: u64, expired_unix_seconds: u64, copy: &mut Self) -> Option<u64> {
+        let mut segments = self.segments.range_mut(start..);
+        for (&start, usage) in segments.by_ref().take(COPY_STEP_COUNT) {
+            if usage.pack_unix_seconds <= expired_unix_seconds {
+                usage.needed_bytes = usage.needed_bytes.saturating_sub(usage.expiring_bytes);
+                usage.deleted_bytes += std::mem::take(&mut usage.expiring_bytes);
+            }
+            copy.segments.insert(start, *usage);
         }
+        segments.next().map(|(&start, _)| start)
+    }
+
+    /// Returns about the length of the segment with `size` after its compaction.
+    pub fn count_needed_bytes(&self, size: &SegmentSize) -> u64 {
+        self.get_usage(&size.0).needed_bytes.min(size.1)
+    }
+
+    /// Returns true if a fifth of the segment with `size` is deleted or moved data.
+    pub fn has_deleted_share(&self, size: &SegmentSize) -> bool {
+        5 * self.get_usage(&size.0).deleted_bytes.min(size.1 - self.count_needed_bytes(size)) >= size.1.max(1)
     }
 
     /// Returns the sum over the segments at `positions`. A restart can bring back segments that have been merged.
     pub fn get_usage(&self, positions: &Range<u64>) -> SegmentUsage {
-        self.0.range(positions.clone()).fold(SegmentUsage::default(), |sum, (_, usage)| SegmentUsage {
+        self.segments.range(positions.clone()).fold(SegmentUsage::default(), |sum, (_, usage)| SegmentUsage {
             needed_bytes: sum.needed_bytes + usage.needed_bytes,
             deleted_bytes: sum.deleted_bytes + usage.deleted_bytes,
             expiring_bytes: sum.expiring_bytes + usage.expiring_bytes,
@@ -92,8 +154,8 @@ impl JournalUsage {
     /// Records that the segments at `positions` are one of `file_bytes`, after a compaction that began at `earlier` usage.
     pub fn record_compaction(&mut self, positions: Range<u64>, earlier: SegmentUsage, file_bytes: u64) {
         let merged = self.get_usage(&positions);
-        self.0.extract_if(positions.clone(), |_, _| true).count();
-        let usage = self.0.entry(positions.start).or_insert(merged);
+        self.segments.extract_if(positions.clone(), |_, _| true).count();
+        let usage = self.segments.entry(positions.start).or_insert(merged);
         usage.deleted_bytes = usage.deleted_bytes.saturating_sub(earlier.deleted_bytes);
         usage.needed_bytes = file_bytes.saturating_sub(usage.deleted_bytes);
     }
@@ -143,6 +205,6 @@ impl JournalUsage {
     }
 
     fn get_usage_mut(&mut self, segments: &Segments, position: u64) -> &mut SegmentUsage {
-        self.0.entry(segments.find_start(position).unwrap_or(0)).or_default()
+        self.segments.entry(segments.find_start(position).unwrap_or(0)).or_default()
     }
 }

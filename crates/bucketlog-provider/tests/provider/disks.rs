@@ -193,7 +193,7 @@ async fn refused_snapshot_leaves_the_volume_usable() {
         run_provider_until(config, cluster.keys[0].clone(), cluster.genesis.clone(), None, std::future::pending());
     let result = tokio::time::timeout(TIMEOUT, run).await.unwrap();
     assert!(matches!(result, Err(RunError::UnacceptedDisk { .. })), "{result:?}");
-    assert_eq!(fs::read_dir(extra_directory.join("journal")).unwrap().count(), 0);
+    assert_eq!(fs::read_dir(extra_directory.join("bulk")).unwrap().count(), 0);
     cluster.start_provider(0).await;
     assert_eq!(cluster.get_metric(0, "incarnation").await, Some(1));
     cluster.wait_for_metric(0, "disk_available_bytes", DISK_BYTES / 2 * 3).await;
@@ -201,56 +201,64 @@ async fn refused_snapshot_leaves_the_volume_usable() {
 }
 
 #[tokio::test]
-async fn old_extra_directory_is_refused_unchanged_and_its_volume_stays_usable() {
+async fn old_extra_directory_loses_no_state_and_its_volume_stays_usable() {
     let mut cluster = Cluster::new();
     let (directory, extra_directory) = add_extra_directory(&mut cluster);
     let (snapshot, volume) = (directory.with_extension("snapshot"), directory.with_extension("volume"));
-    cluster.configs[0].platform = Some(intercept_platform(SmallerDisk(directory.clone())));
+    cluster.configs[0].move_window_bytes = Some(1);
     cluster.start_all().await;
-    let bucket = Bucket::create(&cluster).await;
+    let (bucket, blob) = (Bucket::create(&cluster).await, "blob".repeat(100));
     copy_directory(&extra_directory, &snapshot);
-    let blob = append_anchored_blob(&cluster, &bucket).await;
+    bucket.append_blob(&cluster.connect_provider(0), blob.clone()).await;
+    cluster.wait_for_metric(0, "entries", 1).await;
+    // The restart ends the blob's segment.
     cluster.stop_provider(0);
+    cluster.start_provider(0).await;
+    let has_compacted = async || cluster.get_metric(0, "compacted_bytes_total").await.filter(|count| *count > 0);
+    wait_until("the blob has left the journal", has_compacted).await;
+    (0..3).for_each(|index| cluster.stop_provider(index));
+    let expected_files = read_files(&extra_directory);
+    assert_eq!(fs::read_dir(extra_directory.join("bulk")).unwrap().count(), 1);
     fs::rename(&extra_directory, &volume).and_then(|()| fs::rename(&snapshot, &extra_directory)).unwrap();
-    let read_all_files = || [read_files(&directory), read_files(&extra_directory)];
-    let expected_files = read_all_files();
-    assert_refusal(spawn_failing_provider(&cluster, 0)).await;
-    assert!(read_all_files() == expected_files, "a refused start changed a file");
+    cluster.start_provider(0).await;
+    cluster.stop_provider(0);
     fs::rename(&extra_directory, &snapshot).and_then(|()| fs::rename(&volume, &extra_directory)).unwrap();
     cluster.start_provider(0).await;
     assert_eq!(cluster.get_metric(0, "incarnation").await, Some(1));
-    assert_eq!(bucket.read_blobs(&cluster.connect_provider(0), 1).await, [blob]);
+    assert!(bucket.read_blobs(&cluster.connect_provider(0), 1).await == [&blob[..]]);
+    assert!(read_files(&extra_directory) == expected_files);
 }
 
 #[tokio::test]
-async fn old_data_directory_is_current_if_the_extra_directory_has_every_later_segment() {
+async fn old_data_directory_is_refused_although_the_extra_directory_is_current() {
     let mut cluster = Cluster::new();
-    let (directory, _) = add_extra_directory(&mut cluster);
-    cluster.configs[0].platform = Some(intercept_platform(SmallerDisk(directory)));
+    let (directory, extra_directory) = add_extra_directory(&mut cluster);
     cluster.start_all().await;
     let bucket = Bucket::create(&cluster).await;
     create_snapshot(&cluster, 0, 0).await;
     let blob = append_anchored_blob(&cluster, &bucket).await;
-    (0..3).for_each(|index| cluster.stop_provider(index));
-    for _ in 0..2 {
-        swap_snapshot(&cluster, 0);
-        cluster.start_provider(0).await;
-        assert_eq!(cluster.get_metric(0, "incarnation").await, Some(1));
-        assert!(bucket.read_blobs(&cluster.connect_provider(0), 1).await == [&blob[..]]);
-        cluster.stop_provider(0);
-    }
+    cluster.stop_provider(0);
+    swap_snapshot(&cluster, 0);
+    let read_all_files = || [read_files(&directory), read_files(&extra_directory)];
+    let expected_files = read_all_files();
+    assert_refusal(spawn_failing_provider(&cluster, 0)).await;
+    assert!(read_all_files() == expected_files, "a refused start changed a file");
+    swap_snapshot(&cluster, 0);
+    cluster.start_provider(0).await;
+    assert_eq!(cluster.get_metric(0, "incarnation").await, Some(1));
+    assert_eq!(bucket.read_blobs(&cluster.connect_provider(0), 1).await, [blob]);
 }
 
 #[tokio::test]
-async fn provider_with_a_full_first_disk_uses_its_extra_disk_after_a_restart_without_the_ledger() {
+async fn provider_uses_its_extra_disk_after_a_restart_without_the_ledger() {
     let mut cluster = Cluster::new();
-    let (directory, _) = add_extra_directory(&mut cluster);
+    let (directory, extra_directory) = add_extra_directory(&mut cluster);
     cluster.configs[0].platform = Some(intercept_platform(SmallerDisk(directory)));
-    cluster.configs[0].min_free_bytes = Some(DISK_BYTES / 4 * 3);
+    cluster.configs[0].move_window_bytes = Some(1);
     cluster.start_all().await;
     cluster.wait_for_metric(0, "disk_available_bytes", DISK_BYTES / 2 * 3).await;
     let bucket = Bucket::create(&cluster).await;
-    bucket.append_blob(&cluster.connect_provider(0), "before").await;
+    bucket.append_blob(&cluster.connect_provider(0), "before".repeat(100)).await;
     for index in 0..3 {
         cluster.wait_for_metric(index, "entries", 1).await;
     }
@@ -258,6 +266,9 @@ async fn provider_with_a_full_first_disk_uses_its_extra_disk_after_a_restart_wit
     cluster.stop_provider(0);
     cluster.start_provider(0).await;
     cluster.wait_for_metric(0, "disk_available_bytes", DISK_BYTES / 2 * 3).await;
+    wait_until("the blob has moved", async || fs::read_dir(extra_directory.join("bulk")).unwrap().next())
+        .await
+        .unwrap();
     assert_eq!(bucket.append_blob(&cluster.connect_provider(0), "after").await, 1);
 }
 
@@ -283,7 +294,7 @@ impl Interceptor for LargerDisk {
 }
 
 #[tokio::test]
-async fn provider_starts_on_its_extra_disk_if_the_disk_with_the_end_of_its_journal_is_full() {
+async fn provider_with_an_extra_disk_starts_if_the_disk_of_its_journal_is_full() {
     let mut cluster = Cluster::new();
     let ((directory, extra_directory), state) = (add_extra_directory(&mut cluster), Arc::new(DiskState::default()));
     cluster.configs[0].platform = Some(intercept_platform(LargerDisk { directory, state: state.clone() }));
@@ -291,7 +302,7 @@ async fn provider_starts_on_its_extra_disk_if_the_disk_with_the_end_of_its_journ
     let bucket = Bucket::create(&cluster).await;
     bucket.append_blob(&cluster.connect_provider(0), "before").await;
     cluster.stop_provider(0);
-    assert_eq!(fs::read_dir(extra_directory.join("journal")).unwrap().count(), 0);
+    assert!(!extra_directory.join("journal").exists());
     state.is_quota_exceeded.store(true, Relaxed);
     cluster.start_provider(0).await;
     assert_eq!(bucket.read_blobs(&cluster.connect_provider(0), 1).await, ["before"]);

@@ -37,13 +37,13 @@ impl Memtables {
         self.list_memtables().flat_map(move |memtable| memtable.list_rows(table_index))
     }
 
-    /// Lists the rows in `range`, which lies within [`Table::Runs`]: in order for each memtable, the newer one first.
-    pub fn list_run_rows(
+    /// Lists the rows in `range`, which lies within [`Table::Runs`] or [`Table::Extents`]: in order for each memtable, the newer one first.
+    pub fn list_ordered_rows(
         &self,
         range: &RangeInclusive<Key>,
     ) -> impl Iterator<Item = impl Iterator<Item = (Key, &[u8])>> {
         self.list_memtables().map(|memtable| {
-            memtable.run_keys.range(range.clone()).filter_map(|key| Some((*key, memtable.get_value(key)?)))
+            memtable.ordered_keys.range(range.clone()).filter_map(|key| Some((*key, memtable.get_value(key)?)))
         })
     }
 
@@ -72,8 +72,8 @@ impl Memtables {
 pub(crate) struct Memtable {
     tables: [Vec<Row>; Table::COUNT],
     hash_indexes: Box<[Mutex<HashIndex>; Table::COUNT]>,
-    /// The keys of [`Table::Runs`], which is searched by range.
-    run_keys: BTreeSet<Key>,
+    /// The keys of [`Table::Runs`] and [`Table::Extents`], which are searched by range.
+    ordered_keys: BTreeSet<Key>,
     /// The values. Small chunks need no copy when they grow, and no large allocation while a flush holds every lock.
     full_chunks: Vec<Vec<u8>>,
     chunk: Vec<u8>,
@@ -108,8 +108,8 @@ impl Memtable {
         let length = (self.chunk.len() - offset) as u32;
         self.tables[key.get_table_index()].push(Row { key, chunk_index, offset: offset as u16, length });
         self.byte_count += length as usize + size_of::<Row>();
-        if key.get_table_index() == Table::Runs as usize {
-            self.run_keys.insert(key);
+        if [Table::Runs as usize, Table::Extents as usize].contains(&key.get_table_index()) {
+            self.ordered_keys.insert(key);
         }
         &self.chunk[offset..]
     }

@@ -26,7 +26,7 @@ const FIRST_BYTES_PER_STRIPE: u8 = (256 / STRIPE_COUNT) as u8;
 /// The first byte of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Table {
-    /// One row: the [`crate::state::Snapshot`]. It can take megabytes, and a scan reads the block that follows its
+    /// The [`crate::state::Snapshot`], and its blob releases. It can take megabytes, and a scan reads the block that follows its
     /// range, so it is the first.
     Snapshot,
     /// Bucket to its ID and `info.incarnation`.
@@ -45,10 +45,14 @@ pub(crate) enum Table {
     Anchors,
     /// Log and first sequence number to one of the [`super::pages`].
     EntryPages,
+    /// Log and the position of an extent's last record to [`crate::bulk::ExtentRow`].
+    Extents,
+    /// ID to [`crate::bulk::SegmentRow`].
+    BulkSegments,
 }
 
 impl Table {
-    pub const COUNT: usize = Self::EntryPages as usize + 1;
+    pub const COUNT: usize = Self::BulkSegments as usize + 1;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -124,6 +128,11 @@ impl Key {
         Self::new(Table::Snapshot, &[], &[KEY_BYTES as u8])
     }
 
+    /// The row of the [`crate::usage::BlobRelease`] values that were not counted at the snapshot.
+    pub fn for_blob_releases() -> Self {
+        Self::new(Table::Snapshot, &[], &[u8::MAX])
+    }
+
     pub fn for_bucket(bucket: BucketKey) -> Self {
         Self::new(Table::Buckets, &bucket.0, &[])
     }
@@ -161,6 +170,14 @@ impl Key {
         Self::new(Table::Runs, &bucket.0, &end.to_be_bytes())
     }
 
+    pub fn for_extent(log: BucketKey, last_position: u64) -> Self {
+        Self::new(Table::Extents, &log.0, &last_position.to_be_bytes())
+    }
+
+    pub fn for_bulk_segment(id: u64) -> Self {
+        Self::new(Table::BulkSegments, &[], &id.to_be_bytes())
+    }
+
     pub fn for_anchor(position: u64) -> Self {
         Self::new(Table::Anchors, &[], &position.to_be_bytes())
     }
@@ -171,9 +188,14 @@ impl Key {
         Some(key)
     }
 
-    /// Returns the sequence number of a key of [`Self::for_entry`].
+    /// Returns the sequence number of a key of [`Self::for_entry`], or the position of one of [`Self::for_extent`].
     pub fn get_sequence(&self) -> u64 {
         self.to_sort_key().2
+    }
+
+    /// Returns the log of a key of [`Self::for_entry`].
+    pub fn get_log_key(&self) -> BucketKey {
+        BucketKey(std::array::from_fn(|index| self.0[1 + index]))
     }
 
     /// Returns the length of the prefix that both keys have.

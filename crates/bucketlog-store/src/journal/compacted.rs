@@ -3,17 +3,16 @@
 //! Records keep their journal positions, so compaction changes nothing outside this file. The layout, in blocks:
 //! summary, records, table, table again, summary again. A table is pages of extents, then each page's first offset.
 
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::encode;
 
-use super::batch::{AlignedBuffer, BLOCK_BYTES};
+use super::batch::BLOCK_BYTES;
+use super::blocks::{BLOCK, BlockWriter, read_either_copy};
 use crate::platform::{FileReader, FileWriter};
-use crate::progress::{is_data_unreadable, is_device_error};
+use crate::progress::is_data_unreadable;
 
-const BLOCK: u64 = BLOCK_BYTES as u64;
 /// A page is one block: a count, the extents and a checksum.
 const PAGE_EXTENT_COUNT: usize = (BLOCK_BYTES - 8) / size_of::<Extent>();
 /// The length of a file with one small record.
@@ -151,96 +150,39 @@ impl Summary {
     }
 }
 
-/// Reads a value and its CRC-32 from the first of `offsets` at which they agree.
-fn read_either_copy<T: BorshDeserialize>(file: &dyn FileReader, offsets: [u64; 2], length: u64) -> io::Result<T> {
-    let (mut bytes, mut device_error) = (vec![0; length as usize], None);
-    for offset in offsets {
-        match file.read_exact_at(&mut bytes, offset) {
-            Err(error) if is_data_unreadable(&error) => continue,
-            Err(error) if is_device_error(&error) => {
-                device_error = Some(error);
-                continue;
-            }
-            result => result?,
-        }
-        let mut rest = &bytes[..];
-        let Ok((value, checksum)) = <(T, u32)>::deserialize(&mut rest) else { continue };
-        if crc32fast::hash(&bytes[..bytes.len() - rest.len() - 4]) == checksum {
-            return Ok(value);
-        }
-    }
-    let message = format!("both table copies at offsets {offsets:?} are damaged");
-    Err(device_error.unwrap_or_else(|| io::Error::new(io::ErrorKind::InvalidData, message)))
-}
-
 /// Writes a compacted file.
 pub(crate) struct CompactedWriter {
-    file: Box<dyn FileWriter>,
-    buffer: AlignedBuffer,
-    /// The file offset of `buffer`.
-    buffer_offset: u64,
+    blocks: BlockWriter,
     extents: Vec<Extent>,
 }
 
 impl CompactedWriter {
     pub fn new(file: Box<dyn FileWriter>) -> Self {
-        Self { file, buffer: AlignedBuffer::default(), buffer_offset: BLOCK, extents: Vec::new() }
+        Self { blocks: BlockWriter::new(file, WRITE_BYTES), extents: Vec::new() }
     }
 
-    /// Adds the bytes that belong at `offset` of the original segment, after all that were added before.
+    /// Adds the bytes that belong at `offset` of the original segment, after all that were added before. They are at most one
+    /// record.
     pub fn append_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let (file_offset, length) = (to_offset(self.get_file_length())?, to_offset(bytes.len() as u64)?);
+        let (file_offset, length) = (self.blocks.get_offset()?, bytes.len() as u32);
         match self.extents.last_mut() {
             Some(last) if last.to_range().end == offset => last.length += length,
             _ => self.extents.push(Extent { offset, file_offset, length }),
         }
-        self.buffer.write_all(bytes)?;
-        if self.buffer.as_slice().len() >= WRITE_BYTES { self.write_blocks() } else { Ok(()) }
+        self.blocks.append_bytes(bytes)
     }
 
     /// Writes the table for an original segment of `length` bytes, syncs the file, and returns its length.
-    pub fn finish(mut self, length: u64) -> io::Result<u64> {
-        let extents = std::mem::take(&mut self.extents);
+    pub fn finish(self, length: u64) -> io::Result<u64> {
+        let Self { mut blocks, extents } = self;
         let first_offsets: Vec<u64> = extents.chunks(PAGE_EXTENT_COUNT).map(|page| page[0].offset).collect();
-        self.buffer.pad_to_block();
+        blocks.pad_to_block();
         let mut table_offsets = [0; 2];
         for table_offset in &mut table_offsets {
-            *table_offset = to_offset(self.get_file_length())?;
-            extents.chunks(PAGE_EXTENT_COUNT).try_for_each(|page| self.write_checked(&page))?;
-            self.write_checked(&first_offsets)?;
+            *table_offset = blocks.get_offset()?;
+            extents.chunks(PAGE_EXTENT_COUNT).try_for_each(|page| blocks.append_checked(&page))?;
+            blocks.append_checked(&first_offsets)?;
         }
-        let summary = Summary { length, page_count: first_offsets.len() as u32, table_offsets };
-        self.write_checked(&summary)?;
-        self.write_blocks()?;
-        let file_length = std::mem::take(&mut self.buffer_offset);
-        self.write_checked(&summary)?;
-        self.write_blocks()?;
-        self.file.sync().map(|()| file_length)
+        blocks.finish(&Summary { length, page_count: first_offsets.len() as u32, table_offsets })
     }
-
-    fn get_file_length(&self) -> u64 {
-        self.buffer_offset + self.buffer.as_slice().len() as u64
-    }
-
-    /// Adds `value`, its CRC-32 and padding.
-    fn write_checked(&mut self, value: &impl BorshSerialize) -> io::Result<()> {
-        let bytes = encode(value);
-        self.buffer.write_all(&bytes)?;
-        self.buffer.write_all(&crc32fast::hash(&bytes).to_le_bytes())?;
-        self.buffer.pad_to_block();
-        Ok(())
-    }
-
-    /// Writes the buffer's complete blocks.
-    fn write_blocks(&mut self) -> io::Result<()> {
-        let length = self.buffer.as_slice().len() / BLOCK_BYTES * BLOCK_BYTES;
-        self.file.write_at(&self.buffer.as_slice()[..length], self.buffer_offset)?;
-        self.buffer_offset += length as u64;
-        self.buffer.remove_prefix(length);
-        Ok(())
-    }
-}
-
-fn to_offset(offset: u64) -> io::Result<u32> {
-    offset.try_into().map_err(|_| io::Error::other(format!("file offset {offset} exceeds 32 bits")))
 }

@@ -36,10 +36,12 @@ pub(crate) enum RecordKind {
     Pack,
     PackReference,
     Run,
+    /// The last value. Its body is an enum, which can take further variants.
+    Bulk,
 }
 
 impl RecordKind {
-    const ALL: [Self; 14] = [
+    const ALL: [Self; 15] = [
         Self::Identity,
         Self::Commit,
         Self::Entry,
@@ -54,6 +56,7 @@ impl RecordKind {
         Self::Pack,
         Self::PackReference,
         Self::Run,
+        Self::Bulk,
     ];
 }
 

@@ -141,7 +141,9 @@ impl Listing {
     /// Renames the conflicting files, and deletes the replaced and the temporary ones.
     pub fn remove_other_files(&self, disks: &[Disk]) -> io::Result<()> {
         // A compacted file's name must be durable before the files that it replaces are removed.
-        disks.iter().try_for_each(|disk| disk.get_journal().sync())?;
+        let journals =
+            disks.iter().filter_map(|disk| disk.find_journal().transpose()).collect::<io::Result<Vec<_>>>()?;
+        journals.iter().try_for_each(|journal| journal.sync())?;
         for Conflict { quarantined: file, .. } in &self.conflicts {
             let (journal, name) = (disks[file.segment.disk_index].get_journal(), file.get_name());
             let names = journal.list_names()?;
@@ -155,7 +157,7 @@ impl Listing {
         for file in &self.replaced_files {
             ignore_missing(disks[file.segment.disk_index].get_journal().remove_file(&file.get_name()))?;
         }
-        for journal in disks.iter().map(Disk::get_journal) {
+        for journal in journals {
             let is_temporary = |name: &String| matches!(parse_name(name), Some((_, _, TEMPORARY_EXTENSION)));
             journal.list_names()?.into_iter().filter(is_temporary).try_for_each(|name| journal.remove_file(&name))?;
         }

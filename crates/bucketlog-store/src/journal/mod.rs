@@ -4,6 +4,7 @@
 //! position of its end.
 
 pub(crate) mod batch;
+pub(crate) mod blocks;
 pub(crate) mod compacted;
 mod correction;
 mod encoded;
@@ -46,7 +47,7 @@ pub(crate) struct Journal {
     /// False while appends stay in memory.
     pub is_active: AtomicBool,
     pub sync_count: AtomicU64,
-    /// The free space of all disks at the last check.
+    /// The free space of the first disk at the last check.
     pub available_bytes: AtomicU64,
     /// True if the last check found enough free space for new entries.
     pub has_free_space: AtomicBool,
@@ -97,7 +98,7 @@ impl Journal {
     pub fn activate(&self, alignment: usize) -> io::Result<()> {
         let end = self.progress.get_durable_sequence();
         self.segments.truncate(end)?;
-        self.segments.add_segment(end, 0);
+        self.segments.add_segment(end);
         self.alignment.store(alignment, Ordering::Relaxed);
         self.is_active.store(true, Ordering::Release);
         Ok(())
@@ -169,12 +170,10 @@ impl Journal {
         self.get_end().saturating_sub(self.progress.get_durable_sequence())
     }
 
-    /// Returns the free space of each disk, or 0 where it cannot be read.
-    pub fn list_available_bytes(&self) -> Vec<u64> {
-        let results = self.segments.disks().iter().map(|disk| disk.get_journal().get_available_bytes());
-        results
-            .map(|result| result.inspect_err(|error| tracing::warn!(%error, "cannot read the free space")).unwrap_or(0))
-            .collect()
+    /// Returns the free space of a disk that holds segments, or 0 if it cannot be read.
+    pub fn read_available_bytes(&self, disk_index: usize) -> u64 {
+        let result = self.segments.disks()[disk_index].get_journal().get_available_bytes();
+        result.inspect_err(|error| tracing::warn!(%error, "cannot read the free space")).unwrap_or(0)
     }
 
     pub fn request_sync(&self, sequence: JournalSequence) {

@@ -1,5 +1,7 @@
 //! The journal's files. Each is named after the position of its first byte, and ends where the next one starts.
 //!
+//! New segments are on the first disk. Releases up to 0.3 spread them over all disks.
+//!
 //! A compacted file can replace several segments, so its name also has its end, except in version 1.
 
 use std::collections::BTreeMap;
@@ -16,9 +18,8 @@ use quick_cache::sync::Cache;
 use super::compacted::ExtentTable;
 use super::frame::Location;
 use super::listing::SegmentFile;
-use crate::OpenError;
 use crate::disks::Disk;
-use crate::platform::{Caching, Directory, FileReader, FileWriter, Platform, ignore_missing};
+use crate::platform::{Caching, Directory, FileReader, FileWriter, ignore_missing};
 use crate::progress::is_device_error;
 
 const MAX_OPEN_FILES: usize = 128;
@@ -26,6 +27,9 @@ const MAX_NEIGHBOR_COUNT: usize = 64;
 pub(super) const ORIGINAL_EXTENSION: &str = "segment";
 pub(super) const COMPACTED_EXTENSION: &str = "compacted";
 pub(super) const TEMPORARY_EXTENSION: &str = "temporary";
+/// Files of zeros, each of which lets one start write its boot record to a full disk.
+const SPARE_FILE_NAMES: [&str; 2] = ["spare-1", "spare-2"];
+pub(super) const SPARE_FILE_BYTES: u64 = 512 << 10;
 
 pub(crate) struct Segments {
     disks: Vec<Disk>,
@@ -74,9 +78,8 @@ impl Segments {
         &self.disks
     }
 
-    /// Fails if the path of a disk no longer leads to its open directory.
-    pub fn check_paths(&self, platform: &dyn Platform) -> Result<(), OpenError> {
-        self.disks.iter().try_for_each(|disk| disk.check_paths(platform))
+    pub fn get_segment(&self, start: u64) -> Option<Segment> {
+        self.segments.read().get(&start).copied()
     }
 
     pub fn get_disk_index(&self, start: u64) -> Option<usize> {
@@ -96,11 +99,28 @@ impl Segments {
         self.get_directory(segment).sync().map(|()| file)
     }
 
-    /// Durably removes the file, if any, of the segment at `start`, which has no durable record.
-    pub fn remove_file(&self, start: u64) -> io::Result<()> {
-        let segment = self.segments.read()[&start];
-        ignore_missing(self.get_directory(segment).remove_file(&segment.get_name(start)))?;
-        self.get_directory(segment).sync()
+    /// Durably creates the spare files that do not exist.
+    pub fn create_spare_files(&self) -> io::Result<()> {
+        let journal = self.disks[0].get_journal();
+        for name in SPARE_FILE_NAMES {
+            if !journal.contains_name(name)? {
+                journal.replace_file(name, &vec![0; SPARE_FILE_BYTES as usize])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Durably makes a spare file that of the segment at `start`, which has no durable record. Another program could take the
+    /// space that deleting it would free.
+    pub fn take_spare_file(&self, start: u64) -> io::Result<Option<Box<dyn FileWriter>>> {
+        let (journal, name) = (self.disks[0].get_journal(), Segment::default().get_name(start));
+        for spare_name in SPARE_FILE_NAMES {
+            if ignore_missing(journal.rename(spare_name, &name))?.is_some() {
+                self.open_files.remove(&start);
+                return journal.sync().and_then(|()| journal.open_writer(&name)).map(Some);
+            }
+        }
+        Ok(None)
     }
 
     /// Creates the file for [`Self::install_compacted`].
@@ -110,6 +130,12 @@ impl Segments {
 
     pub fn remove_temporary_file(&self, start: u64, disk_index: usize) -> io::Result<()> {
         self.disks[disk_index].get_journal().remove_file(&get_temporary_name(start))
+    }
+
+    /// Lists each segment but the last, with its positions.
+    pub fn list_ended_segments(&self) -> Vec<(Range<u64>, Segment)> {
+        let segments = self.segments.read();
+        segments.iter().zip(segments.keys().skip(1)).map(|((&start, &segment), &end)| (start..end, segment)).collect()
     }
 
     pub fn list_starts(&self) -> Vec<u64> {
@@ -174,10 +200,10 @@ impl Segments {
         self.segments.read().range(position.saturating_add(1)..).next().map(|(&start, _)| start)
     }
 
-    /// Registers the segment at `start`, or changes its disk before its file is created.
-    pub fn add_segment(&self, start: u64, disk_index: usize) {
+    /// Registers the segment at `start`, on the first disk.
+    pub fn add_segment(&self, start: u64) {
         let mut segments = self.segments.write();
-        segments.insert(start, Segment { disk_index, ..Segment::default() });
+        segments.insert(start, Segment::default());
         self.open_files.remove(&start);
         self.last_start.store(segments.keys().next_back().copied().unwrap_or(start), Ordering::Relaxed);
     }
@@ -354,7 +380,7 @@ mod tests {
     #[test]
     fn segment_that_starts_after_the_end_was_read_is_empty() {
         let segments = Segments::new(Vec::new(), &[]);
-        [0, 4096].into_iter().for_each(|start| segments.add_segment(start, 0));
+        [0, 4096].into_iter().for_each(|start| segments.add_segment(start));
         assert_eq!(segments.list_sizes(100), [(0..4096, 4096), (4096..4096, 0)]);
     }
 }

@@ -12,6 +12,7 @@ use parking_lot::MutexGuard;
 use super::batch::{AlignedBuffer, Batch};
 use super::frame::RecordKind;
 use super::pacing::SyncPacer;
+use super::segments::SPARE_FILE_BYTES;
 use super::{Journal, Queue};
 use crate::StoreConfig;
 use crate::platform::FileWriter;
@@ -39,9 +40,6 @@ pub(super) struct SyncWorker {
     /// The length at which the current segment ends.
     segment_bytes: u64,
     segment_start_time: Instant,
-    /// The disk of the current segment, and the disk with the most free space.
-    disk_index: usize,
-    emptiest_disk_index: usize,
     spare_buffer: AlignedBuffer,
     zeros: AlignedBuffer,
     mean_batch_bytes: u64,
@@ -66,8 +64,6 @@ impl Journal {
             file_length: 0,
             segment_bytes: config.segment_bytes,
             segment_start_time: now,
-            disk_index: 0,
-            emptiest_disk_index: 0,
             spare_buffer: AlignedBuffer::default(),
             zeros: AlignedBuffer::default(),
             mean_batch_bytes: 0,
@@ -77,7 +73,7 @@ impl Journal {
             is_space_low: false,
             is_first_disk_low: false,
         };
-        worker.check_disks(self);
+        worker.check_disk(self);
         *self.sync_worker.lock() = Some(worker);
         self.is_synced_inline.store(!config.platform.has_threads(), Ordering::Relaxed);
     }
@@ -105,7 +101,7 @@ impl Journal {
     pub fn run_sync_step(&self) -> Result<bool, StorageError> {
         self.check_active()?;
         let Some(worker) = &mut *self.sync_worker.lock() else { return Ok(false) };
-        worker.check_disks(self);
+        worker.check_disk(self);
         let mut queue = self.queue.lock();
         if queue.closed_batch.is_none() {
             if queue.open_batch.buffer.as_slice().is_empty() && !worker.needs_trailer {
@@ -141,7 +137,7 @@ impl SyncWorker {
                 queue.is_idle = true;
                 // Another program may fill or free a disk.
                 if journal.work_available.wait_for(&mut queue, SYNC_INTERVAL).timed_out() {
-                    MutexGuard::unlocked(&mut queue, || self.check_disks(journal));
+                    MutexGuard::unlocked(&mut queue, || self.check_disk(journal));
                 }
                 queue.is_idle = false;
             }
@@ -156,7 +152,7 @@ impl SyncWorker {
         let (start, segment_start) = (queue.open_batch.get_end(), queue.open_batch.segment_start);
         let mut next_batch = Batch { start, segment_start, buffer: mem::take(&mut self.spare_buffer) };
         if has_records && (mem::take(&mut queue.is_segment_ending) || self.is_segment_full(start - segment_start)) {
-            journal.segments.add_segment(start, 0);
+            journal.segments.add_segment(start);
             next_batch.segment_start = start;
             next_batch.append_record(journal.seed, RecordKind::Identity, &journal.identity);
         }
@@ -182,9 +178,9 @@ impl SyncWorker {
         let batch = journal.queue.lock().closed_batch.clone().expect("a batch is closed");
         let is_retry = journal.is_disk_full.load(Ordering::Relaxed);
         if batch.start == batch.segment_start && !is_retry {
-            self.start_segment(journal, batch.start, self.emptiest_disk_index);
+            self.start_segment(journal, batch.start);
         }
-        let result = match self.write_batch_to_any_disk(journal, &batch) {
+        let result = match self.write_batch_or_use_spare(journal, &batch) {
             // The batch is still in memory, so repeating the whole write is safe. Repeating a failed sync is not.
             Err(error) if is_disk_full(&error) && !journal.queue.lock().is_closing => {
                 if !journal.is_disk_full.swap(true, Ordering::Relaxed) {
@@ -209,7 +205,7 @@ impl SyncWorker {
         if batch.get_end() >= self.space_check_position + SPACE_CHECK_BYTES
             || self.get_time() - self.space_check_time >= SYNC_INTERVAL
         {
-            self.check_disks(journal);
+            self.check_disk(journal);
         }
         if let Some(batch) = Arc::into_inner(batch) {
             self.spare_buffer = batch.buffer;
@@ -218,41 +214,24 @@ impl SyncWorker {
         Ok(())
     }
 
-    fn write_batch_to_any_disk(&mut self, journal: &Journal, batch: &Batch) -> io::Result<()> {
-        let mut result = self.write_batch(journal, batch);
-        for _ in 1..journal.segments.disks().len() {
-            if !result.as_ref().is_err_and(is_disk_full) || !self.move_batch(journal, batch)? {
-                break;
-            }
-            result = self.write_batch(journal, batch);
+    /// If the disk is too full for a segment's first batch, as a start can find it, that goes into a spare file.
+    fn write_batch_or_use_spare(&mut self, journal: &Journal, batch: &Batch) -> io::Result<()> {
+        let result = self.write_batch(journal, batch);
+        if batch.start == self.segment_start
+            && result.as_ref().is_err_and(is_disk_full)
+            && let Some(file) = journal.segments.take_spare_file(batch.start)?
+        {
+            (self.file, self.file_length) = (Some(file), SPARE_FILE_BYTES);
+            return self.write_batch(journal, batch);
         }
         result
     }
 
-    fn start_segment(&mut self, journal: &Journal, start: u64, disk_index: usize) {
-        (self.file, self.file_length, self.segment_start_time) = (None, 0, self.get_time());
-        (self.segment_start, self.disk_index) = (start, disk_index);
-        journal.segments.add_segment(start, disk_index);
+    fn start_segment(&mut self, journal: &Journal, start: u64) {
+        (self.file, self.file_length) = (None, 0);
+        (self.segment_start, self.segment_start_time) = (start, self.get_time());
         let share_bytes = journal.segments.count_bytes(start) / SEGMENT_FRACTION;
         self.segment_bytes = share_bytes.max(MIN_SEGMENT_BYTES).min(self.config.segment_bytes);
-    }
-
-    /// Makes `batch` the start of a segment on the next disk that has space for it. Returns false if none has.
-    ///
-    /// Its checksums depend on its position, so that segment may lack an identity record. What the previous file holds of the
-    /// batch lies beyond that segment's end, where nothing reads it.
-    fn move_batch(&mut self, journal: &Journal, batch: &Batch) -> io::Result<bool> {
-        let spaces = journal.list_available_bytes();
-        let mut indexes = (1..spaces.len()).map(|offset| (self.disk_index + offset) % spaces.len());
-        let required_bytes = (batch.get_end() - batch.start).saturating_add(self.config.min_free_bytes / 4);
-        let Some(disk_index) = indexes.find(|&index| spaces[index] >= required_bytes) else { return Ok(false) };
-        if batch.start == self.segment_start {
-            journal.segments.remove_file(batch.start)?;
-        }
-        let open_batch = &mut journal.queue.lock().open_batch;
-        open_batch.segment_start = open_batch.segment_start.max(batch.start);
-        self.start_segment(journal, batch.start, disk_index);
-        Ok(true)
     }
 
     fn write_batch(&mut self, journal: &Journal, batch: &Batch) -> io::Result<()> {
@@ -281,34 +260,27 @@ impl SyncWorker {
         Ok(())
     }
 
-    /// Updates the flags of the free space, and stops the store if a disk's path has changed.
-    fn check_disks(&mut self, journal: &Journal) {
-        if let Err(error) = journal.segments.check_paths(&*self.config.platform) {
+    /// Updates the flags of the free space, and stops the store if the path of its directory has changed.
+    fn check_disk(&mut self, journal: &Journal) {
+        if let Err(error) = journal.segments.disks()[0].check_paths(&*self.config.platform) {
             journal.set_failure(io::Error::other(error).into());
         }
         (self.space_check_time, self.space_check_position) = (self.get_time(), journal.get_end());
-        let min_free_bytes = self.config.min_free_bytes;
-        let spaces = journal.list_available_bytes();
-        self.emptiest_disk_index = (0..spaces.len()).max_by_key(|&index| spaces[index]).unwrap_or(0);
-        // The first disk also holds the index, which grows after that disk has stopped taking segments.
-        let has_free_space = spaces[self.emptiest_disk_index] >= min_free_bytes && spaces[0] >= min_free_bytes / 4;
-        if has_free_space && spaces[self.disk_index] < min_free_bytes {
-            journal.queue.lock().is_segment_ending = true;
-        }
-        let has_space = |bytes: u64| has_free_space || (spaces[self.disk_index] >= bytes && spaces[0] >= bytes / 4);
-        journal.has_deletion_space.store(has_space(min_free_bytes / 4), Ordering::Relaxed);
-        journal.has_rewrite_space.store(has_space(min_free_bytes / 8 * 3), Ordering::Relaxed);
-        journal.has_reserved_space.store(has_space(min_free_bytes / 2), Ordering::Relaxed);
-        journal.has_free_space.store(has_free_space, Ordering::Relaxed);
-        if !mem::replace(&mut self.is_space_low, !has_free_space) && !has_free_space {
+        let (min_free_bytes, available_bytes) = (self.config.min_free_bytes, journal.read_available_bytes(0));
+        journal.has_deletion_space.store(available_bytes >= min_free_bytes / 4, Ordering::Relaxed);
+        journal.has_rewrite_space.store(available_bytes >= min_free_bytes / 8 * 3, Ordering::Relaxed);
+        journal.has_reserved_space.store(available_bytes >= min_free_bytes / 2, Ordering::Relaxed);
+        let is_space_low = available_bytes < min_free_bytes;
+        journal.has_free_space.store(!is_space_low, Ordering::Relaxed);
+        if !mem::replace(&mut self.is_space_low, is_space_low) && is_space_low {
             tracing::warn!(
-                available_bytes = ?spaces,
+                available_bytes,
                 min_free_bytes,
-                "new entries are refused for lack of disk space: run `bucketlog provider prune`, or add a disk to \
-                 extra_data_directories"
+                "new entries are refused for lack of space in data_directory: run `bucketlog provider prune`, or add a \
+                 disk to extra_data_directories"
             );
         }
-        self.is_first_disk_low = spaces[0] < min_free_bytes;
-        journal.available_bytes.store(spaces.into_iter().fold(0, u64::saturating_add), Ordering::Relaxed);
+        self.is_first_disk_low = is_space_low;
+        journal.available_bytes.store(available_bytes, Ordering::Relaxed);
     }
 }

@@ -27,6 +27,7 @@ impl GlobalState {
     pub fn add_pack(
         &mut self,
         segments: &Segments,
+        log_key: BucketKey,
         record: &PackRecord,
         location: Location,
         replaced_rows: &[IndexedEntry],
@@ -34,7 +35,7 @@ impl GlobalState {
         let usage = &mut self.summary.usage;
         usage.add_bytes(segments, location.position, location.length);
         usage.add_expiring_bytes(segments, location.position, record.count_dispute_bytes(), record.unix_seconds);
-        usage.release_entries(segments, replaced_rows);
+        usage.release_entries(segments, log_key, replaced_rows);
     }
 }
 

@@ -166,7 +166,7 @@ impl Shared {
         }
         let mut stripe = self.state.get_stripe(log.key).write();
         let location = self.journal.start_append()?.append_record(RecordKind::Pack, &record);
-        self.state.global.write().add_pack(&self.journal.segments, &record, location, &replaced_rows);
+        self.state.global.write().add_pack(&self.journal.segments, log.key, &record, location, &replaced_rows);
         let previous_byte_count = stripe.memtables.active.get_byte_count();
         stripe.apply_pack(log.key, &record, location, &replaced_rows);
         self.schedule_flush(stripe.memtables.active.get_byte_count() - previous_byte_count);

@@ -11,15 +11,16 @@ use rand::{RngExt, SeedableRng};
 
 use crate::random_operations::Model;
 
-pub const DISK_NAMES: [&str; 2] = ["first", "second"];
+pub const DISK_NAMES: [&str; 3] = ["first", "second", "third"];
 const SCRATCH_INDEX: &str = "/first/data/index.temporary";
 const OPERATION_COUNT: usize = 120;
 const THREAD_COUNT: usize = 4;
 
-/// Returns settings with which a few writes start segments, flushes, merges and compactions.
+/// Returns settings with which a few writes start segments, flushes, merges, moves and compactions.
 pub fn build_config(platform: &SimulatedPlatform) -> StoreConfig {
     StoreConfig {
-        extra_directories: vec!["/second".into()],
+        extra_directories: vec!["/second".into(), "/third".into()],
+        move_window_bytes: 64 << 10,
         segment_bytes: 48 << 10,
         zero_fill_bytes: 8 << 10,
         memtable_bytes: 2 << 10,
@@ -39,6 +40,7 @@ struct Run {
     /// The last durable position of each start.
     positions: Vec<BatchPosition>,
     compacted_bytes: u64,
+    moved_bytes: u64,
     /// True from a completed flush until the workload damages the index.
     has_index: bool,
 }
@@ -52,6 +54,7 @@ impl Run {
             history: vec![Model::new(3)],
             positions: Vec::new(),
             compacted_bytes: 0,
+            moved_bytes: 0,
             has_index: false,
         }
     }
@@ -78,6 +81,7 @@ impl Run {
         let (mut store, mut model) = self.open_store()?;
         let result = (0..operation_count).try_for_each(|_| self.run_operation(&mut store, &mut model));
         self.compacted_bytes += store.get_statistics().compacted_bytes;
+        self.moved_bytes += store.get_statistics().moved_bytes;
         self.has_index |= store.get_statistics().index_bytes > 0;
         store.close();
         let journal_sequence = store.get_durable_sequence();
@@ -132,6 +136,7 @@ fn inject_at_each_step(fault: Fault) {
         let mut reference = Run::new(seed);
         reference.run_workload().unwrap();
         assert!(reference.compacted_bytes > 0, "seed {seed} compacted nothing");
+        assert!(reference.moved_bytes > 0, "seed {seed} moved nothing");
         let step_count = reference.platform.get_step_count();
         println!("seed {seed}: {step_count} steps");
         let run_steps = |first_step| {

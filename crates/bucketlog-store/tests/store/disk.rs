@@ -109,10 +109,11 @@ impl TestDisk {
         disk
     }
 
-    /// Compacts even a small journal, which is spread over two disks.
+    /// Compacts even a small journal, and moves its blobs to a second disk.
     pub fn with_eager_compaction() -> Self {
         let mut disk = Self::new();
         (disk.config.min_deleted_bytes, disk.config.min_garbage_bytes) = (16 << 10, 16 << 10);
+        disk.config.move_window_bytes = 200 << 10;
         disk.add_disk("second");
         disk
     }
@@ -128,7 +129,18 @@ impl TestDisk {
     /// Lists the journal's files on all disks.
     pub fn list_segments(&self) -> Vec<PathBuf> {
         let directories = self.config.extra_directories.iter().chain([&self.config.directory]);
-        directories.flat_map(|directory| list_files(&directory.join("journal"))).collect()
+        let paths = directories.map(|directory| directory.join("journal")).filter(|path| path.exists());
+        let is_spare = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("spare-");
+        paths.flat_map(|path| list_files(&path)).filter(|path| !is_spare(path)).collect()
+    }
+
+    /// Puts the segment at `path` of a closed store on the extra disk at `directory`, as releases up to 0.3 did. It stays
+    /// there, because the only extra disk then takes no blobs. Returns the new path.
+    pub fn stripe_segment(&self, path: &Path, directory: &Path) -> PathBuf {
+        let (list_path, new_path) = (self.get_path("disks"), directory.join("journal").join(path.file_name().unwrap()));
+        fs::write(&list_path, fs::read_to_string(&list_path).unwrap().replace(" bulk", "")).unwrap();
+        fs::write(directory.join("drain"), b"").and_then(|()| fs::create_dir_all(directory.join("journal"))).unwrap();
+        fs::rename(path, &new_path).map(|()| new_path).unwrap()
     }
 
     /// Clears all faults and opens the store.

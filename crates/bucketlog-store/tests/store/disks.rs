@@ -1,38 +1,27 @@
-//! A journal on several disks.
+//! The list of disks, and a journal that an earlier release has spread over them.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use bucketlog_proof::PublicKey;
-use bucketlog_protocol::Storage;
 use bucketlog_store::platform::{FileWriter, Interceptor, intercept_platform};
 use bucketlog_store::{OpenError, Store};
 
-use crate::disk::{TestDisk, wait_until};
+use crate::disk::TestDisk;
 use crate::model::{ModelBucket, fill_buckets, verify_buckets};
 
 /// Returns a closed store with segments on two disks, the second disk's directory, and the buckets.
 pub fn fill_two_disks() -> (TestDisk, PathBuf, Vec<ModelBucket>) {
     let mut disk = TestDisk::new();
     let second = disk.add_disk("second");
-    let mut store = disk.open_store();
-    let mut buckets = fill_buckets(&mut store, 4, 10);
-    for full_disk in [second.clone(), disk.config.directory.clone()] {
-        disk.lock_faults().full_disk = Some(full_disk.clone());
-        let count_other_segments = || disk.list_segments().iter().filter(|path| !path.starts_with(&full_disk)).count();
-        let previous_count = count_other_segments();
-        wait_until(|| {
-            buckets[0].save(&mut store, &[100]);
-            store.sync_journal().unwrap();
-            count_other_segments() > previous_count
-        });
-        assert!(store.has_capacity());
-    }
+    let mut buckets = fill_buckets(&mut disk.open_store(), 4, 10);
+    (0..2).for_each(|_| buckets[0].save(&mut disk.open_store(), &[100]));
+    disk.list_segments().iter().rev().step_by(2).for_each(|path| _ = disk.stripe_segment(path, &second));
     (disk, second, buckets)
 }
 
 #[test]
-fn segments_go_to_the_disk_with_free_space() {
+fn journal_on_two_disks_is_replayed_whole() {
     let (disk, _, buckets) = fill_two_disks();
     fs::remove_dir_all(disk.get_path("index")).unwrap();
     let store = disk.open_store();
@@ -148,10 +137,7 @@ fn start_without_the_main_volume_is_refused_and_keeps_the_id_of_an_extra_disk() 
     let buckets = fill_buckets(&mut disk.open_store(), 2, 2);
     let second = disk.add_disk("second");
     drop(disk.open_store());
-    // The extra disk is in use, but has no segment.
-    for path in disk.list_segments().iter().filter(|path| path.starts_with(&second)) {
-        fs::rename(path, disk.get_path("journal").join(path.file_name().unwrap())).unwrap();
-    }
+    assert!(second.join("disk-id").exists() && disk.list_files("../second/bulk").is_empty());
     let mut config = disk.config.clone();
     config.directory.set_file_name("mount-point");
     let error = Store::open(config).unwrap_err();

@@ -1,5 +1,7 @@
 //! Tests of the store through its public API, on real files and on simulated disks.
 
+mod bulk;
+mod bulk_faults;
 mod compaction;
 mod crashes;
 mod damage;

@@ -7,7 +7,7 @@ use bucketlog_protocol::Storage;
 use bucketlog_store::Store;
 
 use crate::disk::{TestDisk, wait_until};
-use crate::model::{ModelBucket, fill_buckets, verify_buckets};
+use crate::model::ModelBucket;
 use crate::read_faults::WriteFault;
 
 #[test]
@@ -22,70 +22,6 @@ fn idle_store_notices_that_its_disk_has_filled() {
         disk.lock_faults().available_bytes = None;
         wait_until(|| store.has_capacity());
     }
-}
-
-#[test]
-fn batch_that_does_not_fit_its_disk_continues_on_another() {
-    // With the smaller size, each batch starts a segment.
-    for segment_bytes in [1 << 30, 8 << 10] {
-        let mut disk = TestDisk::new();
-        (disk.config.segment_bytes, disk.config.zero_fill_bytes) = (segment_bytes, 0);
-        let second = disk.add_disk("second");
-        let mut store = disk.open_store();
-        let mut buckets = fill_buckets(&mut store, 2, 2);
-        for exhausted_disk in [&second, &disk.config.directory, &second] {
-            disk.lock_faults().exhausted_disk = Some(exhausted_disk.clone());
-            for _ in 0..2 {
-                buckets.iter_mut().for_each(|bucket| bucket.save(&mut store, &[20_000]));
-                store.sync_journal().unwrap();
-            }
-            verify_buckets(&buckets, &store).unwrap();
-        }
-        disk.cut_power(&store);
-        let store = disk.open_store();
-        verify_buckets(&buckets, &store).unwrap();
-        let store = disk.reopen_without_index(store);
-        assert!(!store.has_lost_state());
-        verify_buckets(&buckets, &store).unwrap();
-    }
-}
-
-#[test]
-fn segments_leave_the_disk_of_the_index_when_it_fills() {
-    let mut disk = TestDisk::new();
-    let buckets = fill_buckets(&mut disk.open_store(), 4, 30);
-    disk.add_disk("second");
-    let store = disk.open_store();
-    let (journal_path, old_files) = (disk.get_path("journal"), disk.back_up("journal"));
-    disk.lock_faults().full_disk = Some(disk.config.directory.clone());
-    wait_until(|| fs::read_dir(&journal_path).unwrap().next().is_none());
-    verify_buckets(&buckets, &store).unwrap();
-    let store = disk.reopen_without_index(store);
-    assert!(!store.has_lost_state());
-    verify_buckets(&buckets, &store).unwrap();
-    store.close();
-    // A crash can leave the files on both disks.
-    old_files.restore();
-    let store = disk.reopen_without_index(disk.open_store());
-    assert!(!store.has_lost_state());
-    verify_buckets(&buckets, &store).unwrap();
-}
-
-#[test]
-fn last_segment_leaves_the_disk_of_the_index_when_it_fills() {
-    let mut disk = TestDisk::without_flushes();
-    disk.config.segment_bytes = 1 << 30;
-    let second = disk.add_disk("second");
-    disk.lock_faults().full_disk = Some(second);
-    let mut store = Store::open(disk.config.clone()).unwrap();
-    let buckets = fill_buckets(&mut store, 4, 30);
-    assert_eq!(count_files(&disk.get_path("journal")), 1);
-    disk.lock_faults().full_disk = Some(disk.config.directory.clone());
-    wait_until(|| count_files(&disk.get_path("journal")) == 0);
-    verify_buckets(&buckets, &store).unwrap();
-    let store = disk.reopen_without_index(store);
-    assert!(!store.has_lost_state());
-    verify_buckets(&buckets, &store).unwrap();
 }
 
 #[test]

@@ -37,9 +37,10 @@ fn open_without_consent(disk: &TestDisk) -> Result<Store, OpenError> {
     store.activate(false).map(|()| store)
 }
 
-fn open_with_full_disk(disk: &TestDisk, full_disk: &Path) -> Store {
-    disk.lock_faults().full_disk = Some(full_disk.to_owned());
-    Store::open(disk.config.clone()).unwrap()
+/// Runs `use_store`, and then puts that run's segment on `second`. Returns the segment's path.
+fn run_on_second_disk(disk: &TestDisk, second: &Path, use_store: impl FnOnce(&mut Store)) -> PathBuf {
+    use_store(&mut disk.open_store());
+    disk.stripe_segment(&list_ordered_segments(disk).pop().unwrap(), second)
 }
 
 fn get_position(store: &Store) -> BatchPosition {
@@ -49,10 +50,8 @@ fn get_position(store: &Store) -> BatchPosition {
 /// Returns a closed store with one segment and an unused second disk, that disk, a snapshot from the run, and the buckets.
 fn take_snapshot_during_run() -> (TestDisk, PathBuf, Backup, Vec<ModelBucket>) {
     let mut disk = TestDisk::without_flushes();
-    // Compaction then moves no segment off the fuller disk.
-    disk.config.min_free_bytes = 0;
     let second = disk.add_disk("second");
-    let mut store = open_with_full_disk(&disk, &second);
+    let mut store = disk.open_store();
     let mut buckets = fill_buckets(&mut store, 1, 1);
     store.sync_journal().unwrap();
     let snapshot = disk.back_up("journal");
@@ -150,7 +149,7 @@ fn start_without_the_last_segment_loses_nothing_once_that_returns() {
 #[test]
 fn old_copy_is_refused_if_an_extra_disk_has_later_segments() {
     let (disk, second, snapshot, buckets) = take_snapshot_during_run();
-    drop(open_with_full_disk(&disk, &disk.config.directory));
+    run_on_second_disk(&disk, &second, |_| ());
     assert_eq!(read_segments(&disk, &second).len(), 1);
     let volume = disk.back_up("");
     // The index may be later than the snapshot.
@@ -166,7 +165,7 @@ fn old_copy_is_refused_if_an_extra_disk_has_later_segments() {
         assert!(read_files(&disk) == expected, "the refused start changed a file");
     }
     let second_files = read_segments(&disk, &second);
-    assert!(open_with_full_disk(&disk, &second).has_lost_state());
+    assert!(disk.open_store().has_lost_state());
     // A reported gap needs no further consent.
     drop(open_without_consent(&disk).unwrap());
     // An activation removes the zero fill of the last segment.
@@ -181,7 +180,8 @@ fn old_copy_is_refused_if_an_extra_disk_has_later_segments() {
 #[test]
 fn removal_of_one_of_two_extra_disks_is_not_taken_for_an_old_copy() {
     let (mut disk, _, _) = fill_two_disks();
-    disk.add_disk("third");
+    let third = disk.add_disk("third");
+    fs::write(third.join("drain"), b"").unwrap();
     drop(disk.open_store());
     disk.config.extra_directories.remove(0);
     (0..2).for_each(|_| assert!(open_without_consent(&disk).unwrap().has_lost_state()));
@@ -208,10 +208,9 @@ fn fork_journal(continue_run: impl FnOnce(&mut Store, &mut ModelBucket)) -> (Tes
     let (mut disk, second, _, mut buckets) = take_snapshot_during_run();
     disk.config.min_deleted_bytes = 1000;
     let (mut original, mut fork) = (buckets[0].clone(), buckets.remove(0));
-    original.save(&mut open_with_full_disk(&disk, &disk.config.directory), &[3000; 4]);
-    let path = list_ordered_segments(&disk).pop().unwrap();
+    let path = run_on_second_disk(&disk, &second, |store| original.save(store, &[3000; 4]));
     fs::rename(&path, second.join("moved")).unwrap();
-    continue_run(&mut open_with_full_disk(&disk, &second), &mut fork);
+    continue_run(&mut disk.open_store(), &mut fork);
     fs::rename(second.join("moved"), &path).unwrap();
     (disk, path, [original, fork])
 }
@@ -268,7 +267,7 @@ fn compacted_file_of_another_history_does_not_delete_a_returned_segment() {
 fn second_copy_of_a_segment_is_no_loss() {
     let (disk, second, _, buckets) = take_snapshot_during_run();
     let path = disk.list_files("journal").remove(0);
-    fs::copy(&path, second.join("journal").join(path.file_name().unwrap())).unwrap();
+    fs::copy(disk.stripe_segment(&path, &second), &path).unwrap();
     let (store, _) = resolve_conflict(&disk);
     assert!(!store.has_lost_state());
     verify_buckets(&buckets, &store).unwrap();
@@ -296,8 +295,8 @@ fn loss_is_not_recorded_on_a_volume_that_replaced_the_open_directory() {
 }
 
 #[test]
-fn volume_that_is_mounted_over_any_disk_stops_the_store_and_gets_no_file() {
-    for (is_active, name) in [(false, "data"), (false, "second"), (true, "data"), (true, "second")] {
+fn volume_that_is_mounted_over_a_disk_stops_the_start_or_the_journal_and_gets_no_file() {
+    for (is_active, name) in [(false, "data"), (false, "second"), (true, "data")] {
         let mut disk = TestDisk::new();
         let second = disk.add_disk("second");
         let [link, hidden, volume] = [name, "hidden", "volume"].map(|name| second.with_file_name(name));
@@ -324,12 +323,17 @@ fn volume_that_is_mounted_over_any_disk_stops_the_store_and_gets_no_file() {
 
 #[test]
 fn full_first_disk_does_not_block_the_start() {
-    let (disk, second, _, mut buckets) = take_snapshot_during_run();
-    disk.lock_faults().full_disk = Some(disk.config.directory.clone());
-    disk.lock_faults().exhausted_disk = Some(disk.config.directory.clone());
-    let mut store = open_without_consent(&disk).unwrap();
-    buckets[0].save(&mut store, &[100]);
-    store.sync_journal().unwrap();
-    assert_eq!(read_segments(&disk, &second).len(), 1);
+    let (disk, _, _, mut buckets) = take_snapshot_during_run();
+    // The second start finds the disk as full as the first one.
+    for _ in 0..2 {
+        disk.lock_faults().full_disk = Some(disk.config.directory.clone());
+        disk.lock_faults().exhausted_disk = Some(disk.config.directory.clone());
+        let mut store = open_without_consent(&disk).unwrap();
+        buckets[0].save(&mut store, &[100]);
+        store.sync_journal().unwrap();
+        verify_buckets(&buckets, &store).unwrap();
+    }
+    let store = disk.reopen_without_index(disk.open_store());
+    assert!(!store.has_lost_state());
     verify_buckets(&buckets, &store).unwrap();
 }
