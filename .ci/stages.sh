@@ -3,7 +3,7 @@
 
 export CARGO_TARGET_DIR="${CARGO_TARGET_DIR:-$PWD/target}"
 log_directory=$CARGO_TARGET_DIR/ci-logs
-PATH="$PWD/.venv/bin:$PATH:$CARGO_TARGET_DIR/tools/bin"
+PATH="$PWD/.venv/bin:$PATH:$CARGO_TARGET_DIR/tools/bin:$CARGO_TARGET_DIR/debian/usr/bin"
 if [[ -d ../shared/vectors/rfc6962 ]]; then
   export BUCKETLOG_RFC6962_VECTORS="$PWD/../shared/vectors/rfc6962"
 fi
@@ -44,6 +44,14 @@ install_debian_packages() {
   if ! dpkg --status "${packages[@]}" > /dev/null 2>&1; then
     run_step apt-get update --quiet=2
     DEBIAN_FRONTEND=noninteractive run_step apt-get install --quiet=2 --no-install-recommends "${packages[@]}"
+  fi
+  # Installing this package would start a Prometheus server.
+  if ! hash promtool 2> /dev/null; then
+    local directory=$CARGO_TARGET_DIR/debian
+    mkdir -p "$directory"
+    run_step apt-get update --quiet=2
+    (cd "$directory" && run_step apt-get download --quiet=2 prometheus)
+    run_step dpkg-deb --extract "$directory"/prometheus_*.deb "$directory"
   fi
 }
 
@@ -93,6 +101,7 @@ check_dependencies() {
   fi
   run_step cargo deny check licenses
   run_step cargo machete crates fuzz benchmarks
+  run_step promtool test rules packaging/monitoring/alerts.test.yml
 }
 
 check_portability() {

@@ -53,6 +53,8 @@ pub(crate) struct Session {
     pub claims: mpsc::Sender<BucketClaim>,
     pub disputes: OpenDisputes,
     pub lookups: ledger::StoredLookups,
+    /// What the ledger last said about this provider.
+    pub listing: Mutex<Option<bucketlog_proof::market::Listing>>,
     pub counters: Counters,
     pub stuck_buckets: Mutex<Vec<BucketId>>,
     is_started: AtomicBool,
@@ -103,6 +105,7 @@ pub(crate) async fn run_session(
         claims,
         disputes: OpenDisputes::default(),
         lookups: ledger::StoredLookups::default(),
+        listing: Mutex::default(),
         counters: Counters::default(),
         stuck_buckets: Mutex::default(),
         is_started: AtomicBool::new(false),
@@ -148,6 +151,7 @@ pub(crate) async fn run_session(
     session.spawn_task("claims", ledger::post_claims(session.clone(), claim_receiver));
     session.spawn_task("fresh reads", service::fetch_ledger_statements(session.clone()));
     session.spawn_task("stored lookups", ledger::store_lookups(session.clone()));
+    session.spawn_task("listing", ledger::refresh_listing(session.clone()));
     session.spawn_task("disputes", ledger::answer_disputes(session.clone()));
     session.spawn_task("resume", resume_buckets(session.clone()));
     session.spawn_task("last batches", peer::persist_last_batches(session.clone()));

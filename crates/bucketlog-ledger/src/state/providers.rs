@@ -28,7 +28,7 @@ const FREE_PROVIDER_COUNT: usize = 256;
 /// The registration fee is the minimum stake divided by this.
 const REGISTRATION_FEE_DIVISOR: u64 = 10;
 
-const PROVIDERS: Table<ProviderId, ProviderRow> = Table::new(TableId::Providers);
+pub(super) const PROVIDERS: Table<ProviderId, ProviderRow> = Table::new(TableId::Providers);
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct ProviderRow {

@@ -53,6 +53,7 @@ pub enum MarketQuery {
     HeldRefund(BucketId),
     /// The ledger time at which this account's latest lease of this job ends, or 0.
     LeaseEnd(PublicKey, PeriodicJob),
+    Listing(ProviderId),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -77,6 +78,7 @@ pub enum MarketAnswer {
     Statement(AccountStatement),
     HeldRefund(Credits),
     LeaseEnd(u64),
+    Listing(Option<Box<Listing>>),
 }
 
 /// Records that have no effect on a provider that has missed nothing.

@@ -12,7 +12,7 @@ use bucketlog_proof::market::{Finances, Listing, MAX_REGION_BYTES, MONTH_MS, Off
 use bucketlog_proof::{Credits, ProviderId, PublicKey, decode};
 
 use super::MarketRejection;
-use crate::state::providers::{ProviderRow, load_providers};
+use crate::state::providers::{PROVIDERS, ProviderRow, load_providers};
 use crate::state::store::{OrderedIndex, Table, TableId};
 use crate::state::{ApplyError, Ledger, Store, StoreError, View, split_error};
 
@@ -292,6 +292,10 @@ impl<S: Store> View<'_, S> {
             listing.offer.as_ref().map_or(Credits(u128::MAX), |offer| offer.prices.get_monthly_cost(plan))
         });
         Ok(listings)
+    }
+
+    pub(super) fn find_listing(&self, provider: &ProviderId) -> Result<Option<Listing>, StoreError> {
+        PROVIDERS.get(self.store, provider)?.map(|row| self.get_listing(row)).transpose()
     }
 
     fn get_listing(&self, ProviderRow { record, is_exiting, .. }: ProviderRow) -> Result<Listing, StoreError> {

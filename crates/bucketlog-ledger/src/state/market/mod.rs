@@ -300,6 +300,7 @@ impl<S: Store> View<'_, S> {
             MarketQuery::HeldRefund(bucket) => MarketAnswer::HeldRefund(self.get_held_refund(bucket)?),
             MarketQuery::LeaseEnd(account, job) => MarketAnswer::LeaseEnd(self.get_lease_end_ms(account, *job)?),
             MarketQuery::Time => MarketAnswer::Time(self.summary.clock.time_ms),
+            MarketQuery::Listing(provider) => MarketAnswer::Listing(self.find_listing(provider)?.map(Box::new)),
             MarketQuery::Listings => MarketAnswer::Listings(self.list_listings()?),
             &MarketQuery::ExpiredBuckets { provider, from_index } => {
                 MarketAnswer::ExpiredBuckets(self.list_expired_buckets(provider, from_index)?)

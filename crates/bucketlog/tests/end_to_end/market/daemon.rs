@@ -184,3 +184,28 @@ fn payer_lowers_a_plan_to_its_live_bytes_while_a_primary_is_down() {
         user.run_command(&["append", "-"], b"x").status.success().then_some(())
     });
 }
+
+#[test]
+fn alert_rules_and_dashboard_use_only_metrics_that_are_exported() {
+    let market = start_market(3);
+    market.cluster.kill_node("provider-0");
+    market.cluster.start_all();
+    let daemon = Daemon::start(&market, &["--daily-budget", "1"]);
+    let pages = wait_until("the finances have been read", || {
+        let node_pages = ["provider-0", "ledger-0"].map(|name| market.cluster.fetch_page(name, "/metrics"));
+        let pages = node_pages.concat() + &daemon.send_request("GET /metrics", "", b"").1;
+        (pages.contains("bucketlog_stake_credits") && pages.contains("bucketlog_account_balance")).then_some(pages)
+    });
+    assert!(
+        pages.contains("\nbucketlog_stake_credits 1500.0\n")
+            && pages.contains("\nbucketlog_capacity_bytes 1000000000\n")
+    );
+    let files = concat!(
+        include_str!("../../../../../packaging/monitoring/alerts.yml"),
+        include_str!("../../../../../packaging/monitoring/dashboard.json")
+    );
+    let words = files.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    let names = Vec::from_iter(words.filter(|word| word.starts_with("bucketlog_")));
+    let is_missing = |name: &&&str| !pages.lines().any(|line| line.split([' ', '{']).next() == Some(**name));
+    assert_eq!((names.is_empty(), Vec::from_iter(names.iter().filter(is_missing))), (false, Vec::new()));
+}

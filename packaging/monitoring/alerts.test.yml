@@ -1,0 +1,173 @@
+# Run with `promtool test rules alerts.test.yml`. Each condition is false for 40 minutes, and then true.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="bucketlog-nodes"}', values: '1+0x39 0+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogNodeDown}
+      - eval_time: 79m
+        alertname: BucketlogNodeDown
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: critical}
+            exp_annotations:
+              summary: The node does not answer. Start it; after 30 minutes the ledger moves the buckets of a provider.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_ledger_feed_current{job="bucketlog-nodes"}', values: '1+0x39 0+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogLedgerUnreachable}
+      - eval_time: 79m
+        alertname: BucketlogLedgerUnreachable
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: critical}
+            exp_annotations:
+              summary: The provider cannot reach the ledger, and will count as offline.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_is_unreachable{job="bucketlog-nodes"}', values: '0+0x39 1+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogProviderUnreachable}
+      - eval_time: 79m
+        alertname: BucketlogProviderUnreachable
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: critical}
+            exp_annotations:
+              summary: No peer can connect to the provider. Check its public address and its firewall.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_stuck_buckets{job="bucketlog-nodes"}', values: '0+0x39 2+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogBucketStuck}
+      - eval_time: 79m
+        alertname: BucketlogBucketStuck
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: critical}
+            exp_annotations:
+              summary: A bucket makes no progress. The /health page names it.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_disk_available_bytes{job="bucketlog-nodes"}', values: '1000000000000+0x39 1000000000000-2000000000x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogDiskFilling}
+      - eval_time: 79m
+        alertname: BucketlogDiskFilling
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: warning}
+            exp_annotations:
+              summary: At this rate the disks are full within two days. Add a disk, or lower the offered capacity.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_damaged_entries_total{job="bucketlog-nodes"}', values: '3+0x39 4+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogDataDamaged}
+      - eval_time: 79m
+        alertname: BucketlogDataDamaged
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: warning}
+            exp_annotations:
+              summary: A disk has returned wrong data. Peers repair the entries; replace the disk.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_ledger_rounds_total{job="bucketlog-nodes"}', values: '0+10x39 400+500x40'}
+      - {series: 'bucketlog_proposed_rounds_total{job="bucketlog-nodes"}', values: '0+1000x39 40000+1000x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogRoundsDecidedByLedger}
+      - eval_time: 79m
+        alertname: BucketlogRoundsDecidedByLedger
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: warning}
+            exp_annotations:
+              summary: A peer is slow or down, so writes are slower and this provider pays decision fees.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_verdicts_total{job="bucketlog-nodes"}', values: '1+0x39 2+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogVerdictIssued}
+      - eval_time: 79m
+        alertname: BucketlogVerdictIssued
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: critical}
+            exp_annotations:
+              summary: The ledger has issued a verdict against the provider. Run `bucketlog provider status`.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_is_avoided{job="bucketlog-nodes"}', values: '0+0x39 1+0x40'}
+      - {series: 'bucketlog_is_evicted{job="bucketlog-nodes"}', values: '0+0x39 0+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogProviderAvoided}
+      - eval_time: 79m
+        alertname: BucketlogProviderAvoided
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: critical}
+            exp_annotations:
+              summary: The provider gets no new buckets, and loses customers, because of its track record.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_is_deprioritized{job="bucketlog-nodes"}', values: '0+0x39 1+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogProviderDeprioritized}
+      - eval_time: 79m
+        alertname: BucketlogProviderDeprioritized
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: warning}
+            exp_annotations:
+              summary: The provider misses rounds. Check its disk latency, its CPU and its network.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_stake_credits{job="bucketlog-nodes"}', values: '1000+0x39 990+0x40'}
+      - {series: 'bucketlog_min_stake_credits{job="bucketlog-nodes"}', values: '1000+0x39 1000+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogStakeTooLow}
+      - eval_time: 79m
+        alertname: BucketlogStakeTooLow
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: warning}
+            exp_annotations:
+              summary: The stake is below the minimum, so the provider gets no new buckets.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_reserved_bytes{job="bucketlog-nodes"}', values: '900+0x39 901+0x40'}
+      - {series: 'bucketlog_capacity_bytes{job="bucketlog-nodes"}', values: '1000+0x39 1000+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogCapacityReserved}
+      - eval_time: 79m
+        alertname: BucketlogCapacityReserved
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: warning}
+            exp_annotations:
+              summary: Over 90% of the offered capacity is reserved.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_ledger_is_voter{job="bucketlog-nodes"}', values: '1+0x39 0+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogLedgerNodeNotVoting}
+      - eval_time: 79m
+        alertname: BucketlogLedgerNodeNotVoting
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: warning}
+            exp_annotations:
+              summary: The ledger node does not vote, so the ledger has less redundancy.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_account_failed_jobs{job="bucketlog-nodes"}', values: '0+0x39 1+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogAccountJobFailing}
+      - eval_time: 79m
+        alertname: BucketlogAccountJobFailing
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: critical}
+            exp_annotations:
+              summary: A job of `account run` keeps failing, so buckets may lapse. The /health page names the cause.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_account_balance_credits{job="bucketlog-nodes"}', values: '700+0x39 699+0x40'}
+      - {series: 'bucketlog_account_daily_budget_credits{job="bucketlog-nodes"}', values: '100+0x39 100+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogAccountBalanceLow}
+      - eval_time: 79m
+        alertname: BucketlogAccountBalanceLow
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: warning}
+            exp_annotations:
+              summary: The balance covers under 7 days of the budget.
