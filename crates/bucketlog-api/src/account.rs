@@ -1,4 +1,4 @@
-//! An owner's keys on one network, and the bucket that this device uses for them.
+//! A user's keys on one network, and the bucket of one owner that this device uses with them.
 
 use std::sync::Arc;
 
@@ -9,14 +9,22 @@ use bucketlog_proof::{decode, encode};
 use bucketlog_state::{Durability, StateError, StateStore};
 use bucketlog_vault_core::{BucketAccess, Keys};
 
+/// Separates an invitation from the hex digits of the file keys, if the log could not take them.
+pub(crate) const FILE_KEYS_SEPARATOR: char = '.';
+
 pub(crate) struct Account {
     pub client: Client,
     pub keys: Keys,
+    /// The keys' own first bucket, or that of an invitation.
+    pub access: BucketAccess,
+    /// See [`VaultOptions::file_keys`].
+    pub file_keys: Option<Vec<u8>>,
     pub store: Arc<dyn StateStore>,
 }
 
 #[derive(Clone)]
 pub(crate) struct OpenBucket {
+    pub bucket_index: u32,
     pub bucket: Bucket,
     pub vault: Vault,
 }
@@ -30,18 +38,30 @@ impl Account {
         }
     }
 
+    /// Asks the ledger. Returns `None` if the keys own no bucket and have no invitation.
+    pub async fn find_bucket_index(&self) -> Result<Option<u32>, bucketlog_client::Error> {
+        match self.access.owner == self.keys.signing_key().public_key() {
+            true => self.client.find_current_bucket_index(self.keys.signing_key()).await,
+            false => Ok(Some(self.access.bucket_index)),
+        }
+    }
+
     /// Opens a bucket from the store. It needs the network only if this device has not opened it before.
     pub async fn open_bucket(&self, bucket_index: u32) -> Result<OpenBucket, FileError> {
-        let access = BucketAccess { bucket_index, ..self.keys.derive_owner_access() };
+        let access = BucketAccess { bucket_index, ..self.access.clone() };
         let bucket = self.client.open_bucket(access.bucket(), self.keys.signing_key()).await?;
-        let options = VaultOptions { store: Some(self.store.clone()), ..VaultOptions::default() };
-        Ok(OpenBucket { vault: Vault::open(bucket.clone(), &self.keys, &access, options).await?, bucket })
+        let options = VaultOptions {
+            store: Some(self.store.clone()),
+            file_keys: self.file_keys.clone(),
+            ..VaultOptions::default()
+        };
+        Ok(OpenBucket { vault: Vault::open(bucket.clone(), &self.keys, &access, options).await?, bucket_index, bucket })
     }
 
     /// Opens the last successor of a bucket, and selects it for later sessions once its listing works offline.
     pub async fn select_bucket(&self, bucket_index: u32) -> Result<OpenBucket, FileError> {
-        let owner = self.keys.signing_key();
-        let bucket_index = self.client.follow_successors(&owner.public_key(), bucket_index, owner).await?;
+        let bucket_index =
+            self.client.follow_successors(&self.access.owner, bucket_index, self.keys.signing_key()).await?;
         let opened = self.open_bucket(bucket_index).await?;
         opened.vault.refresh().await?;
         let set_index = |_| Ok::<_, StateError>(Some(encode(&bucket_index).into()));
@@ -50,7 +70,7 @@ impl Account {
     }
 
     fn get_key(&self) -> String {
-        let identity = (self.client.network_id(), self.keys.signing_key().public_key());
+        let identity = (self.client.network_id(), self.keys.signing_key().public_key(), self.access.owner);
         format!("account-{:.32}", hash_tagged("bucketlog/account/4", &identity))
     }
 }

@@ -13,6 +13,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 
 /// Why a call failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify), tsify(rename = "ErrorInfo"))]
 #[error("{message}")]
 pub struct Error {
     /// What the application should do.
@@ -23,6 +24,7 @@ pub struct Error {
 
 /// The classes of [`Error`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorKind {
     /// An argument is invalid.

@@ -5,14 +5,17 @@
 //! only converts values. Natively, the methods need a tokio runtime.
 #![warn(missing_docs)]
 
+mod access;
 mod account;
 mod document;
 mod error;
 mod network;
 mod providers;
 mod session;
+mod streams;
 mod synchronizer;
 mod types;
+mod watcher;
 
 pub use bucketlog_client::ClientConfig;
 #[cfg(not(target_family = "wasm"))]
@@ -22,6 +25,8 @@ pub use bucketlog_client::{IndexedDbStore, WebSocketConnector};
 pub use bucketlog_state::{MemoryStore, StateStore};
 pub use document::Document;
 pub use error::{Error, ErrorKind, Result};
-pub use network::{Network, generate_phrase};
+pub use network::{Network, derive_public_key, generate_phrase};
 pub use session::Session;
+pub use streams::{ByteReader, FileWriter, OpenFile};
 pub use types::*;
+pub use watcher::DocumentWatcher;

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bucketlog_client::{Client, ClientConfig};
-use bucketlog_proof::Genesis;
 use bucketlog_proof::market::{Delegation, SignUpRequest};
+use bucketlog_proof::{Genesis, PublicKey};
 use bucketlog_state::StateStore;
-use bucketlog_vault_core::{Keys, RecoveryPhrase};
+use bucketlog_vault_core::{Invitation, InvitationError, Keys, RecoveryPhrase};
 
-use crate::account::Account;
+use crate::account::{Account, FILE_KEYS_SEPARATOR};
 use crate::{Error, ErrorKind, Result, Session};
 
 /// One network, as a device reaches it. It has no connection of its own.
@@ -21,6 +21,15 @@ pub struct Network {
 /// Returns the 24 words of a new recovery phrase. The application keeps it, because no store does.
 pub fn generate_phrase() -> String {
     RecoveryPhrase::generate().expose_words()
+}
+
+/// Returns the public key of `phrase`, which [`Session::grant_access`] and [`Network::join_bucket`] take.
+pub fn derive_public_key(phrase: &str) -> Result<String> {
+    Ok(derive_keys(phrase)?.signing_key().public_key().to_string())
+}
+
+fn derive_keys(phrase: &str) -> Result<Keys> {
+    Ok(Keys::derive(&phrase.parse().map_err(|error| Error::from_argument("phrase", error))?))
 }
 
 impl Network {
@@ -54,6 +63,31 @@ impl Network {
         Session::open(self.create_account(phrase)?).await
     }
 
+    /// Opens the bucket of an `invitation` for the key of `phrase`. The application keeps the invitation, and only the
+    /// first call on a device needs the network.
+    ///
+    /// Anyone who knows a key can invite it, and then read what it stores. `owner` is therefore the expected owner's key,
+    /// which must come from a source that the user trusts.
+    pub async fn join_bucket(&self, phrase: &str, invitation: &str, owner: &str) -> Result<Session> {
+        let owner: PublicKey = owner.parse().map_err(|error| Error::from_argument("owner", error))?;
+        let account = self.create_account(phrase)?;
+        let (invitation, file_keys) = invitation.split_once(FILE_KEYS_SEPARATOR).unwrap_or((invitation, ""));
+        let accept_invitation = || {
+            let file_keys = hex::decode(String::from_iter(file_keys.split_whitespace()));
+            let access = invitation.parse::<Invitation>()?.accept(&account.keys, account.client.network_id())?;
+            Ok((access, file_keys.or(Err(InvitationError::Malformed))?))
+        };
+        let (access, file_keys) =
+            accept_invitation().map_err(|error: InvitationError| Error::from_argument("invitation", error))?;
+        if access.owner != owner {
+            return Err(Error::from_argument(
+                "invitation",
+                format!("it is from key {:.12}, not from {owner}", access.owner),
+            ));
+        }
+        Session::open(Account { access, file_keys: Some(file_keys).filter(|keys| !keys.is_empty()), ..account }).await
+    }
+
     /// Verifies a proof, receipt or evidence file offline, and returns what it proves in sentences.
     pub fn verify_file(&self, contents: &[u8]) -> Result<String> {
         let result = bucketlog_proof::file::verify_file(contents, &self.genesis);
@@ -61,8 +95,8 @@ impl Network {
     }
 
     fn create_account(&self, phrase: &str) -> Result<Account> {
-        let keys = Keys::derive(&phrase.parse().map_err(|error| Error::from_argument("phrase", error))?);
+        let keys = derive_keys(phrase)?;
         let client = Client::new(self.genesis.clone(), self.config.clone(), self.store.clone())?;
-        Ok(Account { client, keys, store: self.store.clone() })
+        Ok(Account { client, access: keys.derive_owner_access(), keys, file_keys: None, store: self.store.clone() })
     }
 }

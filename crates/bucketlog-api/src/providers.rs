@@ -1,4 +1,4 @@
-//! Audits of a session's providers, and the move to others.
+//! Receipts and audits of a session's providers, and the move to others.
 
 use bucketlog_client::{AuditOutcome, AuditScope, ProviderAudit};
 use bucketlog_proof::{Primaries, ProviderId};
@@ -31,12 +31,24 @@ impl Session {
     }
 
     /// Moves the bucket to three `providers`, and returns once the move is verified. It continues if the call ends.
-    pub async fn migrate_bucket(&self, providers: Vec<String>) -> Result<()> {
+    ///
+    /// The result is the proof file that the new providers continue the history, or `None` if the bucket has never moved.
+    pub async fn migrate_bucket(&self, providers: Vec<String>) -> Result<Option<String>> {
         let parse_id = |id: &String| id.parse::<ProviderId>().map_err(|error| Error::from_argument("providers", error));
         let ids = providers.iter().map(parse_id).collect::<Result<Vec<_>>>()?;
         let report_count = |ids: Vec<_>| Error::from_argument("providers", format!("it has {} IDs, not 3", ids.len()));
         let primaries = Primaries(ids.try_into().map_err(report_count)?);
-        Ok(self.get_bucket().migrate(primaries, |_| {}).await.map(drop)?)
+        Ok(self.get_bucket().migrate(primaries, |_| {}).await?.continuity.map(|proof| proof.to_json()))
+    }
+
+    /// Returns the receipt files of this device's writes that are late or were never saved. The session disputes them by
+    /// itself, and reports the result in [`crate::Status::evidence`].
+    pub async fn list_receipts(&self) -> Result<Vec<String>> {
+        let (bucket, mut files) = (self.get_bucket(), Vec::new());
+        for receipt in bucket.list_receipts().await? {
+            files.push(bucket.export_receipt(&receipt).await?.to_json());
+        }
+        Ok(files)
     }
 
     /// Checks random samples of the bucket at each of its providers, or with `is_full` every byte. A failure is

@@ -1,10 +1,10 @@
-//! The documents, files and history of a signed-in owner.
+//! The documents, files and history of a signed-in user.
 
 use std::sync::Arc;
 
 use bucketlog_client::Bucket;
-use bucketlog_files::{Content, ContentId, Vault, VaultPath, Version, VersionState};
-use bucketlog_runtime::{AbortOnDropHandle, spawn};
+use bucketlog_files::{Content, ContentId, Vault, VaultPath, Version, VersionState, WriteReport};
+use bucketlog_runtime::spawn;
 
 use crate::account::Account;
 use crate::synchronizer::Synchronizer;
@@ -12,20 +12,30 @@ use crate::{
     Document, DocumentInfo, Error, FileContents, FileVersion, Result, Status, VersionInfo, VersionKind, WrittenFile,
 };
 
-/// An owner's vault on this device.
+/// A vault on this device, for its owner or for a guest.
 ///
-/// Until it is dropped, a background task saves the queued edits, receives the changes of other devices, disputes
+/// Until it is closed or dropped, a background task saves the queued edits, receives the changes of other devices, disputes
 /// lapsed receipts, and follows an import. Paths are relative to the vault's root, which is `/`. Listings omit paths that
 /// are not UTF-8.
 pub struct Session {
-    synchronizer: Arc<Synchronizer>,
-    _task: AbortOnDropHandle<()>,
+    pub(crate) synchronizer: Arc<Synchronizer>,
 }
 
 impl Session {
     pub(crate) async fn open(account: Account) -> Result<Self> {
         let synchronizer = Arc::new(Synchronizer::open(account).await?);
-        Ok(Self { _task: AbortOnDropHandle::new(spawn(synchronizer.clone().run())), synchronizer })
+        spawn(synchronizer.clone().run());
+        Ok(Self { synchronizer })
+    }
+
+    /// Ends the background task and all waits. Queued edits stay for the next session.
+    pub fn close(&self) {
+        self.synchronizer.close();
+    }
+
+    /// Ends the delay after a failure. Call it when the device is online again.
+    pub fn retry_now(&self) {
+        self.synchronizer.request_flush();
     }
 
     /// Returns the ID of the bucket, which changes with an import.
@@ -38,20 +48,19 @@ impl Session {
         self.synchronizer.status.borrow().clone()
     }
 
-    /// Returns the status once its revision exceeds `revision`.
+    /// Returns the status once its revision exceeds `revision`, or the session is closed.
     pub async fn wait_for_status(&self, revision: u64) -> Status {
         let mut receiver = self.synchronizer.status.subscribe();
-        receiver.wait_for(|status| status.revision > revision).await.expect("the session has the sender").clone()
+        receiver
+            .wait_for(|status| status.revision > revision || status.is_closed)
+            .await
+            .expect("the session has the sender")
+            .clone()
     }
 
     /// Lists the regular files in the tree `root` by path, and those whose removal is not yet saved. It works offline.
     pub async fn list_documents(&self, root: &str) -> Result<Vec<DocumentInfo>> {
-        let describe_document = |(path, (content_id, is_queued)): (VaultPath, (Option<ContentId>, bool))| {
-            let content_id = content_id.map(|id| hex::encode(id.0));
-            Some(DocumentInfo { path: to_text(&path)?, content_id, is_saved: !is_queued })
-        };
-        let documents = self.get_vault().list_document_states(&root.parse()?).await?;
-        Ok(documents.into_iter().filter_map(describe_document).collect())
+        self.synchronizer.list_documents(&root.parse()?).await
     }
 
     /// Opens the regular file `path`, which need not exist. For a file of up to 1 MB it works offline.
@@ -84,14 +93,8 @@ impl Session {
 
     /// Stores a file without the queue, and returns once it is saved. `base` is the version that it replaces, if any.
     pub async fn write_file(&self, path: &str, contents: Vec<u8>, base: Option<FileVersion>) -> Result<WrittenFile> {
-        let parse_base = |FileVersion { number, content_id }| {
-            let content_id = hex::FromHex::from_hex(content_id).map(ContentId);
-            content_id.map(|content_id| bucketlog_files::FileVersion { number, content_id })
-        };
-        let base = base.map(parse_base).transpose().map_err(|error| Error::from_argument("base.content_id", error))?;
-        let report = self.get_vault().write_file(&path.parse()?, contents, base).await?;
-        let conflict_copies = report.conflicts.iter().map(|conflict| conflict.copy.to_string()).collect();
-        Ok(WrittenFile { version: convert_version(report.version), conflict_copies })
+        let base = base.map(parse_version).transpose()?;
+        Ok(convert_report(self.get_vault().write_file(&path.parse()?, contents, base).await?))
     }
 
     /// Removes `path` and everything below it, and keeps their history.
@@ -119,16 +122,32 @@ impl Session {
         self.synchronizer.get_current().bucket
     }
 
-    fn get_vault(&self) -> Vault {
+    pub(crate) fn get_vault(&self) -> Vault {
         self.synchronizer.get_current().vault
     }
 }
 
-fn to_text(path: &VaultPath) -> Option<String> {
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+pub(crate) fn parse_version(FileVersion { number, content_id }: FileVersion) -> Result<bucketlog_files::FileVersion> {
+    let content_id = hex::FromHex::from_hex(content_id).map_err(|error| Error::from_argument("base.content_id", error));
+    Ok(bucketlog_files::FileVersion { number, content_id: ContentId(content_id?) })
+}
+
+pub(crate) fn convert_report(report: WriteReport) -> WrittenFile {
+    let conflict_copies = report.conflicts.iter().map(|conflict| conflict.copy.to_string()).collect();
+    WrittenFile { version: convert_version(report.version), conflict_copies }
+}
+
+pub(crate) fn to_text(path: &VaultPath) -> Option<String> {
     str::from_utf8(path.as_bytes()).is_ok().then(|| path.to_string())
 }
 
-fn convert_version(version: bucketlog_files::FileVersion) -> FileVersion {
+pub(crate) fn convert_version(version: bucketlog_files::FileVersion) -> FileVersion {
     FileVersion { number: version.number, content_id: hex::encode(version.content_id.0) }
 }
 

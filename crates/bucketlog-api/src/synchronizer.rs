@@ -1,28 +1,33 @@
 //! The background task of a session. It saves queued edits, receives changes, and follows an import.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_files::{FileError, FlushedEdit, Vault, VaultPath};
+use bucketlog_files::{ContentId, FileError, FlushedEdit, Vault, VaultPath};
 use bucketlog_proof::file::EvidenceFile;
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_runtime::time::{sleep, timeout};
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::account::{Account, OpenBucket};
-use crate::{Error, ErrorKind, FailedEdit, Result, Status};
+use crate::session::to_text;
+use crate::{DocumentInfo, Error, ErrorKind, FailedEdit, Result, SaveState, Status};
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(15));
+/// Two tabs that save one edit add only one version, but upload it twice.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
 /// The evidence of further lapsed receipts stays in the store with them.
 const MAX_EVIDENCE_COUNT: usize = 1024;
 
 /// What a session shares with its task and its documents.
 pub(crate) struct Synchronizer {
-    account: Account,
+    pub account: Account,
     current: Mutex<OpenBucket>,
     pub status: watch::Sender<Status>,
-    queue_changed: Notify,
+    flush_request: Notify,
 }
 
 impl Synchronizer {
@@ -35,45 +40,101 @@ impl Synchronizer {
             Some(bucket_index) => account.open_bucket(bucket_index).await?,
             None => {
                 let report_absence = || Error::new(ErrorKind::NotFound, "the phrase owns no bucket on this network");
-                let bucket_index = account.client.find_current_bucket_index(account.keys.signing_key()).await?;
+                let bucket_index = account.find_bucket_index().await?;
                 account.select_bucket(bucket_index.ok_or_else(report_absence)?).await?
             }
         };
-        Ok(Self { account, current: Mutex::new(current), status, queue_changed: Notify::new() })
+        Ok(Self { account, current: Mutex::new(current), status, flush_request: Notify::new() })
     }
 
     pub fn get_current(&self) -> OpenBucket {
         self.current.lock().clone()
     }
 
-    /// Makes the task flush the queue, and the application list the documents again.
-    pub fn report_queue_change(&self) {
-        self.queue_changed.notify_one();
-        update_status(&self.status, |_| {});
+    pub async fn list_documents(&self, root: &VaultPath) -> Result<Vec<DocumentInfo>> {
+        let describe_document = |(path, (content_id, state)): (VaultPath, (Option<ContentId>, _))| {
+            let state = match state {
+                bucketlog_files::SaveState::Unsaved => SaveState::Unsaved,
+                bucketlog_files::SaveState::Acknowledged => SaveState::Acknowledged,
+                bucketlog_files::SaveState::Saved => SaveState::Saved,
+            };
+            Some(DocumentInfo { path: to_text(&path)?, content_id: content_id.map(|id| hex::encode(id.0)), state })
+        };
+        let documents = self.get_current().vault.list_document_states(root).await?;
+        Ok(documents.into_iter().filter_map(describe_document).collect())
     }
 
+    /// Makes the task flush the queue, and the applications of all tabs list the documents again.
+    pub fn report_queue_change(&self) {
+        self.request_flush();
+        self.report_listing_change();
+    }
+
+    pub fn request_flush(&self) {
+        self.flush_request.notify_one();
+    }
+
+    pub fn close(&self) {
+        update_status(&self.status, |status| status.is_closed = true);
+    }
+
+    /// Runs until [`Self::close`].
     pub async fn run(self: Arc<Self>) {
-        let (mut backoff, mut needs_refresh, mut needs_caching) = (RETRY_BACKOFF, true, true);
+        let mut status = self.status.subscribe();
+        tokio::select! {
+            biased;
+            _ = status.wait_for(|status| status.is_closed).map(drop) => {}
+            never = self.follow_other_tabs() => match never {},
+            never = self.exchange_changes() => match never {},
+        }
+    }
+
+    fn report_listing_change(&self) {
+        update_status(&self.status, |_| {});
+        self.account.store.announce_change();
+    }
+
+    /// A tab saves its own edits. This one takes them over when that has gone quiet, because it may have been closed.
+    async fn follow_other_tabs(&self) -> Infallible {
+        let (store, mut count) = (&self.account.store, 0);
+        loop {
+            let mut next_count = Ok(store.wait_for_announcement(count).await);
+            while let Ok(announced_count) = next_count {
+                count = announced_count;
+                update_status(&self.status, |_| {});
+                next_count = timeout(TAKEOVER_DELAY, store.wait_for_announcement(count)).await;
+            }
+            self.request_flush();
+        }
+    }
+
+    async fn exchange_changes(&self) -> Infallible {
+        let (mut backoff, mut needs_refresh, mut needs_caching, mut needs_flush) = (RETRY_BACKOFF, true, true, true);
         loop {
             let vault = self.get_current().vault;
             let mut run_round = async || {
                 if needs_refresh {
                     vault.refresh().await?;
                     (needs_refresh, needs_caching) = (false, true);
+                    update_status(&self.status, |_| {});
                 }
-                let has_failed_edit = self.flush_queue(&vault).await?;
+                let has_failed_edit = needs_flush && self.flush_queue(&vault).await?;
                 if !has_failed_edit {
                     backoff = RETRY_BACKOFF;
                 }
-                tokio::select! {
-                    () = self.queue_changed.notified() => {}
-                    () = sleep(if has_failed_edit { backoff.take_delay() } else { Duration::ZERO }), if has_failed_edit => {}
-                    result = self.wait_for_change(&vault, &mut needs_caching) => needs_refresh = result.map(|()| true)?,
-                }
+                needs_flush = tokio::select! {
+                    biased;
+                    () = self.flush_request.notified() => true,
+                    () = sleep(if has_failed_edit { backoff.take_delay() } else { Duration::ZERO }), if has_failed_edit => true,
+                    result = self.wait_for_change(&vault, &mut needs_caching) => {
+                        needs_refresh = true;
+                        result.map(|()| has_failed_edit)?
+                    }
+                };
                 Ok(())
             };
             let Err(mut error) = run_round().await else { continue };
-            needs_refresh = true;
+            (needs_refresh, needs_flush) = (true, true);
             if let FileError::BucketReplaced { bucket_index } = error {
                 match self.account.select_bucket(bucket_index).await {
                     Ok(successor) => {
@@ -84,16 +145,22 @@ impl Synchronizer {
                 }
             }
             update_status(&self.status, |status| status.error = Some(error.into()));
-            timeout(backoff.take_delay(), self.queue_changed.notified()).await.ok();
+            timeout(backoff.take_delay(), self.flush_request.notified()).await.ok();
         }
     }
 
     /// Returns true if an edit failed.
     async fn flush_queue(&self, vault: &Vault) -> std::result::Result<bool, FileError> {
         let mut failed_edits = Vec::new();
-        for FlushedEdit { path, result } in vault.flush_queue().await? {
+        let report_states = vault.watch_save_states().for_each(async |()| self.report_listing_change());
+        let flushed_edits = tokio::select! {
+            biased;
+            result = vault.flush_queue() => result?,
+            () = report_states => unreachable!("the stream lasts as long as the vault"),
+        };
+        for FlushedEdit { path, result } in flushed_edits {
             match result {
-                Ok(_) => {}
+                Ok(_) => self.account.store.announce_change(),
                 Err(error @ FileError::BucketReplaced { .. }) => return Err(error),
                 Err(error) => failed_edits.push(FailedEdit { path: path.to_string(), error: error.into() }),
             }

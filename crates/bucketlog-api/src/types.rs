@@ -6,39 +6,101 @@ use crate::Error;
 
 /// What a session's background task has done. See [`crate::Session::wait_for_status`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
+#[serde(rename_all = "camelCase")]
 pub struct Status {
     /// It increases whenever this status or the result of [`crate::Session::list_documents`] may have changed.
     pub revision: u64,
     /// Why the last exchange with the bucket failed. The session retries by itself.
+    #[cfg_attr(target_family = "wasm", tsify(type = "ErrorInfo | undefined"))]
     pub error: Option<Error>,
     /// The queued edits whose last attempt failed. The session retries them until they are discarded.
     pub failed_edits: Vec<FailedEdit>,
     /// The evidence files of the broken promises that this session has detected and disputed.
     pub evidence: Vec<String>,
+    /// True once the session is closed.
+    pub is_closed: bool,
 }
 
 /// A queued edit that could not be saved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
+#[serde(rename_all = "camelCase")]
 pub struct FailedEdit {
     /// The edited file, or `/` if the edit is too damaged to tell.
     pub path: String,
     /// The cause.
+    #[cfg_attr(target_family = "wasm", tsify(type = "ErrorInfo"))]
     pub error: Error,
 }
 
 /// A regular file, including this device's queued edits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
+#[serde(rename_all = "camelCase")]
 pub struct DocumentInfo {
     /// The path from the vault's root.
     pub path: String,
     /// It is equal for equal contents, and `None` while the file's removal is queued.
     pub content_id: Option<String>,
-    /// False while an edit or the removal of the file is only on this device.
-    pub is_saved: bool,
+    /// The state of the file's last edit or of its removal.
+    pub state: SaveState,
+}
+
+/// How far an edit has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
+#[serde(rename_all = "snake_case")]
+pub enum SaveState {
+    /// It is durable only on this device.
+    Unsaved,
+    /// A provider has signed a promise to save it within 30 s. Only the session that has sent the edit shows this state.
+    Acknowledged,
+    /// This device has verified that a majority of the bucket's providers have signed it.
+    Saved,
+}
+
+/// The differences between two listings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
+#[serde(rename_all = "camelCase")]
+pub struct DocumentChanges {
+    /// The documents that are new, or have other contents or another state.
+    pub changed: Vec<DocumentInfo>,
+    /// The paths that are no longer listed.
+    pub removed: Vec<String>,
+}
+
+/// What a key other than the owner's may do. Each level includes the earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
+#[serde(rename_all = "snake_case")]
+pub enum Access {
+    /// Check the providers. The key gets only ciphertext, and its invitation is empty.
+    Audit,
+    /// Read all files and their history.
+    Read,
+    /// Write and remove files.
+    Write,
+    /// Delete history permanently.
+    Delete,
+}
+
+/// A key that has access to a bucket.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
+#[serde(rename_all = "camelCase")]
+pub struct Grant {
+    /// The public key.
+    pub key: String,
+    /// What it may do.
+    pub access: Access,
 }
 
 /// The version of a file that a write is based on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
+#[serde(rename_all = "camelCase")]
 pub struct FileVersion {
     /// The sequence number of its entry.
     pub number: u64,
@@ -57,6 +119,8 @@ pub struct FileContents {
 
 /// The result of [`crate::Session::write_file`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
+#[serde(rename_all = "camelCase")]
 pub struct WrittenFile {
     /// The base for the next write.
     pub version: FileVersion,
@@ -66,6 +130,8 @@ pub struct WrittenFile {
 
 /// One version in the history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
+#[serde(rename_all = "camelCase")]
 pub struct VersionInfo {
     /// The path from the vault's root.
     pub path: String,
@@ -81,6 +147,7 @@ pub struct VersionInfo {
 
 /// What a path held in one version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
 #[serde(rename_all = "snake_case")]
 pub enum VersionKind {
     /// A regular file that can be read.
@@ -97,6 +164,8 @@ pub enum VersionKind {
 
 /// A provider of the network.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
+#[serde(rename_all = "camelCase")]
 pub struct ProviderInfo {
     /// Its ID.
     pub id: String,
@@ -110,6 +179,7 @@ pub struct ProviderInfo {
 
 /// What [`crate::Session::select_providers`] minimizes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
 #[serde(rename_all = "snake_case")]
 pub enum Goal {
     /// The monthly cost.
@@ -120,6 +190,8 @@ pub enum Goal {
 
 /// The audit of one of the bucket's providers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
+#[serde(rename_all = "camelCase")]
 pub struct AuditResult {
     /// The provider's ID.
     pub provider: String,

@@ -47,6 +47,17 @@ pub struct WriteReport {
     pub conflicts: Vec<Conflict>,
 }
 
+/// The attributes of one write.
+#[derive(Clone, Copy)]
+pub(super) struct FileWrite<'a> {
+    pub path: &'a VaultPath,
+    pub base: Option<u64>,
+    pub id: EditId,
+    /// If true, the write replaces the earlier ones of its editor without a conflict.
+    pub is_document: bool,
+    pub modified: Timestamp,
+}
+
 impl Vault {
     /// Stores `contents` as the regular file `path`, and creates its missing ancestors.
     ///
@@ -59,18 +70,27 @@ impl Vault {
         contents: impl Into<Bytes>,
         base: Option<FileVersion>,
     ) -> Result<WriteReport> {
+        let (contents, id) = (contents.into(), self.lock_next_edit(path).await);
+        let base = self.resolve_base(path, base).await?;
+        let write = FileWrite { path, base, id: *id, is_document: false, modified: Timestamp::now() };
+        let report = retry_after_collection(|| self.write_contents(write, &contents)).await?;
+        self.cache_saved_write().await;
+        Ok(report)
+    }
+
+    /// Returns the number of `base` if it is the current version.
+    pub(super) async fn resolve_base(&self, path: &VaultPath, base: Option<FileVersion>) -> Result<Option<u64>> {
         self.refresh_if_stale().await?;
         if base.is_some_and(|base| base.number >= self.0.state.read().log_size) {
             self.refresh().await?;
         }
-        let (contents, modified, id) = (contents.into(), Timestamp::now(), self.lock_next_edit(path).await);
-        let base = base.filter(|base| self.is_current_version(path, base)).map(|base| base.number);
-        let report =
-            retry_after_collection(|| self.write_contents(path, &contents, base, *id, false, modified)).await?;
+        Ok(base.filter(|base| self.is_current_version(path, base)).map(|base| base.number))
+    }
+
+    pub(super) async fn cache_saved_write(&self) {
         if let Err(error) = self.persist_cache().await {
             tracing::warn!(%error, "cannot cache a saved write");
         }
-        Ok(report)
     }
 
     /// Returns the contents of the regular file `path`, as of the version number `version` or now.
@@ -129,12 +149,12 @@ impl Vault {
         output.flush().await.with_path(output_name)
     }
 
-    async fn find_file(&self, path: &VaultPath, version: Option<u64>) -> Result<Item> {
+    pub(super) async fn find_file(&self, path: &VaultPath, version: Option<u64>) -> Result<Item> {
         let item = self.list_tree(path, version).await?.into_iter().next();
         item.filter(|item| item.path == *path).ok_or_else(|| reject_type(path))
     }
 
-    async fn read_chunk(self, item: Item, index: usize) -> Result<Vec<u8>> {
+    pub(super) async fn read_chunk(self, item: Item, index: usize) -> Result<Vec<u8>> {
         let chunks = item.node.chunks();
         retry_after_collection(|| async {
             let location = self.0.state.read().catalog.chunks.get_location(&chunks[index]);
@@ -145,25 +165,25 @@ impl Vault {
         .await
     }
 
-    /// Makes one attempt to apply the commit `id`, unless it is applied. Requires a recent [`Self::refresh`].
-    ///
-    /// With `is_document`, the write replaces the earlier ones of its editor without a conflict.
-    pub(super) async fn write_contents(
-        &self,
-        path: &VaultPath,
-        contents: &Bytes,
-        base: Option<u64>,
-        id: EditId,
-        is_document: bool,
-        modified: Timestamp,
-    ) -> Result<WriteReport> {
-        if let Some(applied) = self.0.find_applied_edit(id) {
+    /// Makes one attempt to apply `write`, unless it is applied. Requires a recent [`Self::refresh`].
+    pub(super) async fn write_contents(&self, write: FileWrite<'_>, contents: &Bytes) -> Result<WriteReport> {
+        if let Some(applied) = self.0.find_applied_edit(write.id) {
             let version = FileVersion { number: applied.sequence, content_id: compute_content_id(contents) };
-            return Ok(WriteReport { version, conflicts: self.list_conflicts(path, applied.sequence) });
+            return Ok(WriteReport { version, conflicts: self.list_conflicts(write.path, applied.sequence) });
         }
-        let mode = self.select_file_mode(path)?;
-        let upload = self.upload_contents(contents).await?;
-        let content = Content::File { size: contents.len() as u64, chunks: upload.outputs };
+        let mode = self.select_file_mode(write.path)?;
+        self.commit_contents(write, mode, contents.len() as u64, self.upload_contents(contents).await?).await
+    }
+
+    /// Appends the record of a file whose `size` bytes are the chunks of `upload`.
+    pub(super) async fn commit_contents(
+        &self,
+        FileWrite { path, base, id, is_document, modified }: FileWrite<'_>,
+        mode: u32,
+        size: u64,
+        upload: Upload<Digest>,
+    ) -> Result<WriteReport> {
+        let content = Content::File { size, chunks: upload.outputs };
         let content_id = content.compute_id();
         let change = Change::Write { path: path.clone(), base, node: Node { content, mode, modified } };
         // The base is current, so a copy of that number is of another long name. An edit ID would remove it.
@@ -203,7 +223,7 @@ impl Vault {
         })
     }
 
-    fn select_file_mode(&self, path: &VaultPath) -> Result<u32> {
+    pub(super) fn select_file_mode(&self, path: &VaultPath) -> Result<u32> {
         let catalog = &self.0.state.read().catalog;
         if catalog.is_directory(path) {
             return Err(FileError::InvalidInput(format!("{path} is a directory; choose another path for the file")));
@@ -241,15 +261,18 @@ impl Vault {
         self.0.total_bytes.fetch_add(contents.len() as u64, Ordering::Relaxed);
         let claimed = ClaimedChunks::default();
         let create_job = |offset: usize| {
-            let (vault, claimed) = (self.clone(), claimed.clone());
-            let chunk = contents.slice(offset..contents.len().min(offset + PACK_BYTES));
-            let build_pack = move |shared: &Shared| {
-                let mut pack = PackBuilder::default();
-                (claimed.add_chunk(shared, &mut pack, &chunk), pack, chunk.len())
-            };
-            async move { Ok(vault.run_blocking(build_pack).await) }
+            self.clone().build_pack(claimed.clone(), contents.slice(offset..contents.len().min(offset + PACK_BYTES)))
         };
         self.upload_packs((0..contents.len()).step_by(PACK_BYTES).map(create_job)).await
+    }
+
+    /// The job of [`Self::upload_packs`] for one chunk.
+    pub(super) async fn build_pack(self, claimed: ClaimedChunks, chunk: Bytes) -> Result<(Digest, PackBuilder, usize)> {
+        let add_chunk = move |shared: &Shared| {
+            let mut pack = PackBuilder::default();
+            (claimed.add_chunk(shared, &mut pack, &chunk), pack, chunk.len())
+        };
+        Ok(self.run_blocking(add_chunk).await)
     }
 }
 

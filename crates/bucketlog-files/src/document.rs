@@ -4,12 +4,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bucketlog_client::ErrorKind;
 use bucketlog_proof::random::generate_u64;
 use bytes::Bytes;
-use futures::stream::{self, StreamExt};
+use futures::stream::{self, Stream, StreamExt};
+use tokio::sync::watch;
 
 use super::catalog::Catalog;
 use super::commit::{Change, CommitOptions};
+use super::contents::FileWrite;
 use super::error::{FileError, Result, retry_after_collection};
 use super::queue::{Queue, QueuedEdit};
 use super::vault::Shared;
@@ -26,6 +29,17 @@ const FLUSH_CONCURRENCY: usize = 8;
 pub struct Document {
     vault: Vault,
     edit: QueuedEdit,
+}
+
+/// How far the last edit of a file has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SaveState {
+    /// It is only in this device's queue.
+    Unsaved,
+    /// It is still queued, and this handle has a primary's receipt, which is a signed promise to save it within 30 s.
+    Acknowledged,
+    /// A verified checkpoint includes it.
+    Saved,
 }
 
 /// What [`Vault::flush_queue`] did with one edit.
@@ -134,26 +148,36 @@ impl Vault {
         Ok(states.into_iter().filter_map(|(path, (content_id, _))| Some((path, content_id?))).collect())
     }
 
-    /// Like [`Self::list_documents`], and adds true for each path with a queued edit. A queued removal has no content ID.
+    /// Like [`Self::list_documents`], and adds the state of each path. A queued removal has no content ID.
     pub async fn list_document_states(
         &self,
         root: &VaultPath,
-    ) -> Result<BTreeMap<VaultPath, (Option<ContentId>, bool)>> {
+    ) -> Result<BTreeMap<VaultPath, (Option<ContentId>, SaveState)>> {
         // An edit leaves the queue after it has reached the cache, so this order misses none.
+        let flushed_edits = self.0.flushed_edits.borrow().clone();
         let queued = self.0.load_edits(None).await?;
         self.update_catalog().await?;
         let mut documents = BTreeMap::new();
         for (path, versions) in self.0.state.read().catalog.walk_tree(root) {
             let node =
                 versions.last().and_then(Version::node).filter(|node| matches!(node.content, Content::File { .. }));
-            documents.extend(node.map(|node| (path.clone(), (Some(node.content.compute_id()), false))));
+            documents.extend(node.map(|node| (path.clone(), (Some(node.content.compute_id()), SaveState::Saved))));
         }
         let queued = queued.into_iter().collect::<Result<Vec<_>>>()?;
         for edit in queued.into_iter().filter(|edit| edit.path.list_ancestors().any(|path| path == *root)) {
             let content_id = edit.get_content_id();
-            documents.insert(edit.path, (content_id, true));
+            let is_acknowledged = flushed_edits.get(&edit.id) == Some(&true);
+            let state = if is_acknowledged { SaveState::Acknowledged } else { SaveState::Unsaved };
+            documents.insert(edit.path, (content_id, state));
         }
         Ok(documents)
+    }
+
+    /// Yields whenever a [`Self::flush_queue`] of this handle may have changed the [`SaveState`] of an edit.
+    pub fn watch_save_states(&self) -> impl Stream<Item = ()> + Send + use<> {
+        let wait_for_change =
+            |mut edits: watch::Receiver<_>| async move { edits.changed().await.ok().map(|()| ((), edits)) };
+        stream::unfold(self.0.flushed_edits.subscribe(), wait_for_change)
     }
 
     /// Encrypts the queued edits under the current key and saves them, also those of earlier processes.
@@ -224,11 +248,25 @@ impl Vault {
     }
 
     async fn flush_edit(&self, edit: QueuedEdit) -> Result<Vec<Conflict>> {
+        self.0.flushed_edits.send_if_modified(|edits| {
+            edits.retain(|id, _| id.editor != edit.id.editor || id.index >= edit.id.index);
+            edits.entry(edit.id).or_default();
+            false
+        });
+        let result = self.save_edit(&edit).await;
+        // A receipt still binds its primary after a timeout.
+        if !matches!(&result, Err(FileError::Client(error)) if error.kind() == ErrorKind::Unavailable) {
+            self.0.flushed_edits.send_modify(|edits| _ = edits.remove(&edit.id));
+        }
+        result
+    }
+
+    async fn save_edit(&self, edit: &QueuedEdit) -> Result<Vec<Conflict>> {
         // Another process may have saved the edit that this one is based on.
         self.update_catalog().await?;
-        let conflicts = retry_after_collection(|| self.apply_edit(&edit)).await?;
+        let conflicts = retry_after_collection(|| self.apply_edit(edit)).await?;
         self.persist_cache().await?;
-        self.0.get_queue()?.remove_edit(&edit).await.map(|()| conflicts)
+        self.0.get_queue()?.remove_edit(edit).await.map(|()| conflicts)
     }
 
     /// Makes one attempt to apply `edit`, unless it or a later edit of its editor is applied.
@@ -240,8 +278,9 @@ impl Vault {
         if self.is_in_history(edit).await? {
             return Ok(Vec::new());
         }
-        let base = self.0.find_base(edit);
-        Ok(self.write_contents(&edit.path, contents, base, edit.id, true, edit.modified).await?.conflicts)
+        let QueuedEdit { ref path, id, modified, .. } = *edit;
+        let write = FileWrite { path, base: self.0.find_base(edit), id, is_document: true, modified };
+        Ok(self.write_contents(write, contents).await?.conflicts)
     }
 
     async fn apply_removal(&self, edit: &QueuedEdit) -> Result<()> {
@@ -301,6 +340,11 @@ impl Vault {
 }
 
 impl Shared {
+    /// Records a receipt for the record of `id`, if that is a queued edit.
+    pub(super) fn acknowledge_edit(&self, id: EditId) {
+        self.flushed_edits.send_if_modified(|edits| edits.get_mut(&id).map(|flag| *flag = true).is_some());
+    }
+
     fn get_queue(&self) -> Result<&Queue> {
         let message = "queued edits need a bucket, and VaultOptions::store or state_directory";
         self.queue.as_ref().ok_or_else(|| FileError::InvalidInput(message.to_owned()))

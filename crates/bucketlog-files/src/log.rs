@@ -108,8 +108,13 @@ pub trait EntryLog: Send + Sync + 'static {
     /// Returns the sequence number once `blob` is saved.
     fn append_blob(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>>;
 
-    /// Like [`Self::append_blob`], and may mark the entry for [`Self::is_marked_metadata`].
-    fn append_metadata(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {
+    /// Like [`Self::append_blob`], and may mark the entry for [`Self::is_marked_metadata`]. It calls
+    /// `report_receipt` if a primary acknowledges the entry before it is saved.
+    fn append_metadata<'a>(
+        &'a self,
+        blob: Bytes,
+        _report_receipt: &'a (dyn Fn() + Sync),
+    ) -> BoxFuture<'a, Result<u64, Error>> {
         self.append_blob(blob)
     }
 
@@ -125,7 +130,7 @@ pub trait EntryLog: Send + Sync + 'static {
 
     /// Like [`Self::append_metadata`] or [`Self::append_cancellable`], for a blob that a deletion needs first. Full disks accept it.
     fn append_for_deletion(&self, blob: Bytes, is_metadata: bool) -> BoxFuture<'_, Result<u64, Error>> {
-        if is_metadata { self.append_metadata(blob) } else { self.append_cancellable(blob) }
+        if is_metadata { self.append_metadata(blob, &|| {}) } else { self.append_cancellable(blob) }
     }
 
     /// Deletes the blobs of `ranges`.
@@ -203,9 +208,18 @@ impl EntryLog for Bucket {
         self.append(blob).map_ok(|saved| saved.sequence).boxed()
     }
 
-    fn append_metadata(&self, blob: Bytes) -> BoxFuture<'_, Result<u64, Error>> {
+    fn append_metadata<'a>(
+        &'a self,
+        blob: Bytes,
+        report_receipt: &'a (dyn Fn() + Sync),
+    ) -> BoxFuture<'a, Result<u64, Error>> {
         let write_id = mark_write_id(generate_write_id(), &hash_chunk(&blob));
-        async move { Ok(self.submit(self.sign_blob(write_id, blob)?).await?.await?.sequence) }.boxed()
+        async move {
+            let mut append = self.submit(self.sign_blob(write_id, blob)?).await?;
+            append.wait_for_receipt().await.inspect(|_| report_receipt());
+            Ok(append.await?.sequence)
+        }
+        .boxed()
     }
 
     fn append_for_deletion(&self, blob: Bytes, is_metadata: bool) -> BoxFuture<'_, Result<u64, Error>> {

@@ -10,7 +10,7 @@ use bucketlog_proof::{Digest, Policy};
 use bucketlog_runtime::join_task;
 use bucketlog_runtime::time::Instant;
 use futures::FutureExt;
-use futures::stream::{self, FuturesUnordered, StreamExt};
+use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -178,11 +178,23 @@ impl Vault {
     where
         Job: Future<Output = Result<(T, PackBuilder, usize)>> + Send + 'static,
     {
+        self.upload_pack_stream(stream::iter(jobs), false).await
+    }
+
+    /// Like [`Self::upload_packs`]. With `fails_at_refusal`, a refused pack is an error.
+    pub(super) async fn upload_pack_stream<T: Send + 'static, Job>(
+        &self,
+        jobs: impl Stream<Item = Job>,
+        fails_at_refusal: bool,
+    ) -> Result<Upload<T>>
+    where
+        Job: Future<Output = Result<(T, PackBuilder, usize)>> + Send + 'static,
+    {
         let (policy_sender, policy) = watch::channel(self.0.state.read().policy().clone());
         let mut watch_policy = Box::pin(self.watch_policy(policy_sender));
         // A connection that runs out of packs sends the next one as a burst, which overflows the link's queue.
         let spawn_job = |job| join_task(bucketlog_runtime::spawn(self.clone().save_pack(job, policy.clone())));
-        let mut results = pin!(stream::iter(jobs.map(spawn_job)).buffered(MAX_WINDOW).peekable());
+        let mut results = pin!(jobs.map(spawn_job).buffered(MAX_WINDOW).peekable());
         let mut upload = Upload { outputs: Vec::new(), operations: Vec::new(), byte_count: 0, refusal: None };
         let mut index_time = Instant::now();
         // An index record waits behind the packs in flight, so further packs start meanwhile.
@@ -203,7 +215,7 @@ impl Vault {
             upload.outputs.push(output);
             let (operation, byte_count) = match saved {
                 None => continue,
-                Some(Err(error)) if error.is_refusal() => {
+                Some(Err(error)) if error.is_refusal() && !fails_at_refusal => {
                     upload.refusal.get_or_insert_with(|| Arc::new(error));
                     continue;
                 }
@@ -300,7 +312,7 @@ pub async fn fetch_free_bytes(vault: Vault) -> u64 {
 /// Adds a bound on the metadata of packs with `byte_count` bytes, which is 4 KiB per MiB.
 #[doc(hidden)]
 pub fn add_pack_overhead(byte_count: u64) -> u64 {
-    byte_count + byte_count / 256
+    byte_count.saturating_add(byte_count / 256)
 }
 
 /// Groups consecutive `chunks` so that each group fits in one pack.

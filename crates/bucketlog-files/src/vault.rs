@@ -60,6 +60,8 @@ pub struct Shared {
     pub(crate) queue: Option<Queue>,
     /// The last ID that this handle has used for each path, outside documents.
     pub(crate) editors: Mutex<BTreeMap<VaultPath, Arc<tokio::sync::Mutex<EditId>>>>,
+    /// The queued edits that this handle is saving. An entry is true once a primary has acknowledged its record.
+    pub(crate) flushed_edits: tokio::sync::watch::Sender<BTreeMap<EditId, bool>>,
     /// The keyring of an empty log.
     pub(crate) initial_keyring: Keyring,
     /// True if a metadata entry of the log is known to have the owner key.
@@ -124,6 +126,7 @@ impl Vault {
             bucket,
             queue,
             editors: Mutex::default(),
+            flushed_edits: Default::default(),
             options,
             signing_key: keys.signing_key().clone(),
             device,

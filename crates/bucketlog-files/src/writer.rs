@@ -148,8 +148,9 @@ impl Vault {
 
     /// Appends and replays a record, and returns its sequence number and its outcome.
     pub(super) async fn append_record(&self, operations: Vec<Operation>) -> Result<(u64, RecordOutcome)> {
-        let compress_record = |shared: &Shared| {
-            let mut record = Record { device: shared.device, time: Timestamp::now(), operations };
+        let mut record = Record { device: self.0.device, time: Timestamp::now(), operations };
+        let edit = record.find_commit_id().map(|commit| commit.edit);
+        let compress_record = move |shared: &Shared| {
             record.sign_if_privileged(&shared.signing_key);
             let bytes = encode(&record);
             if bytes.len() > MAX_RECORD_BYTES {
@@ -167,7 +168,9 @@ impl Vault {
         for piece in pieces {
             parts.push(self.append_entry(BodyKind::Part, piece).await?);
         }
-        let sequence = self.append_entry(BodyKind::Record { parts }, last_piece).await?;
+        let blob = self.encrypt_entry(BodyKind::Record { parts }, last_piece).await?;
+        let report_receipt = || edit.into_iter().for_each(|edit| self.0.acknowledge_edit(edit));
+        let sequence = self.append_observed_blob(blob, true, &report_receipt).await?;
         // If the outcome is missing, another device has collected the parts, or its snapshot has replaced the record.
         let outcome = self.0.outcomes.lock().remove(&sequence);
         Ok((sequence, outcome.ok_or(FileError::ConcurrentCollection)?))
@@ -224,13 +227,22 @@ impl Vault {
     }
 
     pub(super) async fn append_blob(&self, blob: Bytes, is_metadata: bool) -> Result<u64> {
+        self.append_observed_blob(blob, is_metadata, &|| {}).await
+    }
+
+    async fn append_observed_blob(
+        &self,
+        blob: Bytes,
+        is_metadata: bool,
+        report_receipt: &(dyn Fn() + Sync),
+    ) -> Result<u64> {
         let confirmation = KeyConfirmation::start();
         let log = &self.0.log;
         let result = match is_metadata {
             _ if std::sync::Arc::strong_count(&self.0.deletion_token) > 1 => {
                 log.append_for_deletion(blob.clone(), is_metadata).await
             }
-            true => log.append_metadata(blob.clone()).await,
+            true => log.append_metadata(blob.clone(), report_receipt).await,
             false => log.append_cancellable(blob.clone()).await,
         };
         if matches!(result, Err(Error::Refused { refusal: Refusal::Unauthorized, .. }))

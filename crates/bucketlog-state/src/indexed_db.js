@@ -5,8 +5,12 @@ const OBJECT_STORES = ["identity", "values", "cache", "cacheItems"];
 
 /** Runs `sendRequests` in a transaction, and returns its result once the transaction has committed. */
 function runTransaction(transaction, sendRequests) {
-  return new Promise((resolve, reject) => {
+  const listeners = new AbortController();
+  const completion = new Promise((resolve, reject) => {
     let result;
+    // When Chromium deletes a database, a transaction that is in progress may get no event of its own.
+    const reportClose = () => reject(new DOMException("the browser has closed the connection", "AbortError"));
+    transaction.db.addEventListener("close", reportClose, { signal: listeners.signal });
     transaction.oncomplete = () => resolve(result);
     transaction.onabort = () => reject(transaction.error ?? new DOMException("the transaction was aborted", "AbortError"));
     try {
@@ -16,6 +20,7 @@ function runTransaction(transaction, sendRequests) {
       transaction.abort();
     }
   });
+  return completion.finally(() => listeners.abort());
 }
 
 function isEqual(left, right) {
@@ -45,9 +50,15 @@ export class Database {
   #identity;
   // The promise of the open connection, or undefined.
   #connection;
+  #channel;
+  #announcementCount = 0;
+  #nextAnnouncement;
+  #resolveAnnouncement;
 
   constructor(name) {
     this.#name = name;
+    this.#channel = new BroadcastChannel(`bucketlog/${name}`);
+    this.#channel.onmessage = () => this.#countAnnouncement();
   }
 
   connect() {
@@ -59,8 +70,19 @@ export class Database {
   }
 
   close() {
-    this.#connection?.then((connection) => connection.close(), () => {});
-    this.#connection = undefined;
+    this.#channel.close();
+    this.#disconnect();
+  }
+
+  announceChange() {
+    this.#channel.postMessage(null);
+  }
+
+  async waitForAnnouncement(count) {
+    while (this.#announcementCount <= count) {
+      await (this.#nextAnnouncement ??= new Promise((resolve) => (this.#resolveAnnouncement = resolve)));
+    }
+    return this.#announcementCount;
   }
 
   async readValue(key) {
@@ -122,6 +144,17 @@ export class Database {
     return this.#run(["cache", "cacheItems"], "readwrite", sendRequests);
   }
 
+  #countAnnouncement() {
+    this.#announcementCount += 1;
+    this.#nextAnnouncement = undefined;
+    this.#resolveAnnouncement?.();
+  }
+
+  #disconnect() {
+    this.#connection?.then((connection) => connection.close(), () => {});
+    this.#connection = undefined;
+  }
+
   async #run(names, mode, sendRequests, durability = "relaxed") {
     const startTransaction = async () => (await this.connect()).transaction(names, mode, { durability });
     // The browser can close a connection before it reports that.
@@ -129,10 +162,19 @@ export class Database {
       if (error.name !== "InvalidStateError") {
         throw error;
       }
-      this.close();
+      this.#disconnect();
       return startTransaction();
     });
-    return runTransaction(transaction, () => sendRequests(...names.map((name) => transaction.objectStore(name))));
+    try {
+      return await runTransaction(transaction, () => sendRequests(...names.map((name) => transaction.objectStore(name))));
+    } catch (error) {
+      // A new connection fails with a more exact error if the cause is a deletion.
+      if (error.name !== "QuotaExceededError") {
+        this.#disconnect();
+        await this.connect();
+      }
+      throw error;
+    }
   }
 
   async #openConnection() {
@@ -145,8 +187,11 @@ export class Database {
       request.onsuccess = () => resolve(request.result);
       request.onerror = () => reject(request.error);
     });
-    // Another tab is deleting or upgrading the database. The next transaction connects again.
-    connection.onversionchange = () => connection.close();
+    // The browser or another tab is deleting or upgrading the database. The next transaction connects again.
+    connection.onversionchange = connection.onclose = () => {
+      connection.close();
+      this.#countAnnouncement();
+    };
     const readIdentity = (transaction) => transaction.objectStore("identity").get("identity");
     const { result: identity } = await runTransaction(connection.transaction("identity"), readIdentity);
     this.#identity ??= identity;

@@ -33,6 +33,10 @@ extern "C" {
     fn list_cache(this: &Database, prefix: &str) -> Promise;
     #[wasm_bindgen(method, js_name = writeCache)]
     fn write_cache(this: &Database, keys: Vec<String>, values: Array) -> Promise;
+    #[wasm_bindgen(method, js_name = announceChange)]
+    fn announce_change(this: &Database);
+    #[wasm_bindgen(method, js_name = waitForAnnouncement)]
+    fn wait_for_announcement(this: &Database, count: u32) -> Promise;
 }
 
 #[wasm_bindgen]
@@ -128,6 +132,15 @@ impl StateStore for IndexedDbStore {
         let (keys, values): (Vec<_>, Vec<_>) = items.into_iter().unzip();
         let promise = self.database.write_cache(keys, values.into_iter().map(from_bytes).collect());
         self.wait_for_result(promise).await.map(drop)
+    }
+
+    fn announce_change(&self) {
+        self.database.announce_change();
+    }
+
+    async fn wait_for_announcement(&self, count: u32) -> u32 {
+        let result = self.wait_for_result(self.database.wait_for_announcement(count)).await;
+        result.ok().and_then(|count| count.as_f64()).expect("the promise resolves to a number") as u32
     }
 }
 

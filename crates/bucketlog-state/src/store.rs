@@ -40,6 +40,15 @@ pub trait StateStore: Debug + Send + Sync + 'static {
 
     /// Caches each item, or removes it if it is `None`.
     async fn write_cache(&self, items: Vec<(String, Option<Bytes>)>) -> Result<(), StateError>;
+
+    /// Tells the other tabs that share the storage to read it again. By default nobody is told.
+    fn announce_change(&self) {}
+
+    /// Returns the number of announcements that this store has received, once that exceeds `count`. The deletion of the
+    /// storage counts as one.
+    async fn wait_for_announcement(&self, _count: u32) -> u32 {
+        std::future::pending().await
+    }
 }
 
 /// A conditional replacement or removal of one value.

@@ -47,6 +47,8 @@ pub enum UnavailableCause {
     PartialArchiveAhead { size: u64 },
     #[error("no reachable primary has the entry that deletes entry {sequence}")]
     DeleteEntryMissing { sequence: u64 },
+    #[error("entry {sequence} was collapsed together with entries that the export has already returned; export again")]
+    CollapsedDuringExport { sequence: u64 },
     #[error(
         "entry {expected} was saved as entry {actual} of bucket {bucket:.12}, because a primary reordered writes or \
          another device wrote; a retry starts over in a new bucket"
@@ -105,6 +107,8 @@ pub enum VerificationCause {
     Archive { path: PathBuf, error: Source },
     #[error("{error}; remove {} to restart", path.display())]
     PartialArchive { path: PathBuf, error: Source },
+    #[error("the exported entries do not form a valid archive: {0}")]
+    ArchiveStream(Source),
     #[error("entry {sequence}: {cause}")]
     AtEntry { sequence: u64, cause: Box<Self> },
     /// A failure of code that is built on the SDK. The SDK itself never returns it.

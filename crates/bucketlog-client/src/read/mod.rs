@@ -1,5 +1,6 @@
 //! Verified reads. Each answer must extend every checkpoint that the handle has seen.
 
+mod archive;
 mod damaged;
 mod evidence;
 mod range;

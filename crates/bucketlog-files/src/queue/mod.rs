@@ -70,7 +70,13 @@ struct Header {
 impl Queue {
     /// Returns `None` if `options` have no store and no directory.
     pub fn new(options: &VaultOptions, keys: &Keys, access: &BucketAccess, network: Option<NetworkId>) -> Option<Self> {
-        let prefix = format!("queue/{:.32}/", hash_tagged("bucketlog/queue/3", &(network, access.owner)));
+        let key = keys.signing_key().public_key();
+        // A directory belongs to one profile, but several keys may share a store, and cannot decrypt each other's edits.
+        let name = match options.store.is_some() && key != access.owner {
+            true => hash_tagged("bucketlog/guest-queue/4", &(network, access.owner, key)),
+            false => hash_tagged("bucketlog/queue/3", &(network, access.owner)),
+        };
+        let prefix = format!("queue/{name:.32}/");
         Some(Self {
             store: options.get_queue_store()?,
             cipher: Arc::new(keys.create_local_cipher()),

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use bucketlog::cluster::{ClusterOptions, Role, Signal};
 use bucketlog_api::*;
 use bucketlog_state::faults::FaultyStore;
 
-use crate::harness::{LONG_TIMEOUT, TestCluster, block_on};
+use crate::harness::{LONG_TIMEOUT, TestCluster, block_on, generate_bytes};
 
 fn open_network(cluster: &TestCluster, store: Arc<dyn StateStore>) -> Network {
     let config = ClientConfig { append_timeout: LONG_TIMEOUT, read_timeout: LONG_TIMEOUT, ..ClientConfig::default() };
@@ -32,13 +33,31 @@ async fn wait_until_saved(session: &Session, path: &str, text: &str) {
     let is_saved = async |_: &Status| {
         let document = session.open_document(path).await.unwrap();
         document.get_contents().await.as_deref() == Some(text.as_bytes())
-            && session.list_documents(path).await.unwrap().first().is_some_and(|document| document.is_saved)
+            && session
+                .list_documents(path)
+                .await
+                .unwrap()
+                .first()
+                .is_some_and(|document| document.state == SaveState::Saved)
     };
     wait_for_state(session, is_saved).await;
 }
 
 async fn set_text(session: &Session, path: &str, text: &str) {
     session.open_document(path).await.unwrap().set_contents(text.into()).await.unwrap();
+}
+
+async fn read_to_end(reader: ByteReader) -> Result<Vec<u8>> {
+    let mut contents = Vec::new();
+    while let Some(chunk) = reader.read_chunk().await? {
+        contents.extend(chunk);
+    }
+    assert_eq!(reader.read_chunk().await, Ok(None));
+    Ok(contents)
+}
+
+async fn export_archive(session: &Session, path: &std::path::Path) {
+    std::fs::write(path, read_to_end(session.export_archive().await.unwrap()).await.unwrap()).unwrap();
 }
 
 #[test]
@@ -89,7 +108,7 @@ fn offline_edit_is_unsaved_until_the_network_returns() {
         store.set_full(false);
         set_text(&session, "note", "offline").await;
         let documents = session.list_documents("/").await.unwrap();
-        assert!(matches!(&documents[..], [DocumentInfo { is_saved: false, .. }]), "{documents:?}");
+        assert!(matches!(&documents[..], [DocumentInfo { state: SaveState::Unsaved, .. }]), "{documents:?}");
     });
     cluster.start_all();
     block_on(async {
@@ -113,7 +132,7 @@ fn offline_removal_is_unsaved_until_the_network_returns() {
         let session = network.sign_in(&phrase).await.unwrap();
         session.open_document("note").await.unwrap().remove_file().await.unwrap();
         let documents = session.list_documents("/").await.unwrap();
-        assert_eq!(documents, [DocumentInfo { path: "note".into(), content_id: None, is_saved: false }]);
+        assert_eq!(documents, [DocumentInfo { path: "note".into(), content_id: None, state: SaveState::Unsaved }]);
     });
     cluster.start_all();
     block_on(async {
@@ -176,13 +195,165 @@ fn company_pays_for_a_bucket_that_its_user_audits_and_moves() {
         let mut others = Vec::from_iter(providers.filter(|provider| !provider.is_primary).map(|provider| provider.id));
         assert_eq!(session.select_providers(Goal::Cheapest).await.unwrap().len(), 3);
         assert_eq!(session.migrate_bucket(others[..2].to_vec()).await.unwrap_err().kind, ErrorKind::InvalidInput);
-        session.migrate_bucket(others.clone()).await.unwrap();
+        network.verify_file(session.migrate_bucket(others.clone()).await.unwrap().unwrap().as_bytes()).unwrap();
+        export_archive(&session, &company.get_path("archive")).await;
+        company.get_json(&["verify", "archive"]);
         let mut audits = session.audit_providers(true).await.unwrap();
         audits.sort_by(|left, right| left.provider.cmp(&right.provider));
         others.sort();
         let pass = |provider| AuditResult { provider, failure: None, evidence: None };
         assert_eq!(audits, Vec::from_iter(others.into_iter().map(pass)));
     });
+}
+
+#[test]
+fn watcher_reports_each_state_and_the_changes_of_other_devices() {
+    // The leader does not change, so two paused followers leave it able to acknowledge and unable to save.
+    let mut options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ..ClusterOptions::default() };
+    options.window.length_ms = 86_400_000.try_into().unwrap();
+    let (cluster, phrase) = (TestCluster::start_with(options), generate_phrase());
+    block_on(async {
+        let session = create_device(&cluster).sign_up(&phrase).await.unwrap();
+        session.write_file("other/file", "text".into(), None).await.unwrap();
+        let watcher = session.watch_documents("notes").unwrap();
+        let wait_for_changes =
+            async || tokio::time::timeout(LONG_TIMEOUT, watcher.wait_for_changes()).await.unwrap().unwrap();
+        assert_eq!(wait_for_changes().await, Some(DocumentChanges { changed: Vec::new(), removed: Vec::new() }));
+
+        let receipt = cluster.recover_user(&phrase);
+        receipt.get_stdout(&["append", "-", "--receipt", "receipt"], b"blob");
+        let receipt = std::fs::read_to_string(receipt.get_path("receipt")).unwrap();
+        let leader =
+            serde_json::from_str::<serde_json::Value>(&receipt).unwrap()["receipt"]["proposal"]["proposer"].clone();
+        let followers = cluster.cluster.get_nodes(Role::Provider).filter(|node| leader != node.id.to_string());
+        let followers = Vec::from_iter(followers.map(|node| &node.name));
+        assert_eq!(followers.len(), 2);
+        let signal_followers =
+            |signal| followers.iter().for_each(|name| cluster.cluster.signal_node(name, signal).unwrap());
+        // A write needs a fresh read within the last 2 s, which needs a follower. A loaded machine may miss that.
+        for index in 0.. {
+            session.prepare_write().await.unwrap();
+            signal_followers(Signal::STOP);
+            set_text(&session, "notes/note", &index.to_string()).await;
+            let wait_for_receipt =
+                async { while wait_for_changes().await.unwrap().changed[0].state == SaveState::Unsaved {} };
+            let has_receipt = tokio::time::timeout(std::time::Duration::from_secs(10), wait_for_receipt).await.is_ok();
+            let expected_state = if has_receipt { SaveState::Acknowledged } else { SaveState::Unsaved };
+            assert_eq!(session.list_documents("notes").await.unwrap()[0].state, expected_state);
+            signal_followers(Signal::CONT);
+            while wait_for_changes().await.unwrap().changed[0].state != SaveState::Saved {}
+            if has_receipt {
+                break;
+            }
+            assert!(index < 10, "no edit was acknowledged");
+        }
+
+        let other_session = create_device(&cluster).sign_in(&phrase).await.unwrap();
+        other_session.write_file("notes/new", "text".into(), None).await.unwrap();
+        assert_eq!(wait_for_changes().await.unwrap().changed, other_session.list_documents("notes/new").await.unwrap());
+        other_session.remove_tree("notes/note").await.unwrap();
+        assert_eq!(wait_for_changes().await.unwrap().removed, ["notes/note"]);
+        assert_eq!(tokio::join!(wait_for_changes(), async { session.close() }).0, None);
+    });
+}
+
+#[test]
+fn guest_shares_a_store_with_the_owner_and_follows_an_import_until_it_is_revoked() {
+    let (cluster, phrase) = (TestCluster::start_minimal(), generate_phrase());
+    let (owner, key) = (cluster.create_owner(), derive_public_key(&phrase).unwrap());
+    block_on(async {
+        let network = create_device(&cluster);
+        let session = network.sign_in(&owner.phrase).await.unwrap();
+        session.write_file("note", "owner".into(), None).await.unwrap();
+        let invitation = session.grant_access(&key, Access::Write).await.unwrap();
+        assert_eq!(session.list_grants().await.unwrap(), [Grant { key: key.clone(), access: Access::Write }]);
+        let error = network.join_bucket(&phrase, &invitation, &key).await.err().unwrap();
+        assert!(error.message.contains("it is from key"), "{error}");
+        let guest = network.join_bucket(&phrase, &invitation, &owner.user.get_key()).await.unwrap();
+        assert_eq!(guest.revoke_access(&key).await.unwrap_err().kind, ErrorKind::Refused);
+        wait_until_saved(&guest, "note", "owner").await;
+
+        ["export", "import"].into_iter().for_each(|command| _ = owner.user.get_json(&[command, "archive"]));
+        set_text(&guest, "note", "guest").await;
+        wait_until_saved(&session, "note", "guest").await;
+        let reader = cluster.create_user();
+        let invitation = session.grant_access(&reader.get_key(), Access::Read).await.unwrap();
+        reader.get_json(&["join", &invitation, "--owner", &owner.user.get_key()]);
+        assert_eq!(reader.get_stdout(&["get", "note", "-"], b""), b"guest");
+
+        session.revoke_access(&key).await.unwrap();
+        set_text(&guest, "note", "revoked").await;
+        let is_refused = |error: &Error| error.kind == ErrorKind::Refused;
+        wait_for_state(&guest, async |status| {
+            status.error.iter().chain(status.failed_edits.iter().map(|edit| &edit.error)).any(is_refused)
+        })
+        .await;
+        assert_eq!(guest.list_documents("/").await.unwrap()[0].state, SaveState::Unsaved);
+        wait_until_saved(&session, "note", "guest").await;
+    });
+}
+
+#[test]
+fn streamed_files_equal_whole_ones_and_a_dropped_writer_changes_nothing() {
+    let cluster = TestCluster::start_minimal();
+    let owner = cluster.create_owner();
+    block_on(async {
+        let session = create_device(&cluster).sign_in(&owner.phrase).await.unwrap();
+        let mut base = None;
+        let chunk_bytes = bucketlog_vault_core::envelope::PACK_BYTES;
+        for length in [0, 1, chunk_bytes - 1, chunk_bytes, 2 * chunk_bytes, 30 * chunk_bytes + 1] {
+            let (contents, writer) = (generate_bytes(length), session.create_file("file", base, None).unwrap());
+            for piece in contents.chunks(700_001).chain([&[][..]]) {
+                writer.write_chunk(piece.to_vec()).await.unwrap();
+            }
+            let written = writer.finish_file().await.unwrap();
+            assert_eq!(written.conflict_copies, [""; 0]);
+            assert_eq!(writer.write_chunk(vec![1]).await.unwrap_err().kind, ErrorKind::InvalidInput);
+            let file = session.open_file("file", None).await.unwrap();
+            assert_eq!((&file.version, file.byte_count), (&written.version, length as u64));
+            assert!(read_to_end(file.reader).await.unwrap() == contents, "{length}");
+            let copy = session.write_file(&format!("copy-{length}"), contents, None).await.unwrap();
+            assert_eq!(copy.version.content_id, written.version.content_id);
+            base = Some(written.version);
+        }
+        let writer = session.create_file("file", base.clone(), None).unwrap();
+        for _ in 0..40 {
+            writer.write_chunk(generate_bytes(100_000)).await.unwrap();
+        }
+        drop(writer);
+        let writer = session.create_file("file", base.clone(), Some(1 << 50)).unwrap();
+        writer.write_chunk(generate_bytes(2 << 20)).await.unwrap();
+        assert_eq!(writer.finish_file().await.unwrap_err().kind, ErrorKind::LimitExceeded);
+        let file = session.open_file("file", None).await.unwrap();
+        assert_eq!(Some(file.version), base);
+
+        for path in ["file".to_owned(), format!("copy-{}", file.byte_count)] {
+            session.delete_tree(&path).await.unwrap();
+        }
+        for _ in 0..2 {
+            assert_eq!(file.reader.read_chunk().await.unwrap_err().kind, ErrorKind::NotFound);
+        }
+    });
+}
+
+#[test]
+fn streamed_archive_verifies_and_imports_also_after_a_concurrent_deletion() {
+    let cluster = TestCluster::start_minimal();
+    let owner = cluster.create_owner();
+    let (user, path) = (&owner.user, owner.user.get_path("archive"));
+    block_on(async {
+        let session = create_device(&cluster).sign_in(&owner.phrase).await.unwrap();
+        export_archive(&session, &path).await;
+        user.get_json(&["verify", "archive"]);
+        session.write_file("large", generate_bytes(5 << 20), None).await.unwrap();
+        session.write_file("note", "text".into(), None).await.unwrap();
+        let reader = session.export_archive().await.unwrap();
+        session.delete_tree("large").await.unwrap();
+        std::fs::write(&path, read_to_end(reader).await.unwrap()).unwrap();
+    });
+    assert!(path.metadata().unwrap().len() < 1 << 20, "the deleted file is not in the archive");
+    ["verify", "import"].into_iter().for_each(|command| _ = user.get_json(&[command, "archive"]));
+    assert_eq!(user.get_stdout(&["get", "note", "-"], b""), b"text");
 }
 
 /// A binding spawns each call on its runtime, which this would not compile without.
@@ -193,6 +364,12 @@ fn spawn_calls(network: Arc<Network>) {
         let session = network.sign_up("").await?;
         session.open_document("").await?.set_contents(session.read_file("", None).await?.contents).await?;
         session.write_file("", Vec::new(), None).await?;
+        let (writer, guest) = (session.create_file("", None, None)?, network.join_bucket("", "", "").await?);
+        _ = tokio::join!(writer.write_chunk(Vec::new()), writer.finish_file(), session.list_receipts());
+        _ = tokio::join!(guest.grant_access("", Access::Read), guest.revoke_access(""), guest.list_grants());
+        session.open_file("", None).await?.reader.read_chunk().await?;
+        session.export_archive().await?.read_chunk().await?;
+        session.watch_documents("")?.wait_for_changes().await?;
         session.migrate_bucket(session.select_providers(Goal::Fastest).await?).await?;
         _ = tokio::join!(session.audit_providers(true), session.list_providers(), session.wait_for_status(0));
         _ = tokio::join!(session.list_documents(""), session.list_history(""), session.prove_version(0));

@@ -68,6 +68,11 @@ fn collapsed_bucket_is_read_audited_copied_moved_and_exported() {
     assert!(user.get_path("bucket.archive").metadata().unwrap().len() < 60_000);
     user.get_json(&["verify", "bucket.archive"]);
     block_on(async {
+        let bucket = create_client(&cluster).open_owned_bucket(&owner, 0).await.unwrap();
+        let streamed = bucket.stream_archive().await.unwrap().try_concat().await.unwrap();
+        assert!(streamed.len() < 60_000);
+        user.get_stdout(&["verify", "-"], &streamed);
+
         let archive = Archive::open(&user.get_path("bucket.archive")).unwrap();
         let imported =
             create_client(&cluster).import_archive(&archive, &owner, ImportOptions::default(), |_| ()).await.unwrap();

@@ -1,0 +1,94 @@
+//! Files and archives of any length, in bounded memory.
+
+use bucketlog_files::FileError;
+use bucketlog_runtime::{AbortOnDropHandle, spawn, unwrap_task};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use tokio::sync::{Mutex, mpsc};
+
+use crate::session::{convert_report, convert_version, parse_version};
+use crate::{Error, ErrorKind, FileVersion, Result, Session, WrittenFile};
+
+/// The verified bytes of a file or an archive. Dropping it ends the download.
+pub struct ByteReader {
+    /// After a failure it has the error, so that no later read takes the missing rest for the end.
+    chunks: Mutex<Result<BoxStream<'static, Result<Vec<u8>>>>>,
+}
+
+/// The result of [`Session::open_file`].
+pub struct OpenFile {
+    /// The base for a write that replaces it.
+    pub version: FileVersion,
+    /// Its length.
+    pub byte_count: u64,
+    /// Its contents.
+    pub reader: ByteReader,
+}
+
+/// An upload. The file changes only by [`Self::finish_file`], so dropping the writer before that cancels it.
+pub struct FileWriter {
+    /// `None` is the end of the file.
+    sender: mpsc::Sender<Option<Bytes>>,
+    result: Shared<BoxFuture<'static, Result<WrittenFile>>>,
+}
+
+impl Session {
+    /// Like [`Self::read_file`], but returns the contents in pieces.
+    pub async fn open_file(&self, path: &str, version: Option<u64>) -> Result<OpenFile> {
+        let file = self.get_vault().read_stream(&path.parse()?, version).await?;
+        let reader = ByteReader { chunks: Mutex::new(Ok(file.chunks.err_into().boxed())) };
+        Ok(OpenFile { version: convert_version(file.version), byte_count: file.byte_count, reader })
+    }
+
+    /// Like [`Self::write_file`], but takes the contents in pieces. With `expected_bytes`, a file that does not fit in the
+    /// bucket fails before its upload.
+    pub fn create_file(
+        &self,
+        path: &str,
+        base: Option<FileVersion>,
+        expected_bytes: Option<u64>,
+    ) -> Result<FileWriter> {
+        let (vault, path, base) = (self.get_vault(), path.parse()?, base.map(parse_version).transpose()?);
+        let (sender, receiver) = mpsc::channel::<Option<Bytes>>(1);
+        let pieces = stream::try_unfold(receiver, |mut receiver| async move {
+            let piece = receiver.recv().await.ok_or_else(|| FileError::InvalidInput("the writer was dropped".into()));
+            Ok(piece?.map(|piece| (piece, receiver)))
+        });
+        let upload = async move { Ok(convert_report(vault.write_stream(&path, pieces, expected_bytes, base).await?)) };
+        Ok(FileWriter { sender, result: unwrap_task(AbortOnDropHandle::new(spawn(upload))).boxed().shared() })
+    }
+
+    /// Returns an archive of the whole bucket, as ciphertext with its proof, for `bucketlog verify` and `bucketlog import`.
+    /// Queued edits are not in it. It is complete and verified only if the reader reaches its end.
+    pub async fn export_archive(&self) -> Result<ByteReader> {
+        Ok(ByteReader { chunks: Mutex::new(Ok(self.get_bucket().stream_archive().await?.err_into().fuse().boxed())) })
+    }
+}
+
+impl ByteReader {
+    /// Returns the next bytes, or `None` at the end.
+    pub async fn read_chunk(&self) -> Result<Option<Vec<u8>>> {
+        let mut chunks = self.chunks.lock().await;
+        let result = chunks.as_mut().map_err(|error| error.clone())?.try_next().await;
+        result.inspect_err(|error| *chunks = Err(error.clone()))
+    }
+}
+
+impl FileWriter {
+    /// Appends `bytes`. It waits while the upload is behind.
+    pub async fn write_chunk(&self, bytes: Vec<u8>) -> Result<()> {
+        if self.sender.send(Some(bytes.into())).await.is_ok() && self.result.peek().is_none() {
+            return Ok(());
+        }
+        self.result.clone().await.and(Err(Error::new(ErrorKind::InvalidInput, "the file is already finished")))
+    }
+
+    /// Returns once the file is saved.
+    pub async fn finish_file(&self) -> Result<WrittenFile> {
+        // A closed channel means that the upload has its result.
+        self.sender.send(None).await.ok();
+        self.result.clone().await
+    }
+}
