@@ -67,7 +67,7 @@ lint_scripts() {
   mapfile -t shell_files < <(git ls-files '*.sh' .ci/run .ci/merge-check)
   mapfile -t python_files < <(git ls-files '*.py')
   mapfile -t typed_python_files < <(git ls-files '*.py' ':!tests/known-bugs/*/*' ':!*/tests/data/*')
-  run_step shellcheck "${shell_files[@]}"
+  run_step shellcheck --external-sources "${shell_files[@]}"
   run_step ruff format --check "${python_files[@]}"
   run_step ruff check "${python_files[@]}"
   run_step mypy --strict "${typed_python_files[@]}"
@@ -106,6 +106,15 @@ check_dependencies() {
 
 check_portability() {
   run_step .ci/check-portability.sh
+  # It follows, because both use one toolchain and one target directory.
+  build_web
+}
+
+# The npm package and the notes app. eslint needs the package's generated types.
+build_web() {
+  run_step npm ci --ignore-scripts --no-audit --no-fund
+  run_step npm run build --workspaces
+  run_step npm run lint
 }
 
 build_tests() {
@@ -128,8 +137,13 @@ run_examples() {
   run_step python examples/test_verify_file.py
   run_step python examples/test_examples.py
   run_step python crates/bucketlog/tests/browser/explorer.py "$CARGO_TARGET_DIR/debug/bucketlog"
-  run_step python crates/bucketlog-browser-tests/driver/check_vault.py "$CARGO_TARGET_DIR/portability/browser-tests" \
-    "$CARGO_TARGET_DIR/debug/bucketlog"
+}
+
+run_web_tests() {
+  local script
+  for script in check_installed_package check_package check_notes_app; do
+    run_step python "crates/bucketlog-browser-tests/driver/$script.py" "$CARGO_TARGET_DIR/debug/bucketlog"
+  done
 }
 
 run_expected_failures() {

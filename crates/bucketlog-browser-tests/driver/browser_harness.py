@@ -1,4 +1,4 @@
-"""Serves the test module on loopback, and runs it in a Chromium whose profile survives restarts."""
+"""Runs pages from loopback in a Chromium whose profile survives restarts."""
 
 import contextlib
 import functools
@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import sys
+import tempfile
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -15,7 +16,6 @@ from typing import Any
 from playwright.sync_api import BrowserContext, Error, Page, Playwright, sync_playwright
 
 CHROMIUM_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-sync"]
-MODULE_PATH = "/bucketlog_browser_tests.js"
 TIMEOUT_MS = 180_000
 # A panic leaves the promise of its call pending, so the page's error event ends the wait.
 RUN_SCRIPT = """async ([body, parameters, timeoutMs]) => {
@@ -34,14 +34,12 @@ class QuietHandler(http.server.SimpleHTTPRequestHandler):
 
 
 class Tab:
-    """A page whose global `tests` has the module's exports."""
-
     def __init__(self, page: Page, origin: str) -> None:
         self.page = page
         self.origin = origin
         page.on("console", lambda message: print(message.text) if "panicked" in message.text else None)
+        page.set_default_timeout(TIMEOUT_MS)
         page.goto(origin)
-        self.run_script("globalThis.tests = await import(parameters[0]); await tests.default()", MODULE_PATH)
 
     def run_script(self, body: str, *parameters: Any) -> Any:
         """Runs `body` as an async function with the array `parameters`."""
@@ -71,26 +69,38 @@ class Browser:
     def open_tab(self) -> Tab:
         return Tab(self.context.new_page(), self.origin)
 
-    def kill_and_restart(self) -> None:
-        """Kills every process of this browser, so that none can flush anything."""
+    def list_process_ids(self) -> list[int]:
         assert self.context.browser is not None
         processes = self.context.browser.new_browser_cdp_session().send("SystemInfo.getProcessInfo")["processInfo"]
-        for process in processes:
+        return [process["id"] for process in processes]
+
+    def kill_and_restart(self) -> None:
+        """Kills every process of this browser, so that none can flush anything."""
+        for process_id in self.list_process_ids():
             with contextlib.suppress(ProcessLookupError):
-                os.kill(process["id"], signal.SIGKILL)
+                os.kill(process_id, signal.SIGKILL)
         with contextlib.suppress(Error):
             self.context.close()
         self.context = self.launch_chromium()
 
 
 @contextlib.contextmanager
-def start_browser(module_directory: Path, profile_directory: Path) -> Iterator[Browser]:
-    handler = functools.partial(QuietHandler, directory=str(module_directory))
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server, sync_playwright() as playwright:
+def serve_directory(directory: Path) -> Iterator[str]:
+    """Yields the origin."""
+    handler = functools.partial(QuietHandler, directory=str(directory))
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        browser = Browser(playwright, profile_directory, f"http://127.0.0.1:{server.server_port}")
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+@contextlib.contextmanager
+def start_browser(origin: str) -> Iterator[Browser]:
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as profile, sync_playwright() as playwright:
+        browser = Browser(playwright, Path(profile), origin)
         try:
             yield browser
         finally:
             browser.context.close()
-            server.shutdown()

@@ -4,11 +4,11 @@ Usage: check_storage.py MODULE_DIRECTORY
 """
 
 import sys
-import tempfile
 from pathlib import Path
 
-from browser_harness import MODULE_PATH, Browser, start_browser
+from browser_harness import Browser, Tab, serve_directory, start_browser
 
+MODULE_PATH = "/bucketlog_browser_tests.js"
 OPEN_STORE = "globalThis.store = await tests.Store.open(parameters[0])"
 RUN_IN_WORKER = """
   const source = `import init, * as tests from "${location.origin}${parameters[0]}";
@@ -18,15 +18,22 @@ RUN_IN_WORKER = """
 """
 
 
-def check_conformance(browser: Browser) -> None:
+def open_test_tab(browser: Browser) -> Tab:
+    """Returns a tab whose global `tests` has the module's exports."""
     tab = browser.open_tab()
+    tab.run_script("globalThis.tests = await import(parameters[0]); await tests.default()", MODULE_PATH)
+    return tab
+
+
+def check_conformance(browser: Browser) -> None:
+    tab = open_test_tab(browser)
     tab.run_script("await tests.check_runtime(); await tests.check_conformance('page')")
     result = tab.run_script(RUN_IN_WORKER, MODULE_PATH)
     assert result == "passed", result
 
 
 def check_concurrent_tabs(browser: Browser) -> None:
-    tabs = [browser.open_tab() for _ in range(3)]
+    tabs = [open_test_tab(browser) for _ in range(3)]
     for tab in tabs:
         tab.run_script(OPEN_STORE, "tabs")
     for tab in tabs:
@@ -38,7 +45,7 @@ def check_concurrent_tabs(browser: Browser) -> None:
 
 def check_crash(browser: Browser) -> None:
     for expected_length in (None, 20, 40):
-        tab = browser.open_tab()
+        tab = open_test_tab(browser)
         tab.run_script(OPEN_STORE, "crash")
         assert tab.run_script("return store.read_length('key')") == expected_length
         tab.run_script("await store.append_bytes('key', 20)")
@@ -46,7 +53,7 @@ def check_crash(browser: Browser) -> None:
 
 
 def check_full_quota(browser: Browser) -> None:
-    tab = browser.open_tab()
+    tab = open_test_tab(browser)
     # Chromium caches an origin's free space at its first write.
     tab.send_storage_command("overrideQuotaForOrigin", quotaSize=1 << 20)
     tab.run_script(OPEN_STORE, "quota")
@@ -58,7 +65,7 @@ def check_full_quota(browser: Browser) -> None:
 
 
 def check_deletion(browser: Browser) -> None:
-    tab, other_tab = browser.open_tab(), browser.open_tab()
+    tab, other_tab = open_test_tab(browser), open_test_tab(browser)
     for is_evicted in (True, False):
         tab.run_script(OPEN_STORE, "deleted")
         tab.run_script("await store.set_length('key', 1)")
@@ -73,9 +80,20 @@ def check_deletion(browser: Browser) -> None:
         assert other_tab.run_script("return store.read_length('key')") is None
 
 
+def check_deletion_during_a_transaction(browser: Browser) -> None:
+    tab = open_test_tab(browser)
+    for _ in range(10):
+        tab.run_script(OPEN_STORE, "busy")
+        tab.run_script(
+            "globalThis.reads = (async () => { for (;;) await store.read_length('key') })(); reads.catch(() => {})"
+        )
+        tab.send_storage_command("clearDataForOrigin", storageTypes="indexeddb")
+        tab.assert_failure("await reads", "was deleted while it was open")
+
+
 def main() -> None:
-    for check in (check_conformance, check_concurrent_tabs, check_crash, check_full_quota, check_deletion):
-        with tempfile.TemporaryDirectory() as profile, start_browser(Path(sys.argv[1]), Path(profile)) as browser:
+    for check in [check for name, check in globals().items() if name.startswith("check_")]:
+        with serve_directory(Path(sys.argv[1])) as origin, start_browser(origin) as browser:
             check(browser)
         print(f"{check.__name__} passed")
 

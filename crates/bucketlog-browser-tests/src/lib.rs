@@ -1,9 +1,7 @@
-//! Exposes the runtime, the IndexedDB store, the client and the vault to the browser tests in `driver/`.
+//! Exposes the runtime and the IndexedDB store to `driver/check_storage.py`.
 #![cfg(target_family = "wasm")]
 
-mod device;
 mod runtime;
-mod session;
 mod store;
 
 #[wasm_bindgen::prelude::wasm_bindgen(start)]

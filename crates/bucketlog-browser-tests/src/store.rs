@@ -43,6 +43,6 @@ impl Store {
     }
 }
 
-pub fn generate_contents(byte_count: usize) -> Bytes {
+fn generate_contents(byte_count: usize) -> Bytes {
     std::iter::repeat_with(bucketlog_proof::random::generate_bytes::<4096>).flatten().take(byte_count).collect()
 }

@@ -16,7 +16,9 @@ use rustls::crypto::{CryptoProvider, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::SingleCertAndKey;
-use rustls::{AlertDescription, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
+use rustls::{
+    AlertDescription, CipherSuite, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme,
+};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -40,12 +42,13 @@ const TICKET_CACHE_SIZE: usize = 16;
     expect(deprecated, reason = "AWS-LC, which replaces ring, does not compile for browsers")
 )]
 pub(crate) static CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    let mut provider = cfg_select! {
-        target_family = "wasm" => rustls::crypto::ring::default_provider(),
-        _ => rustls::crypto::aws_lc_rs::default_provider(),
+    // AES-128 is as strong as the identity keys, and common processors have instructions for it and for SHA-256.
+    // WebAssembly has neither. A server accepts the client's first suite.
+    let (mut provider, first_suite) = cfg_select! {
+        target_family = "wasm" => (rustls::crypto::ring::default_provider(), CipherSuite::TLS13_CHACHA20_POLY1305_SHA256),
+        _ => (rustls::crypto::aws_lc_rs::default_provider(), CipherSuite::TLS13_AES_128_GCM_SHA256),
     };
-    // This suite is as strong as the identity keys, and common processors have instructions for its hash.
-    provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != first_suite);
     Arc::new(provider)
 });
 

@@ -1,0 +1,55 @@
+// The generated types have `Symbol.dispose`.
+/// <reference lib="esnext.disposable" preserve="true" />
+
+import initialize, { createNetwork, type InitInput, type Network } from "./bucketlog_wasm.js";
+
+export { BucketlogError } from "./support.js";
+export type {
+  Access,
+  AuditResult,
+  DocumentChanges,
+  DocumentInfo,
+  ErrorInfo,
+  ErrorKind,
+  FailedEdit,
+  FileVersion,
+  Goal,
+  Grant,
+  Network,
+  OpenFile,
+  ProviderInfo,
+  SaveState,
+  Session,
+  Status,
+  VaultDocument,
+  VersionInfo,
+  VersionKind,
+  WrittenFile,
+} from "./bucketlog_wasm.js";
+
+export interface NetworkOptions {
+  /** The text of the network's genesis file. It is the only trusted input, so ship it with the app. */
+  genesis: string;
+  /** The URLs of the relays, the preferred one first. They may be relative to the page. */
+  relays: readonly string[];
+  /** The name of the IndexedDB database. The default is `bucketlog`. */
+  database?: string;
+  /** The time without progress after which a request fails as `unavailable`. The default is 10 s, or 15 s for a write. */
+  timeoutMs?: number;
+  /** Where `bucketlog/module.wasm` is, if the bundler does not copy it next to this script. */
+  wasmModule?: InitInput;
+}
+
+let initialization: Promise<unknown> | undefined;
+
+/** Loads the WebAssembly module and opens the database. It opens no connection. */
+export async function openNetwork(options: NetworkOptions): Promise<Network> {
+  const { genesis, relays, database = "bucketlog", timeoutMs, wasmModule } = options;
+  // A second instance would replace the memory of the first one's objects.
+  initialization ??= initialize(wasmModule && { module_or_path: wasmModule }).catch((error: unknown) => {
+    initialization = undefined;
+    throw error;
+  });
+  await initialization;
+  return createNetwork(genesis, relays, database, timeoutMs);
+}

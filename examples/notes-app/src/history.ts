@@ -1,0 +1,55 @@
+// The saved versions of a note, with their proofs.
+
+import { BucketlogError, type Session, type VersionInfo } from "bucketlog";
+import { bindButton, createButton, createRow, getElement } from "./dom.js";
+import { downloadFile } from "./downloads.js";
+
+const PAGE_LENGTH = 50;
+
+async function readText(session: Session, { path, number }: VersionInfo): Promise<string> {
+  const { stream } = await session.openFile(path, number);
+  const pieces: string[] = [];
+  const decoder = new TextDecoderStream("utf-8", { fatal: true, ignoreBOM: true });
+  await stream.pipeThrough(decoder).pipeTo(new WritableStream({ write: (piece) => void pieces.push(piece) }));
+  return pieces.join("");
+}
+
+export async function showHistory(
+  session: Session,
+  path: string,
+  restoreText: (text: string) => Promise<void>,
+): Promise<void> {
+  const dialog = getElement("history", HTMLDialogElement);
+  const list = getElement("versions", HTMLElement);
+  const history = await session.listHistory(path).catch((error: unknown) => {
+    if (error instanceof BucketlogError && error.kind === "not_found") {
+      return [];
+    }
+    throw error;
+  });
+  const versions = history.filter((version) => version.path === path && version.kind === "file").reverse();
+
+  const createVersionRow = (version: VersionInfo): HTMLElement => {
+    const downloadProof = async (): Promise<void> =>
+      downloadFile(`proof-${version.number}.json`, await session.proveVersion(version.number));
+    const restoreVersion = async (): Promise<void> => {
+      const text = await readText(session, version);
+      // The user may have closed the dialog, and opened another note.
+      if (dialog.open && row.isConnected) {
+        dialog.close();
+        await restoreText(text);
+      }
+    };
+    const description = `${new Date(version.timeMs).toLocaleString()} · ${version.byteCount.toLocaleString()} bytes`;
+    const row = createRow(description, createButton("Proof", downloadProof), createButton("Restore", restoreVersion));
+    return row;
+  };
+  const showPage = (): void => {
+    list.append(...versions.splice(0, PAGE_LENGTH).map(createVersionRow));
+    getElement("more-versions", HTMLElement).hidden = versions.length === 0;
+  };
+  list.replaceChildren(versions.length === 0 ? createRow("No version is saved yet.") : "");
+  showPage();
+  bindButton("more-versions", showPage);
+  dialog.showModal();
+}
