@@ -54,7 +54,8 @@ def run_variant(variant: str) -> str:
             environment[name] = value
         else:
             command += ["--provider-setting", setting]
-    samples, message = [], ""
+    samples: list[dict[str, float]] = []
+    message = ""
     with (
         tempfile.TemporaryDirectory(dir=environment.get("TMPDIR", "/var/tmp")) as directory,
         tempfile.TemporaryFile() as output,

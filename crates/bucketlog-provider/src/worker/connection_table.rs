@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::inbox::{ConnectionEvent, Inbox};
 use super::router::InputBuffer;
+use super::writers::WriterCounter;
 use super::{Connection, ConnectionContext, ReadState};
 
 /// From the highest bit, a connection's ID has this flag, a generation, the partition's index and the slot's index.
@@ -37,6 +38,7 @@ struct Slot {
     is_in_write_queue: bool,
     /// The key in [`ConnectionTable::timers`]. It may be earlier than the connection's deadline.
     timer: Option<Instant>,
+    reply_period: Option<u32>,
 }
 
 struct ConnectionWaker {
@@ -109,7 +111,7 @@ impl ConnectionTable {
     }
 
     /// Schedules the connections that the inbox names, and those whose deadlines have passed.
-    pub fn collect_events(&mut self, now: Instant) {
+    pub fn collect_events(&mut self, writers: &WriterCounter, now: Instant) {
         let mut events = std::mem::take(&mut self.spare_events);
         self.inbox.take_events(&mut events);
         for event in events.drain(..) {
@@ -118,6 +120,7 @@ impl ConnectionTable {
                 ConnectionEvent::Woken { connection_id } => self.schedule_visit(connection_id),
                 ConnectionEvent::Replies { connection_id, replies } => {
                     let Some(slot) = get_slot(&mut self.slots, connection_id) else { continue };
+                    writers.record_reply(&mut slot.reply_period, now);
                     slot.connection.handle_replies(replies, now);
                     if slot.is_paused { self.schedule_visit(connection_id) } else { self.schedule_write(connection_id) }
                 }
@@ -205,6 +208,7 @@ impl ConnectionTable {
             is_in_read_queue: false,
             is_in_write_queue: false,
             timer: None,
+            reply_period: None,
         });
         self.schedule_visit(id);
     }
@@ -316,7 +320,7 @@ mod tests {
     fn run_steps(table: &mut ConnectionTable, now: Instant) {
         let mut inputs = InputBuffer::new(1);
         table.poll_sockets(&mut Events::with_capacity(1)).unwrap();
-        table.collect_events(now);
+        table.collect_events(&WriterCounter::new(now), now);
         while table.has_unread_connections() {
             table.read_connections(false, &mut inputs, 1, now);
         }

@@ -12,6 +12,7 @@ mod partition;
 mod pool;
 mod reports;
 mod router;
+mod writers;
 
 use std::io;
 use std::pin::pin;
@@ -136,9 +137,9 @@ impl Worker {
             self.exchange_partitions(worker_count).map_err(RunError::from)?;
         }
         self.read_connections(step_time);
-        let is_paced = worker_count == 1 && !self.has_unread_connections();
-        let interval = is_paced.then(|| self.pacer.get_interval(self.group.get_statistics().active_bucket_count));
-        let next_step_time = interval.flatten().map(|interval| step_time + interval);
+        let active_bucket_count = self.group.get_statistics().active_bucket_count;
+        let interval = self.pacer.get_interval(active_bucket_count, self.session.shards.writers.get_count(step_time));
+        let next_step_time = interval.filter(|_| !self.has_unread_connections()).map(|interval| step_time + interval);
         if !self.is_holding_outputs() {
             self.step_shards(next_step_time)?;
         }
@@ -178,7 +179,8 @@ impl Worker {
 
     /// Reads the links and then the devices, and passes their inputs to the inboxes.
     fn read_connections(&mut self, now: Instant) {
-        self.partitions.iter_mut().for_each(|partition| partition.connections.collect_events(now));
+        let writers = &self.session.shards.writers;
+        self.partitions.iter_mut().for_each(|partition| partition.connections.collect_events(writers, now));
         let mut max_bytes = self.get_read_allowance();
         for _ in 0..MAX_READ_PASSES {
             for is_link in [true, false] {
@@ -263,9 +265,9 @@ impl Worker {
     }
 
     fn write_connections(&mut self) {
-        let now = Instant::now();
+        let (writers, now) = (&self.session.shards.writers, Instant::now());
         for partition in &mut self.partitions {
-            partition.connections.collect_events(now);
+            partition.connections.collect_events(writers, now);
             partition.connections.write_connections(&mut self.inputs, now);
         }
         self.session.shards.flush_inputs(&mut self.inputs);

@@ -16,10 +16,13 @@ use tokio::time::Instant;
 const UNIT_INTERVAL: Duration = Duration::from_millis(40);
 /// That interval is at most this much per bucket with an open round, so a client of a few buckets is never delayed.
 const MAX_INTERVAL_PER_BUCKET: Duration = Duration::from_micros(250);
-/// Where CPUs are plentiful, the interval is this much for each open round beyond `UNPACED_BUCKET_COUNT`.
-const MIN_INTERVAL_PER_BUCKET: Duration = Duration::from_micros(100);
-const UNPACED_BUCKET_COUNT: usize = 16;
-const MAX_UNCONTENDED_INTERVAL: Duration = Duration::from_millis(2);
+/// Where CPUs are plentiful, the interval is this much for each writing device beyond `UNPACED_WRITER_COUNT`.
+///
+/// A few clients that wait for each write would lose throughput, and they open as many rounds as hundreds of devices that
+/// save once a second. So the rule counts connections, whose number also does not grow with the interval.
+const INTERVAL_PER_WRITER: Duration = Duration::from_micros(10);
+const UNPACED_WRITER_COUNT: usize = 100;
+const MAX_UNCONTENDED_INTERVAL: Duration = Duration::from_millis(4);
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The weight that the earlier samples keep at each new one.
@@ -84,13 +87,13 @@ impl Pacer {
     }
 
     /// Returns the time from the start of one step to the next, if the worker should wait.
-    pub fn get_interval(&self, active_bucket_count: usize) -> Option<Duration> {
+    pub fn get_interval(&self, active_bucket_count: usize, writer_count: usize) -> Option<Duration> {
         let multiply = |interval: Duration, count: usize| interval * u32::try_from(count).unwrap_or(u32::MAX);
         let seconds = UNIT_INTERVAL.as_secs_f64() * self.recent.wait_ns / self.recent.run_ns;
         let contended =
             Duration::try_from_secs_f64(seconds).ok().filter(|_| self.follows_scheduler).unwrap_or_default();
         let contended = contended.min(multiply(MAX_INTERVAL_PER_BUCKET, active_bucket_count));
-        let uncontended = multiply(MIN_INTERVAL_PER_BUCKET, active_bucket_count.saturating_sub(UNPACED_BUCKET_COUNT));
+        let uncontended = multiply(INTERVAL_PER_WRITER, writer_count.saturating_sub(UNPACED_WRITER_COUNT));
         let interval = contended.max(uncontended.min(MAX_UNCONTENDED_INTERVAL)).min(self.max_interval);
         (interval >= MIN_INTERVAL).then_some(interval)
     }
@@ -139,17 +142,26 @@ mod tests {
     fn get_interval(run_ns: f64, wait_ns: f64, active_bucket_count: usize) -> Option<Duration> {
         let mut pacer = Pacer { totals: SchedulerTimes::default(), ..Pacer::new(MAX_INTERVAL, 1) };
         pacer.record_totals(SchedulerTimes { run_ns, wait_ns });
-        pacer.get_interval(active_bucket_count)
+        pacer.get_interval(active_bucket_count, UNPACED_WRITER_COUNT)
     }
 
     #[test]
     fn interval_follows_the_ratio_of_waiting_to_running_within_its_limits() {
-        assert_eq!(get_interval(0.0, 0.0, 1000), Some(MAX_UNCONTENDED_INTERVAL));
-        assert_eq!(get_interval(1e7, 1e5, UNPACED_BUCKET_COUNT), None);
+        assert_eq!(get_interval(0.0, 0.0, 1000), None);
+        assert_eq!(get_interval(1e7, 1e5, 1000), None);
         assert_eq!(get_interval(4e6, 1e6, 1000), Some(UNIT_INTERVAL / 4));
         assert_eq!(get_interval(4e7, 1e7, 1000), Some(UNIT_INTERVAL / 4));
         assert_eq!(get_interval(1e6, 1e8, 1000), Some(MAX_INTERVAL));
         assert_eq!(get_interval(1e6, 1e8, 3), None);
+    }
+
+    #[test]
+    fn interval_of_several_threads_follows_only_the_writing_devices() {
+        let mut pacer = Pacer { totals: SchedulerTimes::default(), ..Pacer::new(MAX_INTERVAL, 2) };
+        pacer.record_totals(SchedulerTimes { run_ns: 1e6, wait_ns: 1e8 });
+        let intervals = [64, 300, 100_000].map(|writer_count| pacer.get_interval(1000, writer_count));
+        assert_eq!(intervals, [None, Some(Duration::from_millis(2)), Some(MAX_UNCONTENDED_INTERVAL)]);
+        assert_eq!(Pacer::new(Duration::ZERO, 2).get_interval(1000, 100_000), None);
     }
 
     #[test]

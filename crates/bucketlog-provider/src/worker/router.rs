@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::Connection;
 use super::connection_table::get_partition_index;
 use super::inbox::{ConnectionEvent, Inbox};
+use super::writers::WriterCounter;
 
 /// The most bytes of input from tasks that wait for all shards. Senders wait, in arrival order, for space.
 const MAX_TASK_BYTES: usize = 48 << 20;
@@ -25,6 +26,7 @@ pub(crate) struct ShardRouter {
     pub(super) connection_bytes: AtomicUsize,
     added_connection_count: AtomicUsize,
     pub(super) worker_count: AtomicUsize,
+    pub(super) writers: WriterCounter,
     /// The origin of every shard's monotonic clock.
     pub clock_origin: Instant,
 }
@@ -37,6 +39,7 @@ impl ShardRouter {
             connection_bytes: AtomicUsize::new(0),
             added_connection_count: AtomicUsize::new(0),
             worker_count: AtomicUsize::new(1),
+            writers: WriterCounter::new(Instant::now()),
             clock_origin: Instant::now(),
         }
     }
