@@ -7,7 +7,8 @@ use std::path::PathBuf;
 use std::{fs, io};
 
 use bucketlog_fs::{PUBLIC_MODE, replace_file, sync_directory};
-use bucketlog_store::Store;
+use bucketlog_proof::{NetworkId, ProviderId};
+use bucketlog_store::{RestoredJournal, Store};
 
 use crate::node::run_blocking;
 use crate::{ProviderConfig, RunError};
@@ -18,6 +19,17 @@ pub(crate) fn get_consent_file(config: &ProviderConfig) -> PathBuf {
 
 pub(crate) fn has_consent(config: &ProviderConfig) -> bool {
     config.accept_any_disk || get_consent_file(config).exists()
+}
+
+/// Runs [`bucketlog_store::restore_journal`], and accepts the result, which lacks the provider's last records. Blocks.
+pub fn restore_journal(
+    config: &ProviderConfig,
+    network: NetworkId,
+    provider: ProviderId,
+) -> Result<RestoredJournal, RunError> {
+    let restored = bucketlog_store::restore_journal(&config.to_store_config(network, provider))?;
+    replace_file(&get_consent_file(config), b"", PUBLIC_MODE).map_err(|error| RunError::Storage(error.into()))?;
+    Ok(restored)
 }
 
 /// Durably accepts the disk of `store`.

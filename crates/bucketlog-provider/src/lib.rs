@@ -27,7 +27,9 @@ mod worker;
 
 #[cfg(feature = "test-hooks")]
 pub use audit::{BlobHook, RepairMode};
+pub use bucketlog_store::RestoredJournal;
 pub use config::{DEFAULT_AUDIT_SAMPLES_PER_SECOND, ProviderConfig};
+pub use disk_consent::restore_journal;
 pub use error::RunError;
 #[cfg(feature = "test-hooks")]
 pub use hook::{HookFactory, ShardHook};

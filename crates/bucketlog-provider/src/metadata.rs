@@ -11,7 +11,7 @@ use bucketlog_store::{ScrubCursor, Store};
 pub(crate) const INCARNATION_KEY: &str = "1/incarnation";
 pub(crate) const FEED_CURSOR_KEY: &str = "1/feed-cursor";
 pub(crate) const AGE_MARKS_KEY: &str = "1/age-marks";
-const SCRUB_CURSOR_KEY: &str = "1/scrub-cursor";
+const SCRUB_CURSOR_KEY: &str = "2/scrub-cursor";
 pub(crate) const VERSION_2_LOSSES_KEY: &str = "2/losses";
 pub(crate) const LOSSES_KEY: &str = "3/losses";
 /// Release 0.3 moved [`INCARNATION_KEY`] here when another disk had registered an incarnation.

@@ -19,7 +19,7 @@ impl Counter {
         self.0.fetch_add(count as u64, Ordering::Relaxed);
     }
 
-    fn get(&self) -> u64 {
+    pub fn get(&self) -> u64 {
         self.0.load(Ordering::Relaxed)
     }
 }
@@ -40,6 +40,7 @@ pub(crate) struct Counters {
     pub memory_reads: Counter,
     pub ledger_queries: Counter,
     pub repaired_entries: Counter,
+    pub repaired_bytes: Counter,
 }
 
 pub(crate) struct ProviderMonitor {
@@ -77,7 +78,7 @@ impl Monitor for ProviderMonitor {
         crate::ledger::collect_listing_metrics(&session, metrics);
         let shards = session.shards.list_statistics();
         let sum = |get_value: fn(&ShardStatistics) -> u64| shards.iter().map(get_value).sum();
-        let audits = &session.audits.counters;
+        let (audits, repair) = (&session.audits.counters, session.store.get_repair_progress());
         let (counters, store) = (&session.counters, session.store.get_statistics());
         for (name, help, value) in [
             ("proposed_rounds", "Own proposals that reached a checkpoint", sum(|shard| shard.proposed_round_count)),
@@ -99,6 +100,7 @@ impl Monitor for ProviderMonitor {
             ("memory_reads", "Those of them that needed no read thread", counters.memory_reads.get()),
             ("fresh_read_ledger_queries", "Fresh reads that asked the ledger", counters.ledger_queries.get()),
             ("repaired_entries", "Damaged entries replaced by a peer's copy", counters.repaired_entries.get()),
+            ("repaired_bytes", "Length of the blobs that repairs have copied", counters.repaired_bytes.get()),
             ("audit_passed_samples", "Blobs for which a peer returned the expected hash", audits.passed_samples.get()),
             ("audit_failures", "Audits that a peer failed or did not answer", audits.failed_audits.get()),
             ("audit_escalations", "Failed audits that were taken to the ledger", audits.escalations.get()),
@@ -139,6 +141,9 @@ impl Monitor for ProviderMonitor {
             ("index_bytes", "Size of the index", store.index_bytes),
             ("index_runs", "Sorted runs of the index, each of which costs a lookup one probe", store.index_run_count),
             ("deferred_index_merges", "Merges of the index that wait for disk space", store.deferred_merge_count),
+            ("damaged_ranges", "Parts of the disks whose repair is unfinished", repair.damaged_range_count),
+            ("missing_bytes", "Length of the entries that wait for a peer's copy", repair.missing_bytes),
+            ("unprotected_bytes", "Length of the part of the journal that has no footer", repair.unprotected_bytes),
             ("disk_available_bytes", "Free space of the data disks", store.available_bytes),
         ] {
             metrics.add_gauge(name, help, value);

@@ -19,7 +19,6 @@ use crate::loss::MAX_EXAMINED_BYTES;
 use crate::maintenance::{RETRY_INTERVAL, Signal};
 use crate::progress::{is_data_unreadable, is_disk_full};
 use crate::retention::Retention;
-use crate::segment_check::SegmentChecks;
 use crate::store::Shared;
 use crate::usage::{JournalUsage, SegmentSize};
 use crate::{Store, StoreConfig};
@@ -43,15 +42,14 @@ pub(crate) struct JournalCompactor {
     /// Held during each step. The value is true if the last selection by garbage found a segment.
     pub lock: Mutex<bool>,
     pub written_bytes: AtomicU64,
-    pub checks: Mutex<SegmentChecks>,
     /// The time of each recent failure, by the segment's start.
     failure_times: Mutex<BTreeMap<u64, Instant>>,
 }
 
 impl JournalCompactor {
     pub fn new(config: &StoreConfig) -> Self {
-        let (signal, lock, written_bytes, checks, failure_times) = Default::default();
-        Self { budget: DiskBudget::new(config), signal, lock, written_bytes, checks, failure_times }
+        let (signal, lock, written_bytes, failure_times) = Default::default();
+        Self { budget: DiskBudget::new(config), signal, lock, written_bytes, failure_times }
     }
 }
 
@@ -99,7 +97,7 @@ impl Shared {
         journal.check_active()?;
         self.update_time_marks()?;
         self.apply_blob_releases()?;
-        if self.check_next_segment()? || self.release_deleted_entries()? || self.remove_expired_anchors()? {
+        if self.release_deleted_entries()? || self.remove_expired_anchors()? {
             return Ok(true);
         }
         if let Some((log_end, log)) = self.find_expired_log() {
@@ -125,8 +123,11 @@ impl Shared {
         }
         let [end, merged_end] =
             [start, last_start].map(|start| journal.segments.find_next_start(start).expect("a later segment exists"));
-        // A file that is missing or has no intact table is left as it is.
-        let is_damaged = |start| journal.segments.open_reader(start).is_err_and(|error| is_data_unreadable(&error));
+        // A file that is missing or has no intact table is left as it is, until it is repaired.
+        let is_damaged = |start| {
+            !self.is_repaired(start)
+                && journal.segments.open_reader(start).is_err_and(|error| is_data_unreadable(&error))
+        };
         let is_readable = |positions: &Range<u64>| {
             let starts = std::iter::successors(Some(positions.start), |&start| journal.segments.find_next_start(start));
             starts.take_while(|start| *start < positions.end).all(|start| !is_damaged(start))
@@ -164,6 +165,9 @@ impl Shared {
             Some(disk_index) if usage.count_needed_bytes(size) > spare_bytes / 2 => disk_index,
             _ => 0,
         };
+        if let Some(size) = self.find_repaired_segment(sizes) {
+            return Some(Selection { positions: size.0.clone(), disk_index: get_target_index(size), is_urgent });
+        }
         let moved_ranges = self.load_moved_ranges();
         let is_freeable = |size: &SegmentSize| {
             let is_moved = moved_ranges.iter().any(|range| range.start <= size.0.start && size.0.end <= range.end);
@@ -218,7 +222,8 @@ impl Shared {
         let result = self.copy_needed_records(positions.clone(), writer, is_urgent).and_then(|file_bytes| {
             // The deletions and checkpoints that made records unnecessary must survive a power loss.
             journal.block_until_durable(journal.get_end())?;
-            journal.segments.install_compacted(positions, disk_index, file_bytes)?;
+            journal.segments.install_compacted(positions.clone(), disk_index, file_bytes)?;
+            self.handle_compaction(positions);
             self.journal_compactor.written_bytes.fetch_add(file_bytes, Ordering::Relaxed);
             Ok(file_bytes)
         });
@@ -251,8 +256,8 @@ impl Shared {
                 ScanItem::Record { kind, location, body } => {
                     (location.position, retention.retain_record(kind, location.position, body)?)
                 }
-                ScanItem::DamagedEntries { position, prefix } => {
-                    (position, retention.retain_damaged_entry(position, prefix)?)
+                ScanItem::DamagedEntries { range, prefix } => {
+                    (range.start, retention.retain_damaged_entry(range.start, prefix)?)
                 }
                 // A later replay must find the gap too, and needs its bytes to attribute it to a bucket.
                 ScanItem::Gap(range) => {
@@ -262,8 +267,14 @@ impl Shared {
                     let bytes = if is_examined { self.journal.read_bytes(location)? } else { None };
                     return Ok(writer.append_bytes(range.start - start, bytes.as_deref().unwrap_or(&[0xff]))?);
                 }
-                ScanItem::UnreadableEntries(error) => return Err(error.into()),
-                ScanItem::Compacted => return Ok(()),
+                ScanItem::Unreadable { range, error, .. } if !self.is_repaired(range.start) => return Err(error.into()),
+                ScanItem::Unreadable { has_only_entries: false, error, .. } => return Err(error.into()),
+                ScanItem::Restored { range, may_be_intact: true, .. } if !self.is_repaired(range.start) => {
+                    return Err(
+                        std::io::Error::other(format!("journal positions {range:?} wait for their repair")).into()
+                    );
+                }
+                ScanItem::Unreadable { .. } | ScanItem::Restored { .. } | ScanItem::Compacted => return Ok(()),
             };
             let Some((kind, body)) = retained else { return Ok(()) };
             let offset = position - start;

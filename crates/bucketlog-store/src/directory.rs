@@ -23,6 +23,8 @@ pub(crate) enum Marker {
     LostState,
     /// The same, for records of one bucket only.
     LostBucket(BucketId),
+    /// The journal was restored from its footers, and may lack the blobs that had not moved.
+    RestoredJournal,
     /// The index on disk must be discarded.
     RebuildIndex,
 }
@@ -32,6 +34,7 @@ impl Marker {
         match self {
             Self::LostState => "lost-state".to_owned(),
             Self::LostBucket(bucket) => format!("{LOST_BUCKET_PREFIX}{bucket}"),
+            Self::RestoredJournal => "restored-journal".to_owned(),
             Self::RebuildIndex => "rebuild-index".to_owned(),
         }
     }
@@ -39,7 +42,9 @@ impl Marker {
     fn from_name(name: &str) -> Option<Self> {
         match name.strip_prefix(LOST_BUCKET_PREFIX) {
             Some(bucket) => bucket.parse().ok().map(Self::LostBucket),
-            None => [Self::LostState, Self::RebuildIndex].into_iter().find(|marker| marker.to_name() == name),
+            None => [Self::LostState, Self::RestoredJournal, Self::RebuildIndex]
+                .into_iter()
+                .find(|marker| marker.to_name() == name),
         }
     }
 }

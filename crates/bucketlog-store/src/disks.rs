@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use crate::directory::{DataDirectory, Marker};
 use crate::identity::DiskIdentity;
 use crate::journal::listing::SegmentFile;
-use crate::platform::{Directory, Platform, ignore_missing};
+use crate::platform::{Caching, Directory, Platform, ignore_missing};
 use crate::progress::is_device_error;
 use crate::{OpenError, StoreConfig};
 
@@ -114,6 +114,7 @@ impl DiskList {
             present_ids.push(read_text(&*root, ID_FILE_NAME)?);
             disks.push(Disk::new(root));
         }
+        restore_damaged_id(&text, &mut present_ids);
         let is_missing = |id: &str| present_ids.iter().flatten().all(|present_id| present_id != id);
         let missing_disks = Vec::from_iter(parse_list(&text).filter(|(id, _)| is_missing(id)));
         let is_own_id = |id: &str| identity.is_some_and(|identity| id.starts_with(&identity.get_disk_id_prefix()));
@@ -193,6 +194,11 @@ impl DiskList {
         let (mut ids, mut lines) = (Vec::new(), Vec::new());
         for ((disk_index, disk), id) in disks.iter().enumerate().skip(1).zip(self.ids) {
             let id = id.map_or_else(|| create_id(disk), Ok)?;
+            if read_text(&*disk.root, ID_FILE_NAME)?.as_ref() != Some(&id) {
+                // In place, because the file is locked.
+                let mut file = disk.root.create_file(ID_FILE_NAME, Caching::Buffered)?;
+                file.write_at(id.as_bytes(), 0).and_then(|()| file.sync())?;
+            }
             let listed_disk = parse_list(&self.text).find(|(listed_id, _)| *listed_id == id);
             if listed_disk.is_none() {
                 disk.create_subdirectory(&*config.platform, BULK_NAME)?;
@@ -209,6 +215,16 @@ impl DiskList {
     }
 }
 
+/// Writes the list of a restored data directory, which is the first of `disks`. The others hold only blobs and footers.
+pub(crate) fn restore_list(disks: &[Disk], identity: &DiskIdentity) -> io::Result<()> {
+    let mut lines = Vec::new();
+    for disk in &disks[1..] {
+        let id = read_text(&*disk.root, ID_FILE_NAME)?.filter(|id| id.starts_with(&identity.get_disk_id_prefix()));
+        lines.extend(id.map(|id| format!("{id}{BULK_ONLY_SUFFIX}")));
+    }
+    disks[0].root.replace_file(LIST_FILE_NAME, lines.join("\n").as_bytes())
+}
+
 /// Records in the data directory `root` that the disk with `id` has no journal segment. The caller excludes other writers.
 pub(crate) fn mark_bulk_only(root: &(dyn Directory + 'static), id: &str) -> io::Result<()> {
     let text = read_text(root, LIST_FILE_NAME)?.unwrap_or_default();
@@ -221,7 +237,24 @@ pub(crate) fn mark_bulk_only(root: &(dyn Directory + 'static), id: &str) -> io::
 
 /// Lists each ID, with true if its disk has no journal segment.
 fn parse_list(text: &str) -> impl Iterator<Item = (&str, bool)> {
-    text.lines().map(|line| line.strip_suffix(BULK_ONLY_SUFFIX).map_or((line, false), |id| (id, true)))
+    let disks = text.lines().map(|line| line.strip_suffix(BULK_ONLY_SUFFIX).map_or((line, false), |id| (id, true)));
+    // The disk of a damaged line is taken into use again, like one that returns.
+    disks.filter(|(id, _)| is_valid_id(id))
+}
+
+fn is_valid_id(id: &str) -> bool {
+    !id.is_empty() && id.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-')
+}
+
+/// Replaces the only damaged one of `present_ids` with the only ID of the list `text` that is missing.
+fn restore_damaged_id(text: &str, present_ids: &mut [Option<String>]) {
+    let missing_ids = parse_list(text).filter(|(id, _)| present_ids.iter().flatten().all(|other| other != id));
+    let missing_ids = Vec::from_iter(missing_ids.map(|(id, _)| id));
+    let mut damaged_ids = Vec::from_iter(present_ids.iter_mut().flatten().filter(|id| !is_valid_id(id)));
+    if let ([missing_id], [damaged_id]) = (&missing_ids[..], &mut damaged_ids[..]) {
+        tracing::warn!(id = missing_id, "restoring a damaged disk-id");
+        **damaged_id = missing_id.to_string();
+    }
 }
 
 fn read_text(directory: &(dyn Directory + 'static), name: &str) -> io::Result<Option<String>> {

@@ -106,11 +106,16 @@ impl DiskIdentity {
         if header_length > 0 && Header::parse_unverified_kind(header) != Some(RecordKind::Identity) {
             return Ok(None);
         }
-        let decoded = decode::<(Self, u32)>(bytes).ok();
-        Ok(decoded.map(|(identity, _)| identity).filter(|identity| identity.to_bytes() == bytes))
+        Ok(Self::from_bytes(bytes))
     }
 
-    fn check_owner(&self, config: &StoreConfig) -> Result<(), OpenError> {
+    /// Returns `None` if `bytes` are damaged.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (identity, _) = decode::<(Self, u32)>(bytes).ok()?;
+        (identity.to_bytes() == bytes).then_some(identity)
+    }
+
+    pub fn check_owner(&self, config: &StoreConfig) -> Result<(), OpenError> {
         let fields = [
             ("format version", self.version.clamp(1, FORMAT_VERSION).to_string(), self.version.to_string()),
             ("network", config.network.to_string(), self.network.to_string()),

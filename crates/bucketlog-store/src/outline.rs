@@ -11,9 +11,10 @@ use bucketlog_protocol::StorageError;
 use foldhash::HashMap;
 
 use crate::journal::frame::{Location, RecordKind};
-use crate::journal::scan::{ScanItem, scan_journal};
+use crate::journal::restoration::scan_history;
+use crate::journal::scan::ScanItem;
 use crate::journal::segments::Segments;
-use crate::pack::PackReference;
+use crate::pack::{PackRecord, PackReference};
 use crate::record::UpdateRecord;
 use crate::runs::RunRecord;
 
@@ -28,8 +29,28 @@ struct BucketOutline {
     size: u64,
     /// The journal position of each update that reduced the size, in order.
     reductions: Vec<(u64, Reduction)>,
-    /// The end and the location of the latest run, by `log_start` and first sequence number.
-    runs: BTreeMap<(Option<u64>, u64), (u64, Location)>,
+    runs: Replacements,
+    packs: Replacements,
+    /// The position after which the log has no checkpoint with signatures.
+    signed_end: Option<u64>,
+}
+
+/// The end and the location of the latest run or pack, by `log_start` and first sequence number.
+#[derive(Default)]
+struct Replacements(BTreeMap<(Option<u64>, u64), (u64, Location)>);
+
+impl Replacements {
+    fn find_record(&self, log_start: Option<u64>, sequence: u64) -> Option<Location> {
+        let (_, &(end, location)) = self.0.range((log_start, 0)..=(log_start, sequence)).next_back()?;
+        (end > sequence).then_some(location)
+    }
+
+    fn add_record(&mut self, log_start: Option<u64>, Range { start, end }: Range<u64>, location: Location) {
+        if start < end {
+            self.0.extract_if((log_start, start)..(log_start, end), |_, _| true).count();
+            self.0.insert((log_start, start), (end, location));
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,13 +63,19 @@ impl JournalOutline {
     /// Reads the journal from the record at `start` on.
     pub fn scan_records(segments: &Segments, seed: u64, start: u64) -> Result<Self, StorageError> {
         let mut outline = Self::default();
-        scan_journal(segments, seed, start..u64::MAX, |item| {
-            if let ScanItem::Record { kind, location, body } = item {
-                // The second pass reports a record that cannot be decoded.
-                outline.add_record(kind, location, body).ok();
-            }
-            Ok(())
-        })?;
+        scan_history(
+            segments,
+            seed,
+            start..u64::MAX,
+            |_| start > 0,
+            |item| {
+                if let ScanItem::Record { kind, location, body } = item {
+                    // The second pass reports a record that cannot be decoded.
+                    outline.add_record(kind, location, body).ok();
+                }
+                Ok(())
+            },
+        )?;
         Ok(outline)
     }
 
@@ -69,9 +96,23 @@ impl JournalOutline {
 
     /// Returns the record of the latest run that contains entry `sequence`.
     pub fn find_run(&self, bucket: &BucketId, log_start: Option<u64>, sequence: u64) -> Option<Location> {
-        let (_, &(end, location)) =
-            self.buckets.get(bucket)?.runs.range((log_start, 0)..=(log_start, sequence)).next_back()?;
-        (end > sequence).then_some(location)
+        self.buckets.get(bucket)?.runs.find_record(log_start, sequence)
+    }
+
+    pub fn find_pack(&self, bucket: &BucketId, log_start: Option<u64>, sequence: u64) -> Option<Location> {
+        self.buckets.get(bucket)?.packs.find_record(log_start, sequence)
+    }
+
+    /// Abandons the bucket's records after its last checkpoint with signatures, which is at `position` and has `size`.
+    pub fn truncate_log(&mut self, bucket: BucketId, position: u64, size: u64) {
+        let outline = self.buckets.entry(bucket).or_default();
+        let expected_size = outline.size;
+        outline.add_update(u64::MAX, size..expected_size);
+        outline.signed_end = Some(position);
+    }
+
+    pub fn is_after_signed_end(&self, bucket: &BucketId, position: u64) -> bool {
+        self.buckets.get(bucket).and_then(|outline| outline.signed_end).is_some_and(|end| position > end)
     }
 
     /// Lists each bucket with the size that its log has at least, if no record is lost.
@@ -103,11 +144,14 @@ impl JournalOutline {
             }
             RecordKind::Run => {
                 let record: RunRecord = borsh::from_slice(body)?;
-                self.buckets.entry(record.bucket).or_default().add_run(
-                    record.log_start,
-                    record.get_sequences(),
-                    location,
-                );
+                let outline = self.buckets.entry(record.bucket).or_default();
+                outline.runs.add_record(record.log_start, record.get_sequences(), location);
+                outline.size = outline.size.max(record.get_sequences().end);
+            }
+            RecordKind::Pack => {
+                let record: PackRecord = borsh::from_slice(body)?;
+                let outline = self.buckets.entry(record.bucket).or_default();
+                outline.packs.add_record(record.log_start, record.get_sequences(), location);
             }
             _ => (),
         }
@@ -120,17 +164,11 @@ impl BucketOutline {
         if sequences.start < self.size {
             let deletion = self.reductions.iter().rfind(|(_, reduction)| *reduction == Reduction::Deletion);
             let log_start = deletion.map_or(0, |(position, _)| *position);
-            self.runs.retain(|_, (end, location)| *end <= sequences.start || location.position < log_start);
+            for Replacements(records) in [&mut self.runs, &mut self.packs] {
+                records.retain(|_, (end, location)| *end <= sequences.start || location.position < log_start);
+            }
             self.reductions.push((position, Reduction::Truncation { size: sequences.start }));
         }
         self.size = sequences.end;
-    }
-
-    fn add_run(&mut self, log_start: Option<u64>, Range { start, end }: Range<u64>, location: Location) {
-        if start < end {
-            self.runs.extract_if((log_start, start)..(log_start, end), |_, _| true).count();
-            self.runs.insert((log_start, start), (end, location));
-            self.size = self.size.max(end);
-        }
     }
 }

@@ -51,6 +51,8 @@ impl Shared {
             let current_rows = self.list_entry_rows(bucket, sequences.clone(), max_bytes as u64)?;
             if current_rows.first() == rows.first() && self.get_bulk_version() == bulk_version {
                 self.damaged_entry_count.fetch_add(1, Ordering::Relaxed);
+                // The damage may extend to other records.
+                rows[0].as_row().map_or(Ok(()), |row| self.report_damaged_entry(bucket, row))?;
                 return Err(StorageError::DamagedEntry { bucket: *bucket, sequence: sequences.start });
             }
             rows = current_rows;

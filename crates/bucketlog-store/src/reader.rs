@@ -13,6 +13,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 
 use crate::Store;
+use crate::footers::summary::has_signatures;
 use crate::index::{BucketKey, EntryRow, Head, HeadPrefix, IndexedEntry, Key, Table, Varint, decode_row};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
 use crate::journal::verify_record;
@@ -142,7 +143,7 @@ impl Store {
     ) -> Result<Option<StoredCheckpoint>, StorageError> {
         match self.find_checkpoint_in_log(bucket, self.shared.get_log_key(bucket)?, sequence) {
             Err(StorageError::Damaged(reason)) if self.get_failure().is_none() => {
-                tracing::warn!(%bucket, sequence, reason, "using the latest checkpoint in place of a damaged one");
+                tracing::debug!(%bucket, sequence, reason, "using the latest checkpoint in place of a damaged one");
                 self.get_latest_checkpoint(bucket)
             }
             result => result,
@@ -207,7 +208,7 @@ impl Store {
                     {
                         return self.find_checkpoint_in_log(bucket, log_key, bounds.sequences.end);
                     }
-                    return Ok(Some(stored.clone()));
+                    return check_signatures(stored.clone()).map(Some);
                 }
                 None
             }
@@ -374,6 +375,17 @@ impl Shared {
             }
             Err(error) => return Err(error),
         };
-        checkpoint.ok_or_else(|| StorageError::Damaged(format!("journal position {position} has no checkpoint")))
+        check_signatures(
+            checkpoint
+                .ok_or_else(|| StorageError::Damaged(format!("journal position {position} has no checkpoint")))?,
+        )
+    }
+}
+
+/// Fails for a checkpoint that a footer has restored without its signatures.
+pub(crate) fn check_signatures(stored: StoredCheckpoint) -> Result<StoredCheckpoint, StorageError> {
+    match has_signatures(&stored.signed) {
+        true => Ok(stored),
+        false => Err(StorageError::Damaged(format!("journal position {} has lost its signatures", stored.position))),
     }
 }

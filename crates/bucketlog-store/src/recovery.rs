@@ -1,6 +1,7 @@
 //! Restores the state at startup from the index's snapshot and the journal's tail.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,12 +11,14 @@ use bucketlog_protocol::StorageError;
 use bucketlog_protocol::storage::BucketInfo;
 
 use crate::StoreConfig;
+use crate::damage::check::contains_gap;
 use crate::directory::{DataDirectory, Marker};
+use crate::footers::summary::{get_copied_body, has_signatures};
 use crate::identity::DiskIdentity;
 use crate::index::{Head, HeadPrefix, IndexedEntry, Key, KeyHasher, Tree, decode_row, is_old_index};
-use crate::journal::decode_record;
 use crate::journal::frame::{Location, RecordKind};
-use crate::journal::scan::{ScanItem, scan_journal, sync_tail};
+use crate::journal::restoration::{decode_or_restore, scan_history};
+use crate::journal::scan::{ScanItem, sync_tail};
 use crate::journal::segments::Segments;
 use crate::loss::DamagedRecord;
 use crate::outline::JournalOutline;
@@ -23,7 +26,6 @@ use crate::pack::{PackRecord, PackReference};
 use crate::progress::is_data_unreadable;
 use crate::record::{RepairRecord, UpdateRecord};
 use crate::runs::RunRecord;
-use crate::segment_check::contains_gap;
 use crate::state::{Snapshot, SnapshotId, State};
 use crate::update::PreparedUpdate;
 
@@ -44,6 +46,10 @@ pub(crate) struct Recovery<'a> {
     pub unknown_buckets: Vec<(BucketId, u64)>,
     /// The gaps in the replayed part of the journal, reported or not.
     pub gaps: Vec<Range<u64>>,
+    /// The other parts of the journal that are damaged or missing. They have cost no state.
+    pub damaged_ranges: Vec<Range<u64>>,
+    /// The buckets whose latest replayed checkpoint came without signatures.
+    pub unsigned_buckets: BTreeSet<BucketId>,
     pub segments: &'a Segments,
     pub config: &'a StoreConfig,
 }
@@ -71,23 +77,35 @@ pub(crate) fn recover_state<'a>(
         } else {
             Tree::open(index, cache_bytes)
         };
-        match tree.and_then(|tree| replay_journal(config, directory, segments, identity, tree)) {
+        match tree.and_then(|tree| replay_journal(config, directory, segments, identity, tree, &mut Vec::new())) {
             Err(StorageError::Damaged(reason)) => tracing::warn!(reason, "rebuilding the index from the journal"),
             result => return Ok((result?, !is_old)),
         }
         directory.set_marker(Marker::RebuildIndex)?;
     }
-    Ok((replay_journal(config, directory, segments, identity, create_tree())?, false))
+    let mut truncations = Vec::new();
+    loop {
+        let counts = (truncations.len(), segments.footers.count_files());
+        match replay_journal(config, directory, segments, identity, create_tree(), &mut truncations) {
+            Err(StorageError::Damaged(reason)) if counts != (truncations.len(), segments.footers.count_files()) => {
+                tracing::warn!(reason, "repeating the rebuild of the index");
+            }
+            result => return Ok((result?, false)),
+        }
+    }
 }
 
-/// Returns [`StorageError::Damaged`] only if `tree` must be discarded.
+/// Returns [`StorageError::Damaged`] only if `tree` must be discarded. `truncations` are the arguments of
+/// [`JournalOutline::truncate_log`], to which a failed replay can add.
 fn replay_journal<'a>(
     config: &'a StoreConfig,
     directory: &DataDirectory,
     segments: &'a Segments,
     identity: &DiskIdentity,
     tree: Tree,
+    truncations: &mut Vec<(BucketId, u64, u64)>,
 ) -> Result<Recovery<'a>, StorageError> {
+    segments.footers.take_is_used();
     let (seed, hasher) = (identity.get_frame_seed(), KeyHasher(identity.secret));
     let snapshot = match tree.get_value(&Key::for_snapshot())? {
         Some(row) => {
@@ -113,38 +131,67 @@ fn replay_journal<'a>(
         truncated_buckets: Vec::new(),
         unknown_buckets: Vec::new(),
         gaps: Vec::new(),
+        damaged_ranges: Vec::new(),
+        unsigned_buckets: Default::default(),
         segments,
         config,
     };
     recovery.state.load_bulk_segments(&recovery.tree)?;
-    recovery.end = scan_journal(segments, seed, start..u64::MAX, |item| {
-        match item {
-            ScanItem::Record { kind, location, body } if recovery.replay_record(kind, location, body)? => (),
-            ScanItem::Record { location, .. } => recovery.add_gap(location.position..location.get_end()),
-            ScanItem::Gap(range) => {
-                recovery.gaps.push(range.clone());
-                recovery.add_gap(range);
+    truncations.iter().for_each(|&(bucket, position, size)| recovery.outline.truncate_log(bucket, position, size));
+    recovery.end = scan_history(
+        segments,
+        seed,
+        start..u64::MAX,
+        |_| start > 0,
+        |item| {
+            match item {
+                ScanItem::Record { kind, location, body } if recovery.replay_record(kind, location, body)? => (),
+                ScanItem::Record { location, .. } => recovery.add_gap(location.position..location.get_end()),
+                ScanItem::Gap(range) => {
+                    recovery.gaps.push(range.clone());
+                    recovery.add_gap(range);
+                }
+                ScanItem::Unreadable { has_only_entries: false, error, .. } => return Err(error.into()),
+                ScanItem::Unreadable { range, .. } | ScanItem::DamagedEntries { range, .. } => {
+                    recovery.damaged_ranges.push(range)
+                }
+                ScanItem::Restored { range, .. } => {
+                    recovery.state.global.get_mut().summary.has_gaps = true;
+                    recovery.damaged_ranges.push(range);
+                }
+                ScanItem::Compacted => recovery.state.global.get_mut().summary.has_gaps = true,
             }
-            ScanItem::UnreadableEntries(error) => tracing::warn!(%error, "entries are unreadable"),
-            ScanItem::DamagedEntries { .. } => (),
-            ScanItem::Compacted => recovery.state.global.get_mut().summary.has_gaps = true,
+            Ok(())
+        },
+    )?;
+    if recovery.discard_foreign_footers() && segments.footers.take_is_used() {
+        if start > 0 && recovery.end == start {
+            directory.set_marker(Marker::LostState)?;
         }
-        Ok(())
-    })?;
+        return Err(StorageError::Damaged("a footer belongs to another history of the journal".into()));
+    }
+    if start == 0 && recovery.find_unsigned_logs(truncations)? {
+        return Err(StorageError::Damaged("a log ends with a checkpoint whose signatures are lost".into()));
+    }
     let gaps = recovery.state.global.get_mut().summary.unreported_gaps.clone();
     if gaps.iter().any(|gap| gap.start < start) {
         // An interrupted rebuild flushed it, or an earlier release did so for a pack of a log that was deleted later.
         return Err(StorageError::Damaged("the index lists a gap that no start has reported".into()));
     }
     let known_gaps = recovery.state.load_known_gaps();
-    if segments.list_missing_ranges()?.iter().any(|range| range.start < start && !contains_gap(&known_gaps, range)) {
-        return Err(StorageError::Damaged("a segment before the index's end is missing or truncated".into()));
+    for range in segments.list_missing_ranges()? {
+        let is_covered = segments.footers.covers_range(&range);
+        if range.start < start && !is_covered && !contains_gap(&known_gaps, &range) {
+            return Err(StorageError::Damaged("a segment before the index's end is missing or truncated".into()));
+        }
+        recovery.damaged_ranges.extend(is_covered.then_some(range));
     }
     let mut effect = recovery.attribute_gaps(&gaps)?;
     // If the lost update deleted a log, the index still has that log.
     let has_truncation = effect.buckets.iter().any(|bucket| recovery.outline.has_truncation(bucket));
     recovery.find_truncated_buckets()?;
     effect.buckets.extend(recovery.truncated_buckets.iter().map(|(bucket, _)| bucket));
+    effect.buckets.extend(truncations.iter().map(|(bucket, ..)| bucket));
     if let Some(first_gap) = gaps.first() {
         let (gap_count, buckets, is_attributed) = (gaps.len(), &effect.buckets, !effect.is_unknown);
         tracing::error!(gap_count, ?first_gap, ?buckets, is_attributed, "journal records are damaged or missing");
@@ -165,9 +212,12 @@ fn replay_journal<'a>(
 fn contains_snapshot_record(segments: &Segments, seed: u64, id: SnapshotId) -> Result<bool, StorageError> {
     let record = DamagedRecord::read(segments, seed, id.location.position..id.location.get_end())?;
     // A flipped bit leaves the header or the nonce, and either shows that the journal was not replaced.
-    Ok(record.is_some_and(|record| {
-        record.kind == RecordKind::IndexSnapshot && (!record.is_body_intact || record.body == id.nonce.to_le_bytes())
-    }))
+    if let Some(record) = record {
+        return Ok(record.kind == RecordKind::IndexSnapshot
+            && (!record.is_body_intact || record.body == id.nonce.to_le_bytes()));
+    }
+    let item = segments.footers.find_item(RecordKind::IndexSnapshot, id.location.position)?;
+    Ok(item.is_some_and(|item| get_copied_body(&item.summary) == Some(&id.nonce.to_le_bytes())))
 }
 
 /// Returns `None` if the record is damaged or gone.
@@ -177,14 +227,58 @@ pub(crate) fn read_record<T: BorshDeserialize>(
     kind: RecordKind,
     location: Location,
 ) -> Result<Option<T>, StorageError> {
-    let bytes = match segments.read_bytes(location) {
-        Err(error) if is_data_unreadable(&error) => return Ok(None),
-        result => result?,
+    let read_result = match segments.read_bytes(location) {
+        Err(error) if is_data_unreadable(&error) => Ok(None),
+        result => result.map(Some),
     };
-    Ok(decode_record(&bytes, seed, location.position, kind))
+    Ok(decode_or_restore(segments, seed, kind, location, read_result)?)
 }
 
 impl Recovery<'_> {
+    /// Discards the footers that were written at a position that the journal lacks. Returns false if there is none.
+    fn discard_foreign_footers(&mut self) -> bool {
+        let boots = self.state.global.get_mut().summary.boots.iter();
+        let ends = foldhash::HashMap::from_iter(boots.map(|boot| (boot.boot_id, boot.end.unwrap_or(self.end))));
+        self.segments.footers.discard_files(|file| ends.get(&file.name.boot_id) < Some(&file.name.journal_end))
+    }
+
+    /// Adds the logs whose latest checkpoint has lost its signatures to `truncations`. Returns false if there is no new one.
+    ///
+    /// That takes two faults: a footer omits signatures only once a later checkpoint is durable.
+    fn find_unsigned_logs(&self, truncations: &mut Vec<(BucketId, u64, u64)>) -> Result<bool, StorageError> {
+        let (previous_count, Self { segments, seed, state, tree, .. }) = (truncations.len(), self);
+        // Returns the size of the checkpoint in the update or pack at `location`, if it has signatures.
+        let read_signed_size = |location| {
+            let signed = match read_record::<UpdateRecord>(segments, *seed, RecordKind::Update, location)? {
+                Some(record) => record.checkpoint.map(Cow::into_owned),
+                None => read_record::<PackRecord>(segments, *seed, RecordKind::Pack, location)?
+                    .and_then(|pack| pack.get_last_checkpoint().cloned()),
+            };
+            Ok::<_, StorageError>(signed.filter(has_signatures).map(|signed| signed.checkpoint.size))
+        };
+        let known_buckets = foldhash::HashSet::from_iter(truncations.iter().map(|(bucket, ..)| *bucket));
+        for bucket in self.unsigned_buckets.iter().filter(|bucket| !known_buckets.contains(bucket)) {
+            let bucket_key = self.hasher.hash_bucket(bucket);
+            let Some(head) = state.load_head(tree, bucket_key, *bucket)? else { continue };
+            if head.prefix.checkpoint_location.map_or(Ok(Some(0)), read_signed_size)?.is_some() {
+                continue;
+            }
+            let (mut signed_end, mut previous_location) = ((head.prefix.log_start.unwrap_or(0), 0), None);
+            for sequence in (0..head.end.frontier.size()).rev() {
+                let row = state.get_entry_row(tree, head.prefix.get_log_key(bucket_key), sequence)?;
+                if let Some(IndexedEntry::Row(row)) = row
+                    && previous_location.replace(row.update) != Some(row.update)
+                    && let Some(size) = read_signed_size(row.update)?
+                {
+                    signed_end = (row.update.position, size);
+                    break;
+                }
+            }
+            truncations.push((*bucket, signed_end.0, signed_end.1));
+        }
+        Ok(truncations.len() > previous_count)
+    }
+
     fn find_truncated_buckets(&mut self) -> Result<(), StorageError> {
         for (bucket, expected_size) in self.outline.list_sizes() {
             let head = self.state.load_head(&self.tree, self.hasher.hash_bucket(&bucket), bucket)?;
@@ -262,7 +356,9 @@ impl Recovery<'_> {
 
     /// Applies `record` if it continues the bucket's state. Returns false if it neither does nor is abandoned.
     pub fn replay_update(&mut self, mut record: UpdateRecord<'_>, location: Location) -> Result<bool, StorageError> {
-        if self.outline.is_abandoned(&record.bucket, location.position, record.get_end_size()) {
+        if self.outline.is_abandoned(&record.bucket, location.position, record.get_end_size())
+            || (record.checkpoint.is_some() && self.outline.is_after_signed_end(&record.bucket, location.position))
+        {
             return Ok(true);
         }
         let bucket_key = self.hasher.hash_bucket(&record.bucket);
@@ -286,6 +382,11 @@ impl Recovery<'_> {
         if record.is_pending_only() {
             stripe.write().apply_pending(record.bucket, record.pending);
             return Ok(true);
+        }
+        match record.checkpoint.as_deref().map(has_signatures) {
+            Some(true) => _ = self.unsigned_buckets.remove(&record.bucket),
+            Some(false) => _ = self.unsigned_buckets.insert(record.bucket),
+            None => (),
         }
         let update = PreparedUpdate::new(&self.state, &self.tree, bucket_key, record, head, is_new)?;
         self.state.global.write().add_update(self.segments, &update, location);

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 
 use crate::index::Head;
 use crate::journal::frame::{Location, RecordKind};
-use crate::pack::PackRecord;
+use crate::pack::{Pack, PackRecord};
 use crate::recovery::{Recovery, read_record};
 use crate::runs::{PreparedRun, RunRecord};
 
@@ -46,7 +46,19 @@ impl Recovery<'_> {
         )
     }
 
-    /// Extends the bucket's log toward `size` entries with runs whose records follow, and returns its head.
+    /// Returns the latest pack that contains entry `sequence`.
+    pub fn load_pack(
+        &self,
+        bucket: &BucketId,
+        log_start: Option<u64>,
+        sequence: u64,
+    ) -> Result<Option<(Pack, Location)>, StorageError> {
+        let Some(location) = self.outline.find_pack(bucket, log_start, sequence) else { return Ok(None) };
+        let record = read_record::<PackRecord>(self.segments, self.seed, RecordKind::Pack, location)?;
+        Ok(record.and_then(|record| Some((record.unpack(location)?, location))))
+    }
+
+    /// Extends the bucket's log toward `size` entries with runs and packs whose records follow, and returns its head.
     pub fn skip_runs(&mut self, bucket: BucketId, size: u64) -> Result<Option<Head<'static>>, StorageError> {
         let mut previous_size = None;
         loop {
@@ -63,6 +75,9 @@ impl Recovery<'_> {
                 && let Some(record) = read_record(self.segments, self.seed, RecordKind::Run, location)?
             {
                 self.replay_run(record, location)?;
+            } else if let Some(((pack, location), head)) = self.load_pack(&bucket, log_start, log_size)?.zip(head) {
+                let bucket_key = self.hasher.hash_bucket(&bucket);
+                self.state.append_pack((&self.tree, self.segments), bucket_key, head, &pack, location)?;
             }
         }
     }

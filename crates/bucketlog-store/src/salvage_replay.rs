@@ -4,7 +4,6 @@
 //! those of losing proposals.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use borsh::BorshDeserialize;
@@ -19,7 +18,8 @@ use bytes::Bytes;
 use crate::StoreConfig;
 use crate::index::{BlobState, Head, Tree};
 use crate::journal::frame::{Location, RecordKind};
-use crate::journal::scan::{ScanItem, scan_journal};
+use crate::journal::restoration::scan_history;
+use crate::journal::scan::ScanItem;
 use crate::outline::JournalOutline;
 use crate::pack::{Pack, PackRecord, PackReference};
 use crate::record::{EMPTY_ENTRY_RECORD_BYTES, EntrySummary, UpdateRecord, list_deletions};
@@ -31,6 +31,8 @@ use crate::store::Shared;
 /// The most leaves that are hashed in the search for one lost update's entries.
 const MAX_SEARCHED_LEAF_COUNT: usize = 1 << 25;
 const MAX_PART_COUNT: usize = 1 << 20;
+/// How far before a lost update its entries are searched.
+const MAX_STAGING_DISTANCE: u64 = 16 << 30;
 
 /// Fills the empty `tree` from the bucket's records before `journal_end`.
 pub(crate) fn replay_bucket(
@@ -40,12 +42,10 @@ pub(crate) fn replay_bucket(
     bucket: BucketId,
     journal_end: u64,
 ) -> Result<(State, Tree), StorageError> {
-    let (mut outline, mut packs, mut updates) = (JournalOutline::default(), BTreeMap::new(), Vec::new());
+    let (mut outline, mut updates) = (JournalOutline::default(), Vec::new());
     scan_bucket(shared, bucket, journal_end, |kind, location, body| {
         outline.add_record(kind, location, body).ok();
         updates.extend(matches!(kind, RecordKind::Update | RecordKind::PackReference).then_some((kind, location)));
-        let pack = (kind == RecordKind::Pack).then(|| borsh::from_slice::<PackRecord>(body).ok()).flatten();
-        packs.extend(pack.map(|pack| (pack.get_sequences().start, (pack.get_sequences().end, location))));
         Ok(())
     })?;
     let mut recovery = Recovery {
@@ -58,6 +58,8 @@ pub(crate) fn replay_bucket(
         truncated_buckets: Vec::new(),
         unknown_buckets: Vec::new(),
         gaps: Vec::new(),
+        damaged_ranges: Vec::new(),
+        unsigned_buckets: Default::default(),
         segments: &shared.journal.segments,
         config,
     };
@@ -68,7 +70,7 @@ pub(crate) fn replay_bucket(
         UpdateRecord { info: Some(Cow::Owned(info)), ..build_update(bucket, 0, 0) },
         Location::default(),
     )?;
-    let mut replay = BucketReplay { recovery, bucket, packs, updates, unlisted_entries: Vec::new(), is_stopped: false };
+    let mut replay = BucketReplay { recovery, bucket, updates, unlisted_entries: Vec::new(), is_stopped: false };
     scan_bucket(shared, bucket, journal_end, |kind, location, body| replay.replay_record(kind, location, body))?;
     if replay.recovery.count_row_bytes() as u64 > config.cache_bytes {
         replay.recovery.flush_rows(SnapshotId::default())?;
@@ -89,22 +91,26 @@ fn scan_bucket(
         let (kind, location, body) = match item {
             ScanItem::Record { kind, location, body } => (kind, location, body),
             // The entry's header may be intact, and is all that the log's hashes need.
-            ScanItem::DamagedEntries { position, prefix } => {
-                (RecordKind::Entry, Location { position, length: EMPTY_ENTRY_RECORD_BYTES }, prefix)
+            ScanItem::DamagedEntries { range, prefix } => {
+                (RecordKind::Entry, Location { position: range.start, length: EMPTY_ENTRY_RECORD_BYTES }, prefix)
             }
+            ScanItem::Unreadable { has_only_entries: false, error, .. } => return Err(error.into()),
             _ => return Ok(()),
         };
         let is_selected = positions.contains(&location.position) || kind == RecordKind::Repair;
         if is_selected && body.starts_with(&bucket.0) { visit_record(kind, location, body) } else { Ok(()) }
     };
-    scan_journal(&journal.segments, journal.seed, 0..journal.progress.get_durable_sequence(), visit_item).map(drop)
+    let gaps = shared.state.load_known_gaps();
+    let needs_entries = |range: Range<u64>| {
+        gaps.iter().any(|gap| range.start < gap.end && gap.start < range.end.saturating_add(MAX_STAGING_DISTANCE))
+    };
+    let end = journal.progress.get_durable_sequence();
+    scan_history(&journal.segments, journal.seed, 0..end, needs_entries, visit_item).map(drop)
 }
 
 struct BucketReplay<'a> {
     recovery: Recovery<'a>,
     bucket: BucketId,
-    /// The end and the location of each pack, by first sequence number.
-    packs: BTreeMap<u64, (u64, Location)>,
     /// All updates and pack references, in journal order.
     updates: Vec<(RecordKind, Location)>,
     /// The entry records after the log's last one, in journal order. Only delete entries have their blobs.
@@ -226,11 +232,6 @@ impl BucketReplay<'_> {
             if size >= next.previous_size || self.is_stopped {
                 return Ok(round);
             }
-            if let Some((pack, location)) = self.find_pack(size)? {
-                let Recovery { state, tree, segments, hasher, .. } = &self.recovery;
-                state.append_pack((tree, segments), hasher.hash_bucket(&self.bucket), head, &pack, location)?;
-                continue;
-            }
             self.is_stopped = match self.rebuild_update(&head, next)? {
                 Some(record) => {
                     !self.recovery.replay_update(record, Location { position: next.position, length: 0 })?
@@ -331,7 +332,7 @@ impl BucketReplay<'_> {
             {
                 sequence = run.bounds.sequences.end;
                 parts.push((run.bounds.sequences.start, LogPart::Run(run)));
-            } else if let Some((pack, _)) = self.find_pack(sequence)? {
+            } else if let Some((pack, _)) = self.recovery.load_pack(&self.bucket, head.prefix.log_start, sequence)? {
                 parts.extend(list_pack_parts(&pack, sequence));
                 sequence = pack.record.get_sequences().end;
             } else {
@@ -339,13 +340,6 @@ impl BucketReplay<'_> {
             }
         }
         Ok(parts)
-    }
-
-    fn find_pack(&self, sequence: u64) -> Result<Option<(Pack, Location)>, StorageError> {
-        match self.packs.range(..=sequence).next_back() {
-            Some((_, &(end, location))) if end > sequence => Ok(self.read_pack(location)?.map(|pack| (pack, location))),
-            _ => Ok(None),
-        }
     }
 
     fn read_pack(&self, location: Location) -> Result<Option<Pack>, StorageError> {

@@ -4,7 +4,7 @@ use bucketlog_proof::audit::ByteRange;
 use bucketlog_proof::{BucketId, Checkpoint, EntryHeader, Leaf};
 use bucketlog_protocol::{LogReader, StorageError};
 
-use crate::index::Key;
+use crate::index::{Key, Table, decode_row};
 use crate::journal::frame::HEADER_BYTES;
 use crate::{Store, StoredCheckpoint};
 
@@ -12,6 +12,36 @@ use crate::{Store, StoredCheckpoint};
 const LOSS_CONFIRMATION_COUNT: usize = 8;
 
 impl Store {
+    /// Lists up to `max_count` buckets that follow `after`, in an order that is fixed for this disk. Blocks.
+    pub fn list_buckets(&self, after: Option<&BucketId>, max_count: usize) -> Result<Vec<BucketId>, StorageError> {
+        let shared = &*self.shared;
+        let build_key = |bucket: &BucketId| Key::for_bucket(shared.hasher.hash_bucket(bucket));
+        let keys = after.map_or(Key::for_table(Table::Buckets), build_key)..=Key::for_table_end(Table::Buckets);
+        let decode_bucket = |value: &[u8]| decode_row::<(BucketId, u32)>(value).map(|(bucket, _)| bucket);
+        let mut buckets = Vec::new();
+        // The stripes are in the order of their keys.
+        for stripe in &shared.state.stripes {
+            for (_, value) in
+                stripe.read().memtables.list_rows(Table::Buckets as usize).filter(|row| row.0 > *keys.start())
+            {
+                buckets.push(decode_bucket(value)?);
+            }
+            // A bucket may be in both of a stripe's memtables.
+            if buckets.len() >= max_count.saturating_mul(2) {
+                break;
+            }
+        }
+        for row in shared.tree.list_rows(&keys).take(max_count.saturating_add(1)) {
+            let bucket = row.and_then(|(_, value)| decode_bucket(&value));
+            buckets.push(bucket.map_err(|error| shared.handle_index_error(error))?);
+        }
+        buckets.retain(|bucket| Some(bucket) != after);
+        buckets.sort_by_cached_key(build_key);
+        buckets.dedup();
+        buckets.truncate(max_count);
+        Ok(buckets)
+    }
+
     /// Like [`Self::list_buckets`], with the `live_byte_count` of a recent checkpoint of each bucket.
     ///
     /// It scans the index instead of looking each bucket up, which would evict the active buckets from the cache.

@@ -9,6 +9,7 @@ use bucketlog_protocol::StorageError;
 
 use crate::directory::{DataDirectory, Marker};
 use crate::disks::DiskList;
+use crate::footers::Footers;
 use crate::identity::DiskIdentity;
 use crate::journal::Journal;
 use crate::journal::frame::RecordKind;
@@ -39,6 +40,8 @@ pub enum OpenError {
     ConflictingSegments { kept: PathBuf, quarantined: PathBuf },
     #[error("data directory {directory:?} was replaced or changed while in use; restart the provider")]
     Changed { directory: PathBuf },
+    #[error("cannot restore the journal of data directory {directory:?}: {reason}")]
+    CannotRestore { directory: PathBuf, reason: &'static str },
     #[error(transparent)]
     Storage(#[from] StorageError),
 }
@@ -82,14 +85,22 @@ impl Store {
             let markers = conflict.is_loss.then_some(Marker::LostState).into_iter().chain([Marker::RebuildIndex]);
             markers.into_iter().try_for_each(|marker| directory.set_marker(marker))?;
         }
-        let segments = Segments::new(disks, &listing.live_files);
-        let (Recovery { mut state, tree, end, truncated_buckets, unknown_buckets, gaps, .. }, has_stored_index) =
-            recover_state(&config, &directory, &segments, &identity)?;
+        let mut segments = Segments::new(disks, &listing.live_files);
+        segments.footers = Footers::list(segments.disks().iter().map(|disk| &disk.root), identity.get_frame_seed());
+        segments.footers.discard_files(|_| !listing.conflicts.is_empty());
+        let (
+            Recovery { mut state, tree, end, truncated_buckets, unknown_buckets, gaps, damaged_ranges, .. },
+            has_stored_index,
+        ) = recover_state(&config, &directory, &segments, &identity)?;
 
         let global = state.global.get_mut();
         // The later segments make `covers_position` true, so no other check would reveal an old copy of one disk.
         let may_have_old_disk = segments.disks().len() > 1 && !disk_list.has_removed_disk;
         let missing_end = segments.find_missing_end(&global.summary.unreported_gaps).filter(|_| may_have_old_disk);
+        if segments.find_start(0).is_none() && damaged_ranges.iter().any(|range| range.start == 0) {
+            // Any other missing segment is rewritten together with the one before it.
+            segments.add_segment(0);
+        }
         let journal = Journal::new(segments, identity, end);
         let is_unused = |boot_id: &u32| global.summary.boots.iter().all(|boot| boot.boot_id != *boot_id);
         let boot_id = std::iter::repeat_with(|| config.platform.generate_u64() as u32)
@@ -107,6 +118,8 @@ impl Store {
         let store = Self::new(Shared::new(config, directory, journal, tree, state, boot_id), Some(activation));
         store.shared.attach_bulk_disks(&disk_ids);
         store.shared.add_truncations(&[&truncated_buckets[..], &unknown_buckets].concat(), end)?;
+        damaged_ranges.into_iter().chain(gaps.clone()).for_each(|range| store.shared.report_damage(range));
+        store.shared.report_unmoved_ranges();
         store.shared.add_known_gaps(gaps)?;
         truncated_buckets.iter().try_for_each(|(bucket, _)| store.record_truncation(bucket))?;
         store.drop_damaged_pending()?;
@@ -168,6 +181,7 @@ impl Store {
         let disk_ids = activation.disk_list.save(config, directory, disks, &files, &activation.identity)?;
         self.shared.attach_bulk_disks(&disk_ids);
         activation.listing.remove_other_files(disks)?;
+        journal.segments.footers.remove_obsolete_files(|_| true);
         self.shared.save_truncations()?;
         directory.install_index(!activation.has_stored_index && tree.has_files())?;
         tree.enable_writes()?;

@@ -15,8 +15,10 @@ use tokio::sync::watch;
 
 use crate::bulk::Bulk;
 use crate::compaction::JournalCompactor;
+use crate::damage::Damage;
 use crate::directory::{DataDirectory, Marker};
 use crate::expiry::RetentionClock;
+use crate::footers::writer::FooterWriter;
 use crate::index::{KeyHasher, Memtable, MergeBacklog, Tree};
 use crate::journal::Journal;
 use crate::journal::frame::RecordKind;
@@ -158,7 +160,7 @@ impl Store {
     pub fn acknowledge_lost_state(&self) -> Result<(), StorageError> {
         self.sync_journal()?;
         // Damage that is found while the store is open is attributed by the next start, so no new marker can appear.
-        Ok(self.shared.directory.clear_markers(|marker| *marker != Marker::RebuildIndex)?)
+        Ok(self.shared.directory.clear_markers(|marker| matches!(marker, Marker::LostState | Marker::LostBucket(_)))?)
     }
 
     /// Sets or, with `None`, deletes keys atomically, in order with all other records. All metadata stays in memory.
@@ -254,6 +256,8 @@ pub(crate) struct Shared {
     /// True while the index has too many runs, and no space to merge them. Deletions continue, since they free space.
     pub lacks_merge_space: AtomicBool,
     pub damaged_entry_count: AtomicU64,
+    pub damage: Damage,
+    pub footer_writer: FooterWriter,
     pub salvage: SalvageCopies,
     pub directory: Arc<DataDirectory>,
     pub boot_id: u32,
@@ -284,6 +288,8 @@ impl Shared {
             is_compaction_behind: AtomicBool::new(false),
             lacks_merge_space: AtomicBool::new(false),
             damaged_entry_count: AtomicU64::new(0),
+            damage: Damage::default(),
+            footer_writer: FooterWriter::default(),
             salvage: SalvageCopies::default(),
             config,
             directory,

@@ -122,8 +122,6 @@ impl Store {
         appender.append_record(RecordKind::Repair, &RepairRecord { bucket: *bucket, sequence, id, location });
         drop(appender);
         let previous_byte_count = stripe.memtables.active.get_byte_count();
-        // The damage may extend to other records.
-        shared.request_segment_check(row.location.position);
         shared.state.move_entry(&shared.journal.segments, &mut stripe, key, row, location);
         shared.schedule_flush(stripe.memtables.active.get_byte_count() - previous_byte_count);
         drop(stripe);

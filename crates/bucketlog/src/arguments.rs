@@ -269,6 +269,11 @@ pub enum ProviderCommand {
         #[arg(long, value_name = "FILE", default_value = "provider.toml")]
         config: PathBuf,
     },
+    /// After the loss of data_directory, write its journal again from the copies on the bulk disks. The provider must be stopped
+    RestoreJournal {
+        #[arg(long, value_name = "FILE", default_value = "provider.toml")]
+        config: PathBuf,
+    },
     #[command(flatten)]
     Operator(OperatorCommand),
 }

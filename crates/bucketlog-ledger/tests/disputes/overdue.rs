@@ -45,6 +45,41 @@ fn disk_that_stalls_and_is_then_replaced_costs_no_stake() {
 }
 
 #[test]
+fn declared_disk_damage_costs_no_stake_and_excuses_no_later_challenge() {
+    let mut audits = AuditHarness::new();
+    audits.open_challenge(SIGNER);
+    for _ in 0..2 {
+        audits.execute_audit(SIGNER, AuditOperation::DeclareDiskDamage).unwrap();
+    }
+    assert_eq!(audits.get_status(SIGNER).recovery.map(|recovery| recovery.kind), Some(RecoveryKind::DiskLoss));
+    // This one waits for the repair.
+    audits.open_challenge(SIGNER);
+    audits.run_seconds(400);
+    assert_eq!(audits.list_failures(), [(ChallengeFailure::DiskLoss, false)]);
+    assert_eq!(audits.harness.get_provider(SIGNER).status, ProviderStatus::Active);
+    audits.finish_recovery(SIGNER);
+    audits.run_seconds(62);
+    // An overdue challenge is not ended by another declaration.
+    audits.execute_audit(SIGNER, AuditOperation::DeclareDiskDamage).unwrap();
+    audits.run_seconds(300);
+    assert_eq!(audits.harness.get_provider(SIGNER).status, ProviderStatus::Evicted);
+}
+
+#[test]
+fn disk_damage_needs_a_bucket_and_uses_up_the_allowance() {
+    let mut audits = AuditHarness::new();
+    audits.execute_audit(3, AuditOperation::DeclareDiskDamage).unwrap();
+    assert_eq!(audits.get_status(3).recovery, None);
+    let declare_damage = |_: &u32| {
+        audits.execute_audit(SIGNER, AuditOperation::DeclareDiskDamage).unwrap();
+        let has_period = audits.get_status(SIGNER).recovery.is_some();
+        has_period.then(|| audits.finish_recovery(SIGNER)).is_some()
+    };
+    // Each period takes at least 30 minutes of 48 hours.
+    assert_eq!((0..200).take_while(declare_damage).count(), 96);
+}
+
+#[test]
 fn provider_is_slashed_for_the_17th_damaged_blob_that_a_challenge_finds() {
     let mut audits = AuditHarness::new();
     for _ in 0..17 {

@@ -45,6 +45,8 @@ pub enum AuditOperation {
     /// The sender has neither supplied nor witnessed a fetch without the ledger between reading the ledger time
     /// `since_time_ms` and reading the history size `end_index`. Its peers' release challenges wait for that.
     ReportNoOutageSupply { since_time_ms: u64, end_index: u64 },
+    /// The sender has lost many entries but no vote, and starts a [`RecoveryKind::DiskLoss`] period in the same incarnation.
+    DeclareDiskDamage,
 }
 
 /// A failed challenge is recorded as a [`crate::verdict::Verdict`] instead.

@@ -11,6 +11,7 @@ mod fetch_authorization;
 mod hook;
 mod possession;
 mod recovery;
+mod repair;
 mod responder;
 mod scrub;
 mod supplies;
@@ -74,6 +75,11 @@ pub(crate) fn spawn_tasks(session: &Arc<Session>) {
     session.spawn_task("supply reports", supplies::submit_reports(session.clone()));
     session.spawn_task("auditor", auditor::audit_peers(session.clone()));
     session.spawn_task("scrubber", scrub::scrub_store(session.clone()));
+    for disk_index in 0..session.node.config.extra_data_directories.len() {
+        session.spawn_task("bulk scrubber", scrub::scrub_bulk_disk(session.clone(), disk_index));
+    }
+    session.spawn_task("footers", scrub::write_footers(session.clone()));
+    session.spawn_task("repairs", repair::repair_damage(session.clone()));
 }
 
 /// Handles a record of this provider's feed.

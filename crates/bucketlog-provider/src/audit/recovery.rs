@@ -16,7 +16,6 @@ use super::answer::is_entry_lost;
 use super::hook::is_evasive;
 use super::{TICK_INTERVAL, create_ticker, submit_audit};
 use crate::error::SessionError;
-use crate::node::run_blocking;
 use crate::session::Session;
 
 /// The consecutive ticks with a lagging bucket before a lag is declared, and without one before a period ends.
@@ -48,6 +47,10 @@ struct RefusedFetch {
 }
 
 impl RecoveryState {
+    pub fn has_lost_disk(&self) -> bool {
+        self.period.lock().is_some_and(|period| period.kind == RecoveryKind::DiskLoss)
+    }
+
     /// Removes and returns the fetches that are still refused.
     fn take_refusals(&self) -> Vec<(FetchRequest, SignedCheckpoint)> {
         let mut refusals = self.refusals.lock();
@@ -74,23 +77,26 @@ pub(crate) fn report_refused_fetch(session: &Session, request: FetchRequest, res
 
 /// Reads the provider's recovery period from the ledger, at startup and after each change.
 pub(super) async fn follow_period(session: Arc<Session>) -> Result<(), SessionError> {
-    let state = &session.audits.recovery;
     loop {
-        match session.node.ledger.get_audit_status(session.id(), None).await {
-            Ok(status) => {
-                *state.period.lock() = status.recovery;
-                state.period_change.notified().await;
-            }
-            Err(_) => sleep(TICK_INTERVAL).await,
+        match update_period(&session).await {
+            true => session.audits.recovery.period_change.notified().await,
+            false => sleep(TICK_INTERVAL).await,
         }
     }
+}
+
+/// Returns false if the ledger did not answer.
+pub(super) async fn update_period(session: &Session) -> bool {
+    let status = session.node.ledger.get_audit_status(session.id(), None).await;
+    status.map(|status| *session.audits.recovery.period.lock() = status.recovery).is_ok()
 }
 
 /// Declares a lag while buckets lag, and ends any recovery period once none does.
 pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), SessionError> {
     let (mut ticker, mut lagging_ticks, mut current_ticks) = (create_ticker(), 0, 0);
     let (state, mut previous_index) = (&session.audits.recovery, None);
-    let (mut is_refused, mut repair_failure_time) = (false, None);
+    // The number of repaired entries, and when it last changed.
+    let (mut is_refused, mut repair_progress) = (false, (0, Instant::now()));
     loop {
         // At most every second iteration is early.
         is_refused = tokio::select! {
@@ -101,7 +107,10 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
         let is_lagging = session.shards.list_statistics().iter().any(|shard| shard.lagging_bucket_count > 0);
         let is_same_period = previous_index == period.map(|period| period.record_index);
         previous_index = period.map(|period| period.record_index);
-        repair_failure_time = repair_failure_time.filter(|_| is_same_period);
+        let repaired_count = session.counters.repaired_entries.get();
+        if !is_same_period || repaired_count != repair_progress.0 {
+            repair_progress = (repaired_count, Instant::now());
+        }
         // Under load some bucket always lags, which must not prolong the recovery from a disk loss.
         let has_lost_disk = period.is_some_and(|period| period.kind == RecoveryKind::DiskLoss);
         let is_current =
@@ -119,9 +128,9 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
                 // The list reads every bucket's row.
                 current_ticks = 0;
                 let is_finished = !has_lost_disk
-                    || (session.list_recovering_buckets().await?.is_empty()
-                        && (repair_missing_entries(&session).await?
-                            || repair_failure_time.get_or_insert_with(Instant::now).elapsed() > MISSING_ENTRY_TIMEOUT));
+                    || ((session.store.get_repair_progress().incomplete_range_count == 0
+                        || repair_progress.1.elapsed() > MISSING_ENTRY_TIMEOUT)
+                        && session.list_recovering_buckets().await?.is_empty());
                 is_finished.then_some(AuditOperation::FinishRecovery { record_index })
             }
             _ => None,
@@ -135,16 +144,6 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
             report_refused_range(&session, request, checkpoint).await;
         }
     }
-}
-
-/// Copies the entries that a lost segment held for an update in a later one. Returns false if any remains.
-async fn repair_missing_entries(session: &Arc<Session>) -> Result<bool, SessionError> {
-    let (store, mut is_complete) = (session.store.clone(), true);
-    for (bucket, sequence) in run_blocking(move || store.list_missing_entries()).await? {
-        let result = session.reader.background_threads.repair_entry(session, bucket, sequence).await;
-        is_complete &= matches!(result, Ok(true));
-    }
-    Ok(is_complete)
 }
 
 /// The last resort of a catch-up, for entries that are older than any recovery period allows.

@@ -37,7 +37,7 @@ const MAX_INLINE_RESPONSE_BYTES: usize = 32 << 10;
 pub(super) enum FetchCall {
     /// As many of the requested entries as fit a range.
     Range(FetchRequest),
-    /// One entry, to repair the caller's copy. The recipient does not try to repair its own.
+    /// The same, to repair the caller's copy. The recipient does not try to repair its own.
     Repair(FetchRequest),
     /// Like `Range` for each request. The response is a `Vec<Option<Bytes>>` with the encoded responses to a non-empty
     /// prefix of them, and `None` for a refusal.
@@ -149,9 +149,19 @@ pub(crate) async fn fetch_entry(
     bucket: BucketId,
     sequence: u64,
 ) -> Option<Entry> {
+    fetch_entries(session, peer, bucket, sequence..sequence.saturating_add(1)).await?.into_iter().next()
+}
+
+/// Returns the peer's unverified copy of the first entries at `sequences`.
+pub(crate) async fn fetch_entries(
+    session: &Session,
+    peer: &ProviderId,
+    bucket: BucketId,
+    sequences: std::ops::Range<u64>,
+) -> Option<Vec<Entry>> {
     let peer = session.peers.get_peer(peer)?;
-    let call = FetchCall::Repair(FetchRequest { bucket, first_sequence: sequence, max_count: 1 });
-    call_for_range(session, &peer, call, bucket).await?.range?.entries.first().cloned()
+    let request = FetchRequest { bucket, first_sequence: sequences.start, max_count: sequences.end - sequences.start };
+    Some(call_for_range(session, &peer, FetchCall::Repair(request), bucket).await?.range?.entries.clone())
 }
 
 impl super::PeerTable {

@@ -30,7 +30,9 @@ use self::audits::PeerAudits;
 pub(crate) use self::audits::call_audit;
 use self::bulk::BulkClient;
 use self::fetch::{FetchSlots, PeerFetches};
-pub(crate) use self::fetch::{cancel_fetch, fetch_checkpoint, fetch_entry, start_fetch, wait_until_overdue};
+pub(crate) use self::fetch::{
+    cancel_fetch, fetch_checkpoint, fetch_entries, fetch_entry, start_fetch, wait_until_overdue,
+};
 use self::link::Link;
 pub(crate) use self::link::accept_link;
 use self::outbox::Outbox;

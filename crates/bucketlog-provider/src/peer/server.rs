@@ -60,14 +60,10 @@ impl Replication for PeerService {
         permits.add_permit(ConnectionBudget::from_request(&request)?.reserve_response().await);
         let result = match call {
             FetchCall::Range(fetch) => serve_range(session, caller, fetch, true).await,
-            FetchCall::Repair(fetch) => {
-                match serve_range(session, caller, FetchRequest { max_count: 1, ..fetch }, false).await {
-                    Err(ReadError::Refused(Refusal::Unauthorized)) => {
-                        audit::serve_deletion(session, caller, fetch).await
-                    }
-                    result => result,
-                }
-            }
+            FetchCall::Repair(fetch) => match serve_range(session, caller, fetch, false).await {
+                Err(ReadError::Refused(Refusal::Unauthorized)) => audit::serve_deletion(session, caller, fetch).await,
+                result => result,
+            },
             FetchCall::Batch(requests) => Ok(serve_batch(session, caller, requests).await),
             FetchCall::Witness { recipient, bucket } => {
                 audit::witness_supply(session, recipient, bucket).await.map(|()| Bytes::new())

@@ -155,6 +155,7 @@ impl Repair {
             if is_replaced && is_damaged {
                 tracing::warn!(%bucket, sequence, %peer, "repaired a damaged entry");
                 session.counters.repaired_entries.add(1);
+                session.counters.repaired_bytes.add(entry.blob.len());
             }
             Ok(is_replaced)
         };

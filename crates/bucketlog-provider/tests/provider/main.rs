@@ -16,6 +16,7 @@ mod losses;
 mod migrations;
 mod ordering;
 mod reachability;
+mod repairs;
 mod salvage;
 mod sdk;
 mod service;

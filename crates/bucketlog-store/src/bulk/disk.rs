@@ -79,7 +79,7 @@ impl BulkDisk {
     }
 
     /// Returns the free space, unless the disk takes no blobs.
-    pub(super) fn get_writable_bytes(&self) -> Option<u64> {
+    pub fn get_writable_bytes(&self) -> Option<u64> {
         let is_healthy = self.get_failure().is_none() && !self.is_stalled();
         let health = self.health.lock();
         (is_healthy && health.is_listed && !health.is_draining).then_some(health.available_bytes)

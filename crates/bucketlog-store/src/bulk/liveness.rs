@@ -1,6 +1,5 @@
 //! Finds the records of a bulk segment that are still needed, from the journal and the index alone.
 
-use bucketlog_proof::BucketId;
 use bucketlog_protocol::StorageError;
 use foldhash::HashMap;
 
@@ -37,17 +36,6 @@ impl Shared {
         let live_bytes = records.iter().map(|record| u64::from(record.location.length)).sum();
         self.state.bulk.write().set_exact_live_bytes(id, live_bytes);
         Ok(records)
-    }
-
-    /// Lists the bucket and the sequence number of each blob whose segment has no file on a configured disk.
-    pub fn list_missing_blobs(&self) -> Result<Vec<(BucketId, u64)>, StorageError> {
-        let (ids, mut blobs) = (Vec::from_iter(self.state.bulk.read().segments.keys().copied()), Vec::new());
-        for id in ids.into_iter().filter(|id| self.find_segment_disk(*id).is_none()) {
-            self.journal.progress.check_failure()?;
-            let records = self.list_live_records(id)?.into_iter().filter(|record| record.has_row);
-            blobs.extend(records.map(|record| (record.extent.bucket, record.sequence)));
-        }
-        Ok(blobs)
     }
 
     /// Returns false if no write has released a blob that may have moved.

@@ -37,7 +37,7 @@ use crate::platform::FileReader;
 use crate::store::Shared;
 
 /// A shorter blob would free less space in the journal than its extent takes there and in the index.
-const MIN_MOVED_BLOB_BYTES: u32 = 128;
+pub(crate) const MIN_MOVED_BLOB_BYTES: u32 = 128;
 const MAX_OPEN_FILES: usize = 128;
 /// How long the store's shutdown waits for its bulk disks. A step that outlasts it can commit nothing.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);

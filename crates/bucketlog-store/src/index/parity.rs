@@ -29,12 +29,15 @@ pub(super) fn write_parity(tables: &Arc<dyn Directory>, parity: &Arc<dyn Directo
 }
 
 /// Restores each damaged page of the file `name` in `tables` whose group has no other. Returns their number.
+///
+/// Writes the parity again if that is what is damaged.
 pub(super) fn repair_pages(tables: &Arc<dyn Directory>, parity: &Arc<dyn Directory>, name: &str) -> io::Result<u64> {
     let file = PagedFile::new(tables.open_reader(name, Caching::Buffered)?)?;
-    let mut bytes = parity.read_file(name)?;
-    if bytes.len() != file.get_parity_length() {
-        return Ok(0);
-    }
+    let mut bytes = match parity.read_file(name) {
+        Ok(bytes) if bytes.len() == file.get_parity_length() => bytes,
+        Err(error) if !is_data_unreadable(&error) => return Err(error),
+        _ => return write_parity(tables, parity, name).map(|()| 0),
+    };
     let (checksums, groups) = bytes.split_at_mut(file.page_count * CHECKSUM_BYTES);
     let is_intact = |index: usize, page: &[u8]| checksums.as_chunks().0[index] == crc32fast::hash(page).to_le_bytes();
     let mut damaged_pages = Vec::new();
@@ -42,8 +45,19 @@ pub(super) fn repair_pages(tables: &Arc<dyn Directory>, parity: &Arc<dyn Directo
         true => file.add_to_group(groups, index, page),
         false => damaged_pages.push((index, page.len())),
     })?;
-    if damaged_pages.is_empty() {
+    if damaged_pages.is_empty() && groups.iter().all(|byte| *byte == 0) {
         return Ok(0);
+    }
+    // The table is intact if all of its pages match either their checksums or their groups.
+    let mut sums = groups.to_vec();
+    file.visit_pages(|index, page| {
+        if !is_intact(index, page) {
+            file.add_to_group(&mut sums, index, page);
+        }
+    })?;
+    if damaged_pages.is_empty() || sums.iter().all(|byte| *byte == 0) {
+        tracing::warn!(table = name, "writing the damaged parity of an index file again");
+        return write_parity(tables, parity, name).map(|()| 0);
     }
     let (mut writer, mut repaired_count) = (tables.open_writer(name)?, 0);
     for (index, length) in damaged_pages {

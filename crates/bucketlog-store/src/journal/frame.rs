@@ -58,6 +58,10 @@ impl RecordKind {
         Self::Run,
         Self::Bulk,
     ];
+
+    pub fn from_number(number: u32) -> Option<Self> {
+        Self::ALL.get((number as usize).checked_sub(1)?).copied()
+    }
 }
 
 /// The bytes of one or more adjacent records, headers included.
@@ -112,8 +116,7 @@ impl Header {
     }
 
     pub fn parse_unverified_kind(bytes: &[u8]) -> Option<RecordKind> {
-        let kind = u32::from_le_bytes(*bytes.first_chunk()?) >> LENGTH_BITS;
-        RecordKind::ALL.get((kind as usize).checked_sub(1)?).copied()
+        RecordKind::from_number(u32::from_le_bytes(*bytes.first_chunk()?) >> LENGTH_BITS)
     }
 
     /// Recomputes the damaged header of `record` from its intact body. Most of the stored XXH3 must confirm it.

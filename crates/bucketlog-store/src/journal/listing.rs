@@ -67,10 +67,12 @@ impl SegmentFile {
     ) -> Result<(u64, HashSet<u64>), StorageError> {
         let mut hashes = HashSet::default();
         let end = scan_journal(&Segments::new(disks.to_vec(), &[*self]), seed, positions, |item| {
-            if let ScanItem::Record { kind, location, body } = item
-                && is_selected(kind, location.position)
-            {
-                hashes.insert(xxh3_64_with_seed(body, location.position));
+            match item {
+                ScanItem::Record { kind, location, body } if is_selected(kind, location.position) => {
+                    hashes.insert(xxh3_64_with_seed(body, location.position));
+                }
+                ScanItem::Unreadable { has_only_entries: false, error, .. } => return Err(error.into()),
+                _ => (),
             }
             Ok(())
         })?;

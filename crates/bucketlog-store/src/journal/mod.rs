@@ -12,6 +12,7 @@ pub(crate) mod frame;
 pub(crate) mod listing;
 mod pacing;
 mod recent;
+pub(crate) mod restoration;
 pub(crate) mod scan;
 pub(crate) mod segments;
 mod sync;
@@ -31,6 +32,7 @@ use self::correction::{correct_header, correct_record};
 pub(crate) use self::encoded::{EncodedRecords, encode_boxed};
 use self::frame::{Header, Location, RecordKind};
 use self::recent::RecentBatches;
+use self::restoration::decode_or_restore;
 use self::segments::Segments;
 use self::sync::SyncWorker;
 use crate::identity::{DiskIdentity, EncodedIdentity};
@@ -59,7 +61,7 @@ pub(crate) struct Journal {
     pub has_deletion_space: AtomicBool,
     /// True while a write is being repeated because the disk is full.
     pub is_disk_full: AtomicBool,
-    identity: EncodedIdentity,
+    pub identity: EncodedIdentity,
     pub segments: Arc<Segments>,
     /// Each append changes these two, so they share no cache line with the fields that it only reads.
     end: CachePadded<AtomicU64>,
@@ -267,10 +269,9 @@ impl Journal {
         }
     }
 
-    /// Reads, verifies and decodes one record.
+    /// Reads, verifies and decodes one record, or else its footer's copy.
     pub fn read_record<T: BorshDeserialize>(&self, kind: RecordKind, location: Location) -> Result<T, StorageError> {
-        let bytes = self.read_bytes(location)?.unwrap_or_default();
-        decode_record(&bytes, self.seed, location.position, kind)
+        decode_or_restore(&self.segments, self.seed, kind, location, self.read_bytes(location))?
             .ok_or_else(|| StorageError::Damaged(format!("{kind:?} record at journal position {}", location.position)))
     }
 

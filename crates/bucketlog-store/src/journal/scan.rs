@@ -9,6 +9,7 @@ use bucketlog_protocol::StorageError;
 use super::batch::BLOCK_BYTES;
 use super::correction::{MAX_CORRECTED_BYTES, correct_header, correct_record};
 use super::frame::{HEADER_BYTES, Header, Location, RecordKind};
+use super::restoration::visit_damaged_range;
 use super::segments::{SegmentReader, Segments};
 use crate::progress::{is_data_unreadable, is_device_error};
 use crate::record::{EMPTY_ENTRY_RECORD_BYTES, list_entry_locations};
@@ -25,17 +26,41 @@ pub(crate) enum ScanItem<'a> {
         location: Location,
         body: &'a [u8],
     },
-    /// Durable bytes that are damaged or missing, and that may have changed the store's state.
+    /// Durable bytes that are damaged or missing, that no footer covers, and that may have changed the store's state.
     Gap(Range<u64>),
     /// Damaged entry records, and the start of the first one's body. An entry is repaired when it is read.
     DamagedEntries {
-        position: u64,
+        range: Range<u64>,
         prefix: &'a [u8],
     },
-    /// Entry records that the disk fails to read, and that may be intact. For other records, the scan itself fails.
-    UnreadableEntries(io::Error),
+    /// Records that the disk fails to read, that no footer covers, and that may be intact.
+    Unreadable {
+        range: Range<u64>,
+        has_only_entries: bool,
+        error: io::Error,
+    },
+    /// Damaged or missing bytes. The records of their footer follow.
+    Restored {
+        range: Range<u64>,
+        /// True if the bytes can return, with their file or after an outage of the disk.
+        may_be_intact: bool,
+        has_read_errors: bool,
+    },
     /// The following records are those that a compaction kept.
     Compacted,
+}
+
+impl ScanItem<'_> {
+    pub fn get_positions(&self) -> Option<Range<u64>> {
+        match self {
+            Self::Record { location, .. } => Some(location.position..location.get_end()),
+            Self::Gap(range)
+            | Self::DamagedEntries { range, .. }
+            | Self::Unreadable { range, .. }
+            | Self::Restored { range, .. } => Some(range.clone()),
+            Self::Compacted => None,
+        }
+    }
 }
 
 /// Makes the last segment's contents durable, and makes later reads return what the disk holds.
@@ -54,15 +79,13 @@ pub(crate) fn scan_journal(
     Range { start: mut position, end: max_end }: Range<u64>,
     mut visit_item: impl FnMut(ScanItem<'_>) -> Result<(), StorageError>,
 ) -> Result<u64, StorageError> {
-    for start in segments.list_starts() {
-        if segments.find_next_start(start).is_some_and(|next_start| next_start <= position) {
-            continue;
-        }
+    let first_start = segments.find_start(position).or_else(|| segments.find_next_start(position));
+    for start in std::iter::successors(first_start, |&start| segments.find_next_start(start)) {
         if position >= max_end {
             break;
         }
         if position < start {
-            visit_item(ScanItem::Gap(position..start))?;
+            visit_damaged_range(segments, position..start.min(max_end), (true, false), &mut visit_item)?;
             position = start;
         }
         if start >= max_end {
@@ -72,7 +95,8 @@ pub(crate) fn scan_journal(
             // Neither copy of a compacted segment's table is intact.
             Err(error) if is_data_unreadable(&error) => {
                 let end = segments.find_next_start(start).unwrap_or(position + BLOCK_BYTES as u64);
-                visit_item(ScanItem::Gap(position..end)).map(|()| end)?
+                visit_damaged_range(segments, position..end.min(max_end), (true, false), &mut visit_item)
+                    .map(|()| end)?
             }
             _ => scan_segment(segments, seed, position..max_end, &mut visit_item)?,
         };
@@ -95,6 +119,7 @@ fn scan_segment(
         visit_item(ScanItem::Compacted)?;
     }
     let mut scanner = Scanner {
+        segments,
         file: &file,
         seed,
         start,
@@ -113,6 +138,7 @@ fn scan_segment(
 }
 
 struct Scanner<'a> {
+    segments: &'a Segments,
     file: &'a SegmentReader,
     seed: u64,
     start: u64,
@@ -182,22 +208,26 @@ impl Scanner<'_> {
                 {
                     return visit_item(ScanItem::Record { kind: *kind, location: Location { position, length }, body });
                 }
-                if kind.is_some() || !self.has_only_entries(range.clone())? {
+                let is_covered = self.segments.footers.covers_range(&range);
+                if is_covered || kind.is_some() || !self.has_only_entries(range.clone())? {
                     // Without a header, a block that was not read may hold the record that locates the entries.
-                    self.check_reads(position..if kind.is_some() { range.end } else { self.end })?;
-                    return visit_item(ScanItem::Gap(range));
+                    let result =
+                        self.check_reads(position..if is_covered || kind.is_some() { range.end } else { self.end });
+                    return match result {
+                        Err(error) if !is_covered => {
+                            visit_item(ScanItem::Unreadable { range, has_only_entries: false, error })
+                        }
+                        result => visit_damaged_range(self.segments, range, (false, result.is_err()), visit_item),
+                    };
                 }
             }
         }
         if let Err(error) = self.check_reads(range.clone()) {
-            return visit_item(ScanItem::UnreadableEntries(error));
+            return visit_item(ScanItem::Unreadable { range, has_only_entries: true, error });
         }
         let bytes =
             self.read_bytes(range.start, (range.end - range.start).min(EMPTY_ENTRY_RECORD_BYTES.into()) as usize)?;
-        visit_item(ScanItem::DamagedEntries {
-            position: range.start,
-            prefix: bytes.get(HEADER_BYTES..).unwrap_or_default(),
-        })
+        visit_item(ScanItem::DamagedEntries { range, prefix: bytes.get(HEADER_BYTES..).unwrap_or_default() })
     }
 
     /// Returns true if later records locate an entry at every byte of `range`. Only this segment's records count, so the

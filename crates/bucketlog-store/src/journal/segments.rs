@@ -19,6 +19,7 @@ use super::compacted::ExtentTable;
 use super::frame::Location;
 use super::listing::SegmentFile;
 use crate::disks::Disk;
+use crate::footers::Footers;
 use crate::platform::{Caching, Directory, FileReader, FileWriter, ignore_missing};
 use crate::progress::is_device_error;
 
@@ -38,6 +39,7 @@ pub(crate) struct Segments {
     /// The start of the last segment, or `u64::MAX` if it is not known without `segments`.
     last_start: AtomicU64,
     open_files: Cache<u64, Arc<SegmentReader>>,
+    pub footers: Footers,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -65,6 +67,7 @@ impl Segments {
             segments: RwLock::new(files.iter().map(|file| (file.start, file.segment)).collect()),
             last_start: u64::MAX.into(),
             open_files: Cache::new(MAX_OPEN_FILES),
+            footers: Footers::default(),
         }
     }
 
@@ -153,6 +156,14 @@ impl Segments {
             };
         }
         Ok(ranges)
+    }
+
+    pub fn is_compacted(&self, position: u64) -> bool {
+        self.segments
+            .read()
+            .range(..=position)
+            .next_back()
+            .is_some_and(|(_, segment)| segment.compacted_bytes.is_some())
     }
 
     pub fn has_compacted(&self) -> bool {
@@ -293,6 +304,8 @@ impl Segments {
             reader
                 .table
                 .as_ref()
+                // The next segment may be missing.
+                .filter(|table| offset < table.get_length())
                 .is_some_and(|table| matches!(table.locate_range(&*reader.file, offset..offset + 1), Ok(None)))
         })
     }

@@ -9,6 +9,7 @@ use super::PackRecord;
 use crate::StoredCheckpoint;
 use crate::index::{BucketKey, EntryRow, HeadPrefix, IndexedEntry};
 use crate::journal::frame::{Location, RecordKind};
+use crate::progress::is_device_error;
 use crate::record::UpdateRecord;
 use crate::store::Shared;
 
@@ -127,6 +128,7 @@ impl Shared {
         let location = rows[0].update;
         let record: UpdateRecord = match self.journal.read_record(RecordKind::Update, location) {
             Err(StorageError::Damaged(_)) => return Ok(None),
+            Err(StorageError::Io(error)) if is_device_error(&error) => return Ok(None),
             result => result?,
         };
         let is_whole = (record.previous_size, record.entries.len()) == (sequence, rows.len());

@@ -234,7 +234,10 @@ fn scrub_lists_each_damaged_entry_and_repair_restores_it() {
             damaged.extend(step.damaged);
             byte_count += step.byte_count;
             if step.is_pass_complete {
-                assert!(byte_count >= 300 * 5 * 4096 && cursor == ScrubCursor::default());
+                assert!(
+                    byte_count >= store.get_statistics().journal_file_bytes * 9 / 10
+                        && cursor == ScrubCursor::default()
+                );
                 damaged.sort_by_key(|(_, sequence)| *sequence);
                 return damaged;
             }
@@ -269,6 +272,7 @@ fn scrub_pass_over_small_entries_takes_the_steps_that_its_size_predicts() {
     let disk = TestDisk::new();
     let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
     (0..10).for_each(|_| bucket.save(&mut store, &[100; 200]));
+    store.sync_journal().unwrap();
     let (mut cursor, step_bytes) = (Default::default(), store.count_scrub_bytes() / 20);
     assert!((0..21).any(|_| store.scrub_entries(&mut cursor, step_bytes).unwrap().is_pass_complete));
 }

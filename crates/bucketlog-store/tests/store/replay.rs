@@ -113,7 +113,7 @@ fn inject_read_errors(primary: &mut Primary, random: &mut StdRng) {
 }
 
 /// Returns the number of losses from which the bucket has recovered.
-fn run_seed(seed: u64) -> usize {
+fn run_seed(seed: u64, has_footers: bool) -> usize {
     println!("{:?}: seed {seed}", std::thread::current().id());
     let (mut random, mut disk) = (StdRng::seed_from_u64(seed), TestDisk::new());
     (disk.config.min_deleted_bytes, disk.config.min_garbage_bytes) = (16 << 10, 16 << 10);
@@ -125,6 +125,9 @@ fn run_seed(seed: u64) -> usize {
     for _ in 0..12 {
         for _ in 0..random.random_range(20..150) {
             apply_random_step(&mut primary.store, &mut primary.bucket, &mut random, 1).unwrap();
+            if has_footers && random.random_bool(0.02) {
+                primary.store.write_footers().unwrap();
+            }
         }
         match random.random_range(0..12) {
             0..6 => {
@@ -145,7 +148,13 @@ fn run_seed(seed: u64) -> usize {
 
 #[test]
 fn replay_matches_the_running_store_under_damage_read_errors_compaction_and_rebuilds() {
-    assert!(run_seeds(run_seed).into_iter().sum::<usize>() > 10, "too little was lost");
+    assert!(run_seeds(|seed| run_seed(seed, false)).into_iter().sum::<usize>() > 10, "too little was lost");
+}
+
+/// Only some records have footers, so losses and restorations meet.
+#[test]
+fn replay_matches_the_running_store_with_footers() {
+    assert!(run_seeds(|seed| run_seed(seed, true)).into_iter().sum::<usize>() > 0, "nothing was lost");
 }
 
 #[test]
@@ -252,7 +261,7 @@ impl Primary {
 }
 
 /// Returns true if the damage has truncated the log.
-fn run_salvage_seed(seed: u64) -> bool {
+fn run_salvage_seed(seed: u64, has_footers: bool) -> bool {
     let (mut random, mut disk) = (StdRng::seed_from_u64(seed), TestDisk::new());
     let min_bytes = *[16 << 10, 1 << 30].choose(&mut random).unwrap();
     (disk.config.min_deleted_bytes, disk.config.min_garbage_bytes) = (min_bytes, min_bytes);
@@ -283,6 +292,9 @@ fn run_salvage_seed(seed: u64) -> bool {
     (primary.disk.config.min_deleted_bytes, primary.disk.config.min_garbage_bytes) = (16 << 10, 16 << 10);
     for is_index_deleted in [true, false, true] {
         primary.reopen_store(is_index_deleted);
+        if has_footers {
+            primary.store.write_footers().unwrap();
+        }
         let copy = primary.open_for_salvage();
         primary.compact_last_segment(2);
         let checkpoint = copy.get_checkpoint(&primary.bucket.id).unwrap();
@@ -294,11 +306,16 @@ fn run_salvage_seed(seed: u64) -> bool {
 
 #[test]
 fn salvage_reads_the_entries_after_a_damaged_update_across_restarts_and_compactions() {
-    assert!(run_seeds(run_salvage_seed).contains(&true), "no log was truncated");
+    assert!(run_seeds(|seed| run_salvage_seed(seed, false)).contains(&true), "no log was truncated");
     // The next update has no checkpoint; the truncated log ends with a pack; a run follows the lost update.
     for seed in [49, 54, 117] {
-        run_salvage_seed(seed);
+        run_salvage_seed(seed, false);
     }
+}
+
+#[test]
+fn salvage_reads_the_entries_after_an_update_that_was_lost_before_its_footer() {
+    assert!(run_seeds(|seed| run_salvage_seed(seed, true)).contains(&true), "no log was truncated");
 }
 
 #[test]

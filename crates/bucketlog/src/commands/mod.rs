@@ -49,6 +49,7 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Provider(ProviderCommand::Init { node, operator_key }) => {
             node::init_provider(context, &node, operator_key)
         }
+        Command::Provider(ProviderCommand::RestoreJournal { config }) => node::restore_journal(context, &config),
         Command::Provider(ProviderCommand::Run { config }) => bucketlog::node::run_provider_node(&config),
         Command::Provider(ProviderCommand::Operator(command)) => {
             block_on(market::run_operator_command(context, command))

@@ -1,4 +1,4 @@
-//! `provider init`, `ledger init`, `ledger genesis` and `ledger resume`.
+//! `provider init`, `provider restore-journal`, `ledger init`, `ledger genesis` and `ledger resume`.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroU64;
@@ -12,6 +12,7 @@ use bucketlog_ledger::{LedgerConfig, Resumption};
 use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::transaction::OperatorCertificate;
 use bucketlog_proof::{Genesis, LedgerNode, PublicKey, WindowConfig};
+use bucketlog_provider::{ProviderConfig, RestoredJournal};
 use bucketlog_vault::atomic_file::{PUBLIC_MODE, create_file, create_private_directory};
 use serde_json::json;
 use toml::Table;
@@ -44,6 +45,22 @@ pub fn init_provider(context: &Context, options: &NodeOptions, operator_key_file
     );
     let json = json!({ "id": id, "operator": operator.key, "config_file": config_file.display().to_string() });
     context.print_result(json, &text)
+}
+
+pub fn restore_journal(context: &Context, config_file: &Path) -> Result<()> {
+    let NodeSetup { config, key, genesis } = NodeSetup::<ProviderConfig>::load(config_file)?;
+    let RestoredJournal { footer_count, file_bytes, lost_bytes } =
+        bucketlog_provider::restore_journal(&config, genesis.network_id(), key.public_key())?;
+    let mut text = format!("Restored {file_bytes} bytes from {footer_count} footers.");
+    if lost_bytes > 0 {
+        text +=
+            &format!(" The footers of {lost_bytes} journal bytes are missing, so some logs must be copied from peers.");
+    }
+    text += &format!("\nStart the provider with: bucketlog provider run --config {config_file:?}");
+    context.print_result(
+        json!({ "footer_count": footer_count, "file_bytes": file_bytes, "lost_bytes": lost_bytes }),
+        &text,
+    )
 }
 
 pub fn init_ledger_node(context: &Context, options: &NodeOptions) -> Result<()> {

@@ -355,9 +355,7 @@ impl<S: Store> Ledger<S> {
 
     /// Treats a new incarnation as the declared loss of everything, for as long as the provider's allowance lasts.
     fn record_disk_loss(&mut self, provider: &ProviderId, incarnation: u32) -> Result<(), StoreError> {
-        let max_allowance_ms = if self.summary.rules < RulesVersion::V2 { MIN_ALLOWANCE_MS } else { MAX_ALLOWANCE_MS };
-        let copy_time_ms = self.view().get_reserved_bytes(provider)? / RECOVERY_BYTES_PER_MS;
-        let full_allowance_ms = self.bound_recovery_ms(copy_time_ms.clamp(MIN_ALLOWANCE_MS, max_allowance_ms));
+        let full_allowance_ms = self.get_full_allowance_ms(provider)?;
         self.update_audits(provider, |ledger, audits| {
             let (clock, declarations) = (ledger.summary.clock, &mut audits.row.declarations);
             if let Some(period) = declarations.period.filter(|period| period.kind == RecoveryKind::DiskLoss) {
@@ -373,18 +371,44 @@ impl<S: Store> Ledger<S> {
             if let Some(allowance_ms) = allowance_ms {
                 ledger.start_period(audits, RecoveryKind::DiskLoss, 0, allowance_ms);
             }
-            for running in std::mem::take(&mut audits.row.running) {
-                match ledger.is_answer_due(audits, &running)? {
-                    true => ledger.fail_or_repeat_challenge(audits, &running, ChallengeFailure::DiskLoss)?,
-                    false => ledger.cancel_challenge(provider, &running)?,
-                }
-            }
+            ledger.end_running_challenges(audits)?;
             // The next sweeps close the overdue challenges. One verdict records why.
             if let Some(overdue) = ledger.view().list_overdue_challenges(provider)?.first() {
                 ledger.fail_challenge(audits, &overdue.running, ChallengeFailure::DiskLoss)?;
             }
             Ok(())
         })
+    }
+
+    /// Starts the period of a disk loss, but excuses no signature, so every challenge after it is liable again.
+    pub(super) fn declare_disk_damage(&mut self, audits: &mut ProviderAudits) -> Result<(), StoreError> {
+        let (provider, clock) = (audits.provider, self.summary.clock);
+        if audits.row.declarations.has_lost_disk(&clock) || self.custody.get_counts(&provider).is_empty() {
+            return Ok(());
+        }
+        let full_allowance_ms = self.get_full_allowance_ms(&provider)?;
+        let Some(allowance_ms) = audits.row.declarations.take_allowance_ms(full_allowance_ms, &clock) else {
+            return Ok(());
+        };
+        self.end_all_claims(&provider)?;
+        self.start_period(audits, RecoveryKind::DiskLoss, 0, allowance_ms);
+        self.end_running_challenges(audits)
+    }
+
+    fn end_running_challenges(&mut self, audits: &mut ProviderAudits) -> Result<(), StoreError> {
+        for running in std::mem::take(&mut audits.row.running) {
+            match self.is_answer_due(audits, &running)? {
+                true => self.fail_or_repeat_challenge(audits, &running, ChallengeFailure::DiskLoss)?,
+                false => self.cancel_challenge(&audits.provider, &running)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn get_full_allowance_ms(&self, provider: &ProviderId) -> Result<u64, StoreError> {
+        let max_allowance_ms = if self.summary.rules < RulesVersion::V2 { MIN_ALLOWANCE_MS } else { MAX_ALLOWANCE_MS };
+        let copy_time_ms = self.view().get_reserved_bytes(provider)? / RECOVERY_BYTES_PER_MS;
+        Ok(self.bound_recovery_ms(copy_time_ms.clamp(MIN_ALLOWANCE_MS, max_allowance_ms)))
     }
 
     fn bound_recovery_ms(&self, length_ms: u64) -> u64 {

@@ -84,6 +84,7 @@ impl<S: Store> Ledger<S> {
             AuditAction::ClaimPossession { position, byte_counts } => {
                 ledger.claim_possession(sender, position, byte_counts)
             }
+            AuditAction::DeclareDiskDamage => Ok(ledger.declare_disk_damage(audits)?),
             AuditAction::DeclareLag => ledger.declare_lag(audits),
             AuditAction::FinishRecovery { record_index } => {
                 ledger.finish_recovery(audits, *record_index);

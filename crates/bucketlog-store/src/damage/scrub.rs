@@ -1,0 +1,96 @@
+//! Reads the disks in physical order and in steps, to find damage before a reader or a challenge does.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::{BucketId, decode, encode};
+use bucketlog_protocol::StorageError;
+
+use crate::Store;
+
+const BLOB_CURSOR_PREFIX: &str = "store/scrubbed-blobs/";
+/// The most bytes that one step reads.
+const MAX_STEP_BYTES: u64 = 64 << 20;
+
+/// Where the next step of a scrub begins. It stays valid across restarts. The default is the start of a pass.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ScrubCursor {
+    journal_position: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ScrubStep {
+    /// The bucket and sequence number of each damaged or missing entry, for [`Store::repair_entry`].
+    pub damaged: Vec<(BucketId, u64)>,
+    /// The length of their records.
+    pub missing_bytes: u64,
+    /// True if they are only a part of what a disk has lost.
+    pub is_disk_lost: bool,
+    pub byte_count: u64,
+    /// True if the step reached the end. The cursor is then at the start again.
+    pub is_pass_complete: bool,
+}
+
+impl ScrubStep {
+    fn add_step(&mut self, other: Self) {
+        self.damaged.extend(other.damaged);
+        self.missing_bytes += other.missing_bytes;
+        self.byte_count += other.byte_count;
+    }
+}
+
+impl Store {
+    /// Verifies about `max_bytes` of the journal. A pass ends with the index. [`Self::check_damage`] follows up on what it finds,
+    /// and [`Self::update_footers`] verifies the footers that it has passed. Blocks.
+    pub fn scrub_entries(&self, cursor: &mut ScrubCursor, max_bytes: u64) -> Result<ScrubStep, StorageError> {
+        let (shared, mut step) = (&*self.shared, ScrubStep::default());
+        let (footers, end) = (&shared.journal.segments.footers, shared.journal.progress.get_durable_sequence());
+        while cursor.journal_position < end {
+            if step.byte_count >= max_bytes.max(1) {
+                return Ok(step);
+            }
+            let (start, max_bytes) = (cursor.journal_position, (max_bytes - step.byte_count).min(MAX_STEP_BYTES));
+            let check = self.check_and_record(start..end, max_bytes, None)?;
+            step.add_step(check.step);
+            cursor.journal_position = check.end;
+            // Each footer is requested once, by the step that reaches its end.
+            let passed = start..footers.find_file(check.end).map_or(check.end, |file| file.name.start);
+            if !passed.is_empty() {
+                shared.footer_writer.request_shrink(passed, end);
+            }
+            if !footers.covers_range(&(start..check.end)) {
+                shared.footer_writer.request_footers(start..0);
+            }
+        }
+        shared.tree.scrub_files();
+        *cursor = ScrubCursor::default();
+        Ok(ScrubStep { is_pass_complete: true, ..step })
+    }
+
+    /// Verifies the next bulk segment of the extra directory with `disk_index`. Its place in the pass is stored. Blocks.
+    pub fn scrub_blobs(&self, disk_index: usize) -> Result<ScrubStep, StorageError> {
+        let shared = &*self.shared;
+        shared.journal.check_active()?;
+        let disk_id = shared.bulk.disks[disk_index].get_id().expect("an active store's disks have IDs");
+        let key = format!("{BLOB_CURSOR_PREFIX}{disk_id:016x}");
+        let first_id: u64 = self.get_metadata(&key).and_then(|value| decode(&value).ok()).unwrap_or(0);
+        let id = shared
+            .state
+            .bulk
+            .read()
+            .segments
+            .range(first_id..)
+            .find(|(_, row)| row.disk_id == disk_id)
+            .map(|row| *row.0);
+        let step =
+            id.map_or(Ok(ScrubStep { is_pass_complete: true, ..Default::default() }), |id| shared.scrub_segment(id))?;
+        let next_id = id.map_or(0, |id| id.wrapping_add(1));
+        if next_id != first_id {
+            self.write_metadata(&[(&key, Some(&encode(&next_id)))])?;
+        }
+        Ok(step)
+    }
+
+    /// Returns an upper bound of the bytes that [`Self::scrub_entries`] counts in one pass.
+    pub fn count_scrub_bytes(&self) -> u64 {
+        self.get_statistics().journal_file_bytes
+    }
+}

@@ -1,0 +1,321 @@
+//! Writes the footers of new records, and shrinks those whose records were superseded or compacted away.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use borsh::BorshDeserialize;
+use bucketlog_proof::{EntryHeader, EntryKind, encode};
+use bucketlog_protocol::StorageError;
+use foldhash::HashSet;
+use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::summary::{copy_record, get_copied_body, summarize_update};
+use super::{DIRECTORY_NAME, Footer, FooterFile, FooterItem, FooterName};
+use crate::bulk::MIN_MOVED_BLOB_BYTES;
+use crate::journal::frame::RecordKind;
+use crate::journal::restoration::apply_compactions;
+use crate::journal::scan::ScanItem;
+use crate::record::{MetadataRecord, UpdateRecord};
+use crate::store::Shared;
+use crate::{ScrubStep, Store};
+
+/// A record gets its footer after one to two times this delay.
+const SHORT_DELAY: Duration = Duration::from_secs(5);
+/// On a busy store with one disk, this delay applies instead. Most checkpoints are superseded by then, and their signatures
+/// are three quarters of a footer.
+const LONG_DELAY: Duration = Duration::from_mins(5);
+/// A store is busy if it writes more than this within [`SHORT_DELAY`].
+const MAX_IDLE_BYTES: u64 = 8 << 20;
+/// The most bytes of the journal that one step reads.
+const MAX_SCANNED_BYTES: u64 = 64 << 20;
+const MAX_FOOTER_BYTES: u64 = 4 << 20;
+/// A footer up to this length is merged with the next one.
+const MIN_FOOTER_BYTES: u64 = 64 << 10;
+
+#[derive(Default)]
+pub(crate) struct FooterWriter {
+    state: Mutex<WriterState>,
+}
+
+#[derive(Default)]
+struct WriterState {
+    /// The records before this position have footers, or have failed to get one.
+    next_position: u64,
+    /// The records before this position are due for footers.
+    due_end: u64,
+    /// The next `due_end`, and when the journal reached it.
+    mark: Option<(u64, Instant)>,
+    /// The positions whose footers may have shrunk, and the journal's end at that time.
+    stale_ranges: VecDeque<(Range<u64>, u64)>,
+}
+
+impl FooterWriter {
+    /// Makes the records before `end` due, and retries the holes from `start` on.
+    pub fn request_footers(&self, Range { start, end }: Range<u64>) {
+        let mut state = self.state.lock();
+        (state.next_position, state.due_end) = (state.next_position.min(start), state.due_end.max(end));
+    }
+
+    pub fn request_shrink(&self, positions: Range<u64>, journal_end: u64) {
+        self.state.lock().stale_ranges.push_back((positions, journal_end));
+    }
+}
+
+/// Collects the items of a footer during a scan.
+pub(crate) struct FooterBuilder {
+    /// True if the footer must be able to replace the data directory's disk, and so has the entries' headers.
+    has_entries: bool,
+    items: Vec<FooterItem>,
+    byte_count: u64,
+}
+
+impl FooterBuilder {
+    pub fn is_full(&self) -> bool {
+        self.byte_count >= MAX_FOOTER_BYTES
+    }
+
+    pub fn add_item(&mut self, item: &ScanItem<'_>) {
+        let (kind, positions, summary) = match *item {
+            ScanItem::Record { kind: RecordKind::Identity | RecordKind::Commit, .. } => return,
+            ScanItem::Record { kind: RecordKind::Entry, .. } if !self.has_entries => return,
+            ScanItem::Record { kind, location, body } => {
+                let header =
+                    (kind == RecordKind::Entry).then(|| EntryHeader::deserialize(&mut { body }).ok()).flatten();
+                let summary = match header
+                    .filter(|header| header.kind == EntryKind::Blob && header.blob_length >= MIN_MOVED_BLOB_BYTES)
+                {
+                    Some(header) => copy_record(&encode(&(header, &[] as &[u8]))),
+                    None => copy_record(body),
+                };
+                (Some(kind), location.position..location.get_end(), summary)
+            }
+            ScanItem::Gap(ref range) => (None, range.clone(), Vec::new()),
+            _ => return,
+        };
+        self.byte_count += summary.len() as u64;
+        self.items.push(FooterItem { kind, positions, summary });
+    }
+}
+
+impl Store {
+    /// Writes or shrinks one footer. Returns what reading its records has found, or `None` if nothing was due.
+    ///
+    /// Blocks, for good if a bulk disk hangs meanwhile. Another call then uses the other disks.
+    pub fn update_footers(&self) -> Result<Option<ScrubStep>, StorageError> {
+        let shared = &*self.shared;
+        shared.journal.check_active()?;
+        let result = match self.write_next_footer() {
+            Ok(None) => self.shrink_next_footer().map(|is_due| is_due.then(ScrubStep::default)),
+            result => result,
+        };
+        match result {
+            // The next pass of the scrub repeats the step.
+            Err(StorageError::Io(error)) if self.get_failure().is_none() => {
+                tracing::warn!(%error, "cannot write a footer");
+                Ok(Some(ScrubStep::default()))
+            }
+            result => result,
+        }
+    }
+
+    /// Makes all records durable and writes their footers, without the usual delay. Blocks.
+    pub fn write_footers(&self) -> Result<(), StorageError> {
+        self.sync_journal()?;
+        self.shared.footer_writer.request_footers(0..self.shared.journal.progress.get_durable_sequence());
+        while self.update_footers()?.is_some() {}
+        Ok(())
+    }
+
+    fn write_next_footer(&self) -> Result<Option<ScrubStep>, StorageError> {
+        let shared = &*self.shared;
+        let Some(hole) = shared.find_due_hole() else { return Ok(None) };
+        let is_full = shared.journal.available_bytes.load(Ordering::Relaxed) < shared.config.min_free_bytes;
+        if shared.list_footer_disks(hole.start).iter().all(|&disk_index| disk_index == 0 && is_full) {
+            return Ok(None);
+        }
+        let mut builder = FooterBuilder { has_entries: shared.has_footer_mirror(), items: Vec::new(), byte_count: 0 };
+        let check = self.check_and_record(hole.clone(), MAX_SCANNED_BYTES, Some(&mut builder))?;
+        shared.footer_writer.state.lock().next_position = check.end;
+        let end = check.unreadable_start.unwrap_or(check.end);
+        if end > hole.start {
+            builder.items.iter_mut().for_each(|item| item.positions.end = item.positions.end.min(end));
+            shared.write_footer(hole.start..end, builder.items, None)?;
+        }
+        Ok(Some(check.step))
+    }
+
+    /// Returns false if no footer was due.
+    fn shrink_next_footer(&self) -> Result<bool, StorageError> {
+        let shared = &*self.shared;
+        let (footers, mut state) = (&shared.journal.segments.footers, shared.footer_writer.state.lock());
+        // A mirror must first have the records for which compaction has removed others.
+        let max_end = if shared.has_footer_mirror() { state.next_position } else { u64::MAX };
+        let Some((positions, journal_end)) = state.stale_ranges.pop_front_if(|(_, end)| *end <= max_end) else {
+            return Ok(false);
+        };
+        let file = footers.find_file(positions.start);
+        let end = file.as_ref().map_or_else(|| footers.find_next_start(positions.start), |file| file.name.end);
+        if end < positions.end {
+            state.stale_ranges.push_front((end..positions.end, journal_end));
+        }
+        drop(state);
+        let Some(FooterFile { name, disk_index, .. }) = file else { return Ok(true) };
+        let loaded =
+            shared.check_footer_disk(disk_index).and_then(|()| footers.load_footer(name.start)).or_else(|error| {
+                // An unreadable footer is replaced only if the journal can supply its records.
+                let check = self.check_and_record(name.start..name.end, u64::MAX, None)?;
+                if check.needs_rewrite || check.unreadable_start.is_some() {
+                    return Err(StorageError::Io(error));
+                }
+                footers.discard_files(|other| other.name == name);
+                Ok(None)
+            })?;
+        match loaded {
+            Some((_, footer)) => {
+                let items = apply_compactions(&shared.journal.segments, shared.journal.seed, &footer.items)?;
+                // A footer leaves a disk that is being drained, and the data directory once there is a bulk disk.
+                let is_placed = shared.list_footer_disks(name.start).contains(&disk_index);
+                shared.write_footer(name.start..name.end, items, is_placed.then(|| count_bytes(&footer.items)))?;
+            }
+            None => shared.footer_writer.request_footers(name.start..name.end),
+        }
+        Ok(true)
+    }
+
+    /// Returns the length of the part of the journal that waits for its footers.
+    pub(crate) fn count_unprotected_bytes(&self) -> u64 {
+        self.shared.journal.get_end().saturating_sub(self.shared.footer_writer.state.lock().next_position)
+    }
+}
+
+impl Shared {
+    fn has_footer_mirror(&self) -> bool {
+        !self.config.extra_directories.is_empty()
+    }
+
+    /// Returns the positions of the first hole that is due.
+    fn find_due_hole(&self) -> Option<Range<u64>> {
+        let (footers, now) = (&self.journal.segments.footers, self.config.platform.get_monotonic_time());
+        let (state, end) = (&mut *self.footer_writer.state.lock(), self.journal.progress.get_durable_sequence());
+        let (position, time) = *state.mark.get_or_insert((end, now));
+        let is_busy = !self.has_footer_mirror() && end - position > MAX_IDLE_BYTES;
+        if now - time >= if is_busy { LONG_DELAY } else { SHORT_DELAY } {
+            (state.due_end, state.mark) = (state.due_end.max(position), Some((end, now)));
+        }
+        state.next_position = footers.find_hole(state.next_position);
+        Some(state.next_position..state.due_end.min(footers.find_next_start(state.next_position)))
+            .filter(|positions| !positions.is_empty())
+    }
+
+    /// Writes the footer of `positions`, merged with small earlier ones. Does nothing if that saves little of `stored_bytes`.
+    fn write_footer(
+        &self,
+        Range { mut start, end }: Range<u64>,
+        items: Vec<FooterItem>,
+        stored_bytes: Option<u64>,
+    ) -> Result<(), StorageError> {
+        let (footers, journal_end) = (&self.journal.segments.footers, self.journal.progress.get_durable_sequence());
+        // The loss of the data directory's disk keeps only what the mirror has.
+        let max_position = match self.has_footer_mirror() {
+            true => self.footer_writer.state.lock().next_position,
+            false => journal_end,
+        };
+        let mut items = self.drop_superseded(items, max_position)?;
+        if stored_bytes.is_some_and(|stored_bytes| count_bytes(&items) > stored_bytes / 8 * 7) {
+            return Ok(());
+        }
+        while let Some(previous) = start.checked_sub(1).and_then(|position| footers.find_file(position))
+            && self.check_footer_disk(previous.disk_index).is_ok()
+            && let (Ok(previous_bytes), own_bytes) =
+                (previous.directory.get_file_length(&previous.name.to_string()), count_bytes(&items))
+            && previous_bytes <= MIN_FOOTER_BYTES.max(own_bytes)
+            && previous_bytes + own_bytes <= MAX_FOOTER_BYTES
+            && let Ok(Some((_, footer))) = footers.load_footer(previous.name.start)
+        {
+            start = previous.name.start;
+            items = self.drop_superseded([&footer.items[..], &items].concat(), max_position)?;
+        }
+        let (name, footer) = (
+            FooterName { start, end, boot_id: self.boot_id, journal_end },
+            Footer { identity: self.journal.identity, items },
+        );
+        let mut result = Ok(());
+        for disk_index in self.list_footer_disks(start) {
+            self.journal.check_active()?;
+            let directory = self.journal.segments.disks()[disk_index].root.open_or_create_directory(DIRECTORY_NAME);
+            result = directory
+                .and_then(|directory| footers.install_file(FooterFile { name, directory, disk_index }, &footer));
+            if result.is_ok() {
+                break;
+            }
+        }
+        footers.remove_obsolete_files(|disk_index| self.check_footer_disk(disk_index).is_ok());
+        Ok(result?)
+    }
+
+    /// Fails if the disk is a bulk disk that hangs or has failed.
+    fn check_footer_disk(&self, disk_index: usize) -> io::Result<()> {
+        let disk = disk_index.checked_sub(1).map(|index| &self.bulk.disks[index]);
+        match disk.filter(|disk| disk.is_stalled() || disk.get_failure().is_some()) {
+            Some(disk) => Err(io::Error::other(format!("{:?} does not answer", disk.root.path()))),
+            None => Ok(()),
+        }
+    }
+
+    /// Lists the indexes of the disks for the footer of the records at `position`, the best first.
+    fn list_footer_disks(&self, position: u64) -> Vec<usize> {
+        let segments = &self.journal.segments;
+        let own_index = segments.find_start(position).and_then(|start| segments.get_disk_index(start));
+        let writable_disks = (1..).zip(&self.bulk.disks).filter(|(_, disk)| disk.get_writable_bytes().is_some());
+        let mut indexes = Vec::from_iter(writable_disks.map(|(index, _)| index));
+        indexes.sort_by_key(|&index| (Some(index) == own_index, xxh3_64(&encode(&(position, index as u64)))));
+        if indexes.is_empty() { vec![0] } else { indexes }
+    }
+
+    /// Removes the votes, signatures and metadata that a later item, or a record before `max_position`, has superseded.
+    fn drop_superseded(&self, items: Vec<FooterItem>, max_position: u64) -> Result<Vec<FooterItem>, StorageError> {
+        let (mut updated_buckets, mut signed_buckets) = (HashSet::default(), HashSet::default());
+        let (mut keys, mut kept_items) = (HashSet::default(), Vec::with_capacity(items.len()));
+        // Replay hashes the signatures of the checkpoints after this position into the next anchor.
+        let mut anchored_end = self.state.global.read().summary.anchors.last_position.min(max_position);
+        for mut item in items.into_iter().rev() {
+            let (position, body) = (item.positions.start, get_copied_body(&item.summary).unwrap_or_default());
+            match item.kind {
+                Some(RecordKind::Anchor | RecordKind::AnchorChunk) => anchored_end = anchored_end.max(position),
+                Some(RecordKind::Metadata) => {
+                    if let Ok(record) = borsh::from_slice::<MetadataRecord>(body)
+                        && record.into_iter().filter(|(key, _)| keys.insert(key.clone())).count() == 0
+                    {
+                        continue;
+                    }
+                }
+                Some(RecordKind::Update) if let Ok(record) = borsh::from_slice::<UpdateRecord>(body) => {
+                    let (bucket, has_checkpoint) = (record.bucket, record.checkpoint.is_some());
+                    let has_later_update = !updated_buckets.insert(bucket);
+                    let is_superseded = signed_buckets.contains(&bucket)
+                        || (has_later_update && !has_checkpoint)
+                        || (position + 1..max_position).contains(&self.get_prefix(&bucket)?.get_round_start());
+                    signed_buckets.extend(has_checkpoint.then_some(bucket));
+                    if is_superseded && record.is_pending_only() {
+                        continue;
+                    }
+                    if is_superseded && (!has_checkpoint || position < anchored_end) {
+                        item.summary = summarize_update(record);
+                    }
+                }
+                _ => (),
+            }
+            kept_items.push(item);
+        }
+        kept_items.reverse();
+        Ok(kept_items)
+    }
+}
+
+fn count_bytes(items: &[FooterItem]) -> u64 {
+    items.iter().map(|item| item.summary.len() as u64).sum()
+}
