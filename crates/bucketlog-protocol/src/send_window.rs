@@ -95,6 +95,11 @@ impl SendWindow {
         self.get_backlog_bytes() as u64 <= timely_bytes.min(MAX_RECEIPT_BACKLOG_BYTES as u64)
     }
 
+    /// Returns true if the link is measured, and one further blob could outlast a receipt's share of the deadline.
+    pub fn is_too_slow_for_receipts(&self, now_us: u64) -> bool {
+        self.estimate_delay_us(MAX_BLOB_BYTES, now_us) > MAX_RECEIPT_DELAY_US
+    }
+
     /// Adds `byte_count` to the backlog, whatever the capacity.
     pub fn reserve_bytes(self: &Arc<Self>, byte_count: usize) -> Transmission {
         self.backlog_bytes.fetch_add(byte_count, Relaxed);
@@ -157,6 +162,11 @@ impl Transmission {
         self.status =
             TransmissionStatus { start_us: now_us, min_repeat_us, answer_us: Some(Arc::new(u64::MAX.into())) };
         self.status.clone()
+    }
+
+    /// Returns true once the shard has dropped the status that [`Self::record_start`] returned.
+    pub(crate) fn is_abandoned(&self) -> bool {
+        self.status.answer_us.as_ref().is_some_and(|answer_us| Arc::strong_count(answer_us) == 1)
     }
 
     /// Records that the message has left for the network, `elapsed_us` after the driver got it.

@@ -37,6 +37,7 @@ struct BulkMessage {
     layout: Option<BulkLayout>,
     unsent_parts: VecDeque<Bytes>,
     unsent_byte_count: usize,
+    is_proposal: bool,
     transmission: Option<TimedTransmission>,
 }
 
@@ -93,6 +94,7 @@ impl LinkEncoder {
     ///
     /// Small messages get three quarters of those bytes while a bulk message waits, so neither class starves.
     pub fn fill_batch(&mut self, batch: &mut FrameBatch, max_entry_bytes: usize) {
+        self.drop_obsolete_proposals();
         let reserved_bytes = if self.bulk_messages.is_empty() { 0 } else { max_entry_bytes / 4 };
         let mut small_bytes = 0;
         while small_bytes < max_entry_bytes - reserved_bytes
@@ -115,6 +117,17 @@ impl LinkEncoder {
         }
     }
 
+    /// Drops the bulk proposals that have not begun and whose round has ended. A peer that lacks one fetches its entries.
+    fn drop_obsolete_proposals(&mut self) {
+        self.bulk_messages.retain(|message| {
+            let is_abandoned =
+                message.transmission.as_ref().is_some_and(|(transmission, _)| transmission.is_abandoned());
+            let is_obsolete = message.is_proposal && message.layout.is_some() && is_abandoned;
+            self.bulk_byte_count -= if is_obsolete { message.unsent_byte_count } else { 0 };
+            !is_obsolete
+        });
+    }
+
     fn push_bulk_message(&mut self, message: &Message, transmission: Option<TimedTransmission>) -> bool {
         if self.bulk_byte_count >= MAX_QUEUED_BYTES {
             return false;
@@ -132,7 +145,14 @@ impl LinkEncoder {
         unsent_parts.push_front(encoding.into());
         let unsent_byte_count = unsent_parts.iter().map(Bytes::len).sum();
         self.bulk_byte_count += unsent_byte_count;
-        self.bulk_messages.push_back(BulkMessage { layout, unsent_parts, unsent_byte_count, transmission });
+        let is_proposal = matches!(message, Message::Propose(_));
+        self.bulk_messages.push_back(BulkMessage {
+            layout,
+            unsent_parts,
+            unsent_byte_count,
+            is_proposal,
+            transmission,
+        });
         true
     }
 

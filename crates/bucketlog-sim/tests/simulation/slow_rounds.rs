@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
-use bucketlog_proof::{Proposal, WindowConfig};
+use bucketlog_proof::{Digest, Proposal, RoundValue, WindowConfig};
 use bucketlog_protocol::api::{AppendReply, Refusal};
 use bucketlog_protocol::{Input, Message, ShardConfig};
 use bucketlog_sim::Cluster;
@@ -289,4 +289,60 @@ fn uploads_over_shared_uplinks_lapse_no_receipt() {
     }
     check_receipts(&mut cluster, &proposals, 40);
     assert!(proposals.borrow().len() >= 150, "only {} receipts were sent", proposals.borrow().len());
+}
+
+#[test]
+fn receipts_stop_while_both_links_are_slow_and_one_slow_peer_cannot_stop_them() {
+    for (bytes_per_second, expects_receipt) in [(100_000, false), (1 << 30, true)] {
+        let mut cluster = start_cluster(2, 100_000);
+        cluster.env.network.bytes_per_second.insert((X, A), bytes_per_second);
+        cluster.run_for(SECOND_US);
+        let (bucket, sender) = (cluster.env.topology.buckets[0].id, cluster.env.topology.get_provider_id(X));
+        let message = Message::Forward { bucket, entries: vec![cluster.create_large_entry(bucket, MIB)] };
+        cluster.send_input(X, Input::Message { sender, message });
+        cluster.run_for(25 * SECOND_US);
+        let proposals = record_receipts(&mut cluster);
+        let request_index = start_write_at(&mut cluster, X, 1, 100);
+        cluster.run_for(SECOND_US);
+        assert!(matches!(cluster.get_outcome(request_index), Some(Outcome::Saved { .. })));
+        assert_eq!(!proposals.borrow().is_empty(), expects_receipt, "bytes_per_second {bytes_per_second}");
+    }
+}
+
+#[test]
+fn late_first_vote_yields_no_receipt_once_another_value_is_decided() {
+    let mut cluster = start_cluster(1, 1 << 30);
+    cluster.run_for(SECOND_US);
+    let proposals = record_receipts(&mut cluster);
+    let delays_us = [A, B].map(|peer| ((Node::Provider(peer), Node::Provider(X)), 100_000));
+    cluster.env.network.link_delays_us.extend(delays_us);
+    start_write_at(&mut cluster, X, 0, MIB);
+    cluster.run_for(50_000);
+    let bucket = cluster.env.topology.buckets[0].id;
+    let own_value = cluster.env.transcript.get_traffic(&bucket).candidates[0].proposal.to_value();
+    cluster.send_input(X, Input::Decision(RoundValue { proposal: Digest([1; 32]), ..own_value }));
+    cluster.run_for(100_000);
+    assert_eq!(*proposals.borrow(), []);
+}
+
+/// The slow peer's link still has the first proposal when the other peer has finished all rounds.
+#[test]
+fn proposals_of_finished_rounds_leave_the_queue_of_a_slow_link() {
+    let mut cluster = start_cluster(4, 1 << 30);
+    cluster.env.network.bytes_per_second.insert((X, A), 20_000);
+    cluster.run_for(SECOND_US);
+    let proposal_count = Rc::new(Cell::new(0));
+    let counter = proposal_count.clone();
+    cluster.env.network.filter = Some(Box::new(move |envelope| {
+        let is_on_slow_link = (envelope.sender, envelope.recipient) == (Node::Provider(X), Node::Provider(A));
+        counter.set(
+            counter.get()
+                + usize::from(is_on_slow_link && matches!(envelope.packet, Packet::Peer(Message::Propose(_)))),
+        );
+        true
+    }));
+    let request_indexes = [0, 1, 2, 3].map(|bucket_index| start_write_at(&mut cluster, X, bucket_index, 200_000));
+    cluster.run_for(60 * SECOND_US);
+    assert!(request_indexes.iter().all(|index| matches!(cluster.get_outcome(*index), Some(Outcome::Saved { .. }))));
+    assert_eq!(proposal_count.get(), 1);
 }

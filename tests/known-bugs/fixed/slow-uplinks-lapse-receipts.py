@@ -1,9 +1,7 @@
-"""Uploads over slow provider uplinks lapse receipts, without any fault.
+"""Uploads over slow provider uplinks must lapse no receipt.
 
 The script runs in a network namespace of its own, and needs root, tc and nft. CONTROL=1 leaves out the uploads.
 """
-
-# Race: the load is random, and only a few receipts lapse.
 
 import itertools
 import os
@@ -49,8 +47,7 @@ def run_test():
         subprocess.run(command, env=cluster.environment, capture_output=True)
         providers = cluster.get_json("owner", "providers")["providers"]
         causes = [item for provider in providers for item in provider["faults"]["causes"]]
-        lapsed_count = sum(item["count"] for item in causes if item["cause"] in ("late_save", "lapsed_receipt"))
-        return lapsed_count == 0, f"{lapsed_count} receipts lapsed; verdicts: {causes}"
+        return not causes, f"verdicts: {causes}"
 
 
 if sys.argv[1:] != ["--in-namespace"]:
