@@ -4,11 +4,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bucketlog_proof::{CachingVerifier, Genesis, NetworkId};
+use bucketlog_rpc::ledger::LedgerDirectory;
 use bucketlog_rpc::{DeviceConnector, LedgerClient, TlsIdentity};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::driver::Driver;
-use crate::state::{Appender, Directory, OpenBuckets, Persistence, Watcher};
+use crate::state::{Appender, Directory, OpenBuckets, Persistence, StoredMembership, Watcher};
 use crate::{ClientConfig, Error, InputError, StateStore};
 
 /// The connections, provider directory and signature cache of one network. Clones share them.
@@ -50,12 +51,16 @@ impl Client {
             return Err(InputError::NoLedgerNodes.into());
         }
         let network = genesis.network_id();
+        let stored_membership = Arc::new(StoredMembership::new(store.clone(), network));
+        let create_directory = || Arc::new(LedgerDirectory::new(&genesis).with_store(stored_membership));
+        let ledger_directory = config.ledger_directory.clone().unwrap_or_else(create_directory);
         let shared = Arc::new(Shared {
             genesis: Arc::new(genesis),
             network,
             runtime: bucketlog_runtime::Handle::current(),
             tls: config.tls_sessions.clone().unwrap_or_else(|| DeviceConnector::new(network)),
             ledger: OnceLock::new(),
+            ledger_directory,
             driver: Driver::new(config.verifier_task_count),
             directory: Directory::default(),
             appender: Appender::new(&config),
@@ -118,6 +123,7 @@ pub(crate) struct Shared {
     pub tls: DeviceConnector,
     /// Created by the first call that needs the ledger, other than a lookup.
     ledger: OnceLock<LedgerClient>,
+    ledger_directory: Arc<LedgerDirectory>,
     pub driver: Driver<Self>,
     pub directory: Directory,
     pub appender: Appender,
@@ -155,7 +161,7 @@ impl Shared {
 
     fn create_ledger_client(&self) -> LedgerClient {
         let (_context, identity) = (self.runtime.enter(), TlsIdentity::anonymous(self.network));
-        LedgerClient::with_connector(self.config.connector.clone(), &identity, &self.genesis)
+        LedgerClient::with_directory(self.config.connector.clone(), &identity, self.ledger_directory.clone())
             .with_timeout(self.config.read_timeout)
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bucketlog_client_core::CoreConfig;
 use bucketlog_client_core::timing::IDLE_CONNECTION_TIMEOUT;
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
+use bucketlog_rpc::ledger::LedgerDirectory;
 use bucketlog_rpc::{Connector, DeviceConnector, SystemConnector};
 
 use crate::{Error, InputError};
@@ -37,6 +38,8 @@ pub struct ClientConfig {
     /// The TLS session tickets to resume. By default a client has its own. Pass one value to the successive clients
     /// of one device, and not to those of different users, whom a provider could then link.
     pub tls_sessions: Option<DeviceConnector>,
+    /// The ledger's nodes, for clients of one network that share them. By default a client keeps them in its state store.
+    pub ledger_directory: Option<Arc<LedgerDirectory>>,
     /// The most appends in flight.
     pub max_pending_appends: usize,
     /// The most blob bytes in flight.
@@ -65,6 +68,7 @@ impl Default for ClientConfig {
             max_resubscribe_delay: Duration::from_secs(15),
             is_following_leader: false,
             tls_sessions: None,
+            ledger_directory: None,
             max_pending_appends: 65_536,
             max_pending_bytes: 128 << 20,
             signature_cache_capacity: 32_768,

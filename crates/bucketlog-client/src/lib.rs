@@ -69,6 +69,7 @@ pub use bucketlog_client_core::{Failure, KnownCheckpoint, LogEntry, Peaks, Provi
 pub use bucketlog_protocol::api::Refusal;
 #[cfg(target_family = "wasm")]
 pub use bucketlog_rpc::WebSocketConnector;
+pub use bucketlog_rpc::ledger::LedgerDirectory;
 pub use bucketlog_rpc::{Connector, DeviceConnector, Stream};
 #[cfg(not(target_family = "wasm"))]
 pub use bucketlog_state::DiskStore;

@@ -5,10 +5,11 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{NetworkId, decode, encode};
+use bucketlog_rpc::ledger::MembershipStatus;
 use openraft::raft::{AppendEntriesRequest, AppendResult, VoteResponse};
 
 use crate::raft::messages::{Append, AppendReply, Request, VoteReply};
-use crate::raft::rejoin::NodeReport;
+use crate::raft::rejoin::{NodeReport, Reports, Survey};
 use crate::raft::types::RaftTypes;
 use crate::storage::files::append_frame;
 use crate::storage::log::Log;
@@ -17,13 +18,18 @@ use crate::storage::{Monitor, lock_directory};
 /// Decodes `bytes` as each message between ledger nodes, and checks that conversion to openraft's types loses nothing.
 pub fn check_raft_message(bytes: &[u8]) {
     if let Ok(Request::Append(append)) = decode(bytes) {
-        let append = Append::try_from(AppendEntriesRequest::<RaftTypes>::from(append)).expect("it has no membership");
+        let append = Append::from(AppendEntriesRequest::<RaftTypes>::from(append));
         assert_eq!(encode(&Request::Append(append)), bytes);
     }
     _ = crate::raft::snapshot::decode_rows(bytes);
     check_reply(bytes, |reply: AppendReply| AppendResult::<RaftTypes>::from(reply).into());
     check_reply(bytes, |reply: VoteReply| VoteResponse::<RaftTypes>::from(reply).into());
-    check_reply(bytes, |report: NodeReport| report);
+    check_reply(bytes, |status: MembershipStatus| status);
+    check_reply(bytes, |report: NodeReport| {
+        let reports = Reports([(0, report.clone())].into());
+        _ = Survey::from_reports(&reports).and_then(|survey| survey.derive_bound(&reports));
+        report
+    });
 }
 
 fn check_reply<T: BorshDeserialize + BorshSerialize>(bytes: &[u8], convert: impl Fn(T) -> T) {

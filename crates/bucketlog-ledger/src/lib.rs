@@ -8,5 +8,6 @@ pub mod state;
 mod storage;
 
 pub use node::{
-    GenesisLoader, LedgerConfig, NodeError, ResumeError, Resumption, resume_ledger, run_ledger, run_ledger_with,
+    GenesisLoader, LedgerConfig, NodeError, ResumeError, Resumption, consent_to_change, resume_ledger, run_ledger,
+    run_ledger_with,
 };

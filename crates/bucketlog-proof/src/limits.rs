@@ -33,6 +33,8 @@ pub const MAX_SUBMISSIONS_PER_TRANSACTION: usize = 1024;
 pub const MAX_LEDGER_NODES: usize = 7;
 /// The most changes of the ledger's nodes or their addresses in the life of a network.
 pub const MAX_CONFIGURATION_CHANGES: usize = 128;
+/// The most keys that ledger nodes have in the life of a network. Node indexes are below it.
+pub const MAX_LEDGER_KEYS: usize = 128;
 /// The largest proof or receipt file. With the longest paths and indentation, one has about 30 KB, and up to 6 KB more
 /// for each change of the ledger's nodes.
 pub const MAX_FILE_BYTES: usize = 1 << 20;

@@ -221,6 +221,12 @@ impl Member {
     pub fn to_node_key(&self) -> NodeKey {
         NodeKey { index: self.index, key: self.key }
     }
+
+    /// Returns this node's address in `local_nodes`, which are a genesis file's, unless the ledger has set a later one.
+    pub fn select_address<'a>(&'a self, local_nodes: &'a [Self]) -> &'a str {
+        let is_usable = |local: &&Self| local.key == self.key && local.address_version >= self.address_version;
+        &local_nodes.iter().find(is_usable).unwrap_or(self).address
+    }
 }
 
 impl Membership {
@@ -248,14 +254,9 @@ impl Membership {
         self.nodes.iter().try_for_each(|node| check_address(&node.address))
     }
 
-    /// Takes each node's address from `local_nodes`, unless the ledger has set a later one.
+    /// Applies [`Member::select_address`] to each node.
     pub fn with_local_addresses(mut self, local_nodes: &[Member]) -> Self {
-        for node in &mut self.nodes {
-            let is_usable = |local: &&Member| local.key == node.key && local.address_version >= node.address_version;
-            if let Some(local) = local_nodes.iter().find(is_usable) {
-                node.address.clone_from(&local.address);
-            }
-        }
+        self.nodes.iter_mut().for_each(|node| node.address = node.select_address(local_nodes).to_owned());
         self
     }
 

@@ -85,7 +85,7 @@ impl Node {
     pub fn new(config: ProviderConfig, key: SigningKey, genesis: Genesis, create_hook: Option<HookFactory>) -> Self {
         let tls = TlsIdentity::new(&key, genesis.network_id());
         let ledger_route = Arc::new(LedgerRoute::new(&tls, &genesis));
-        let ledger = LedgerClient::with_connector(ledger_route.clone(), &tls, &genesis);
+        let ledger = LedgerClient::with_directory(ledger_route.clone(), &tls, ledger_route.directory.clone());
         let admission = Admission::new(&config.admission, config.threads);
         let monitor = Arc::new(ProviderMonitor::new(admission.clone()));
         let worker_threads = TaskTracker::new();
@@ -106,7 +106,8 @@ pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + S
 
 /// Makes the handshakes with distant ledger nodes overlap the store's recovery. Later calls report any failure.
 async fn connect_ledger_nodes(node: Arc<Node>) {
-    join_all((0..node.genesis.ledger_nodes.len()).map(|index| node.ledger.get_node_status(index))).await;
+    let membership = node.ledger.get_membership();
+    join_all(membership.nodes.iter().map(|member| node.ledger.get_node_status(member.index.into()))).await;
 }
 
 /// Leaves the current store in `current_store`, so that the caller can close it after dropping this future.
@@ -116,6 +117,7 @@ async fn run_sessions(node: &Arc<Node>, current_store: &mut Option<Store>) -> Re
     loop {
         let store = open_store(node).await?;
         *current_store = Some(store.clone());
+        crate::ledger::restore_membership(node, &store);
         let start_time = Instant::now();
         let Err(error) = run_session(node, &store, requires_ledger).await;
         tracing::error!(%error, "the provider stopped serving");

@@ -5,11 +5,13 @@ use std::convert::Infallible;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bucketlog_fs::{PUBLIC_MODE, create_directory, replace_file};
-use bucketlog_proof::Genesis;
-use bucketlog_rpc::{LedgerClient, TlsIdentity};
+use bucketlog_proof::{Genesis, Member};
+use bucketlog_rpc::ledger::{LedgerDirectory, MembershipFile};
+use bucketlog_rpc::{LedgerClient, SystemConnector, TlsIdentity};
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
@@ -26,7 +28,7 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(crate) struct Directory {
     ledger: LedgerClient,
-    ledger_addresses: Vec<String>,
+    provider_count: AtomicUsize,
     file: PathBuf,
     /// By `host:port`, exactly as the genesis file or the ledger has it.
     routes: RwLock<HashMap<String, Arc<Route>>>,
@@ -39,9 +41,12 @@ impl Directory {
     pub fn open(genesis: &Genesis, directory: &Path) -> io::Result<Self> {
         create_directory(directory)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot create {}: {error}", directory.display())))?;
+        let membership_file = MembershipFile(directory.join(format!("ledger-{:.16}", genesis.network_id())));
+        let nodes = LedgerDirectory::new(genesis).with_store(Arc::new(membership_file));
+        let identity = TlsIdentity::anonymous(genesis.network_id());
         let opened = Self {
-            ledger: LedgerClient::new(&TlsIdentity::anonymous(genesis.network_id()), genesis),
-            ledger_addresses: genesis.ledger_nodes.iter().map(|node| node.address.clone()).collect(),
+            ledger: LedgerClient::with_directory(Arc::new(SystemConnector), &identity, nodes.into()),
+            provider_count: AtomicUsize::default(),
             file: directory.join(format!("providers-{:.16}.json", genesis.network_id())),
             routes: RwLock::default(),
             refresh_request: Notify::new(),
@@ -53,7 +58,7 @@ impl Directory {
     }
 
     pub fn count_providers(&self) -> usize {
-        self.routes.read().len().saturating_sub(self.ledger_addresses.len())
+        self.provider_count.load(Ordering::Relaxed)
     }
 
     /// Returns `None` if `address` is unknown also after a ledger call that started later than this call.
@@ -76,6 +81,10 @@ impl Directory {
 
     pub async fn follow_ledger(&self) -> Infallible {
         let mut stored_addresses = BTreeSet::new();
+        // The providers' addresses may be stored, and the ledger may be unavailable.
+        for Member { address, .. } in &self.ledger.load_membership().await.nodes {
+            self.routes.write().entry(address.clone()).or_insert_with(|| Arc::new(Route::new(address.clone())));
+        }
         loop {
             match self.ledger.list_providers().await {
                 Ok(records) => {
@@ -105,7 +114,10 @@ impl Directory {
         let keep_route = |address: &String| {
             (address.clone(), routes.get(address).cloned().unwrap_or_else(|| Arc::new(Route::new(address.clone()))))
         };
-        *routes = addresses.iter().chain(&self.ledger_addresses).map(keep_route).collect();
+        let membership = self.ledger.get_membership();
+        let ledger_addresses = membership.nodes.iter().map(|node| &node.address);
+        *routes = addresses.iter().chain(ledger_addresses).map(keep_route).collect();
+        self.provider_count.store(addresses.len(), Ordering::Relaxed);
     }
 
     async fn store_addresses(&self, addresses: &BTreeSet<String>) -> io::Result<()> {

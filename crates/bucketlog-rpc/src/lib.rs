@@ -32,7 +32,7 @@ pub use ledger::{LedgerClient, LedgerError};
 pub use native::*;
 pub use provider::{ProviderClient, ProviderError, encode_overload};
 pub use tls::{IDENTITY_EXTENSION_OID, TlsIdentity, check_network_identity, parse_binding};
-pub use tonic::Status;
+pub use tonic::{Code, Status};
 #[cfg(target_family = "wasm")]
 pub use web::*;
 pub use wire::{Wire, encode_bytes};

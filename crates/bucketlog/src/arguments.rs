@@ -281,7 +281,48 @@ pub enum ProviderCommand {
 #[derive(Subcommand)]
 pub enum LedgerCommand {
     /// Create a ledger node's key and configuration file, and print its public identity
-    Init(NodeOptions),
+    Init {
+        #[command(flatten)]
+        node: NodeOptions,
+        /// Prepare the node to join the running ledger of --network
+        #[arg(long)]
+        join: bool,
+    },
+    /// List the ledger's nodes, and their operators' consent to a change
+    Members,
+    /// Write the genesis file with the ledger's current nodes to stdout
+    NetworkFile,
+    /// Consent to adding a node. It joins once a majority of the nodes' operators has consented
+    Add {
+        /// The node's identity, as printed by `ledger init --join`
+        #[arg(value_name = "KEY@HOST:PORT", value_parser = parse_ledger_node)]
+        node: LedgerNode,
+        #[command(flatten)]
+        options: ConsentOptions,
+    },
+    /// Consent to removing a node
+    Remove {
+        /// The node's key, as listed by `ledger members`
+        key: PublicKey,
+        #[command(flatten)]
+        options: ConsentOptions,
+    },
+    /// Consent to replacing a node with another. With the same key, it changes the node's address
+    Replace {
+        /// The old node's key, as listed by `ledger members`
+        key: PublicKey,
+        /// The new node's identity
+        #[arg(value_name = "KEY@HOST:PORT", value_parser = parse_ledger_node)]
+        node: LedgerNode,
+        #[command(flatten)]
+        options: ConsentOptions,
+    },
+    /// Withdraw this node's consent to a change that has not begun
+    Withdraw {
+        /// The configuration file of your ledger node
+        #[arg(long, value_name = "FILE", default_value = "ledger.toml")]
+        config: PathBuf,
+    },
     /// Write the genesis file of a new network to stdout
     Genesis {
         /// Each node's identity, as printed by `ledger init`
@@ -307,6 +348,16 @@ pub enum LedgerCommand {
         #[arg(long)]
         accept_data_loss: bool,
     },
+}
+
+#[derive(Args)]
+pub struct ConsentOptions {
+    /// The configuration file of your ledger node, whose key gives the consent
+    #[arg(long, value_name = "FILE", default_value = "ledger.toml")]
+    pub config: PathBuf,
+    /// Return only once the change is complete
+    #[arg(long)]
+    pub wait: bool,
 }
 
 #[derive(Args)]

@@ -9,6 +9,7 @@ use bucketlog::cluster::NETWORK_FILE_NAME;
 use bucketlog::files::load_genesis;
 use bucketlog_client::{Bucket, Client, ClientConfig, DiskStore, MemoryStore, StateStore};
 use bucketlog_proof::{BucketId, Genesis, NetworkId};
+use bucketlog_rpc::ledger::{LedgerDirectory, MembershipFile};
 use bucketlog_vault::{BucketAccess, Keys, Profile};
 use clap::Args;
 use etcetera::BaseStrategy;
@@ -78,7 +79,7 @@ impl Context {
         self.profile.clone().map_or_else(get_default, Ok).map(Profile::new)
     }
 
-    /// Creates a client that persists nothing.
+    /// Creates a client that persists nothing but the ledger's nodes.
     pub fn create_transient_client(&self) -> Result<Client> {
         self.create_client(self.load_genesis()?, Arc::new(MemoryStore::default()))
     }
@@ -116,7 +117,14 @@ impl Context {
     }
 
     pub fn create_client(&self, genesis: Genesis, store: Arc<dyn StateStore>) -> Result<Client> {
-        let mut config = ClientConfig::default();
+        // Commands without the profile's state store share this file too.
+        let file = self
+            .get_profile()
+            .ok()
+            .map(|profile| profile.directory().join(format!("ledger-{:.16}", genesis.network_id())));
+        let ledger_directory =
+            file.map(|path| LedgerDirectory::new(&genesis).with_store(Arc::new(MembershipFile(path))).into());
+        let mut config = ClientConfig { ledger_directory, ..ClientConfig::default() };
         if let Some(timeout) = self.timeout {
             (config.append_timeout, config.read_timeout, config.migration_timeout) = (timeout, timeout, timeout);
         }

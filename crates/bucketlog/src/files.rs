@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 use bucketlog_proof::limits::MAX_LEDGER_NODES;
 use bucketlog_proof::random::generate_bytes;
-use bucketlog_proof::{Genesis, SigningKey};
+use bucketlog_proof::{DirectVerifier, Genesis, SigningKey};
 use bucketlog_vault::atomic_file::{PRIVATE_MODE, create_file};
 use hex::FromHex;
 
@@ -57,6 +57,9 @@ pub fn check_genesis(genesis: &Genesis) -> Result<()> {
         check_public_address(&node.address)?;
         ensure!(keys.insert(node.key), "ledger node key {} appears twice", node.key);
         ensure!(addresses.insert(&node.address), "ledger node address {} appears twice", node.address);
+    }
+    if let Some(membership) = &genesis.membership {
+        membership.verify_keys(genesis, &DirectVerifier).map_err(|error| anyhow!("membership: {error}"))?;
     }
     genesis.market.check_limits().map_err(|error| anyhow!("market: {error}"))
 }

@@ -3,6 +3,7 @@
 mod bucket;
 mod capacity;
 mod directory;
+mod membership;
 mod persistence;
 mod receipt;
 mod signatures;
@@ -13,6 +14,7 @@ mod watches;
 pub(crate) use self::bucket::{BucketState, OpenBuckets};
 pub(crate) use self::capacity::Appender;
 pub(crate) use self::directory::Directory;
+pub(crate) use self::membership::StoredMembership;
 pub(crate) use self::persistence::Persistence;
 pub use self::receipt::KeptReceipt;
 pub(crate) use self::receipt::{ClockReading, HeldReceipt};

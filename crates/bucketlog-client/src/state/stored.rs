@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_client_core::{KnownCheckpoint, KnownCheckpoints, MAX_EARLIER_EPOCH_COUNT, Prefix};
 use bucketlog_proof::{
-    BucketRecord, Checkpoint, Digest, ProviderId, ProviderRecord, Record, RecordProof, SignedCheckpoint, SigningKey,
-    decode, encode,
+    BucketRecord, Checkpoint, Digest, Membership, ProviderId, ProviderRecord, Record, RecordProof, SignedCheckpoint,
+    SigningKey, decode, encode,
 };
 
 use super::bucket::BucketState;
@@ -190,6 +190,14 @@ impl StoredValue for StoredBucket {
 
     fn from_version_1((epochs, highest, unlinked, receipts): Self::Version1) -> Self {
         Self { epochs, known: KnownCheckpoints::from_version_1(highest, unlinked), receipts, signed: None }
+    }
+}
+
+impl StoredValue for Membership {
+    type Version1 = Self;
+
+    fn from_version_1(membership: Self) -> Self {
+        membership
     }
 }
 

@@ -20,6 +20,9 @@ pub struct LedgerConfig {
     /// counts as lost. `None` lets empty nodes start a new history at any time.
     #[serde(skip)]
     pub bootstrap_file: Option<PathBuf>,
+    /// Lets a node that the genesis file does not list wait until the ledger adds it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_join: bool,
     /// Serves clients, providers and the other ledger nodes.
     pub listen_address: SocketAddr,
     /// Serves `/health` and `/metrics`.
@@ -52,6 +55,7 @@ impl LedgerConfig {
         Self {
             data_directory,
             bootstrap_file: None,
+            may_join: false,
             listen_address,
             http_address,
             threads: get_default_threads(),

@@ -78,11 +78,13 @@ pub async fn run_election_timer(node: &Node, replica: &Replica) -> io::Result<In
             let request = TransferLeaderRequest::new(vote.into(), NodeIndex::MAX, None);
             _ = replica.raft.handle_transfer_leader(request).await.map_err(io::Error::other)?;
         }
-        let timeout = (BASE_ELECTION_TIMEOUT + 2 * node.get_majority_round_trip()) * (1 << doubling_count);
+        let timeout = (BASE_ELECTION_TIMEOUT + 2 * node.get_majority_round_trip(replica)) * (1 << doubling_count);
         sleep(timeout.mul_f64(rand::random_range(1.0..2.0))).await;
         // A node that has just stepped down has the longest log, and would often be elected again.
         let has_resigned = replica.resignation_time.lock().is_some_and(|time| time.elapsed() < BASE_STALL_TIMEOUT);
-        let is_eligible = replica.is_voter() && !has_resigned && !replica.is_apply_stalled();
+        // A survey omits a node once its removal is committed, even if that node does not know that it is.
+        let is_member = replica.get_roles().get_all_voters().contains(node.get_index());
+        let is_eligible = replica.is_voter() && is_member && !has_resigned && !replica.is_apply_stalled();
         if is_eligible && !replica.raft.is_leader() && get_activity() == activity {
             replica.raft.trigger().elect(true).await.map_err(io::Error::other)?;
         }
@@ -92,13 +94,13 @@ pub async fn run_election_timer(node: &Node, replica: &Replica) -> io::Result<In
 impl Node {
     /// Returns the round trip to node `index`, which is zero for this node.
     fn get_round_trip(&self, index: NodeIndex) -> Duration {
-        self.peers.iter().find(|peer| peer.index == index).map_or(Duration::ZERO, |peer| peer.get_round_trip())
+        self.peers.find_peer(index).map_or(Duration::ZERO, |peer| peer.get_round_trip())
     }
 
     /// Returns the time within which a majority answers even if the nearest other node has failed.
-    fn get_majority_round_trip(&self) -> Duration {
+    fn get_majority_round_trip(&self, replica: &Replica) -> Duration {
         let mut round_trips: Vec<Duration> =
-            (0..self.get_node_count()).map(|index| self.get_round_trip(index)).collect();
+            replica.get_roles().get_all_voters().iter().map(|index| self.get_round_trip(index)).collect();
         round_trips.sort_unstable();
         round_trips[(round_trips.len() / 2 + 1).min(round_trips.len() - 1)]
     }

@@ -56,10 +56,11 @@ impl Node {
         leader_index: NodeIndex,
         budget: Option<&ConnectionBudget>,
     ) -> Result<Outcome, LedgerError> {
-        let leader = self.peers.iter().find(|peer| peer.index == leader_index);
+        let leader = self.peers.find_peer(leader_index);
         let leader = leader.ok_or(LedgerError::NotLeader { leader_index: None })?;
         // Through all followers together, an address gets the rate that it has at the leader.
-        admit_work(budget, estimate_cost(&transaction) * self.peers.len() as u32).await?;
+        let follower_count = (self.peers.get_known().membership.nodes.len() - 1).max(1);
+        admit_work(budget, estimate_cost(&transaction) * follower_count as u32).await?;
         let is_provider = is_provider(budget);
         let byte_count = borsh::object_length(&transaction).unwrap_or_default().max(MIN_TRANSACTION_BYTES);
         let _permit = self.forwarding.bytes[usize::from(is_provider)]
@@ -77,7 +78,7 @@ impl Node {
         is_provider: bool,
     ) -> Result<Outcome, LedgerError> {
         // A caller that takes a slow leader for an unreachable one sends a copy through each follower.
-        let redirect = LedgerError::NotLeader { leader_index: Some(self.index.into()) };
+        let redirect = LedgerError::NotLeader { leader_index: Some(self.get_index().into()) };
         let _active = self.forwarding.start_transaction(&transaction).ok_or(redirect)?;
         self.execute_transaction(transaction, is_provider).await
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bucketlog_proof::membership::{Certificate, NodeSignature, count_majority};
 use bucketlog_proof::{
-    Canonical, Digest, DirectVerifier, LedgerHead, Membership, Signature, SignatureVerifier, SignedDigest,
+    Canonical, Digest, DirectVerifier, LedgerHead, Member, Membership, Signature, SignatureVerifier, SignedDigest,
 };
 use bucketlog_rpc::LedgerError;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -70,9 +70,9 @@ pub async fn confirm_heads(node: &Node, replica: &Replica) -> Result<Infallible,
             let state = replica.publisher.get_state();
             (state.id.index, state.summary.get_head())
         };
-        let membership = node.genesis.get_membership();
+        let known = node.peers.get_known();
         if replica.has_recent_state()
-            && let Some(certificate) = certify_head(node, &membership, applied_index, head).await?
+            && let Some(certificate) = certify_head(node, &known.membership, applied_index, head).await?
         {
             replica.heads.latest.send_replace(Some(Arc::new(SignedHead { head, certificate })));
             sleep(MIN_COMPARISON_INTERVAL).await;
@@ -91,13 +91,16 @@ async fn certify_head(
     head: LedgerHead,
 ) -> Result<Option<Certificate>, NodeError> {
     let (request, digest) = (&Request::Root { applied_index, size: head.size }, head.signing_digest(&node.network));
-    let mut answers: FuturesUnordered<_> = node
-        .peers
+    let peers = node.connect_peers(&membership.nodes);
+    let mut answers: FuturesUnordered<_> = peers
         .iter()
         .map(|peer| async move { (peer, peer.send_control::<Option<(Digest, Signature)>>(request).await) })
         .collect();
     let (node_count, required_count) = (membership.nodes.len(), count_majority(membership.nodes.len()));
-    let mut signatures = vec![NodeSignature { node_index: node.index, signature: node.key.sign_digest(&digest) }];
+    let own_member = membership.find_node(&node.key.public_key());
+    let sign_head =
+        |member: &Member| NodeSignature { node_index: member.index, signature: node.key.sign_digest(&digest) };
+    let mut signatures = Vec::from_iter(own_member.map(sign_head));
     let mut node_indexes = Vec::new();
     while signatures.len() < required_count {
         match answers.next().await {

@@ -39,10 +39,9 @@ async fn purge_log(node: &Node, replica: &Replica, initial_index: u64) -> io::Re
     let archive_bytes = node.config.archive_bytes.max(if is_transferring { DEFAULT_ARCHIVE_BYTES } else { 0 });
     let purged_index = replica.get_purged_index();
     let forced_index = log.archive.find_purge_index(archive_bytes).max(purged_index);
-    let needed_indexes = node
-        .peers
-        .iter()
-        .map(|peer| peer.get_latest_report().map_or(initial_index, |(report, _)| report.last_id.index));
+    let peers = node.connect_peers(&replica.list_nodes());
+    let needed_indexes =
+        peers.iter().map(|peer| peer.get_latest_report().map_or(initial_index, |(report, _)| report.last_id.index));
     let mut purge_index = needed_indexes
         .filter(|index| *index >= forced_index)
         .chain(is_transferring.then_some(forced_index))

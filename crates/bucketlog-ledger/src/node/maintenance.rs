@@ -1,10 +1,9 @@
-//! A replica's background work: ticks, snapshots, compaction and polling the other nodes.
+//! A replica's background work: ticks, snapshots and compaction.
 
 use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
 
@@ -13,7 +12,6 @@ use super::replica::Replica;
 use crate::state::{Command, TICK_INTERVAL_MS};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(TICK_INTERVAL_MS / 4);
-const PEER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A renewal writes over 20 times its size in the log to the memtable, and pruning writes without any log entry.
 const MAX_MEMTABLE_INTERVAL_COUNT: u64 = 6;
 
@@ -42,7 +40,7 @@ pub async fn maintain_replica(node: &Node, replica: &Replica) -> io::Result<Infa
 }
 
 /// Takes a snapshot after each `interval_bytes` of applied entries, or once the memtable is
-/// [`MAX_MEMTABLE_INTERVAL_COUNT`] times as large.
+/// [`MAX_MEMTABLE_INTERVAL_COUNT`] times as large. One also follows each roster, so that a restart needs no removed node.
 async fn trigger_snapshot(
     replica: &Replica,
     interval_bytes: u64,
@@ -51,9 +49,11 @@ async fn trigger_snapshot(
 ) -> io::Result<()> {
     let log = &replica.log;
     let log_bytes = log.count_bytes_after(snapshot_index).saturating_sub(log.count_bytes_after(applied_index));
-    let store = replica.publisher.get_state().store.clone();
+    let state = replica.publisher.get_state();
+    let (store, roster_index) = (state.store.clone(), state.roster.as_ref().map_or(0, |(id, _)| id.index));
+    drop(state);
     let memtable_bytes = replica.monitor.run_blocking(move || Ok(store.get_memtable_bytes())).await?;
-    if log_bytes.max(memtable_bytes / MAX_MEMTABLE_INTERVAL_COUNT) > interval_bytes {
+    if log_bytes.max(memtable_bytes / MAX_MEMTABLE_INTERVAL_COUNT) > interval_bytes || roster_index > snapshot_index {
         replica.raft.trigger().snapshot().await.map_err(io::Error::other)?;
     }
     Ok(())
@@ -77,12 +77,5 @@ pub async fn compact_state(replica: &Replica) -> io::Result<Infallible> {
         if !replica.monitor.run_blocking(move || store.compact_tables()).await? {
             replica.compaction_trigger.notified().await;
         }
-    }
-}
-
-/// Keeps each peer's latest report and round trip current.
-pub async fn poll_peers(node: &Node) -> Infallible {
-    loop {
-        tokio::join!(join_all(node.peers.iter().map(|peer| peer.request_report())), sleep(PEER_POLL_INTERVAL));
     }
 }

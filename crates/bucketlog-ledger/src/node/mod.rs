@@ -11,7 +11,9 @@ mod forwarding;
 mod heads;
 mod log_purge;
 mod maintenance;
+mod membership;
 mod monitoring;
+mod operator;
 mod peer_service;
 mod proofs;
 pub(crate) mod publisher;
@@ -19,18 +21,17 @@ mod read_barrier;
 mod recovery;
 mod replica;
 mod resignation;
-mod resume;
 mod service;
 
 use std::convert::Infallible;
 use std::fs::File;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bucketlog_proof::limits::MAX_LEDGER_NODES;
-use bucketlog_proof::{Digest, Genesis, NetworkId, PublicKey, SigningKey};
+use bucketlog_proof::{Digest, Genesis, Member, NetworkId, PublicKey, SigningKey};
 use bucketlog_rpc::ledger::create_ledger_server;
 use bucketlog_rpc::{
     Routes, TlsIdentity, bind_listener, create_raft_server, serve_callers, serve_monitoring, wait_for_termination,
@@ -42,18 +43,20 @@ use tokio::time::sleep;
 use self::admission::Admission;
 pub use self::config::LedgerConfig;
 use self::config::MAX_SNAPSHOT_INTERVAL_BYTES;
+pub use self::operator::{ResumeError, Resumption, consent_to_change, resume_ledger};
+use self::publisher::Publisher;
 use self::replica::Replica;
-pub use self::resume::{ResumeError, Resumption, resume_ledger};
-pub use crate::raft::addresses::GenesisLoader;
-use crate::raft::clock::ClusterClock;
-use crate::raft::network::Peer;
+pub use crate::raft::peers::GenesisLoader;
+use crate::raft::peers::Peers;
 use crate::raft::rejoin::{NodeReport, Survey, WaitReason};
+use crate::raft::roster::Roster;
 use crate::raft::types::NodeIndex;
 use crate::state::{MIN_RETENTION_MS, StoreError};
 use crate::storage::log::SyncedPosition;
 use crate::storage::{self, Monitor, OpenError, Storage, is_media_failure};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
+const RETIREMENT: &str = "this node has left the ledger; stop it, and delete its key and its data directory";
 const MIN_TEST_RETENTION: Duration = Duration::from_secs(2);
 
 // Pruning must not pass the latest confirmed head, under which records are proven.
@@ -66,7 +69,9 @@ pub enum NodeError {
         "the genesis file has {node_count} ledger nodes; it must have 1 to {MAX_LEDGER_NODES}, with different keys"
     )]
     InvalidGenesis { node_count: usize },
-    #[error("key {key} is not one of the genesis file's ledger nodes")]
+    #[error(
+        "key {key} is not one of the genesis file's ledger nodes; check key_file and network_file, or set may_join = true to join a running ledger"
+    )]
     UnknownKey { key: PublicKey },
     #[error("snapshot_interval_bytes is {actual}, which exceeds the limit of {MAX_SNAPSHOT_INTERVAL_BYTES}")]
     InvalidSnapshotInterval { actual: u64 },
@@ -91,9 +96,9 @@ struct Node {
     genesis: Arc<Genesis>,
     key: SigningKey,
     network: NetworkId,
-    index: NodeIndex,
-    peers: Vec<Peer>,
-    clock: Arc<ClusterClock>,
+    /// Unknown while the node waits for the ledger to approve it.
+    index: OnceLock<NodeIndex>,
+    peers: Arc<Peers>,
     admission: Admission,
     forwarding: forwarding::Forwarding,
     progress_quotas: callers::ProgressQuotas,
@@ -112,6 +117,8 @@ enum Phase {
     /// The node is asking the others what it may have forgotten. Raft is not running.
     Starting(NodeReport, WaitReason),
     Running(Arc<Replica>),
+    /// The ledger has removed this node. It only tells callers the later configuration.
+    Retired,
 }
 
 /// Runs a ledger node until the process receives SIGTERM or SIGINT. Requires a tokio runtime.
@@ -128,19 +135,18 @@ pub async fn run_ledger_with(
 ) -> Result<(), NodeError> {
     config.data_directory = std::path::absolute(&config.data_directory)?;
     let identity = TlsIdentity::new(&key, genesis.network_id());
-    let node = Arc::new(Node::new(config, key, genesis, load_genesis, &identity)?);
+    let node = Arc::new(Node::new(config, key, genesis, load_genesis, identity.clone())?);
     let lock = storage::lock_directory(&node.config.data_directory).map_err(|error| node.describe_directory(error))?;
     let listener = bind_listener(node.config.listen_address)?;
     let http_listener = bind_listener(node.config.http_address)?;
     let service = Arc::new(service::Service { node: node.clone(), budget: None });
     let routes = Routes::new(create_ledger_server(service)).add_service(create_raft_server(node.clone()));
-    tracing::info!(node_index = node.index, address = %node.config.listen_address, "ledger node started");
+    tracing::info!(node_index = node.index.get(), address = %node.config.listen_address, "ledger node started");
     let result = tokio::select! {
         never = serve_callers(&listener, &identity, routes, node.admission.port.clone(), node.clone()) => match never {},
         never = serve_monitoring(http_listener, node.clone()) => match never {},
-        never = maintenance::poll_peers(&node) => match never {},
         result = wait_for_termination() => result.map_err(NodeError::from),
-        Err(error) = node.supervise_replica(lock.into()) => Err(error),
+        Err(error) = node.run_until_retired(lock.into()) => Err(error),
     };
     node.stop_replica().await;
     result
@@ -152,15 +158,20 @@ impl Node {
         key: SigningKey,
         genesis: Genesis,
         load_genesis: GenesisLoader,
-        identity: &TlsIdentity,
+        identity: TlsIdentity,
     ) -> Result<Self, NodeError> {
         let keys: Vec<PublicKey> = genesis.ledger_nodes.iter().map(|node| node.key).collect();
         let has_duplicate = || keys.iter().enumerate().any(|(index, key)| keys[..index].contains(key));
         if !(1..=MAX_LEDGER_NODES).contains(&keys.len()) || has_duplicate() {
             return Err(NodeError::InvalidGenesis { node_count: keys.len() });
         }
-        let index = keys.iter().position(|candidate| *candidate == key.public_key());
-        let index = index.ok_or(NodeError::UnknownKey { key: key.public_key() })? as NodeIndex;
+        let membership = genesis.get_membership();
+        let mut listed_nodes =
+            membership.nodes.iter().map(Member::to_node_key).chain(membership.list_retired_nodes(&genesis));
+        let index = listed_nodes.find(|node| node.key == key.public_key()).map(|node| node.index);
+        if index.is_none() && !config.may_join {
+            return Err(NodeError::UnknownKey { key: key.public_key() });
+        }
         if config.snapshot_interval_bytes > MAX_SNAPSHOT_INTERVAL_BYTES {
             return Err(NodeError::InvalidSnapshotInterval { actual: config.snapshot_interval_bytes });
         }
@@ -172,13 +183,12 @@ impl Node {
         if config.max_recovery_time.is_some() && !genesis.market.is_test_network() {
             return Err(NodeError::InvalidRecoveryLimit);
         }
-        let clock = Arc::new(ClusterClock::new(keys.len(), Some(index)));
+        let (network, genesis) = (identity.network(), Arc::new(genesis));
+        let peers = Arc::new(Peers::new(identity, genesis.clone(), load_genesis));
+        index.inspect(|index| peers.clock.set_own_index(*index));
         Ok(Self {
-            network: identity.network(),
-            peers: Peer::list_all(identity, &genesis, &load_genesis, &clock)
-                .into_iter()
-                .filter(|peer| peer.index != index)
-                .collect(),
+            network,
+            peers,
             admission: Admission::new(bucketlog_rpc::Admission::new(&config.admission, config.threads)),
             forwarding: forwarding::Forwarding::new(),
             progress_quotas: Default::default(),
@@ -187,26 +197,29 @@ impl Node {
             has_accepted_loss: AtomicBool::default(),
             voter_position: Mutex::new(None),
             config,
-            genesis: Arc::new(genesis),
+            genesis,
             key,
-            index,
-            clock,
+            index: index.map_or_else(OnceLock::new, OnceLock::from),
         })
-    }
-
-    fn get_node_count(&self) -> NodeIndex {
-        self.genesis.ledger_nodes.len() as NodeIndex
-    }
-
-    fn is_ledger_node(&self, key: &PublicKey) -> bool {
-        self.genesis.ledger_nodes.iter().any(|node| node.key == *key)
     }
 
     fn get_replica(&self) -> Option<Arc<Replica>> {
         match &*self.phase.read() {
             Phase::Running(replica) => Some(replica.clone()),
-            Phase::Closed | Phase::Starting(..) => None,
+            Phase::Closed | Phase::Starting(..) | Phase::Retired => None,
         }
+    }
+
+    /// Keeps `lock` after the retirement too, so that no other process uses this node's key and files.
+    async fn run_until_retired(&self, lock: Arc<File>) -> Result<Infallible, NodeError> {
+        tokio::select! {
+            Err(error) = self.supervise_replica(lock.clone()) => return Err(error),
+            () = membership::poll_peers(self) => {}
+        }
+        self.stop_replica().await;
+        *self.phase.write() = Phase::Retired;
+        tracing::warn!("{RETIREMENT}");
+        std::future::pending().await
     }
 
     /// Runs the replica, and reopens it after each failure. Corrupt files are replaced from the other nodes.
@@ -233,7 +246,7 @@ impl Node {
                 .await
                 .map_err(io::Error::from)?;
             let is_corrupt = matches!(failure, StoreError::Corrupt(_));
-            if is_corrupt && self.peers.is_empty() {
+            if is_corrupt && self.list_peers().is_empty() {
                 return Err(self.describe_directory(failure));
             }
             let is_corrupt = is_corrupt && (!is_io_failure || recovery::can_replace_files(self).await);
@@ -250,17 +263,16 @@ impl Node {
             Err(OpenError::Store(error)) => return Ok(error),
             Err(error @ OpenError::Foreign { .. }) => return Err(self.describe_directory(error)),
         };
-        // It has a task of its own, because a hung disk can block this one. A single node has no successor.
+        // It has a task of its own, because a hung disk can block this one.
         let mut watchdog = JoinSet::new();
-        if !self.peers.is_empty() {
-            watchdog.spawn(resignation::watch_leadership(replica.clone()));
-        }
+        watchdog.spawn(resignation::watch_leadership(replica.clone()));
         let error = tokio::select! {
             Some(Ok(Err(error))) = watchdog.join_next() => error,
             Err(error) = heads::confirm_heads(self, &replica) => return Err(error),
             Err(error) = recovery::catch_up(self, &replica) => error,
             Err(error) = elections::run_election_timer(self, &replica) => error,
             Err(error) = maintenance::maintain_replica(self, &replica) => error,
+            never = membership::reconfigure_ledger(self, &replica) => match never {},
             Err(error) = log_purge::limit_log(self, &replica) => error,
             Err(error) = maintenance::compact_state(&replica) => error,
         };
@@ -272,14 +284,24 @@ impl Node {
             (self.config.data_directory.clone(), self.network, self.config.cache_bytes);
         let storage = spawn_blocking(move || Storage::open(&directory, network, cache_bytes, monitor)).await;
         let storage = storage.map_err(io::Error::from)??;
-        let report = recovery::describe_storage(self, &storage)?;
+        let publisher = self.create_publisher(&storage);
+        let report = recovery::describe_storage(self, &storage, &publisher)?;
+        self.learn_index(&report.nodes);
+        self.learn_index(&self.peers.get_known().membership.nodes);
         recovery::keep_files_after_loss(self).await?;
-        *self.phase.write() = Phase::Starting(report, WaitReason::Restart);
-        let bound = recovery::find_bound(self, report, &storage.log).await;
+        *self.phase.write() = Phase::Starting(report.clone(), WaitReason::Restart);
+        let bound = recovery::find_bound(self, &report, &storage.log).await;
         storage.log.raise_vote(bound.vote).await?;
-        let replica = Arc::new(Replica::start(self, storage, report, bound).await?);
+        let replica = Arc::new(Replica::start(self, storage, publisher, report, bound).await?);
         *self.phase.write() = Phase::Running(replica.clone());
         Ok(replica)
+    }
+
+    /// A log without a roster has the known configuration's nodes. After a change, only the loss of every disk leaves one.
+    fn create_publisher(&self, storage: &Storage) -> Arc<Publisher> {
+        storage.ledger.view().summary.membership.iter().for_each(|state| self.peers.adopt_membership(&state.current));
+        let initial_roster = Roster::from_voters(self.peers.get_known().membership.nodes.clone());
+        Arc::new(Publisher::new(storage, initial_roster.into()))
     }
 
     async fn stop_replica(&self) {

@@ -9,13 +9,13 @@ use openraft::async_runtime::WatchReceiver;
 
 use super::explorer::create_explorer;
 use super::resignation::BASE_STALL_TIMEOUT;
-use super::{Node, Phase};
+use super::{Node, Phase, RETIREMENT};
 
 const DISK_STALL: &str = "the disk does not complete a read or a sync";
 
 impl Node {
     pub(super) fn create_status(&self) -> LedgerStatus {
-        let node_index = self.index.into();
+        let node_index = self.get_index().into();
         let Some(replica) = self.get_replica().filter(|replica| replica.is_voter()) else {
             return LedgerStatus { node_index, role: "recovering".to_owned(), ..LedgerStatus::default() };
         };
@@ -45,6 +45,7 @@ impl Monitor for Node {
     fn get_wait_reason(&self) -> Option<String> {
         match &*self.phase.read() {
             Phase::Closed => Some("the storage is being opened, or its disk is not writable".to_owned()),
+            Phase::Retired => Some(RETIREMENT.to_owned()),
             Phase::Starting(_, reason) => Some(reason.to_string()),
             Phase::Running(replica) if replica.is_current() => None,
             Phase::Running(replica) => Some(match replica.bootstrap_error.lock().clone() {
@@ -73,6 +74,8 @@ impl Monitor for Node {
         let is_voter = replica.as_ref().is_some_and(|replica| replica.is_voter());
         metrics.add_gauge("ledger_is_voter", "1 once the node has caught up", is_voter.into());
         metrics.add_counter("ledger_refused_calls", "Calls refused by overload", self.admission.get_refused_count());
+        let number = self.peers.get_known().membership.get_number();
+        metrics.add_gauge("ledger_configuration", "The number of changes of the ledger's nodes", number.into());
         let Some(replica) = replica else { return };
         let (bounds, state) = (replica.log.get_bounds().0, replica.publisher.get_state());
         metrics.add_gauge("ledger_is_leader", "1 on the leader", replica.is_leader().into());

@@ -22,7 +22,10 @@ use super::{Node, Phase};
 use crate::raft::MAX_LOG_BYTES;
 use crate::raft::clock::ClockReading;
 use crate::raft::machine::describe_snapshot;
-use crate::raft::messages::{Append, AppendReply, PROTOCOL_VERSION, Request, SnapshotChunk, VoteKind, VoteReply};
+use crate::raft::messages::{
+    Append, AppendReply, PROTOCOL_VERSION, Request, SnapshotChunk, VoteKind, VoteReply, is_open_request,
+};
+use crate::raft::rejoin::NodeReport;
 use crate::raft::snapshot::SnapshotData;
 use crate::raft::types::{LogId, Vote};
 use crate::state::Command;
@@ -33,7 +36,7 @@ const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl RaftService for Node {
     async fn exchange(&self, caller: PublicKey, request: Bytes) -> Result<Bytes, Status> {
-        if !self.is_ledger_node(&caller) {
+        if !is_open_request(&request) && !self.is_ledger_node(&caller) {
             return Err(Status::permission_denied(format!("key {caller} is not a ledger node")));
         }
         let Some(request) = request.strip_prefix(&[PROTOCOL_VERSION]) else {
@@ -42,15 +45,23 @@ impl RaftService for Node {
             ));
         };
         let request = decode(request).map_err(|error| Status::invalid_argument(error.to_string()))?;
-        self.handle_request(request).await.map_err(|error| Status::unavailable(error.to_string()))
+        self.handle_request(caller, request).await.map_err(|error| Status::unavailable(error.to_string()))
     }
 }
 
 impl Node {
-    async fn handle_request(&self, request: Request) -> io::Result<Bytes> {
+    async fn handle_request(&self, caller: PublicKey, request: Request) -> io::Result<Bytes> {
+        if let Request::Membership(membership) = &request {
+            self.peers.learn_membership(membership).map_err(io::Error::other)?;
+            return Ok(encode_reply(self.create_membership_status()));
+        }
         let replica = match (&*self.phase.read(), &request) {
             (Phase::Running(replica), _) => replica.clone(),
-            (Phase::Starting(report, _), Request::Report) => return Ok(encode_reply(report)),
+            (Phase::Starting(report, _), Request::Report) => {
+                let membership_number = self.peers.get_known().membership.get_number();
+                return Ok(encode_reply(NodeReport { membership_number, ..report.clone() }));
+            }
+            (Phase::Retired, _) => return Err(io::Error::other("the node has left the ledger")),
             (Phase::Starting(..), Request::Resume(survey)) => {
                 tracing::warn!(?survey, "an operator asserts that these nodes' disks are current");
                 *self.operator_survey.lock() = Some(survey.clone());
@@ -70,7 +81,12 @@ impl Node {
                 encode_reply((vote, start_time.elapsed().as_millis() as u64))
             }
             Request::Report => encode_reply(replica.create_report()),
-            Request::Resume(_) => encode_reply(()),
+            Request::Resume(_) | Request::Membership(_) => encode_reply(()),
+            Request::Consent(change) => {
+                drop(replica);
+                encode_reply(self.commit_consent(caller, change).await)
+            }
+            Request::SignChange { applied_index } => encode_reply(self.sign_change(&replica, applied_index).await?),
             Request::Root { applied_index, size } => {
                 encode_reply(sign_root(self, &replica, applied_index, size).await?)
             }
@@ -96,15 +112,16 @@ impl Node {
         }
         let _request = replica.leader_contact.start_request();
         let Some(store) = replica.snapshot_receiver.receive_chunk(chunk).await? else { return Ok(own_vote) };
-        let (id, store) = replica.monitor.run_blocking(move || Ok((store.get_applied_id()?, store))).await?;
+        let read_tree = move || Ok((store.get_applied_id()?, store.get_roster()?, store));
+        let (id, roster, store) = replica.monitor.run_blocking(read_tree).await?;
+        let meta = describe_snapshot(id, &replica.publisher.complete_roster(roster));
         if let Some(index) = replica.log.find_conflicting_index(id) {
             // openraft 0.10.2 keeps a shorter tail of a higher term, which leaves a hole before the snapshot's end. An
             // append that names another predecessor at `index` removes the tail.
             let previous_id = Some(LogId { index, ..id });
             handle_append(replica, Append { vote, previous_id, entries: Vec::new(), committed_id: None }).await?;
         }
-        let snapshot =
-            Snapshot { meta: describe_snapshot(id, self.get_node_count()), snapshot: SnapshotData::Received(store) };
+        let snapshot = Snapshot { meta, snapshot: SnapshotData::Received(store) };
         Ok(replica.raft.install_full_snapshot(vote.into(), snapshot).await.map_err(io::Error::other)?.vote.into())
     }
 }
@@ -162,7 +179,7 @@ mod tests {
 
     use super::*;
     use crate::LedgerConfig;
-    use crate::raft::types::Entry;
+    use crate::raft::types::{Entry, Payload};
     use crate::storage::{Monitor, Storage, lock_directory};
 
     #[tokio::test]
@@ -173,15 +190,16 @@ mod tests {
         let genesis = Genesis { ledger_nodes: ledger_nodes.collect(), ..Genesis::default() };
         let config = LedgerConfig::new(directory.path().into(), address.parse().unwrap(), address.parse().unwrap());
         let identity = TlsIdentity::new(&keys[0], genesis.network_id());
-        let node = Node::new(config, keys[0].clone(), genesis, std::sync::Arc::new(|| None), &identity).unwrap();
+        let node = Node::new(config, keys[0].clone(), genesis, std::sync::Arc::new(|| None), identity).unwrap();
         let (monitor, _failures) = Monitor::new(lock_directory(directory.path()).unwrap().into());
         let storage = Storage::open(directory.path(), node.network, 1 << 20, monitor).unwrap();
-        let replica = Replica::start(&node, storage, Default::default(), Default::default()).await.unwrap();
+        let publisher = node.create_publisher(&storage);
+        let replica = Replica::start(&node, storage, publisher, Default::default(), Default::default()).await.unwrap();
 
         let build_id = |term, index| LogId { term, leader: 1, index };
         let build_vote = |term| Vote { term, candidate: 1, is_committed: true };
         let append_entries = async |term, previous_id, ids: &[LogId]| {
-            let entries = ids.iter().map(|id| Entry { id: *id, command: None }).collect();
+            let entries = ids.iter().map(|id| Entry { id: *id, payload: Payload::Blank }).collect();
             let append = Append { vote: build_vote(term), previous_id: Some(previous_id), entries, committed_id: None };
             assert!(matches!(handle_append(&replica, append).await.unwrap(), AppendReply::Accepted(_)));
         };

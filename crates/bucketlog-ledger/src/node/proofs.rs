@@ -87,9 +87,13 @@ impl Node {
         reader: &Reader,
         queries: Vec<ProgressQuery>,
     ) -> Result<Vec<Option<SignedProgress>>, LedgerError> {
-        let (membership, request) = (self.genesis.get_membership(), Request::Progress(queries.clone()));
+        let (known, request) = (self.peers.get_known(), Request::Progress(queries.clone()));
+        let membership = &known.membership;
+        if membership.find_node(&self.key.public_key()).is_none() {
+            return Err(LedgerError::NotLeader { leader_index: None });
+        }
         let peer_count = count_majority(membership.nodes.len()) - 1;
-        let mut peers = self.peers.clone();
+        let mut peers = self.connect_peers(&membership.nodes);
         peers.sort_by_cached_key(|peer| (!peer.is_voter(), peer.get_round_trip()));
         let request_batches = async {
             let (mut peers, mut calls, mut batches) = (peers.iter(), FuturesUnordered::new(), Vec::new());
@@ -115,7 +119,7 @@ impl Node {
         reader: &Reader,
         queries: Vec<ProgressQuery>,
     ) -> Result<ProgressBatch, LedgerError> {
-        let (index, key, network) = (self.index, self.key.clone(), self.network);
+        let (index, key, network) = (self.get_index(), self.key.clone(), self.network);
         let sign_batch = move |view: View<'_, TreeStore>| {
             let answers = queries.iter().map(|query| view.get_bucket_progress(&query.bucket));
             Ok(ProgressBatch::sign(&queries, answers.collect::<Result<_, _>>()?, (index, &key), &network))

@@ -7,8 +7,10 @@ use bucketlog_proof::ProviderId;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::watch;
 
+use crate::raft::roster::{LoggedRoster, Roster};
 use crate::raft::types::LogId;
 use crate::state::{AppendedRecord, Audience, FeedBatch, Ledger, Summary, View};
+use crate::storage::Storage;
 use crate::storage::batching::BatchingStore;
 use crate::storage::step_timer::StepTimer;
 use crate::storage::tree::TreeStore;
@@ -24,12 +26,20 @@ pub struct AppliedState {
     pinned_store: TreeStore,
     pub summary: Summary,
     pub id: LogId,
+    /// `None` if the log has had no roster. See [`Publisher::get_roster`].
+    pub roster: Option<LoggedRoster>,
 }
 
 impl AppliedState {
-    fn new(ledger: &Ledger<BatchingStore>, id: LogId) -> Arc<Self> {
+    fn new(ledger: &Ledger<BatchingStore>, id: LogId, roster: Option<LoggedRoster>) -> Arc<Self> {
         let View { store, summary } = ledger.view();
-        Arc::new(Self { store: store.tree.clone(), pinned_store: store.tree.pin_rows(), summary: summary.clone(), id })
+        Arc::new(Self {
+            store: store.tree.clone(),
+            pinned_store: store.tree.pin_rows(),
+            summary: summary.clone(),
+            id,
+            roster,
+        })
     }
 
     pub fn view(&self) -> View<'_, TreeStore> {
@@ -43,6 +53,8 @@ pub struct Publisher {
     /// The providers with a stake or a bucket. The runtime's threads classify callers by it, and must not read the disk:
     /// one that blocks can stop all of the node's timers and sockets.
     pub established_providers: RwLock<HashSet<ProviderId>>,
+    /// The roster of the implicit entry 0.
+    initial_roster: Arc<Roster>,
     published: Mutex<Published>,
 }
 
@@ -63,12 +75,13 @@ pub enum RecentFeed {
 }
 
 impl Publisher {
-    pub fn new(ledger: &Ledger<BatchingStore>, id: LogId, established_providers: HashSet<ProviderId>) -> Self {
-        let state = AppliedState::new(ledger, id);
+    pub fn new(storage: &Storage, initial_roster: Arc<Roster>) -> Self {
+        let state = AppliedState::new(&storage.ledger, storage.applied_id, storage.roster.clone());
         let published = Published { state, recent_records: VecDeque::new(), waiting_feeds: HashMap::new() };
         Self {
             apply_timer: StepTimer::default(),
-            established_providers: established_providers.into(),
+            established_providers: storage.established_providers.clone().into(),
+            initial_roster,
             published: Mutex::new(published),
         }
     }
@@ -77,9 +90,23 @@ impl Publisher {
         self.published.lock().state.clone()
     }
 
+    pub fn get_roster(&self, state: &AppliedState) -> LoggedRoster {
+        self.complete_roster(state.roster.clone())
+    }
+
+    pub fn complete_roster(&self, roster: Option<LoggedRoster>) -> LoggedRoster {
+        roster.unwrap_or_else(|| (LogId::default(), self.initial_roster.clone()))
+    }
+
     /// Publishes the state after entry `id`, which appended `records`. They are `None` for an installed snapshot.
-    pub fn publish_state(&self, ledger: &Ledger<BatchingStore>, id: LogId, records: Option<Vec<AppendedRecord>>) {
-        let state = AppliedState::new(ledger, id);
+    pub fn publish_state(
+        &self,
+        ledger: &Ledger<BatchingStore>,
+        id: LogId,
+        roster: Option<LoggedRoster>,
+        records: Option<Vec<AppendedRecord>>,
+    ) {
+        let state = AppliedState::new(ledger, id, roster);
         let published = &mut *self.published.lock();
         published.state = state;
         let Some(records) = records else {

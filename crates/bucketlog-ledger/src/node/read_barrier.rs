@@ -4,6 +4,7 @@
 //! of its metrics, which makes their cost grow with their number, so only one waits there at a time.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::ReadPolicy;
@@ -12,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::raft::Raft;
 use crate::raft::messages::Request;
-use crate::raft::network::Peer;
+use crate::raft::peers::Peers;
 
 /// How long a follower may take to apply what the leader had committed.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -21,7 +22,7 @@ const APPLY_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct ReadBarrier(mpsc::UnboundedSender<oneshot::Sender<()>>);
 
 impl ReadBarrier {
-    pub fn start(raft: Raft, peers: Vec<Peer>) -> Self {
+    pub fn start(raft: Raft, peers: Arc<Peers>) -> Self {
         let (sender, mut receiver) = mpsc::unbounded_channel::<oneshot::Sender<()>>();
         tokio::spawn(async move {
             let mut waiters = Vec::new();
@@ -48,9 +49,9 @@ pub async fn confirm_read_index(raft: &Raft) -> io::Result<u64> {
     Ok(raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(io::Error::other)?.log_id().index)
 }
 
-async fn reach_read_index(raft: &Raft, peers: &[Peer]) -> io::Result<()> {
+async fn reach_read_index(raft: &Raft, peers: &Peers) -> io::Result<()> {
     let leader_index = raft.metrics().borrow_watched().current_leader;
-    let Some(leader) = peers.iter().find(|peer| Some(peer.index) == leader_index) else {
+    let Some(leader) = leader_index.and_then(|index| peers.find_peer(index)) else {
         return confirm_read_index(raft).await.map(drop);
     };
     wait_until_applied(raft, leader.send_control(&Request::ReadIndex).await?).await

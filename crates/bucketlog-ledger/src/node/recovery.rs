@@ -9,9 +9,11 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::Node;
-use super::replica::Replica;
+use super::publisher::Publisher;
+use super::replica::{Replica, describe_log};
 use crate::raft::network::Peer;
-use crate::raft::rejoin::{NodeReport, PromiseBound, Survey, WaitReason};
+use crate::raft::rejoin::{NodeReport, PromiseBound, Reports, Survey, WaitReason};
+use crate::raft::roster::Roster;
 use crate::raft::types::LogId;
 use crate::storage::log::Log;
 use crate::storage::{Storage, delete_bootstrap_file, delete_quarantined_data, keep_quarantined_data};
@@ -29,33 +31,32 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 enum Answers {
     /// A leader committed this new entry.
     Barrier(LogId),
-    /// By node index, including this node's own.
-    Reports(Vec<Option<NodeReport>>),
+    /// They include this node's own.
+    Reports(Reports),
 }
 
-pub fn describe_storage(node: &Node, storage: &Storage) -> io::Result<NodeReport> {
-    let (bounds, last_id) = storage.log.get_bounds();
+pub fn describe_storage(node: &Node, storage: &Storage, publisher: &Publisher) -> io::Result<NodeReport> {
     let is_new_node = node.config.bootstrap_file.as_ref().map_or(Ok(true), |path| path.try_exists())?;
     Ok(NodeReport {
         boot_id: bucketlog_proof::random::generate_u64(),
-        vote: bounds.vote,
-        last_id,
-        is_leader: false,
-        is_voter: false,
+        membership_number: node.peers.get_known().membership.get_number(),
         is_empty: !storage.has_been_voter,
         has_lost_files: storage.is_replacing_corrupt_data || !(storage.has_been_voter || is_new_node),
+        ..describe_log(&storage.log, publisher)
     })
 }
 
 /// Returns true if the ledger can continue without this node's unreadable files. Otherwise they may be the last copy.
 pub async fn can_replace_files(node: &Node) -> bool {
     let boot_id = bucketlog_proof::random::generate_u64();
-    let report = NodeReport { boot_id, is_empty: true, has_lost_files: true, ..NodeReport::default() };
-    tokio::time::timeout(REOPEN_INTERVAL, request_bound(node, report)).await.is_ok()
+    let roster = Roster::from_voters(node.peers.get_known().membership.nodes.clone());
+    let (rosters, nodes) = (vec![(LogId::default(), roster.get_roles())], roster.nodes().to_vec());
+    let report = NodeReport { boot_id, rosters, nodes, is_empty: true, has_lost_files: true, ..NodeReport::default() };
+    tokio::time::timeout(REOPEN_INTERVAL, request_bound(node, &report)).await.is_ok()
 }
 
 /// Returns once a bound is known. That needs a running majority, or all nodes, or an operator's survey.
-pub async fn find_bound(node: &Node, own_report: NodeReport, log: &Log) -> PromiseBound {
+pub async fn find_bound(node: &Node, own_report: &NodeReport, log: &Log) -> PromiseBound {
     let voter_position = node.voter_position.lock().take().map(|position| *position.lock());
     if !own_report.is_empty && voter_position.is_some_and(|position| position <= *log.synced_position.lock()) {
         // This process wrote the log itself, so it knows that the files lack nothing.
@@ -70,13 +71,13 @@ pub async fn find_bound(node: &Node, own_report: NodeReport, log: &Log) -> Promi
     bound
 }
 
-async fn request_bound(node: &Node, own_report: NodeReport) -> PromiseBound {
+async fn request_bound(node: &Node, own_report: &NodeReport) -> PromiseBound {
     let mut warning_time = Instant::now() + FIRST_WARNING_DELAY;
     let mut survey = Err(WaitReason::Restart);
     loop {
         let operator_survey = node.operator_survey.lock().take();
         if let Some(operator_survey) = operator_survey
-            && operator_survey.boot_ids.get(usize::from(node.index)) == Some(&Some(own_report.boot_id))
+            && operator_survey.boot_ids.get(&node.get_index()) == Some(&own_report.boot_id)
         {
             if operator_survey.is_data_loss_accepted {
                 node.has_accepted_loss.store(true, Ordering::Relaxed);
@@ -90,7 +91,9 @@ async fn request_bound(node: &Node, own_report: NodeReport) -> PromiseBound {
             Answers::Barrier(id) => return PromiseBound::from_barrier(id),
             Answers::Reports(reports) => reports,
         };
+        let required_nodes = reports.get_required_nodes();
         let reason = match survey.and_then(|survey| survey.derive_bound(&reports)) {
+            _ if required_nodes.len() > 0 && !required_nodes.contains(node.get_index()) => WaitReason::NotMember,
             Ok(bound) => return bound,
             Err(reason) => reason,
         };
@@ -98,30 +101,33 @@ async fn request_bound(node: &Node, own_report: NodeReport) -> PromiseBound {
             tracing::warn!(%reason, "this node waits, because it cannot tell whether its disk is current");
             warning_time = Instant::now() + WARNING_INTERVAL;
         }
-        *node.phase.write() = super::Phase::Starting(own_report, reason);
+        *node.phase.write() = super::Phase::Starting(own_report.clone(), reason);
         survey = Survey::from_reports(&reports);
         sleep(POLL_INTERVAL).await;
     }
 }
 
 /// Asks every other node for its report, and any leader for a barrier.
-async fn query_peers(node: &Node, own_report: NodeReport) -> Answers {
+async fn query_peers(node: &Node, own_report: &NodeReport) -> Answers {
+    let peers = node.list_peers();
     let mut queries: FuturesUnordered<_> =
-        node.peers.iter().map(|peer| async move { (peer.index, query_peer(peer).await) }).collect();
-    let mut reports = vec![None; node.get_node_count().into()];
-    reports[usize::from(node.index)] = Some(own_report);
+        peers.iter().map(|peer| async move { (peer.index, query_peer(node, peer).await) }).collect();
+    let mut reports = Reports([(node.get_index(), own_report.clone())].into());
     while let Some((index, answer)) = queries.next().await {
         match answer {
             Some((_, Some(barrier_id))) => return Answers::Barrier(barrier_id),
-            answer => reports[usize::from(index)] = answer.map(|(report, _)| report),
+            answer => reports.0.extend(answer.map(|(report, _)| (index, report))),
         }
     }
     Answers::Reports(reports)
 }
 
-async fn query_peer(peer: &Peer) -> Option<(NodeReport, Option<LogId>)> {
+async fn query_peer(node: &Node, peer: &Peer) -> Option<(NodeReport, Option<LogId>)> {
     let report = peer.request_report().await.ok()?;
-    let barrier_id = if report.is_leader { peer.request_barrier().await.ok() } else { None };
+    node.learn_index(&report.nodes);
+    // A node that the leader has approved, but not yet added, would get no entries.
+    let is_replicated = report.rosters.last().is_some_and(|(_, roles)| roles.nodes.contains(node.get_index()));
+    let barrier_id = if report.is_leader && is_replicated { peer.request_barrier().await.ok() } else { None };
     Some((report, barrier_id))
 }
 

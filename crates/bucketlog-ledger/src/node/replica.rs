@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use bucketlog_proof::Member;
 use bucketlog_rpc::LedgerError;
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
@@ -14,12 +15,13 @@ use tokio::sync::Notify;
 use super::Node;
 use super::elections::LeaderContact;
 use super::heads::ConfirmedHeads;
-use super::publisher::Publisher;
+use super::publisher::{AppliedState, Publisher};
 use super::read_barrier::ReadBarrier;
-use crate::raft::clock::ClusterClock;
 use crate::raft::machine::StateMachine;
-use crate::raft::network::{Network, Peer};
+use crate::raft::network::Network;
+use crate::raft::peers::Peers;
 use crate::raft::rejoin::{NodeReport, PromiseBound};
+use crate::raft::roster::{LoggedRoster, Roles};
 use crate::raft::snapshot::SnapshotReceiver;
 use crate::raft::types::{LogId, NodeIndex, StampedCommand, Vote};
 use crate::raft::{MAX_LOG_BYTES, Raft, build_raft_config};
@@ -60,8 +62,7 @@ pub struct Replica {
     /// True while this node leads, and its entries do not reach a majority.
     pub is_commit_stalled: AtomicBool,
     read_barrier: ReadBarrier,
-    peers: Vec<Peer>,
-    clock: Arc<ClusterClock>,
+    peers: Arc<Peers>,
     initial_report: NodeReport,
     is_voter: AtomicBool,
     follower_progress: Mutex<FollowerProgress>,
@@ -82,23 +83,25 @@ impl Replica {
     pub async fn start(
         node: &Node,
         storage: Storage,
+        publisher: Arc<Publisher>,
         initial_report: NodeReport,
         bound: PromiseBound,
     ) -> io::Result<Self> {
-        let Storage { log, trees, ledger, applied_id, established_providers, .. } = storage;
+        let Storage { log, trees, ledger, .. } = storage;
         let monitor = trees.monitor.clone();
-        let publisher = Arc::new(Publisher::new(&ledger, applied_id, established_providers));
-        let machine = StateMachine::new(ledger, publisher.clone(), log.clone(), monitor.clone(), node.get_node_count());
+        let machine = StateMachine::new(ledger, publisher.clone(), log.clone(), monitor.clone());
         let transfer_time = Arc::new(Mutex::new(None));
         let purge_request_index = Arc::<AtomicU64>::default();
         let network = Network {
             peers: node.peers.clone(),
+            log: log.clone(),
             purge_request_index: purge_request_index.clone(),
             monitor: monitor.clone(),
             transfer_time: transfer_time.clone(),
         };
         let config = Arc::new(build_raft_config());
-        let raft = Raft::new(node.index, config, network, log.clone(), machine).await.map_err(io::Error::other)?;
+        let raft =
+            Raft::new(node.get_index(), config, network, log.clone(), machine).await.map_err(io::Error::other)?;
         Ok(Self {
             read_barrier: ReadBarrier::start(raft.clone(), node.peers.clone()),
             snapshot_receiver: SnapshotReceiver::new(trees),
@@ -108,7 +111,6 @@ impl Replica {
             bootstrap_error: Mutex::new(None),
             resignation_time: Mutex::new(None),
             is_commit_stalled: AtomicBool::new(false),
-            clock: node.clock.clone(),
             is_voter: AtomicBool::new(false),
             follower_progress: Mutex::default(),
             raft,
@@ -147,7 +149,7 @@ impl Replica {
     /// Returns the age of the latest request of this leader that a majority has answered.
     pub fn get_majority_delay(&self) -> Option<Duration> {
         // A single node is its own majority, and sends no heartbeats that would renew `last_quorum_acked`.
-        if self.peers.is_empty() {
+        if self.is_only_voter() {
             return Some(Duration::ZERO);
         }
         self.raft.metrics().borrow_watched().last_quorum_acked.map(|time| time.elapsed())
@@ -157,17 +159,35 @@ impl Replica {
         self.is_voter.store(true, Ordering::Release);
     }
 
+    /// Lists the roster of `state`, and each later one in the log.
+    pub fn list_rosters_of(&self, state: &AppliedState) -> Vec<LoggedRoster> {
+        [vec![self.publisher.get_roster(state)], self.log.list_rosters_after(state.id.index)].concat()
+    }
+
+    /// Returns the roles under which this node counts quorums.
+    pub fn get_roles(&self) -> Roles {
+        self.list_rosters_of(&self.publisher.get_state()).pop().expect("it has the applied roster").1.get_roles()
+    }
+
+    pub fn is_only_voter(&self) -> bool {
+        self.get_roles().get_all_voters().iter().eq([*self.raft.node_id()])
+    }
+
+    pub fn list_nodes(&self) -> Vec<Member> {
+        describe_log(&self.log, &self.publisher).nodes
+    }
+
     pub fn create_report(&self) -> NodeReport {
-        let (bounds, last_id) = self.log.get_bounds();
         let is_voter = self.is_voter();
         NodeReport {
-            vote: bounds.vote,
-            last_id,
+            membership_number: self.peers.get_known().membership.get_number(),
+            is_current: self.is_current(),
             is_leader: self.is_leader(),
             is_voter: is_voter && self.get_disk_delay() < super::resignation::BASE_STALL_TIMEOUT,
             boot_id: self.initial_report.boot_id,
             is_empty: self.initial_report.is_empty && !is_voter,
             has_lost_files: self.initial_report.has_lost_files && !is_voter,
+            ..describe_log(&self.log, &self.publisher)
         }
     }
 
@@ -213,8 +233,8 @@ impl Replica {
             is_working && metrics.last_applied.is_some_and(|id| id.leader_id == metrics.vote.leader_id)
         };
         let FollowerProgress { committed_id, current_time, .. } = *self.follower_progress.lock();
-        let leader = self.peers.iter().find(|peer| peer.index == committed_id.leader);
-        let max_age = MAX_STALENESS + 2 * leader.map_or(Duration::ZERO, Peer::get_round_trip);
+        let leader = self.peers.find_peer(committed_id.leader);
+        let max_age = MAX_STALENESS + 2 * leader.map_or(Duration::ZERO, |leader| leader.get_round_trip());
         self.is_voter() && (current_time.is_some_and(|time| time.elapsed() < max_age) || is_current_leader())
     }
 
@@ -240,7 +260,7 @@ impl Replica {
 
     pub fn stamp_command(&self, command: Command) -> StampedCommand {
         *self.proposal_time.lock() = Instant::now();
-        let (timestamp_ms, boot_clocks) = (self.clock.get_median_ms(), self.clock.get_boot_clocks());
+        let (timestamp_ms, boot_clocks) = (self.peers.clock.get_median_ms(), self.peers.clock.get_boot_clocks());
         StampedCommand { timestamp_ms, command: Arc::new(command), boot_clocks }
     }
 
@@ -248,4 +268,19 @@ impl Replica {
     pub async fn wait_until_linearizable(&self) -> Result<(), LedgerError> {
         if self.read_barrier.wait_until_passed().await { Ok(()) } else { Err(self.create_redirect()) }
     }
+}
+
+/// Returns the parts of a report that come from the log and the state. It has no `rosters` if they are unknown.
+pub fn describe_log(log: &Log, publisher: &Publisher) -> NodeReport {
+    let state = publisher.get_state();
+    let (bounds, last_id, later_rosters) = log.get_bounds_and_rosters(state.id.index);
+    // The rosters in between are unknown while a snapshot is installed, or if the log was purged since `state` was read.
+    let is_complete = bounds.purged.index <= state.id.index;
+    let rosters = [vec![publisher.get_roster(&state)], later_rosters].concat();
+    let target = state.summary.membership.iter().filter_map(|membership| membership.target.as_ref()).flatten();
+    let mut nodes: Vec<Member> = rosters.iter().flat_map(|(_, roster)| roster.nodes()).chain(target).cloned().collect();
+    nodes.sort_by_key(|node| (node.index, std::cmp::Reverse(node.address_version)));
+    nodes.dedup_by_key(|node| node.index);
+    let rosters = rosters.iter().filter(|_| is_complete).map(|(id, roster)| (*id, roster.get_roles())).collect();
+    NodeReport { vote: bounds.vote, last_id, rosters, nodes, ..NodeReport::default() }
 }

@@ -30,15 +30,17 @@ pub async fn watch_leadership(replica: Arc<Replica>) -> io::Result<Infallible> {
         if replica.resignation_time.lock().is_some_and(|time| time.elapsed() > DOUBLING_PERIOD) {
             doubling_count = 0;
         }
-        let (bounds, last_id) = replica.log.get_bounds();
-        let progress = get_commit_progress(&replica, last_id);
+        let progress = get_commit_progress(&replica, replica.log.get_bounds().1);
         if std::mem::replace(&mut previous_progress, progress) != progress || progress.is_none() {
             progress_time = Instant::now();
         }
         // A follower that the majority needs may be receiving the whole state.
         let commit_delay = replica.transfer_time.lock().map_or(progress_time, |time| time.max(progress_time)).elapsed();
-        replica.is_commit_stalled.store(commit_delay >= BASE_STALL_TIMEOUT, Ordering::Relaxed);
-        if !replica.is_leader() {
+        replica
+            .is_commit_stalled
+            .store(commit_delay >= BASE_STALL_TIMEOUT && !replica.is_only_voter(), Ordering::Relaxed);
+        // A single node has no successor.
+        if !replica.is_leader() || replica.is_only_voter() {
             follower_time = Instant::now();
             continue;
         }
@@ -49,24 +51,31 @@ pub async fn watch_leadership(replica: Arc<Replica>) -> io::Result<Infallible> {
         }
         tracing::warn!(?majority_delay, ?commit_delay, ?disk_delay, "the leader steps down");
         doubling_count = MAX_DOUBLING_COUNT.min(doubling_count + 1);
-        *replica.resignation_time.lock() = Some(Instant::now());
-        // openraft has no call to step down, so the leader takes the highest vote of its term. A higher vote is always
-        // safe, and this one excludes no candidate of the next term. It names no node, because a leader that learns of a
-        // higher vote for itself does not become a follower.
-        let vote = Vote { term: bounds.vote.term, candidate: NodeIndex::MAX, is_committed: false };
-        let mut request = VoteRequest::new(vote.into(), Some(LogId { index: u64::MAX, ..last_id }.into()));
-        request.leadership_transfer_from = Some(bounds.vote.into());
-        replica.raft.vote(request).await.map_err(io::Error::other)?;
+        resign_leadership(&replica).await?;
     }
+}
+
+/// Makes this node a follower, which starts no election for a while.
+pub async fn resign_leadership(replica: &Replica) -> io::Result<()> {
+    let (bounds, last_id) = replica.log.get_bounds();
+    *replica.resignation_time.lock() = Some(Instant::now());
+    // openraft has no call to step down, so the leader takes the highest vote of its term. A higher vote is always
+    // safe, and this one excludes no candidate of the next term. It names no node, because a leader that learns of a
+    // higher vote for itself does not become a follower.
+    let vote = Vote { term: bounds.vote.term, candidate: NodeIndex::MAX, is_committed: false };
+    let mut request = VoteRequest::new(vote.into(), Some(LogId { index: u64::MAX, ..last_id }.into()));
+    request.leadership_transfer_from = Some(bounds.vote.into());
+    replica.raft.vote(request).await.map(drop).map_err(io::Error::other)
 }
 
 /// Returns a value that changes whenever a node gets closer to holding the first uncommitted entry, or `None` unless this
 /// node leads and has such an entry.
 fn get_commit_progress(replica: &Replica, last_id: LogId) -> Option<(u64, u64)> {
-    let is_leader = replica.is_leader();
+    let (is_leader, voters) = (replica.is_leader(), replica.get_roles().get_all_voters());
     let metrics = replica.raft.metrics();
     let metrics = metrics.borrow_watched();
     let pending_index = metrics.local_committed.map_or(0, |id| id.index) + 1;
-    let indexes = metrics.replication.as_ref()?.values().flatten().map(|id| id.index.min(pending_index));
+    let matches = metrics.replication.as_ref()?.iter().filter(|(index, _)| voters.contains(**index));
+    let indexes = matches.filter_map(|(_, id)| Some(id.as_ref()?.index.min(pending_index)));
     (is_leader && pending_index <= last_id.index).then(|| (pending_index, indexes.sum()))
 }

@@ -8,7 +8,7 @@ use bucketlog_proof::{
     BucketId, BucketLookup, Digest, ProgressQuery, ProviderId, ProviderRecord, RecordProof, SignedProgress, Transaction,
 };
 use bucketlog_rpc::ledger::AuditStatus;
-use bucketlog_rpc::ledger::LedgerStatus;
+use bucketlog_rpc::ledger::{LedgerStatus, MembershipStatus};
 use bucketlog_rpc::{CallerClass, ConnectionBudget, LedgerError, LedgerService};
 use futures::stream::BoxStream;
 use tokio::time::{sleep, timeout};
@@ -51,7 +51,7 @@ impl Node {
         self.select_replica(Replica::is_current)
     }
 
-    fn get_leader_replica(&self) -> Result<Arc<Replica>, LedgerError> {
+    pub(super) fn get_leader_replica(&self) -> Result<Arc<Replica>, LedgerError> {
         self.select_replica(Replica::is_leader)
     }
 
@@ -62,7 +62,7 @@ impl Node {
 
     /// Commits this release's rules, the genesis file's market parameters and this node's settings, unless the
     /// ledger has them. Only the leader can.
-    async fn configure_ledger(&self) -> Result<(), LedgerError> {
+    pub(super) async fn configure_ledger(&self) -> Result<(), LedgerError> {
         let state = self.select_replica(|_| true)?.publisher.get_state();
         let rules = (state.summary.rules < RulesVersion::LATEST).then_some(Command::AdoptRules(RulesVersion::LATEST));
         let market =
@@ -143,7 +143,7 @@ impl Service {
     /// Returns the current ledger time. The state's own can be late by a whole outage, which would backdate receipts.
     async fn read_ledger_time(&self) -> Result<u64, LedgerError> {
         loop {
-            let (reader, clock) = (self.create_reader(Report), self.node.clock.clone());
+            let (reader, clock) = (self.create_reader(Report), self.node.peers.clock.clone());
             let query = move |view: View<'_, TreeStore>| Ok(view.summary.estimate_time_ms(&clock.get_boot_clocks()));
             match self.node.query_state(&reader, Consistency::Linearizable, query).await? {
                 Some(time_ms) => return Ok(time_ms),
@@ -289,5 +289,13 @@ impl LedgerService for Service {
 
     async fn get_status(&self) -> Result<LedgerStatus, LedgerError> {
         Ok(self.node.create_status())
+    }
+
+    fn get_membership_number(&self) -> u32 {
+        self.node.peers.get_known().membership.get_number()
+    }
+
+    fn get_membership(&self) -> MembershipStatus {
+        self.node.create_membership_status()
     }
 }

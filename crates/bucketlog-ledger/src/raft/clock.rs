@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
+use super::roster::NodeSet;
 use super::types::NodeIndex;
 use crate::state::{BootClocks, BootTime};
 
@@ -34,14 +35,30 @@ impl ClockReading {
 
 /// The latest readings of each other node's clocks, with the times of their arrival.
 pub struct ClusterClock {
-    own_index: Option<NodeIndex>,
+    own_index: Mutex<Option<NodeIndex>>,
+    /// The nodes whose clocks count.
+    nodes: Mutex<NodeSet>,
     unix_times_ms: Mutex<Vec<Option<(u64, Instant)>>>,
     boot_times: Mutex<Vec<Option<(BootTime, Instant)>>>,
 }
 
 impl ClusterClock {
-    pub fn new(node_count: usize, own_index: Option<NodeIndex>) -> Self {
-        Self { own_index, unix_times_ms: vec![None; node_count].into(), boot_times: vec![None; node_count].into() }
+    pub fn new(nodes: impl IntoIterator<Item = NodeIndex>, own_index: Option<NodeIndex>) -> Self {
+        let index_count = usize::from(NodeIndex::MAX) + 1;
+        Self {
+            own_index: own_index.into(),
+            nodes: NodeSet::from_iter(nodes).into(),
+            unix_times_ms: vec![None; index_count].into(),
+            boot_times: vec![None; index_count].into(),
+        }
+    }
+
+    pub fn set_nodes(&self, nodes: impl IntoIterator<Item = NodeIndex>) {
+        *self.nodes.lock() = nodes.into_iter().collect();
+    }
+
+    pub fn set_own_index(&self, index: NodeIndex) {
+        *self.own_index.lock() = Some(index);
     }
 
     pub fn record_boot_time(&self, node: NodeIndex, boot_time: BootTime, round_trip: Duration) {
@@ -57,11 +74,13 @@ impl ClusterClock {
             let time_ms = boot_time.time_ms.saturating_add(age.as_millis() as u64);
             (age <= MAX_READING_AGE).then_some(BootTime { time_ms, ..boot_time })
         };
-        let mut readings: Vec<_> = self.boot_times.lock().iter().map(extrapolate).collect();
-        if let Some(own_index) = self.own_index {
-            readings[usize::from(own_index)] = Some(read_boot_time());
-        }
-        BootClocks(readings)
+        let (nodes, own_index) = (*self.nodes.lock(), *self.own_index.lock());
+        let boot_times = self.boot_times.lock();
+        let read_node = |index| match Some(index) == own_index {
+            true => Some(read_boot_time()),
+            false => extrapolate(&boot_times[usize::from(index)]),
+        };
+        BootClocks(nodes.iter().map(read_node).collect())
     }
 
     pub fn record_reading(&self, node: NodeIndex, unix_ms: u64) {
@@ -72,7 +91,8 @@ impl ClusterClock {
     ///
     /// Without recent readings of a majority, the latest old ones complete it, unchanged.
     pub fn get_median_ms(&self) -> u64 {
-        let mut latest = self.unix_times_ms.lock().clone();
+        let nodes = *self.nodes.lock();
+        let mut latest: Vec<_> = nodes.iter().map(|index| self.unix_times_ms.lock()[usize::from(index)]).collect();
         latest.sort_unstable_by_key(|reading| std::cmp::Reverse(reading.map(|(_, instant)| instant)));
         let select_reading = |(index, &(unix_ms, instant)): (usize, &(u64, Instant))| match instant.elapsed() {
             age if age <= MAX_READING_AGE => Some(unix_ms.saturating_add(age.as_millis() as u64)),
@@ -163,7 +183,7 @@ mod tests {
 
     #[test]
     fn delayed_and_old_boot_times_are_omitted() {
-        let (clock, boot_time) = (ClusterClock::new(4, Some(0)), BootTime { boot_id: 1, time_ms: 5 });
+        let (clock, boot_time) = (ClusterClock::new(0..4, Some(0)), BootTime { boot_id: 1, time_ms: 5 });
         clock.record_boot_time(1, boot_time, 2 * MAX_BOOT_TIME_ROUND_TRIP);
         clock.boot_times.lock()[2] = Some((boot_time, Instant::now() - 2 * MAX_READING_AGE));
         clock.record_boot_time(3, boot_time, Duration::ZERO);
@@ -175,7 +195,7 @@ mod tests {
     #[test]
     fn stopped_nodes_do_not_support_a_fast_clock() {
         const AGE_MS: u64 = 20_000;
-        let (clock, own_ms) = (ClusterClock::new(5, Some(0)), read_system_clock_ms());
+        let (clock, own_ms) = (ClusterClock::new(0..5, Some(0)), read_system_clock_ms());
         clock.unix_times_ms.lock()[3..].fill(Some((own_ms - AGE_MS, Instant::now() - Duration::from_millis(AGE_MS))));
         (1..3).for_each(|node| clock.record_reading(node, own_ms - HOUR_MS));
         assert!(clock.get_median_ms() < own_ms - HOUR_MS / 2);
@@ -187,7 +207,7 @@ mod tests {
         // In the last two cases the wrong clock is this node's.
         let cases = [(now_ms, u64::MAX), (now_ms, 0), (now_ms + HOUR_MS, now_ms + HOUR_MS), (HOUR_MS, HOUR_MS)];
         for (correct_ms, other_ms) in cases {
-            let clock = ClusterClock::new(5, Some(0));
+            let clock = ClusterClock::new(0..5, Some(0));
             clock.record_reading(1, correct_ms);
             clock.record_reading(2, other_ms);
             assert!(clock.get_median_ms().abs_diff(correct_ms) < HOUR_MS / 2);

@@ -1,6 +1,5 @@
 //! Applies committed entries to the ledger, and publishes the result to readers.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -8,11 +7,12 @@ use bucketlog_rpc::ledger::Outcome;
 use futures::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine, Snapshot, SnapshotMeta};
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
-use openraft::{EntryPayload, Membership, StoredMembership};
+use openraft::{EntryPayload, StoredMembership};
 use parking_lot::Mutex;
 
+use super::roster::LoggedRoster;
 use super::snapshot::SnapshotData;
-use super::types::{Entry, LogId, NodeIndex, RaftTypes};
+use super::types::{Entry, LogId, Payload, RaftTypes};
 use crate::node::publisher::Publisher;
 use crate::state::{Applied, Ledger, StoreError, list_bucket_keys};
 use crate::storage::Monitor;
@@ -32,7 +32,6 @@ pub struct StateMachine {
     publisher: Arc<Publisher>,
     log: Log,
     monitor: Monitor,
-    node_count: NodeIndex,
 }
 
 /// A sealed memtable that is not yet flushed.
@@ -44,20 +43,14 @@ pub struct SnapshotBuilder {
 }
 
 impl StateMachine {
-    pub fn new(
-        ledger: Ledger<BatchingStore>,
-        publisher: Arc<Publisher>,
-        log: Log,
-        monitor: Monitor,
-        node_count: NodeIndex,
-    ) -> Self {
-        Self { ledger: Arc::new(Mutex::new(ledger)), publisher, log, monitor, node_count }
+    pub fn new(ledger: Ledger<BatchingStore>, publisher: Arc<Publisher>, log: Log, monitor: Monitor) -> Self {
+        Self { ledger: Arc::new(Mutex::new(ledger)), publisher, log, monitor }
     }
 
     /// Runs `prepare_store` on a blocking thread, and then opens a cursor over the published state.
     async fn create_snapshot(&self, prepare_store: fn(&TreeStore)) -> io::Result<SnapshotOf<RaftTypes, SnapshotData>> {
         let state = self.publisher.get_state();
-        let (meta, store) = (describe_snapshot(state.id, self.node_count), state.store.clone());
+        let (meta, store) = (describe_snapshot(state.id, &self.publisher.get_roster(&state)), state.store.clone());
         let create_cursor = move || {
             prepare_store(&store);
             Ok(store.create_cursor())
@@ -66,10 +59,9 @@ impl StateMachine {
     }
 }
 
-/// Returns the metadata of the state after entry `id`. The membership is always that of the implicit entry 0.
-pub fn describe_snapshot(id: LogId, node_count: NodeIndex) -> SnapshotMetaOf<RaftTypes> {
-    let membership = Membership::new_with_defaults(vec![(0..node_count).collect::<BTreeSet<_>>()], []);
-    let last_membership = StoredMembership::new(Some(LogId::default().into()), membership);
+/// Returns the metadata of the state after entry `id`.
+pub fn describe_snapshot(id: LogId, (roster_id, roster): &LoggedRoster) -> SnapshotMetaOf<RaftTypes> {
+    let last_membership = StoredMembership::new(Some((*roster_id).into()), (&**roster).into());
     SnapshotMeta { last_log_id: Some(id.into()), last_membership }
 }
 
@@ -103,13 +95,18 @@ fn apply_group(
     group: Vec<EntryResponder<RaftTypes>>,
 ) -> Result<(), StoreError> {
     let (mut last_id, mut records, mut responses) = (LogId::default(), Vec::new(), Vec::new());
+    let mut roster = publisher.get_state().roster.clone();
     for (entry, responder) in group {
-        let Entry { id, command } = entry.try_into()?;
-        let mut applied = match command {
-            Some(stamped) => {
+        let Entry { id, payload } = entry.into();
+        let mut applied = match payload {
+            Payload::Command(stamped) => {
                 ledger.apply_with_boot_clocks(&stamped.command, stamped.timestamp_ms, &stamped.boot_clocks)?
             }
-            None => {
+            Payload::Roster(next) => {
+                ledger.view().store.tree.put_roster(roster.insert((id, next)));
+                Applied { result: Ok(Outcome::Applied), records: Vec::new() }
+            }
+            Payload::Blank => {
                 ledger.mark_outage();
                 Applied { result: Ok(Outcome::Applied), records: Vec::new() }
             }
@@ -126,7 +123,7 @@ fn apply_group(
     }
     ledger.store_mut().flush_writes();
     ledger.view().store.tree.put_applied_id(last_id);
-    publisher.publish_state(ledger, last_id, Some(records));
+    publisher.publish_state(ledger, last_id, roster, Some(records));
     responses.into_iter().for_each(|(responder, result)| responder.send(result));
     Ok(())
 }
@@ -136,7 +133,8 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
     type SnapshotBuilder = SnapshotBuilder;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogIdOf<RaftTypes>>, StoredMembershipOf<RaftTypes>)> {
-        let meta = describe_snapshot(self.publisher.get_state().id, self.node_count);
+        let state = self.publisher.get_state();
+        let meta = describe_snapshot(state.id, &self.publisher.get_roster(&state));
         Ok((meta.last_log_id, meta.last_membership))
     }
 
@@ -172,11 +170,12 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
         self.log.sync_records().await?;
         let (ledger, publisher) = (self.ledger.clone(), self.publisher.clone());
         let replace_ledger = move || {
+            let roster = store.get_roster()?;
             let (id, new_ledger) = (store.get_applied_id()?, Ledger::open_replicated(BatchingStore::new(store))?);
             let established_providers = new_ledger.view().list_established_providers()?;
             new_ledger.view().store.tree.make_current()?;
             *publisher.established_providers.write() = established_providers;
-            publisher.publish_state(&new_ledger, id, None);
+            publisher.publish_state(&new_ledger, id, roster, None);
             std::mem::replace(&mut *ledger.lock(), new_ledger).view().store.tree.retire();
             Ok(())
         };

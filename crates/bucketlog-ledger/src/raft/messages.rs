@@ -1,7 +1,8 @@
 //! The requests between ledger nodes. A response is this node's clocks followed by the type that the request names.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{ProgressQuery, Transaction};
+use bucketlog_proof::{Membership, ProgressQuery, Transaction};
+use bucketlog_rpc::ledger::MembershipChange;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse};
 
 use super::rejoin::Survey;
@@ -11,9 +12,13 @@ use crate::state::RulesVersion;
 /// Precedes each request. Nodes whose latest rules differ refuse each other, so a leader can adopt its rules at once, and
 /// no node receives a command that it would apply differently. The first release sent no such byte, and no tag this high.
 pub const PROTOCOL_VERSION: u8 = 0x80 + RulesVersion::LATEST as u8;
+/// The longest chain has about 70 KB.
+const MAX_MEMBERSHIP_BYTES: usize = 128 << 10;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Request {
+    /// The sender's latest configuration, which [any key may send](is_open_request). Answered with a `MembershipStatus`.
+    Membership(Membership),
     /// Answered with [`AppendReply`].
     Append(Append),
     /// Answered with a [`VoteReply`], or with `None` by a node that abstains.
@@ -35,6 +40,16 @@ pub enum Request {
     Submit { transaction: Box<Transaction>, is_provider: bool },
     /// Answered with a [`ProgressBatch`](bucketlog_proof::ProgressBatch), after a linearizable read.
     Progress(Vec<ProgressQuery>),
+    /// An operator's consent, for the leader. Answered with a `Result<(), LedgerError>`.
+    Consent(Option<MembershipChange>),
+    /// Answered, once entry `applied_index` is applied, with the signature of the change that has begun.
+    SignChange { applied_index: u64 },
+}
+
+/// Returns true if `bytes` are a version and a [`Request::Membership`]. It proves itself, and is how a node learns of
+/// keys that joined while it was away.
+pub fn is_open_request(bytes: &[u8]) -> bool {
+    matches!(bytes, [PROTOCOL_VERSION, 0, membership @ ..] if membership.len() <= MAX_MEMBERSHIP_BYTES)
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -75,16 +90,14 @@ pub struct SnapshotChunk {
     pub compressed_rows: Vec<u8>,
 }
 
-impl TryFrom<AppendEntriesRequest<RaftTypes>> for Append {
-    type Error = std::io::Error;
-
-    fn try_from(request: AppendEntriesRequest<RaftTypes>) -> std::io::Result<Self> {
-        Ok(Self {
+impl From<AppendEntriesRequest<RaftTypes>> for Append {
+    fn from(request: AppendEntriesRequest<RaftTypes>) -> Self {
+        Self {
             vote: request.vote.into(),
             previous_id: request.prev_log_id.map(Into::into),
-            entries: request.entries.into_iter().map(Entry::try_from).collect::<Result<_, _>>()?,
+            entries: request.entries.into_iter().map(Entry::from).collect(),
             committed_id: request.leader_commit.map(Into::into),
-        })
+        }
     }
 }
 

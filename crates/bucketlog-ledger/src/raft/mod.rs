@@ -1,11 +1,13 @@
 //! Connects openraft to this ledger's storage and network.
 
-pub mod addresses;
 pub mod clock;
 pub mod machine;
 pub mod messages;
 pub mod network;
+pub mod peers;
+pub mod reconfiguration;
 pub mod rejoin;
+pub mod roster;
 pub mod snapshot;
 pub mod types;
 

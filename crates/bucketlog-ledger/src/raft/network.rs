@@ -7,9 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
-use bucketlog_proof::{Genesis, PublicKey, decode};
-use bucketlog_rpc::{RaftClient, TlsIdentity, connect_through, describe_status, encode_bytes};
-use openraft::EmptyNode;
+use bucketlog_proof::{Member, PublicKey, decode};
+use bucketlog_rpc::{Code, Connector, RaftClient, TlsIdentity, connect_through, describe_status, encode_bytes};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::v2::RaftNetworkV2;
 use openraft::network::{RPCOption, RaftNetworkFactory};
@@ -18,13 +17,14 @@ use openraft::type_config::alias::{SnapshotOf, VoteOf};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::addresses::{GenesisLoader, NodeConnector};
 use super::clock::{ClockReading, ClusterClock};
 use super::messages::{Append, AppendReply, PROTOCOL_VERSION, Request, VoteKind, VoteReply};
+use super::peers::Peers;
 use super::rejoin::NodeReport;
 use super::snapshot::{SnapshotData, send_snapshot};
 use super::types::{LogId, NodeIndex, RaftTypes};
 use crate::storage::Monitor;
+use crate::storage::log::Log;
 
 /// For a request that waits for the receiver's disk.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
@@ -58,39 +58,27 @@ struct Observations {
 }
 
 impl Peer {
-    /// Returns every node of `genesis`. Each connects on first use.
-    pub fn list_all(
-        identity: &TlsIdentity,
-        genesis: &Genesis,
-        load_genesis: &GenesisLoader,
-        clock: &Arc<ClusterClock>,
-    ) -> Vec<Self> {
-        (0..)
-            .zip(&genesis.ledger_nodes)
-            .map(|(index, node)| {
-                let connector = Arc::new(NodeConnector { key: node.key, load_genesis: load_genesis.clone() });
-                let create_client =
-                    || RaftClient::new(connect_through(connector.clone(), identity, &node.address, node.key));
-                Self {
-                    index,
-                    key: node.key,
-                    control_client: create_client(),
-                    data_client: create_client(),
-                    transaction_clients: [create_client(), create_client()],
-                    clock: clock.clone(),
-                    observations: Arc::default(),
-                }
-            })
-            .collect()
+    /// Connects on first use.
+    pub fn new(identity: &TlsIdentity, node: &Member, connector: Arc<dyn Connector>, clock: Arc<ClusterClock>) -> Self {
+        let create_client = || RaftClient::new(connect_through(connector.clone(), identity, &node.address, node.key));
+        Self {
+            index: node.index,
+            key: node.key,
+            control_client: create_client(),
+            data_client: create_client(),
+            transaction_clients: [create_client(), create_client()],
+            clock,
+            observations: Arc::default(),
+        }
     }
 
     /// Asks for the node's report, and measures the round trip.
     pub async fn request_report(&self) -> io::Result<NodeReport> {
         let start_time = Instant::now();
-        let result = self.send_control(&Request::Report).await;
+        let result = self.send_control::<NodeReport>(&Request::Report).await;
         let Observations { report, round_trips } = &mut *self.observations.lock();
         if let Ok(answer) = &result {
-            *report = Some((*answer, true));
+            *report = Some((answer.clone(), true));
             round_trips.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
             round_trips.push_front(start_time.elapsed());
         } else if let Some((_, is_reachable)) = report {
@@ -101,7 +89,15 @@ impl Peer {
 
     /// Returns the latest report, and whether the node answered the latest request for one.
     pub fn get_latest_report(&self) -> Option<(NodeReport, bool)> {
-        self.observations.lock().report
+        self.observations.lock().report.clone()
+    }
+
+    /// Lists the nodes in the latest report, if it answered the latest request and its log ends after `last_id`.
+    pub fn list_nodes_after(&self, last_id: LogId) -> Vec<Member> {
+        match &self.observations.lock().report {
+            Some((report, true)) if report.last_id > last_id => report.nodes.clone(),
+            _ => Vec::new(),
+        }
     }
 
     /// Returns true if the node was a voter when it answered the latest request for a report.
@@ -144,7 +140,10 @@ impl Peer {
     ) -> io::Result<T> {
         let start_time = Instant::now();
         let result = timeout(limit, client.exchange(encode_bytes(&(PROTOCOL_VERSION, request)))).await?;
-        let response = result.map_err(|status| io::Error::other(describe_status(&status)))?;
+        let response = result.map_err(|status| match status.code() {
+            Code::PermissionDenied => io::Error::new(io::ErrorKind::PermissionDenied, describe_status(&status)),
+            _ => io::Error::other(describe_status(&status)),
+        })?;
         let (reading, reply) = decode::<(ClockReading, T)>(&response).map_err(io::Error::other)?;
         self.clock.record_reading(self.index, reading.unix_ms);
         self.clock.record_boot_time(self.index, reading.boot_time, start_time.elapsed());
@@ -154,7 +153,8 @@ impl Peer {
 
 #[derive(Clone)]
 pub struct Network {
-    pub peers: Vec<Peer>,
+    pub peers: Arc<Peers>,
+    pub log: Log,
     /// The index up to which the log is to be purged.
     pub purge_request_index: Arc<AtomicU64>,
     pub monitor: Monitor,
@@ -170,9 +170,8 @@ pub struct Connection {
 impl RaftNetworkFactory<RaftTypes> for Network {
     type Network = Connection;
 
-    async fn new_client(&mut self, target: NodeIndex, _: &EmptyNode) -> Connection {
-        let peer = self.peers.iter().find(|peer| peer.index == target).expect("the membership is the genesis file's");
-        Connection { peer: peer.clone(), network: self.clone() }
+    async fn new_client(&mut self, _: NodeIndex, node: &Member) -> Connection {
+        Connection { peer: self.peers.get_peer(node), network: self.clone() }
     }
 }
 
@@ -184,6 +183,16 @@ impl Connection {
         // openraft purges no entry that it is replicating, so a slow follower would make the log grow without limit.
         if first_entry.id.index <= self.network.purge_request_index.load(Ordering::Relaxed) {
             return Err(io::Error::other(format!("node {} lacks entries that are being purged", self.peer.index)));
+        }
+        // A node cannot campaign once its log has its own removal, so it must not hold that entry while others lack it.
+        if self
+            .network
+            .log
+            .list_rosters_after(0)
+            .last()
+            .is_some_and(|(_, roster)| !roster.get_roles().nodes.contains(self.peer.index))
+        {
+            return Err(io::Error::other(format!("node {} is being removed", self.peer.index)));
         }
         let upload_time = estimate_upload_time(borsh::object_length(&append)?);
         self.peer.send_data(&Request::Append(append), SYNC_TIMEOUT + upload_time).await
@@ -205,8 +214,7 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         request: AppendEntriesRequest<RaftTypes>,
         _: RPCOption,
     ) -> Result<AppendResult<RaftTypes>, RPCError<RaftTypes>> {
-        let append = request.try_into().map_err(report_unreachable)?;
-        Ok(self.send_append(append).await.map_err(report_unreachable)?.into())
+        Ok(self.send_append(request.into()).await.map_err(report_unreachable)?.into())
     }
 
     async fn vote(

@@ -2,39 +2,56 @@
 //!
 //! Raft assumes that a node never forgets a vote or an acknowledgement, but a disk can be empty or old without any sign
 //! of it. So a starting node obtains a [`PromiseBound`] from the others, raises its vote to it, and becomes a voter
-//! once its log has reached it. journal/ledger-recovery.md has the argument.
+//! once its log has reached it. Its own disk does not even say who the others are, so their reports do.
+//! journal/ledger-recovery.md and journal/ledger-membership.md have the argument.
 
 #[cfg(test)]
 mod model;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeMap;
 
-use super::types::{LogId, Vote};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::Member;
+
+use super::roster::{NodeSet, Roles};
+use super::types::{LogId, NodeIndex, Vote};
 
 /// What a starting node needs to know about another.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct NodeReport {
     /// A random value that changes each time that the node opens its storage.
     pub boot_id: u64,
     pub vote: Vote,
     pub last_id: LogId,
+    /// The applied roster, which is committed, and each later one in the log. It is empty while a snapshot is installed.
+    pub rosters: Vec<(LogId, Roles)>,
+    /// The nodes of `rosters`, and the one that is about to join.
+    pub nodes: Vec<Member>,
+    /// The number of the latest configuration that the node knows.
+    pub membership_number: u32,
     pub is_leader: bool,
     /// True once the node has caught up after its latest start, unless its disk is stalled.
     pub is_voter: bool,
+    /// True while the node answers callers.
+    pub is_current: bool,
     /// True if the node has never been a voter with its present files.
     pub is_empty: bool,
     /// True if the node's earlier files are corrupt, unreadable or absent, and it has not caught up since.
     pub has_lost_files: bool,
 }
 
+/// One report of each node that has answered.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Reports(pub BTreeMap<NodeIndex, NodeReport>);
+
 /// The nodes whose reports bound a starting node's promises.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Survey {
     /// By node index, the [`NodeReport::boot_id`] from before any report of this survey was requested. A node that
     /// restarts during a survey could count a forgotten acknowledgement first, and report an older log afterwards.
-    ///
-    /// `None` omits a node. Only an operator does that, by asserting that no other node's disk is old.
-    pub boot_ids: Vec<Option<u64>>,
+    pub boot_ids: BTreeMap<NodeIndex, u64>,
+    /// Set by an operator who asserts that no listed node's disk is old.
+    pub may_omit_nodes: bool,
     /// Set by an operator who accepts that committed records may be missing.
     pub is_data_loss_accepted: bool,
 }
@@ -48,7 +65,7 @@ pub enum WaitReason {
         "no majority is running, and nodes {node_indexes:?} do not answer; start them, or if that is impossible, run \
          `bucketlog ledger resume`"
     )]
-    MissingNodes { node_indexes: Vec<usize> },
+    MissingNodes { node_indexes: Vec<NodeIndex> },
     #[error("a node has just started")]
     Restart,
     #[error(
@@ -56,6 +73,11 @@ pub enum WaitReason {
          --accept-data-loss`"
     )]
     DataLoss,
+    #[error(
+        "this node is not one of the ledger's nodes; it joins once a majority of their operators has run `bucketlog \
+         ledger add` or `bucketlog ledger replace`"
+    )]
+    NotMember,
 }
 
 /// An upper bound on the votes and acknowledgements that this node gave before it started, and that can still count.
@@ -67,53 +89,89 @@ pub struct PromiseBound {
     is_election_required: bool,
 }
 
-impl Survey {
-    /// Starts a survey of all nodes from one report of each, by node index.
-    pub fn from_reports(reports: &[Option<NodeReport>]) -> Result<Self, WaitReason> {
-        check_no_majority(reports)?;
-        let node_indexes: Vec<usize> = (0..reports.len()).filter(|index| reports[*index].is_none()).collect();
-        if !node_indexes.is_empty() {
-            return Err(WaitReason::MissingNodes { node_indexes });
-        }
-        Ok(Self::from_operator(reports, false))
+impl Reports {
+    /// Lists the rosters under which a node may lead: those of the highest log, from the last that is known to be
+    /// committed. Each new voter was a learner in a committed roster before, so they include every such node.
+    fn list_rosters(&self) -> impl Iterator<Item = &Roles> {
+        let committed_id = self.0.values().filter_map(|report| Some(report.rosters.first()?.0)).max();
+        let rosters = self
+            .0
+            .values()
+            .max_by_key(|report| (report.last_id, !report.rosters.is_empty()))
+            .map_or(&[][..], |report| &report.rosters);
+        let first = rosters.iter().rposition(|(id, _)| Some(*id) <= committed_id).unwrap_or_default();
+        rosters[first..].iter().map(|(_, roles)| roles)
     }
 
-    /// Starts a survey of only the nodes that have a report.
-    pub fn from_operator(reports: &[Option<NodeReport>], is_data_loss_accepted: bool) -> Self {
-        Self {
-            boot_ids: reports.iter().map(|report| report.map(|report| report.boot_id)).collect(),
-            is_data_loss_accepted,
-        }
+    /// Returns the nodes that a survey needs.
+    pub fn get_required_nodes(&self) -> NodeSet {
+        self.list_rosters().fold(NodeSet::default(), |nodes, roles| nodes.union(roles.nodes))
     }
 
-    /// Completes the survey with `reports`, by node index, which were all requested after it started.
-    pub fn derive_bound(&self, reports: &[Option<NodeReport>]) -> Result<PromiseBound, WaitReason> {
-        check_no_majority(reports)?;
-        let is_same_boot = |(boot_id, report): (&Option<u64>, &Option<NodeReport>)| {
-            boot_id.is_none() || *boot_id == report.map(|report| report.boot_id)
-        };
-        if self.boot_ids.len() != reports.len() || !self.boot_ids.iter().zip(reports).all(is_same_boot) {
-            return Err(WaitReason::Restart);
-        }
-        let present = || reports.iter().flatten();
-        let is_unused = |report: NodeReport| report.last_id == LogId::default() && !report.has_lost_files;
-        let is_new_network = reports.iter().all(|report| report.is_some_and(is_unused));
-        let lost_count = reports.len() - present().filter(|report| !report.is_empty).count();
-        if lost_count > reports.len() / 2 && !is_new_network && !self.is_data_loss_accepted {
-            return Err(WaitReason::DataLoss);
-        }
-        Ok(PromiseBound {
-            vote: present().map(|report| report.vote).max().unwrap_or_default(),
-            last_id: present().map(|report| report.last_id).max().unwrap_or_default(),
-            is_election_required: true,
-        })
+    pub fn list_missing_nodes(&self) -> Vec<NodeIndex> {
+        self.get_required_nodes().iter().filter(|index| !self.0.contains_key(index)).collect()
+    }
+
+    /// Returns true if the nodes whose reports satisfy `is_counted` can elect a leader.
+    pub fn has_quorum(&self, is_counted: impl Fn(&NodeReport) -> bool) -> bool {
+        let nodes = self.select_nodes(is_counted);
+        self.list_rosters().all(|roles| roles.is_quorum(nodes))
+    }
+
+    fn select_nodes(&self, is_selected: impl Fn(&NodeReport) -> bool) -> NodeSet {
+        self.0.iter().filter(|(_, report)| is_selected(report)).map(|(index, _)| *index).collect()
+    }
+
+    /// While a majority are voters, a starting node waits for their leader's barrier, and so catches up before it votes.
+    fn check_no_majority(&self) -> Result<(), WaitReason> {
+        if self.has_quorum(|report| report.is_voter) { Err(WaitReason::Election) } else { Ok(()) }
     }
 }
 
-/// While a majority are voters, a starting node waits for their leader's barrier, and so catches up before it votes.
-fn check_no_majority(reports: &[Option<NodeReport>]) -> Result<(), WaitReason> {
-    let voter_count = reports.iter().flatten().filter(|report| report.is_voter).count();
-    if voter_count > reports.len() / 2 { Err(WaitReason::Election) } else { Ok(()) }
+impl Survey {
+    /// Starts a survey of all nodes from one report of each.
+    pub fn from_reports(reports: &Reports) -> Result<Self, WaitReason> {
+        reports.check_no_majority()?;
+        let node_indexes = reports.list_missing_nodes();
+        if !node_indexes.is_empty() {
+            return Err(WaitReason::MissingNodes { node_indexes });
+        }
+        Ok(Self { may_omit_nodes: false, ..Self::from_operator(reports, false) })
+    }
+
+    /// Starts a survey of only the nodes that have a report.
+    pub fn from_operator(reports: &Reports, is_data_loss_accepted: bool) -> Self {
+        let boot_ids =
+            reports.get_required_nodes().iter().filter_map(|index| Some((index, reports.0.get(&index)?.boot_id)));
+        Self { boot_ids: boot_ids.collect(), may_omit_nodes: true, is_data_loss_accepted }
+    }
+
+    /// Completes the survey with `reports`, which were all requested after it started.
+    pub fn derive_bound(&self, reports: &Reports) -> Result<PromiseBound, WaitReason> {
+        reports.check_no_majority()?;
+        let is_same_boot = |(index, boot_id)| reports.0.get(index).map(|report| &report.boot_id) == Some(boot_id);
+        let required_nodes = reports.get_required_nodes();
+        let is_complete = self.may_omit_nodes || required_nodes.iter().all(|index| self.boot_ids.contains_key(&index));
+        if !is_complete || required_nodes.len() == 0 || !self.boot_ids.iter().all(is_same_boot) {
+            return Err(WaitReason::Restart);
+        }
+        let is_unused = |report: &NodeReport| {
+            report.last_id == LogId::default() && !report.has_lost_files && report.membership_number == 0
+        };
+        let is_new_network = required_nodes.difference(reports.select_nodes(is_unused)).len() == 0;
+        let lost_nodes = required_nodes.difference(reports.select_nodes(|report| !report.is_empty));
+        let is_lost = reports.list_rosters().flat_map(|roles| roles.voters).any(|set| set.has_majority_in(lost_nodes));
+        if is_lost && !is_new_network && !self.is_data_loss_accepted {
+            return Err(WaitReason::DataLoss);
+        }
+        let surveyed =
+            || reports.0.iter().filter(|(index, _)| required_nodes.contains(**index)).map(|(_, report)| report);
+        Ok(PromiseBound {
+            vote: surveyed().map(|report| report.vote).max().unwrap_or_default(),
+            last_id: surveyed().map(|report| report.last_id).max().unwrap_or_default(),
+            is_election_required: true,
+        })
+    }
 }
 
 impl PromiseBound {

@@ -156,8 +156,8 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::raft::addresses::GenesisLoader;
-    use crate::raft::clock::{ClockReading, ClusterClock};
+    use crate::raft::clock::ClockReading;
+    use crate::raft::peers::Peers;
     use crate::raft::rejoin::NodeReport;
 
     const LINK_DELAY: Duration = Duration::from_millis(500);
@@ -182,8 +182,8 @@ mod tests {
         let genesis =
             Genesis { ledger_nodes: vec![node], market: MarketConfig::for_test_network(), ..Genesis::default() };
         let identity = TlsIdentity::new(&key, genesis.network_id());
-        let load_genesis: GenesisLoader = Arc::new(|| None);
-        let peer = Peer::list_all(&identity, &genesis, &load_genesis, &Arc::new(ClusterClock::new(1, None))).remove(0);
+        let node = genesis.list_initial_nodes().remove(0);
+        let peer = Peers::new(identity.clone(), genesis.into(), Arc::new(|| None)).get_peer(&node);
         let routes = Routes::new(create_raft_server(Arc::new(DelayedService)));
         tokio::spawn(async move { serve(&listener, &identity, routes).await });
         let measure_round_trip = async { while peer.request_report().await.is_err() {} };

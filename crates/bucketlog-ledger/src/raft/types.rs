@@ -5,13 +5,15 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::Member;
 use openraft::impls::leader_id_adv::LeaderId;
 use openraft::type_config::alias::{LogIdOf, VoteOf};
-use openraft::{EmptyNode, EntryPayload, Membership};
+use openraft::{EntryPayload, Membership};
 
+use super::roster::Roster;
 use crate::state::{BootClocks, Command, Outcome, Rejection};
 
-/// A node's index in the genesis file.
+/// A [`Member::index`]. No two keys ever have the same one.
 pub type NodeIndex = u8;
 
 openraft::declare_raft_types!(
@@ -19,7 +21,7 @@ openraft::declare_raft_types!(
         D = StampedCommand,
         R = Result<Outcome, Rejection>,
         NodeId = NodeIndex,
-        Node = EmptyNode,
+        Node = Member,
 );
 
 /// A command with the time at which the leader accepted it.
@@ -44,7 +46,7 @@ impl fmt::Debug for StampedCommand {
 
 /// Identifies a log entry. The derived order equals openraft's.
 ///
-/// The default is entry 0, which every node holds implicitly: the membership of the genesis file.
+/// The default is entry 0, which every node holds implicitly: the roster of the genesis file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct LogId {
     pub term: u64,
@@ -85,52 +87,69 @@ impl From<Vote> for VoteOf<RaftTypes> {
     }
 }
 
-pub type RaftEntry =
-    openraft::impls::Entry<LeaderId<u64, NodeIndex>, EntryPayload<StampedCommand, Membership<NodeIndex, EmptyNode>>>;
+pub type RaftMembership = Membership<NodeIndex, Member>;
 
-/// A log entry. Only a leader's first entry has no command.
+pub type RaftEntry = openraft::impls::Entry<LeaderId<u64, NodeIndex>, EntryPayload<StampedCommand, RaftMembership>>;
+
+/// A log entry.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Entry {
     pub id: LogId,
-    #[borsh(serialize_with = "serialize_command", deserialize_with = "deserialize_command")]
-    pub command: Option<StampedCommand>,
+    pub payload: Payload,
 }
 
-/// The tags 0 and 1 are those of the `Option` in the log's versions 1 to 3, whose commands have no `boot_clocks`.
-fn serialize_command(command: &Option<StampedCommand>, writer: &mut impl io::Write) -> io::Result<()> {
-    match command {
-        None => 0u8.serialize(writer),
-        Some(stamped) => (2u8, stamped).serialize(writer),
-    }
+#[derive(Clone, Debug)]
+pub enum Payload {
+    /// A leader's first entry.
+    Blank,
+    Command(StampedCommand),
+    Roster(Arc<Roster>),
 }
 
-fn deserialize_command(reader: &mut impl io::Read) -> io::Result<Option<StampedCommand>> {
-    match u8::deserialize_reader(reader)? {
-        0 => Ok(None),
-        1 => {
-            let (timestamp_ms, command) = BorshDeserialize::deserialize_reader(reader)?;
-            Ok(Some(StampedCommand { timestamp_ms, command, boot_clocks: BootClocks::default() }))
+/// The tags 0 and 1 are those of an `Option` in the log's versions 1 to 3, whose commands have no `boot_clocks`.
+impl BorshSerialize for Payload {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Blank => 0u8.serialize(writer),
+            Self::Command(stamped) => (2u8, stamped).serialize(writer),
+            Self::Roster(roster) => (3u8, roster).serialize(writer),
         }
-        2 => StampedCommand::deserialize_reader(reader).map(Some),
-        tag => Err(io::Error::new(io::ErrorKind::InvalidData, format!("a log entry has the unknown tag {tag}"))),
     }
 }
 
-impl TryFrom<RaftEntry> for Entry {
-    type Error = io::Error;
+impl BorshDeserialize for Payload {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            0 => Ok(Self::Blank),
+            1 => {
+                let (timestamp_ms, command) = BorshDeserialize::deserialize_reader(reader)?;
+                Ok(Self::Command(StampedCommand { timestamp_ms, command, boot_clocks: BootClocks::default() }))
+            }
+            2 => StampedCommand::deserialize_reader(reader).map(Self::Command),
+            3 => Roster::deserialize_reader(reader).map(|roster| Self::Roster(roster.into())),
+            tag => Err(io::Error::new(io::ErrorKind::InvalidData, format!("a log entry has the unknown tag {tag}"))),
+        }
+    }
+}
 
-    fn try_from(entry: RaftEntry) -> io::Result<Self> {
-        let command = match entry.payload {
-            EntryPayload::Blank => None,
-            EntryPayload::Normal(command) => Some(command),
-            EntryPayload::Membership(_) => return Err(io::Error::other("the genesis file fixes the membership")),
+impl From<RaftEntry> for Entry {
+    fn from(entry: RaftEntry) -> Self {
+        let payload = match entry.payload {
+            EntryPayload::Blank => Payload::Blank,
+            EntryPayload::Normal(command) => Payload::Command(command),
+            EntryPayload::Membership(membership) => Payload::Roster(Roster::from(&membership).into()),
         };
-        Ok(Self { id: entry.log_id.into(), command })
+        Self { id: entry.log_id.into(), payload }
     }
 }
 
 impl From<Entry> for RaftEntry {
     fn from(entry: Entry) -> Self {
-        Self { log_id: entry.id.into(), payload: entry.command.map_or(EntryPayload::Blank, EntryPayload::Normal) }
+        let payload = match entry.payload {
+            Payload::Blank => EntryPayload::Blank,
+            Payload::Command(command) => EntryPayload::Normal(command),
+            Payload::Roster(roster) => EntryPayload::Membership((&*roster).into()),
+        };
+        Self { log_id: entry.id.into(), payload }
     }
 }

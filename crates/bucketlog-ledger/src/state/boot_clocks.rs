@@ -14,7 +14,7 @@ pub struct BootTime {
     pub time_ms: u64,
 }
 
-/// Simultaneous readings, by node index.
+/// Simultaneous readings, in the order of the configuration's nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BootClocks(pub Vec<Option<BootTime>>);
 

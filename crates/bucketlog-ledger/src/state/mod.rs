@@ -18,6 +18,7 @@ mod feeds;
 mod history;
 mod management;
 mod market;
+mod membership;
 mod migration;
 mod outages;
 mod providers;
@@ -30,6 +31,7 @@ mod store;
 mod verdicts;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bucketlog_proof::{Frontier, LedgerHead, ProviderId, VerifyError};
 pub use bucketlog_rpc::ledger::{BucketEntry, FeedBatch, FeedRecord, Outcome, ProviderEntry};
@@ -46,6 +48,7 @@ pub use self::feeds::Audience;
 pub use self::history::{AppendedRecord, NodeCache};
 pub use self::management::{ManagementCommand, VerifiedDelegationRequest};
 pub use self::market::{MarketRejection, MarketSummary, OPERATION_FEE, Supply, USAGE_REPORT_TIMEOUT_MS};
+pub use self::membership::{MembershipCommand, MembershipRejection, MembershipState};
 use self::migration::{CustodyTable, RepairCandidate};
 pub use self::migration::{
     EpochCause, MAX_OPEN_REPAIRS, MIN_REPAIR_TIMEOUT_MS, MigrationCommand, MigrationRejection, SEAL_TIMEOUT_MS,
@@ -92,6 +95,8 @@ pub struct Summary {
     pub market: MarketSummary,
     pub pruning: Pruning,
     pub max_recovery_ms: Option<u64>,
+    /// `None` until an operator first consents to a change of the ledger's nodes.
+    pub membership: Option<Arc<MembershipState>>,
 }
 
 /// The effects of one command.
@@ -151,6 +156,7 @@ impl<S: Store> Ledger<S> {
             market,
             pruning,
             max_recovery_ms,
+            membership: MembershipState::load(&store)?,
         };
         let (providers, deadlines) = (providers::load_providers(&store)?, DeadlineQueue::load(&store)?);
         Ok(Self {
@@ -224,6 +230,7 @@ impl<S: Store> Ledger<S> {
                 Ok(self.create_buckets(payer, requests, Some(*max_monthly_cost))?)
             }
             Command::SubmitRounds { sender, submissions } => Ok(self.submit_rounds(sender, submissions)?),
+            Command::Membership(command) => self.execute_membership_command(command),
             Command::Audit(command) => self.execute_audit(command),
             Command::PostAnchor(anchor) => self.post_anchor(anchor),
             Command::PostCheckpoint { checkpoint, signers } => self.post_checkpoint(None, checkpoint, signers),

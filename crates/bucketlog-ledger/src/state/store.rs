@@ -117,6 +117,7 @@ pub(crate) enum TableId {
     FaultOperators = 101,
     AvoidedProviders = 102,
     BootClocks = 220,
+    Membership = 230,
     PayerTerms = 103,
     Managers = 104,
     Delegations = 105,

@@ -18,7 +18,8 @@ use super::archive::Archive;
 use super::segments::{LogBounds, LogRecord, SegmentWriter};
 use super::step_timer::StepTimer;
 use super::{Monitor, OpenError};
-use crate::raft::types::{Entry, LogId, RaftTypes, Vote};
+use crate::raft::roster::LoggedRoster;
+use crate::raft::types::{Entry, LogId, Payload, RaftTypes, Vote};
 use crate::state::StoreError;
 
 /// The memory that an entry takes beyond its encoded length.
@@ -48,6 +49,8 @@ struct Contents {
     /// Each entry, with the value of `appended_bytes` before it.
     entries: VecDeque<(Entry, u64)>,
     appended_bytes: u64,
+    /// The rosters among `entries`.
+    rosters: Vec<LoggedRoster>,
 }
 
 enum WriteRequest {
@@ -87,7 +90,18 @@ impl Log {
     /// Returns the bounds and the last entry's ID, which need not be durable yet.
     pub fn get_bounds(&self) -> (LogBounds, LogId) {
         let contents = self.contents.lock();
-        (contents.bounds, contents.entries.back().map_or(contents.bounds.purged, |(entry, _)| entry.id))
+        (contents.bounds, contents.get_last_id())
+    }
+
+    /// Lists the unpurged rosters after entry `index`.
+    pub fn list_rosters_after(&self, index: u64) -> Vec<LoggedRoster> {
+        self.contents.lock().list_rosters_after(index)
+    }
+
+    /// Returns [`Self::get_bounds`] and [`Self::list_rosters_after`] at one instant.
+    pub fn get_bounds_and_rosters(&self, index: u64) -> (LogBounds, LogId, Vec<LoggedRoster>) {
+        let contents = self.contents.lock();
+        (contents.bounds, contents.get_last_id(), contents.list_rosters_after(index))
     }
 
     /// Returns the index of the first entry that precedes `committed_id` by index, and yet has a higher term.
@@ -185,12 +199,24 @@ impl Log {
 }
 
 impl Contents {
+    fn get_last_id(&self) -> LogId {
+        self.entries.back().map_or(self.bounds.purged, |(entry, _)| entry.id)
+    }
+
+    fn list_rosters_after(&self, index: u64) -> Vec<LoggedRoster> {
+        self.rosters.iter().filter(|(id, _)| id.index > index).cloned().collect()
+    }
+
     fn apply_record(&mut self, record: &LogRecord) {
         self.bounds.apply_record(record);
         if let LogRecord::Entry(entry) = record {
             self.entries.push_back((entry.clone(), self.appended_bytes));
             self.appended_bytes += ENTRY_OVERHEAD_BYTES + borsh::object_length(entry).unwrap_or_default() as u64;
+            if let Payload::Roster(roster) = &entry.payload {
+                self.rosters.push((entry.id, roster.clone()));
+            }
         }
+        self.rosters.retain(|(id, _)| self.bounds.purged.index < id.index && id.index <= self.bounds.last_index);
         while let Some((_, offset)) = self.entries.pop_back_if(|(entry, _)| entry.id.index > self.bounds.last_index) {
             self.appended_bytes = offset;
         }
@@ -295,7 +321,7 @@ impl RaftLogStorage<RaftTypes> for Log {
         I: IntoIterator<Item = EntryOf<RaftTypes>> + Send,
     {
         for entry in entries {
-            self.add_record(LogRecord::Entry(entry.try_into()?))?;
+            self.add_record(LogRecord::Entry(entry.into()))?;
         }
         self.send_request(WriteRequest::Notify(Box::new(move || callback.io_completed(Ok(())))))
     }

@@ -34,6 +34,7 @@ use self::batching::BatchingStore;
 use self::files::allow_missing;
 use self::log::Log;
 use self::tree::TreeDirectory;
+use crate::raft::roster::LoggedRoster;
 use crate::raft::types::LogId;
 use crate::state::{Ledger, StoreError};
 
@@ -95,6 +96,7 @@ pub struct Storage {
     pub trees: TreeDirectory,
     pub ledger: Ledger<BatchingStore>,
     pub applied_id: LogId,
+    pub roster: Option<LoggedRoster>,
     /// The providers that have a stake or a bucket in `ledger`.
     pub established_providers: HashSet<ProviderId>,
     /// False if the files are new, or if the node has not yet caught up with them.
@@ -115,7 +117,7 @@ impl Storage {
         let cache = Arc::new(lsm_tree::Cache::with_capacity_bytes(cache_bytes));
         let trees = TreeDirectory { path: state_path, cache, monitor };
         let store = trees.open_current_tree()?;
-        let applied_id = store.get_applied_id()?;
+        let (applied_id, roster) = (store.get_applied_id()?, store.get_roster()?);
         log.reconcile_with_state(applied_id)?;
         store.delete_other_trees()?;
         let is_replacing_corrupt_data = directory.join(CORRUPT_NAME).try_exists()?;
@@ -126,6 +128,7 @@ impl Storage {
             established_providers: ledger.view().list_established_providers()?,
             ledger,
             applied_id,
+            roster,
             has_been_voter,
             is_replacing_corrupt_data,
         })

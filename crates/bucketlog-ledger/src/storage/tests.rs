@@ -5,7 +5,7 @@ use std::sync::Arc;
 use openraft::storage::{IOFlushed, RaftLogReader, RaftLogStorage};
 
 use super::*;
-use crate::raft::types::{Entry, StampedCommand, Vote};
+use crate::raft::types::{Entry, Payload, StampedCommand, Vote};
 use crate::state::{Command, InvalidOwner};
 use bucketlog_proof::PublicKey;
 
@@ -35,7 +35,7 @@ async fn append_entries(log: &mut Log, indexes: std::ops::RangeInclusive<u64>, i
     for index in indexes {
         let entry = Entry {
             id: build_id(index),
-            command: Some(StampedCommand {
+            payload: Payload::Command(StampedCommand {
                 timestamp_ms: 1,
                 command: command.clone(),
                 boot_clocks: Default::default(),

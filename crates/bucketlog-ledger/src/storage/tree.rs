@@ -25,12 +25,15 @@ use self::throttle::{CompactionThrottle, ThrottleGuard};
 use super::Monitor;
 use super::files::{allow_missing, append_frame, list_numbered_files, read_frame};
 use super::tree_verification::verify_tree;
+use crate::raft::roster::LoggedRoster;
 use crate::raft::types::LogId;
 use crate::state::{RowVisitor, Store, StoreError};
 
 const CURRENT_NAME: &str = "current";
 /// The key of the last applied entry's ID. No table of the state machine has the prefix 0.
 const APPLIED_KEY: &[u8] = &[0];
+/// The key of the last applied roster.
+const ROSTER_KEY: &[u8] = &[0, 0];
 /// Compaction is not throttled while level 0 has this many runs, each of which costs a read one filter probe.
 const MAX_THROTTLED_RUN_COUNT: usize = 16;
 /// A flush waits for compaction while level 0 has this many runs. lsm-tree stores their count in one byte, and cannot
@@ -138,6 +141,16 @@ impl TreeStore {
         let decode_id = |bytes: Vec<u8>| bucketlog_proof::decode(&bytes);
         let id = self.get(APPLIED_KEY)?.map(decode_id).transpose();
         Ok(id.map_err(|error| StoreError::Corrupt(error.to_string()))?.unwrap_or_default())
+    }
+
+    /// Returns `None` if the ledger still has the genesis file's roster.
+    pub fn get_roster(&self) -> Result<Option<LoggedRoster>, StoreError> {
+        let roster = self.get(ROSTER_KEY)?.map(|bytes| bucketlog_proof::decode(&bytes));
+        roster.transpose().map_err(|error| StoreError::Corrupt(error.to_string()))
+    }
+
+    pub fn put_roster(&self, roster: &LoggedRoster) {
+        self.write_row(ROSTER_KEY, Some(&encode(roster)));
     }
 
     pub fn get_monitor(&self) -> &Monitor {

@@ -13,6 +13,7 @@ use std::{fmt, io};
 use bucketlog_proof::market::MarketQuery;
 use bucketlog_proof::{Genesis, ProviderId};
 use bucketlog_protocol::backoff::Backoff;
+use bucketlog_rpc::ledger::LedgerDirectory;
 use bucketlog_rpc::{Connector, LedgerClient, Stream, SystemConnector, TlsIdentity, open_tunnel};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -34,7 +35,7 @@ const SWITCHES_PER_DOUBLING: u32 = 3;
 /// Opens all of a provider's connections to the ledger.
 pub(crate) struct LedgerRoute {
     identity: TlsIdentity,
-    node_addresses: Vec<String>,
+    pub directory: Arc<LedgerDirectory>,
     relay: Mutex<Option<Relay>>,
     answer_time: Mutex<Instant>,
 }
@@ -55,10 +56,9 @@ impl Drop for Relay {
 
 impl LedgerRoute {
     pub fn new(identity: &TlsIdentity, genesis: &Genesis) -> Self {
-        let node_addresses = genesis.ledger_nodes.iter().map(|node| node.address.clone()).collect();
         Self {
             identity: identity.clone(),
-            node_addresses,
+            directory: Arc::new(LedgerDirectory::new(genesis).with_confirmation()),
             relay: Mutex::default(),
             answer_time: Mutex::new(Instant::now()),
         }
@@ -78,9 +78,10 @@ impl LedgerRoute {
     }
 
     async fn connect_node(&self, address: &str) -> io::Result<Stream> {
-        let node_index = (0..=u8::MAX).zip(&self.node_addresses).find(|(_, known)| *known == address);
+        let membership = self.directory.get_membership();
+        let node_index = membership.nodes.iter().find(|node| node.address == address).map(|node| node.index);
         let relay = self.relay.lock().as_ref().map(|relay| (relay.peer, relay.address.clone()));
-        let Some(((node_index, _), (peer, peer_address))) = node_index.zip(relay) else {
+        let Some((node_index, (peer, peer_address))) = node_index.zip(relay) else {
             return SystemConnector.open_stream(address).await;
         };
         let socket = open_tunnel(&self.identity, &peer_address, peer, node_index).await?;
@@ -106,6 +107,7 @@ impl Connector for LedgerRoute {
 
 /// Tries one peer after another while the feed is silent or calls fail, and returns to direct connections once they work.
 pub(crate) async fn maintain_route(session: Arc<Session>) -> Result<(), SessionError> {
+    session.spawn_task("ledger membership", super::membership::track_membership(session.clone()));
     let route = &session.node.ledger_route;
     let mut next_search_time = Instant::now() + LEDGER_TIMEOUT;
     let (mut switch_time, mut switch_count) = (Instant::now(), 0);
@@ -141,12 +143,15 @@ async fn probe_random_peer(session: &Session) -> Option<Relay> {
     let mut peers = session.peers.list_connected();
     peers.retain(|peer| Some(peer) != current.as_ref());
     let (peer, address) = peers.choose(&mut rand::rng())?.clone();
-    let node_index = u8::try_from(rand::random_range(0..session.node.genesis.ledger_nodes.len())).ok()?;
+    let node_index = session.node.ledger.get_membership().nodes.choose(&mut rand::rng())?.index;
     timeout(PROBE_TIMEOUT, open_tunnel(&session.node.tls, &address, peer, node_index)).await.ok()?.ok()?;
     Some(Relay { peer, address, sockets: BTreeMap::new() })
 }
 
 async fn probe_direct_route(session: &Session) -> bool {
-    let ledger = LedgerClient::new(&session.node.tls, &session.node.genesis).with_timeout(PROBE_TIMEOUT);
+    let directory = LedgerDirectory::new(&session.node.genesis);
+    directory.adopt_membership((*session.node.ledger.get_membership()).clone());
+    let ledger = LedgerClient::with_directory(Arc::new(SystemConnector), &session.node.tls, directory.into())
+        .with_timeout(PROBE_TIMEOUT);
     ledger.query_market(&MarketQuery::Time).await.is_ok()
 }

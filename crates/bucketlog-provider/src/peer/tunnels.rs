@@ -54,7 +54,8 @@ fn has_direct_route(session: &Session) -> bool {
 async fn run_tunnel(session: &Session, mut request: TunnelRequest) -> io::Result<()> {
     let open_sockets = async {
         let node_index = request.read_node_index().await?;
-        let node = session.node.genesis.ledger_nodes.get(usize::from(node_index));
+        let membership = session.node.ledger.get_membership();
+        let node = membership.nodes.iter().find(|node| node.index == node_index);
         let node = node.ok_or_else(|| io::Error::other(format!("the ledger has no node {node_index}")))?;
         let node_socket = open_socket(&SystemConnector, &node.address).await?;
         io::Result::Ok((request.accept_tunnel().await?, node_socket))

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{
-    BucketId, BucketLookup, Digest, Genesis, ProgressQuery, ProviderId, ProviderRecord, RecordProof, SignedProgress,
-    Transaction, VerifyError,
+    BucketId, BucketLookup, Digest, Genesis, Membership, ProgressQuery, ProviderId, ProviderRecord, RecordProof,
+    SignedProgress, Transaction, VerifyError,
 };
 use bucketlog_runtime::time::{Instant, sleep_until, timeout};
 use futures::stream::{self, BoxStream, FuturesUnordered, StreamExt};
@@ -16,11 +16,13 @@ use parking_lot::Mutex;
 use tonic::{Response, Status};
 
 use super::feed::{Feed, FeedCursor, FeedEvent};
-use super::{AuditStatus, BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, Outcome, ProviderEntry};
-use crate::wire::{decode_list, decode_optional};
-use crate::{
-    Channel, Connector, MAX_MESSAGE_BYTES, SystemConnector, TlsIdentity, Wire, connect_through, encode_bytes, proto,
+use super::membership::{NodeConnections, NodeList};
+use super::{
+    AuditStatus, BucketEntry, FeedBatch, FeedRecord, LedgerDirectory, LedgerError, LedgerStatus, MembershipStatus,
+    Outcome, ProviderEntry,
 };
+use crate::wire::{decode_list, decode_optional};
+use crate::{Channel, Connector, SystemConnector, TlsIdentity, Wire, encode_bytes, proto};
 
 pub(super) type NodeClient = proto::ledger_client::LedgerClient<Channel>;
 
@@ -47,13 +49,22 @@ enum Target {
     AnyNode,
 }
 
+/// When a call that has its answer fetches the configuration that the answer announces.
+#[derive(Clone, Copy, PartialEq)]
+enum Fetch {
+    /// A process that exits after the call has then stored it.
+    BeforeReturning,
+    /// A device's first write must not wait for it.
+    InBackground,
+}
+
 /// Clones share connections and the choice of nodes. No method returns [`LedgerError::NotLeader`] or
 /// [`LedgerError::Overloaded`].
 #[derive(Clone, Debug)]
 pub struct LedgerClient {
-    nodes: Arc<[NodeClient]>,
-    /// The node that answered last, by [`Target`].
-    preferred_indexes: Arc<[AtomicUsize; 2]>,
+    connections: Arc<NodeConnections>,
+    /// The position of the node that answered last, by [`Target`].
+    preferred_positions: Arc<[AtomicUsize; 2]>,
     has_answer: Arc<AtomicBool>,
     /// The index of a leader that did not answer, and when.
     unreachable_leader: Arc<Mutex<Option<(u32, Instant)>>>,
@@ -69,16 +80,20 @@ impl LedgerClient {
 
     /// Like [`Self::new`], with the TCP connections of `connector`.
     pub fn with_connector(connector: Arc<dyn Connector>, identity: &TlsIdentity, genesis: &Genesis) -> Self {
-        let channels = genesis
-            .ledger_nodes
-            .iter()
-            .map(|node| connect_through(connector.clone(), identity, &node.address, node.key));
-        let nodes = channels.map(|channel| NodeClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES));
+        Self::with_directory(connector, identity, Arc::new(LedgerDirectory::new(genesis)))
+    }
+
+    /// Like [`Self::with_connector`], for the nodes of `directory`, which the client keeps current.
+    pub fn with_directory(
+        connector: Arc<dyn Connector>,
+        identity: &TlsIdentity,
+        directory: Arc<LedgerDirectory>,
+    ) -> Self {
         // Clients read from different nodes.
-        let preferred_indexes = Arc::new([0, identity.public_key().0[1]].map(|index| usize::from(index).into()));
+        let preferred_positions = Arc::new([0, identity.public_key().0[1]].map(|index| usize::from(index).into()));
         Self {
-            nodes: nodes.collect(),
-            preferred_indexes,
+            connections: Arc::new(NodeConnections::new(connector, identity, directory)),
+            preferred_positions,
             has_answer: Arc::default(),
             unreachable_leader: Arc::default(),
             timeout: DEFAULT_TIMEOUT,
@@ -102,7 +117,7 @@ impl LedgerClient {
             let request = proto::SubmitRequest { transaction, unreachable_index: self.get_unreachable_index() };
             async move { node.submit(request).await }
         };
-        let response = self.call_nodes(Target::Leader, encode_bytes(transaction), send).await?;
+        let response = self.call_nodes(Target::Leader, Fetch::BeforeReturning, encode_bytes(transaction), send).await?;
         Outcome::from_proto(response).map_err(report_malformed)
     }
 
@@ -145,7 +160,8 @@ impl LedgerClient {
     /// Returns unverified proofs of the active epoch's record and of its primaries' records. Linearizable.
     pub async fn lookup_bucket(&self, bucket: BucketId) -> Result<Option<BucketLookup>, LedgerError> {
         let request = proto::BucketKey { bucket: encode_bytes(&bucket) };
-        let response = self.call(request, |mut node, request| async move { node.lookup_bucket(request).await }).await?;
+        let send = |mut node: NodeClient, request| async move { node.lookup_bucket(request).await };
+        let response = self.call_nodes(Target::AnyNode, Fetch::InBackground, request, send).await?;
         decode_optional(response.lookup).map_err(report_malformed)
     }
 
@@ -219,10 +235,42 @@ impl LedgerClient {
         self.call(proto::Empty {}, |mut node, request| async move { node.get_status(request).await }).await
     }
 
+    /// Returns the latest nodes that this client knows. Each call keeps them current.
+    pub fn get_membership(&self) -> Arc<Membership> {
+        self.connections.directory.get_membership()
+    }
+
+    /// Like [`Self::get_membership`], once the directory's store has been read.
+    pub async fn load_membership(&self) -> Arc<Membership> {
+        self.connections.prepare_nodes().await;
+        self.get_membership()
+    }
+
+    /// Asks a majority of the known nodes for a later membership, and ignores failures.
+    pub async fn confirm_membership(&self) {
+        self.connections.confirm_membership().await;
+    }
+
+    /// Returns the view of a current node, whose configuration is verified.
+    pub async fn fetch_membership_status(&self) -> Result<MembershipStatus, LedgerError> {
+        let send = |mut node: NodeClient, request| async move {
+            let response = node.get_membership(request).await?;
+            let (metadata, message, extensions) = response.into_parts();
+            let status = self.connections.accept_status(message).await?;
+            if !status.is_current {
+                return Err(LedgerError::NotLeader { leader_index: None }.into());
+            }
+            Ok(Response::from_parts(metadata, status, extensions))
+        };
+        self.call(proto::Empty {}, send).await
+    }
+
     /// Returns the status of node `node_index`, without failover.
     pub async fn get_node_status(&self, node_index: usize) -> Result<LedgerStatus, LedgerError> {
-        let node = self.nodes.get(node_index);
-        let mut node = node.ok_or_else(|| LedgerError::Rejected(format!("no node has index {node_index}")))?.clone();
+        let list = self.connections.get_nodes();
+        let position = u32::try_from(node_index).ok().and_then(|index| list.find_position(index));
+        let position = position.ok_or_else(|| LedgerError::Rejected(format!("no node has index {node_index}")))?;
+        let mut node = list.nodes[position].1.clone();
         let response = timeout(self.timeout, node.get_status(proto::Empty {})).await;
         Ok(response.map_err(|_| self.report_timeout("no answer"))??.into_inner())
     }
@@ -240,7 +288,7 @@ impl LedgerClient {
         cursor: FeedCursor,
         report_event: impl Fn(FeedEvent) + Send + 'static,
     ) -> BoxStream<'static, FeedBatch> {
-        let feed = Feed::new(self.nodes.clone(), provider, cursor, Box::new(report_event));
+        let feed = Feed::new(self.connections.clone(), provider, cursor, Box::new(report_event));
         stream::unfold(feed, |mut feed| async move { Some((feed.receive_batch().await, feed)) }).boxed()
     }
 
@@ -248,47 +296,92 @@ impl LedgerClient {
     where
         F: Future<Output = Result<Response<R>, Status>>,
     {
-        self.call_nodes(Target::AnyNode, request, send).await
+        self.call_nodes(Target::AnyNode, Fetch::BeforeReturning, request, send).await
     }
 
-    /// Sends `request` until a node answers it. A node that is slow keeps its call while others are tried, and never
-    /// has two at once, so a paused leader costs `HEDGE_DELAY` and a busy one gets no extra load.
+    /// Sends `request` until a node answers it, and starts again whenever the ledger's nodes change.
     async fn call_nodes<Q: Clone, R, F>(
         &self,
         target: Target,
+        fetch: Fetch,
         request: Q,
         send: impl Fn(NodeClient, Q) -> F,
     ) -> Result<R, LedgerError>
     where
         F: Future<Output = Result<Response<R>, Status>>,
     {
-        let node_count = self.nodes.len();
         let start_time = Instant::now();
+        loop {
+            let list = self.connections.prepare_nodes().await;
+            let send = |node: NodeClient| {
+                let call = send(node.clone(), request.clone());
+                async move {
+                    let result = call.await;
+                    let metadata = result.as_ref().map_or_else(Status::metadata, Response::metadata);
+                    if result.is_err() && self.connections.is_change_announced(metadata) {
+                        self.connections.fetch_change(node.clone()).await;
+                    }
+                    result.map(|response| (node, response))
+                }
+            };
+            let Some((node, response)) = self.call_listed_nodes(&list, target, start_time, send).await? else {
+                continue;
+            };
+            if self.connections.is_change_announced(response.metadata()) {
+                let connections = self.connections.clone();
+                let fetch_change = async move { connections.fetch_change(node).await };
+                match fetch {
+                    Fetch::BeforeReturning => fetch_change.await,
+                    Fetch::InBackground => drop(bucketlog_runtime::spawn(fetch_change)),
+                }
+            }
+            return Ok(response.into_inner());
+        }
+    }
+
+    /// Returns `None` once `list` is outdated. A node that is slow keeps its call while others are tried, and never has two
+    /// at once, so a paused leader costs `HEDGE_DELAY` and a busy one gets no extra load.
+    async fn call_listed_nodes<R, F>(
+        &self,
+        list: &NodeList,
+        target: Target,
+        start_time: Instant,
+        send: impl Fn(NodeClient) -> F,
+    ) -> Result<Option<R>, LedgerError>
+    where
+        F: Future<Output = Result<R, Status>>,
+    {
+        let node_count = list.nodes.len();
         let deadline = start_time + self.timeout;
         let schedule_call = |delay: Duration| Some(Instant::now() + delay.max(start_time.elapsed() / BACKOFF_DIVISOR));
         let mut calls = FuturesUnordered::new();
         let mut is_called = vec![false; node_count];
         // By node: the time from which it counts as unreachable, unless it answers.
         let mut unreachable_times = vec![None; node_count];
-        let preferred_index = &self.preferred_indexes[target as usize];
-        let mut next_index = preferred_index.load(Ordering::Relaxed);
+        let preferred_position = &self.preferred_positions[target as usize];
+        let mut next_position = preferred_position.load(Ordering::Relaxed);
         let mut next_call_time = None;
         let mut failure_count = 0;
         let mut last_failure = "no answer".to_owned();
         loop {
             if next_call_time.is_none() {
-                let mut indexes = (0..node_count).map(|offset| (next_index + offset) % node_count);
-                if let Some(index) = indexes.find(|index| !is_called[*index]) {
-                    is_called[index] = true;
-                    unreachable_times[index].get_or_insert(Instant::now() + self.upload_time + FORWARD_DELAY);
-                    next_index = index + 1;
-                    let call = send(self.nodes[index].clone(), request.clone());
-                    calls.push(async move { (index, call.await) });
+                if self.get_membership().get_number() != list.number {
+                    // The leader may have been unreachable only because it was not listed.
+                    self.unreachable_leader.lock().take_if(|(leader, _)| list.find_position(*leader).is_none());
+                    return Ok(None);
+                }
+                let mut positions = (0..node_count).map(|offset| (next_position + offset) % node_count);
+                if let Some(position) = positions.find(|position| !is_called[*position]) {
+                    is_called[position] = true;
+                    unreachable_times[position].get_or_insert(Instant::now() + self.upload_time + FORWARD_DELAY);
+                    next_position = position + 1;
+                    let call = send(list.nodes[position].1.clone());
+                    calls.push(async move { (position, call.await) });
                 }
                 let delay = if self.has_answer.load(Ordering::Relaxed) { HEDGE_DELAY } else { FIRST_HEDGE_DELAY };
                 next_call_time = schedule_call(self.upload_time + delay * calls.len() as u32);
             }
-            let (index, result) = tokio::select! {
+            let (position, result) = tokio::select! {
                 biased;
                 Some(completion) = calls.next() => completion,
                 () = sleep_until(next_call_time.map_or(deadline, |time| time.min(deadline))) => {
@@ -299,36 +392,38 @@ impl LedgerClient {
                     continue;
                 }
             };
-            is_called[index] = false;
-            let result = result.map_err(LedgerError::from);
-            unreachable_times[index] = matches!(result, Err(LedgerError::Unavailable(_))).then(Instant::now);
+            is_called[position] = false;
+            let (index, result) = (list.nodes[position].0.index, result.map_err(LedgerError::from));
+            unreachable_times[position] = matches!(result, Err(LedgerError::Unavailable(_))).then(Instant::now);
             match result {
                 Ok(response) => {
-                    preferred_index.store(index, Ordering::Relaxed);
+                    preferred_position.store(position, Ordering::Relaxed);
                     self.has_answer.store(true, Ordering::Relaxed);
-                    self.unreachable_leader.lock().take_if(|(leader, _)| *leader as usize == index);
-                    return Ok(response.into_inner());
+                    self.unreachable_leader.lock().take_if(|(leader, _)| *leader == u32::from(index));
+                    return Ok(Some(response));
                 }
                 Err(error @ LedgerError::Rejected(_)) => return Err(error),
                 Err(error @ LedgerError::Overloaded(_)) => {
                     last_failure = format!("node {index}: {error}");
-                    next_index = if target == Target::Leader { index } else { index + 1 };
+                    next_position = if target == Target::Leader { position } else { position + 1 };
                     next_call_time = schedule_call(OVERLOAD_DELAY);
                     continue;
                 }
                 // A read that followed redirects would stay with the leader.
-                Err(LedgerError::NotLeader { leader_index: Some(leader) })
-                    if target == Target::Leader && (leader as usize) < node_count =>
-                {
+                Err(LedgerError::NotLeader { leader_index: Some(leader) }) if target == Target::Leader => {
                     last_failure = format!("node {index} redirects to node {leader}");
-                    let is_unreachable = unreachable_times[leader as usize].is_some_and(|time| time <= Instant::now());
+                    // A leader that is joining or leaving is not listed.
+                    let leader_position = list.find_position(leader);
+                    let is_unreachable = leader_position
+                        .is_none_or(|position| unreachable_times[position].is_some_and(|time| time <= Instant::now()));
                     if is_unreachable && self.get_unreachable_index() != Some(leader) {
                         *self.unreachable_leader.lock() = Some((leader, Instant::now()));
-                        next_index = index;
-                    } else if is_called[leader as usize] {
-                        continue;
-                    } else {
-                        next_index = leader as usize;
+                        next_position = position;
+                    } else if let Some(leader_position) = leader_position {
+                        if is_called[leader_position] {
+                            continue;
+                        }
+                        next_position = leader_position;
                     }
                 }
                 Err(LedgerError::NotLeader { .. }) => {
@@ -339,7 +434,7 @@ impl LedgerClient {
             failure_count += 1;
             if failure_count % node_count == 0 {
                 // Two nodes may keep sending this call back and forth, so the next pass starts elsewhere.
-                next_index += failure_count / node_count;
+                next_position += failure_count / node_count;
                 next_call_time = schedule_call(RETRY_DELAY);
             } else {
                 next_call_time = None;
@@ -348,7 +443,8 @@ impl LedgerClient {
     }
 
     fn get_unreachable_index(&self) -> Option<u32> {
-        self.unreachable_leader.lock().filter(|(_, time)| time.elapsed() < FORWARD_PERIOD).map(|(index, _)| index)
+        let (index, time) = (*self.unreachable_leader.lock())?;
+        (time.elapsed() < FORWARD_PERIOD).then_some(index)
     }
 
     fn report_timeout(&self, last_failure: &str) -> LedgerError {

@@ -7,11 +7,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::ProviderId;
+use bucketlog_proof::{ProviderId, PublicKey};
 use bucketlog_runtime::time::{Instant, sleep, timeout};
-use tonic::Streaming;
+use tonic::{Response, Status, Streaming};
 
-use super::client::{NodeClient, report_malformed};
+use super::client::report_malformed;
+use super::membership::NodeConnections;
 use super::{FeedBatch, FeedRecord, LedgerError};
 use crate::{Wire, encode_bytes, proto};
 
@@ -51,8 +52,8 @@ pub enum FeedEvent {
 }
 
 pub(super) struct Feed {
-    nodes: Arc<[NodeClient]>,
-    node_index: usize,
+    connections: Arc<NodeConnections>,
+    node_position: usize,
     provider: ProviderId,
     /// Follows the last record that a node sent.
     cursor: FeedCursor,
@@ -63,6 +64,7 @@ pub(super) struct Feed {
 }
 
 struct Stream {
+    node_key: PublicKey,
     batches: Streaming<proto::FeedBatch>,
     /// When the stream started, until it has shown that the history has the record before the cursor.
     unverified_time: Option<Instant>,
@@ -70,15 +72,15 @@ struct Stream {
 
 impl Feed {
     pub fn new(
-        nodes: Arc<[NodeClient]>,
+        connections: Arc<NodeConnections>,
         provider: ProviderId,
         cursor: FeedCursor,
         report_event: Box<dyn Fn(FeedEvent) + Send>,
     ) -> Self {
         // Providers start at different nodes, which spreads their feeds.
         Self {
-            nodes,
-            node_index: usize::from(provider.0[0]),
+            connections,
+            node_position: usize::from(provider.0[0]),
             provider,
             cursor,
             returned_cursor: cursor,
@@ -89,6 +91,7 @@ impl Feed {
 
     pub async fn receive_batch(&mut self) -> FeedBatch {
         let mut failure_count = 0;
+        self.connections.prepare_nodes().await;
         loop {
             match timeout(FEED_TIMEOUT, self.receive_from_node()).await {
                 Ok(Ok(Some(batch))) => return batch,
@@ -98,9 +101,9 @@ impl Feed {
             }
             (self.report_event)(FeedEvent::StreamFailed);
             self.stream = None;
-            self.node_index += 1;
+            self.node_position += 1;
             failure_count += 1;
-            if failure_count % self.nodes.len() == 0 {
+            if failure_count % self.connections.get_nodes().nodes.len() == 0 {
                 sleep(RETRY_DELAY).await;
             }
         }
@@ -111,14 +114,25 @@ impl Feed {
         let stream = match &mut self.stream {
             Some(stream) => stream,
             None => {
-                let mut node = self.nodes[self.node_index % self.nodes.len()].clone();
+                let list = self.connections.get_nodes();
+                let (member, node) = &list.nodes[self.node_position % list.nodes.len()];
                 let unverified_time = self.cursor.last_time_ms.map(|_| Instant::now());
                 let from_index = self.cursor.next_index.saturating_sub(unverified_time.is_some().into());
                 let request = proto::FollowRequest { provider: encode_bytes(&self.provider), from_index };
-                self.stream.insert(Stream { batches: node.follow(request).await?.into_inner(), unverified_time })
+                let result = node.clone().follow(request).await;
+                if self
+                    .connections
+                    .is_change_announced(result.as_ref().map_or_else(Status::metadata, Response::metadata))
+                {
+                    self.connections.fetch_change(node.clone()).await;
+                }
+                self.stream.insert(Stream { node_key: member.key, batches: result?.into_inner(), unverified_time })
             }
         };
         let batch = stream.batches.message().await?.ok_or_else(|| LedgerError::Unavailable("the feed ended".into()))?;
+        if self.connections.directory.get_membership().find_node(&stream.node_key).is_none() {
+            return Err(LedgerError::Unavailable(format!("node {} has left the ledger", stream.node_key)));
+        }
         let mut batch = FeedBatch::from_proto(batch).map_err(report_malformed)?;
         let is_node_behind = batch.next_index < self.cursor.next_index;
         if let Some(start_time) = stream.unverified_time {

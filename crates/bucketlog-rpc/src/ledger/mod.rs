@@ -4,6 +4,9 @@ mod audit;
 mod client;
 mod convert;
 mod feed;
+mod membership;
+#[cfg(not(target_family = "wasm"))]
+mod membership_file;
 #[cfg(not(target_family = "wasm"))]
 mod server;
 
@@ -15,6 +18,9 @@ pub use audit::AuditStatus;
 pub use bucketlog_proof::migration::Custody;
 pub use client::LedgerClient;
 pub use feed::{FeedCursor, FeedEvent};
+pub use membership::{LedgerDirectory, MembershipChange, MembershipStatus, MembershipStore};
+#[cfg(not(target_family = "wasm"))]
+pub use membership_file::MembershipFile;
 #[cfg(not(target_family = "wasm"))]
 pub use server::{LedgerService, create_ledger_server};
 

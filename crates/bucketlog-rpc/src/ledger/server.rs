@@ -1,7 +1,9 @@
 //! The interface that a ledger node implements.
 
+use std::convert::Infallible;
 use std::mem::take;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use borsh::BorshDeserialize;
 use bucketlog_proof::error::check_limit;
@@ -11,10 +13,18 @@ use bucketlog_proof::{
     BucketId, BucketLookup, Digest, ProgressQuery, ProviderId, ProviderRecord, Record, RecordProof, SignedProgress,
     Transaction, decode,
 };
+use futures::future::BoxFuture;
 use futures::stream::{BoxStream, StreamExt};
+use tonic::body::Body;
+use tonic::codegen::{Service, http};
+use tonic::server::NamedService;
 use tonic::{Request, Response, Status};
 
-use super::{AuditStatus, BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, Outcome, ProviderEntry};
+use super::membership::MEMBERSHIP_KEY;
+use super::{
+    AuditStatus, BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, MembershipStatus, Outcome,
+    ProviderEntry,
+};
 use crate::proto::ledger_server::{Ledger, LedgerServer};
 use crate::wire::encode_list;
 use crate::{ConnectionBudget, Wire, encode_bytes, proto};
@@ -108,11 +118,59 @@ pub trait LedgerService: Send + Sync + 'static {
     fn follow(&self, provider: ProviderId, from_index: u64) -> BoxStream<'static, Result<FeedBatch, LedgerError>>;
 
     fn get_status(&self) -> impl Future<Output = Result<LedgerStatus, LedgerError>> + Send;
+
+    /// The default is that of a ledger whose nodes have never changed.
+    fn get_membership_number(&self) -> u32 {
+        0
+    }
+
+    fn get_membership(&self) -> MembershipStatus {
+        MembershipStatus::default()
+    }
 }
 
 /// Returns the gRPC service for [`crate::Routes`].
-pub fn create_ledger_server(service: Arc<impl LedgerService>) -> LedgerServer<impl Ledger> {
-    LedgerServer::new(Adapter(service)).max_decoding_message_size(MAX_TRANSACTION_BYTES)
+pub fn create_ledger_server<S: LedgerService>(service: Arc<S>) -> AnnouncingServer<S> {
+    let server = LedgerServer::new(Adapter(service.clone())).max_decoding_message_size(MAX_TRANSACTION_BYTES);
+    AnnouncingServer { server, service }
+}
+
+/// Adds the number of the node's configuration to every response, including errors.
+pub struct AnnouncingServer<S> {
+    server: LedgerServer<Adapter<S>>,
+    service: Arc<S>,
+}
+
+impl<S> Clone for AnnouncingServer<S> {
+    fn clone(&self) -> Self {
+        Self { server: self.server.clone(), service: self.service.clone() }
+    }
+}
+
+impl<S> NamedService for AnnouncingServer<S> {
+    const NAME: &'static str = proto::ledger_server::SERVICE_NAME;
+}
+
+impl<S: LedgerService> Service<http::Request<Body>> for AnnouncingServer<S> {
+    type Response = http::Response<Body>;
+    type Error = Infallible;
+    type Future = BoxFuture<'static, Result<Self::Response, Infallible>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, request: http::Request<Body>) -> Self::Future {
+        let (number, response) = (self.service.get_membership_number(), self.server.call(request));
+        if number == 0 {
+            return response;
+        }
+        Box::pin(async move {
+            let mut response = response.await?;
+            response.headers_mut().insert(MEMBERSHIP_KEY, number.into());
+            Ok(response)
+        })
+    }
 }
 
 struct Adapter<S>(Arc<S>);
@@ -258,6 +316,10 @@ impl<S: LedgerService> Ledger for Adapter<S> {
 
     async fn get_status(&self, _: Request<proto::Empty>) -> Reply<LedgerStatus> {
         Ok(Response::new(self.0.get_status().await?))
+    }
+
+    async fn get_membership(&self, _: Request<proto::Empty>) -> Reply<proto::MembershipResponse> {
+        Ok(Response::new(proto::MembershipResponse { status: encode_bytes(&self.0.get_membership()) }))
     }
 }
 

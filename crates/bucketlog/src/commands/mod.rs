@@ -12,6 +12,7 @@ pub mod files;
 mod import;
 mod init;
 pub mod market;
+mod members;
 mod migrate;
 mod node;
 pub mod relay;
@@ -54,7 +55,19 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Provider(ProviderCommand::Operator(command)) => {
             block_on(market::run_operator_command(context, command))
         }
-        Command::Ledger(LedgerCommand::Init(node)) => node::init_ledger_node(context, &node),
+        Command::Ledger(LedgerCommand::Init { node, join }) => node::init_ledger_node(context, &node, join),
+        Command::Ledger(LedgerCommand::Members) => block_on(members::list_members(context)),
+        Command::Ledger(LedgerCommand::NetworkFile) => block_on(members::print_network_file(context)),
+        Command::Ledger(LedgerCommand::Add { node, options }) => {
+            block_on(members::consent_to_change(context, None, Some(node), &options))
+        }
+        Command::Ledger(LedgerCommand::Remove { key, options }) => {
+            block_on(members::consent_to_change(context, Some(key), None, &options))
+        }
+        Command::Ledger(LedgerCommand::Replace { key, node, options }) => {
+            block_on(members::consent_to_change(context, Some(key), Some(node), &options))
+        }
+        Command::Ledger(LedgerCommand::Withdraw { config }) => block_on(members::withdraw_consent(context, &config)),
         Command::Ledger(LedgerCommand::Genesis { nodes, window, market }) => {
             node::print_genesis(nodes, window, market.into_config())
         }

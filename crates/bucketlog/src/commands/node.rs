@@ -25,13 +25,7 @@ pub fn init_provider(context: &Context, options: &NodeOptions, operator_key_file
     let genesis = context.load_genesis()?;
     let settings = build_settings(options)?;
     let (id, config_file) = create_node_key(options, Role::Provider)?;
-    let network_file = options.dir.join(NETWORK_FILE_NAME);
-    if network_file.exists() {
-        let is_same_network = load_genesis(&network_file)?.network_id() == genesis.network_id();
-        ensure!(is_same_network, "{} is of another network; use another --dir", network_file.display());
-    } else {
-        create_file(&network_file, format_genesis(&genesis).as_bytes(), PUBLIC_MODE)?;
-    }
+    copy_network_file(options, &genesis)?;
     let operator_key_file = operator_key_file.unwrap_or_else(|| options.dir.join("operator.key"));
     let operator = OperatorCertificate::sign(&load_or_create_key(&operator_key_file)?, &genesis.network_id(), &id);
     let provider = ProviderIdentity { advertised_address: options.advertise.clone(), operator };
@@ -63,17 +57,29 @@ pub fn restore_journal(context: &Context, config_file: &Path) -> Result<()> {
     )
 }
 
-pub fn init_ledger_node(context: &Context, options: &NodeOptions) -> Result<()> {
-    let settings = build_settings(options)?;
+pub fn init_ledger_node(context: &Context, options: &NodeOptions, may_join: bool) -> Result<()> {
+    let mut settings = build_settings(options)?;
+    let genesis = may_join.then(|| context.load_genesis()).transpose()?;
     let (id, config_file) = create_node_key(options, Role::Ledger)?;
+    if let Some(genesis) = &genesis {
+        copy_network_file(options, genesis)?;
+        settings.insert("may_join".into(), true.into());
+    }
     write_node_config(&config_file, Path::new(NETWORK_FILE_NAME), None, settings)?;
 
-    let identity = format!("{id}@{}", options.advertise);
-    let text = format!(
-        "Identity: {identity}\nPass all ledger nodes' identities to `bucketlog ledger genesis`, and save its output as \
-         {}.\nThen start this node with: bucketlog ledger run --config {config_file:?}",
-        options.dir.join(NETWORK_FILE_NAME).display()
-    );
+    let (identity, command) =
+        (format!("{id}@{}", options.advertise), format!("bucketlog ledger run --config {config_file:?}"));
+    let text = match may_join {
+        true => format!(
+            "Identity: {identity}\nStart this node with: {command}\nIt joins once a majority of the ledger's operators has \
+             passed its identity to `bucketlog ledger add` or `bucketlog ledger replace`."
+        ),
+        false => format!(
+            "Identity: {identity}\nPass all ledger nodes' identities to `bucketlog ledger genesis`, and save its output as \
+             {}.\nThen start this node with: {command}",
+            options.dir.join(NETWORK_FILE_NAME).display()
+        ),
+    };
     let json = json!({ "id": id, "identity": identity, "config_file": config_file.display().to_string() });
     context.print_result(json, &text)
 }
@@ -89,14 +95,25 @@ pub fn print_genesis(mut ledger_nodes: Vec<LedgerNode>, window_ms: NonZeroU64, m
 
 pub async fn resume_ledger(context: &Context, config_file: &Path, is_data_loss_accepted: bool) -> Result<()> {
     let NodeSetup { key, genesis, .. } = NodeSetup::<LedgerConfig>::load(config_file)?;
-    let Resumption { leader_index, absent_indexes } =
+    let Resumption { leader_index, absent_indexes, addresses } =
         bucketlog_ledger::resume_ledger(&key, &genesis, is_data_loss_accepted).await?;
-    let describe_node = |index: usize| format!("node {index} ({})", genesis.ledger_nodes[index].address);
+    let describe_node = |index: usize| format!("node {index} ({})", addresses.get(&index).map_or("", String::as_str));
     let mut text = format!("The ledger is running. Its leader is {}.", describe_node(leader_index));
     let next_step =
         if is_data_loss_accepted { "empty its data directory before you start it" } else { "it rejoins by itself" };
     text.extend(absent_indexes.iter().map(|index| format!("\nMissing: {}; {next_step}.", describe_node(*index))));
     context.print_result(json!({ "leader_index": leader_index, "absent_indexes": absent_indexes }), &text)
+}
+
+fn copy_network_file(options: &NodeOptions, genesis: &Genesis) -> Result<()> {
+    let network_file = options.dir.join(NETWORK_FILE_NAME);
+    if network_file.exists() {
+        let is_same_network = load_genesis(&network_file)?.network_id() == genesis.network_id();
+        ensure!(is_same_network, "{} is of another network; use another --dir", network_file.display());
+    } else {
+        create_file(&network_file, format_genesis(genesis).as_bytes(), PUBLIC_MODE)?;
+    }
+    Ok(())
 }
 
 /// Returns the node's ID and the path of its future configuration file. A key left by an earlier attempt is reused.

@@ -23,12 +23,6 @@ pub fn run_ledger_node(config_file: &Path) -> Result<()> {
     prepare_process()?;
     let NodeSetup { mut config, key, genesis } = NodeSetup::<LedgerConfig>::load(config_file)?;
     config.bootstrap_file = Some(self::config::get_bootstrap_file(config_file));
-    ensure!(
-        genesis.ledger_nodes.iter().any(|node| node.key == key.public_key()),
-        "the genesis file does not list this node's key {}; check key_file and network_file in {}",
-        key.public_key(),
-        config_file.display()
-    );
     let config_file = config_file.to_owned();
     let load_genesis = Arc::new(move || Some(NodeSetup::<LedgerConfig>::load(&config_file).ok()?.genesis));
     Ok(build_runtime(config.threads)?.block_on(bucketlog_ledger::run_ledger_with(

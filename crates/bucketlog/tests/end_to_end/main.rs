@@ -18,6 +18,7 @@ mod faults;
 mod faulty_copies;
 mod files;
 mod harness;
+mod ledger_members;
 mod ledger_pruning;
 mod ledger_runbook;
 mod local_cluster;

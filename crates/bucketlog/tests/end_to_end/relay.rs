@@ -65,6 +65,15 @@ async fn connect_device(
         .await
 }
 
+/// Returns once a node of the network answers a TLS handshake through the relay at `address`.
+pub fn wait_for_route(cluster: &TestCluster, address: std::net::SocketAddr) {
+    let probe_route = async || {
+        let stream = convert_to_stream(open_websocket(&cluster.cluster.relays()[0], 1, address).await);
+        bucketlog_rpc::check_network_identity(cluster.cluster.genesis().network_id(), stream).await.ok()
+    };
+    wait_until("the relay connects to the node", || block_on(probe_route()));
+}
+
 #[test]
 fn relay_connects_only_to_nodes_and_survives_invalid_requests() {
     let (cluster, relay, provider) = start_cluster(ClusterOptions::default());

@@ -66,7 +66,7 @@ pub fn render_page(node: &Node, section: Section, content: &Markup) -> impl Into
                     (content)
                 }
                 footer {
-                    "Network " (render_hash(node.network)) " · ledger node " (node.index)
+                    "Network " (render_hash(node.network)) " · ledger node " (node.get_index())
                     @if node.genesis.market.is_test_network() { " · test credits" }
                 }
             }

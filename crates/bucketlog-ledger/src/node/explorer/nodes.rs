@@ -1,5 +1,6 @@
 //! The ledger nodes, as this node sees them.
 
+use bucketlog_proof::Member;
 use bucketlog_rpc::Monitor;
 use maud::{Markup, html};
 
@@ -7,25 +8,28 @@ use super::layout::{format_count, render_notice, render_table};
 use crate::node::{Node, Phase};
 use crate::raft::rejoin::NodeReport;
 
-/// Returns each node's report by index, or `None` for a node that does not answer.
-fn list_reports(node: &Node) -> Vec<Option<NodeReport>> {
-    let reports = node
-        .peers
-        .iter()
-        .map(|peer| peer.get_latest_report().and_then(|(report, is_reachable)| is_reachable.then_some(report)));
-    let mut reports: Vec<_> = reports.collect();
-    let own_report = match &*node.phase.read() {
-        Phase::Running(replica) => Some(replica.create_report()),
-        Phase::Starting(report, _) => Some(*report),
-        Phase::Closed => None,
+/// Returns each node of the configuration with its report, which is `None` if it does not answer.
+fn list_reports(node: &Node) -> (Vec<Member>, Vec<Option<NodeReport>>) {
+    let local_nodes = node.genesis.get_membership().nodes;
+    let members = node.peers.get_known().membership.clone().with_local_addresses(&local_nodes).nodes;
+    let get_report = |member: &Member| {
+        if member.index != node.get_index() {
+            let (report, is_reachable) = node.peers.find_peer(member.index)?.get_latest_report()?;
+            return is_reachable.then_some(report);
+        }
+        match &*node.phase.read() {
+            Phase::Running(replica) => Some(replica.create_report()),
+            Phase::Starting(report, _) => Some(report.clone()),
+            Phase::Closed | Phase::Retired => None,
+        }
     };
-    reports.insert(node.index.into(), own_report);
-    reports
+    let reports = members.iter().map(get_report).collect();
+    (members, reports)
 }
 
 /// Returns the warning that every page shows while a node is down or recovering.
 pub fn render_redundancy_warning(node: &Node) -> Option<Markup> {
-    let reports = list_reports(node);
+    let (_, reports) = list_reports(node);
     let voter_count = reports.iter().flatten().filter(|report| report.is_voter).count();
     let (tone, consequence) = match voter_count.checked_sub(reports.len() / 2 + 1) {
         _ if voter_count == reports.len() => return None,
@@ -38,9 +42,9 @@ pub fn render_redundancy_warning(node: &Node) -> Option<Markup> {
 }
 
 pub fn render_nodes(node: &Node) -> Markup {
-    let reports = list_reports(node);
+    let (members, reports) = list_reports(node);
     let has_leader = node.get_current_replica().is_ok() && reports.iter().flatten().any(|report| report.is_leader);
-    let render_node = |(index, report): (usize, Option<NodeReport>)| {
+    let render_node = |(member, report): (Member, Option<NodeReport>)| {
         let (tone, state) = match report {
             None => ("bad", "unreachable"),
             Some(NodeReport { is_voter: false, .. }) => ("warning", "recovering"),
@@ -49,13 +53,13 @@ pub fn render_nodes(node: &Node) -> Markup {
             Some(_) => ("good", "follower"),
         };
         html! { tr {
-            td { (index) @if index == usize::from(node.index) { span.note { " (this node)" } } }
-            td { (node.genesis.ledger_nodes[index].address) }
+            td { (member.index) @if member.index == node.get_index() { span.note { " (this node)" } } }
+            td { (member.address) }
             td { span.badge.(tone) { (state) } }
             td.number { @if let Some(report) = report { (format_count(report.last_id.index)) } }
         } }
     };
-    let rows = reports.into_iter().enumerate().map(render_node);
+    let rows = members.into_iter().zip(reports).map(render_node);
     html! {
         @if let Some(reason) = node.get_wait_reason() { (render_notice("warning", "This node is waiting to rejoin", reason)) }
         h2 { "Ledger nodes" }

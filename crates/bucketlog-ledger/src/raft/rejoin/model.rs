@@ -1,22 +1,42 @@
-//! An exhaustive check of the rejoin rules on a model of Raft whose nodes restart with old disks.
+//! An exhaustive check of the rejoin rules on a model of Raft whose nodes restart with old disks, also during a change of
+//! the nodes.
 //!
 //! A request is handled in one step while its sender still has the role in which it sent it. The sender keeps the
 //! answer, and may count it long after the receiver has forgotten it. An old disk is any prefix of the node's log, with
-//! the lowest vote that fits it. At most a minority of the nodes have an old disk and have not caught up.
+//! the lowest vote that fits it. At most a minority of each configuration that Raft may still need has an old disk and
+//! has not caught up.
 
 use stateright::{Checker, Model, Property};
 
-use super::{NodeReport, PromiseBound, Survey};
+use super::{NodeReport, PromiseBound, Reports, Survey};
+use crate::raft::reconfiguration::may_append_roster;
+use crate::raft::roster::{NodeSet, Roles};
 use crate::raft::types::{LogId, Vote};
 
 const SAFETY: &str = "no committed entry is lost or replaced";
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 struct Cluster {
-    node_count: usize,
+    /// The voters before and after the change. Node 0 leads first.
+    configurations: [&'static [u8]; 2],
+    /// The stage that all nodes have applied at the start.
+    initial_stage: Stage,
     max_election_count: u8,
     max_restart_count: u8,
+    /// Limits the entries that are no roster, barrier or leader's first entry.
+    max_proposal_count: u8,
     mutation: Option<Mutation>,
+}
+
+/// Names a roster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Stage {
+    Old,
+    Learner,
+    /// The operators have withdrawn their consent.
+    Cancelled,
+    Joint,
+    New,
 }
 
 /// A weakened use of the rules, each of which must violate [`SAFETY`].
@@ -32,22 +52,36 @@ enum Mutation {
     KeepVote,
     /// A node that has not caught up votes for any candidate.
     VoteEarly,
+    /// A survey asks the nodes that the surveyor's own disk lists.
+    TrustOwnRoster,
+    /// A survey omits a node whose removal may not be committed.
+    OmitLeavingNode,
+    OmitLearner,
+    /// A leader appends the roster that removes it.
+    RemoveLeader,
+    SkipJointConsensus,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
     nodes: Vec<Node>,
-    committed: Vec<LogId>,
+    committed: Vec<Entry>,
     is_violated: bool,
     election_count: u8,
     restart_count: u8,
+    proposal_count: u8,
 }
+
+/// An ID, and the stage if the entry is a roster.
+type Entry = (LogId, Option<Stage>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Node {
     boot_id: u64,
     vote: Vote,
-    log: Vec<LogId>,
+    log: Vec<Entry>,
+    /// The log's length up to the last roster that the node knows to be committed.
+    applied_length: usize,
     has_old_disk: bool,
     role: Role,
 }
@@ -56,11 +90,12 @@ struct Node {
 enum Role {
     Starting,
     AwaitingBarrier(LogId),
-    Surveying(Survey, Vec<Option<NodeReport>>),
+    /// Each node's boot ID at the start, and the reports since.
+    Surveying(Vec<u64>, Reports),
     CatchingUp(PromiseBound),
     Follower,
-    /// One bit for each node that granted its vote.
-    Candidate(u8),
+    /// The nodes that granted their votes.
+    Candidate(NodeSet),
     /// The log length that each node acknowledged. The leader's own is what it has synced.
     Leader(Vec<usize>),
 }
@@ -69,6 +104,7 @@ enum Role {
 enum Action {
     StartElection { node: usize },
     RequestVote { node: usize, peer: usize },
+    Propose { node: usize, stage: Option<Stage> },
     Replicate { node: usize, peer: usize, length: usize },
     Restart { node: usize, old_length: Option<usize> },
     RequestBarrier { node: usize, peer: usize },
@@ -78,21 +114,22 @@ enum Action {
 
 impl Node {
     fn get_last_id(&self) -> LogId {
-        self.log.last().copied().unwrap_or_default()
+        self.log.last().map(|(id, _)| *id).unwrap_or_default()
     }
 
     fn is_voter(&self) -> bool {
         matches!(self.role, Role::Follower | Role::Candidate(_) | Role::Leader(_))
     }
 
-    fn append_entry(&mut self) -> LogId {
-        self.log.push(LogId { term: self.vote.term, leader: self.vote.candidate, index: self.log.len() as u64 + 1 });
-        self.get_last_id()
+    fn append_entry(&mut self, stage: Option<Stage>) -> LogId {
+        let id = LogId { term: self.vote.term, leader: self.vote.candidate, index: self.log.len() as u64 + 1 };
+        self.log.push((id, stage));
+        id
     }
 
-    /// The flags, which only make a node wait longer, are unset: safety must not depend on them.
-    fn create_report(&self) -> NodeReport {
-        NodeReport { boot_id: self.boot_id, vote: self.vote, last_id: self.get_last_id(), ..NodeReport::default() }
+    /// Records that the first `length` entries are committed.
+    fn apply_entries(&mut self, length: usize) {
+        self.applied_length = self.applied_length.max(count_to_last_roster(&self.log[..length]));
     }
 
     /// Returns `None` if the node does not run Raft, or has promised to ignore `vote`.
@@ -108,13 +145,63 @@ impl Node {
     }
 }
 
+fn count_to_last_roster(log: &[Entry]) -> usize {
+    log.iter().rposition(|(_, stage)| stage.is_some()).map_or(0, |position| position + 1)
+}
+
+fn get_stage(log: &[Entry]) -> Stage {
+    log.iter().rev().find_map(|(_, stage)| *stage).unwrap_or(Stage::Old)
+}
+
 impl Cluster {
     fn has_mutation(&self, mutation: Mutation) -> bool {
         self.mutation == Some(mutation)
     }
 
-    fn is_majority(&self, count: usize) -> bool {
-        count > self.node_count / 2
+    fn get_roles(&self, stage: Stage) -> Roles {
+        let [old, new] = self.configurations.map(|nodes| NodeSet::from_iter(nodes.iter().copied()));
+        match stage {
+            Stage::Old | Stage::Cancelled => Roles { voters: [old; 2], nodes: old },
+            Stage::Learner => Roles { voters: [old; 2], nodes: old.union(new) },
+            Stage::Joint => Roles { voters: [old, new], nodes: old.union(new) },
+            Stage::New => Roles { voters: [new; 2], nodes: new },
+        }
+    }
+
+    fn list_next_stages(&self, stage: Stage) -> &'static [Stage] {
+        let has_learner = self.get_roles(Stage::Learner) != self.get_roles(Stage::Old);
+        match stage {
+            _ if self.configurations[0] == self.configurations[1] => &[],
+            Stage::Old if has_learner => &[Stage::Learner],
+            Stage::Old => &[Stage::Joint],
+            Stage::Learner if self.has_mutation(Mutation::SkipJointConsensus) => &[Stage::New],
+            Stage::Learner => &[Stage::Joint, Stage::Cancelled],
+            Stage::Joint => &[Stage::New],
+            Stage::Cancelled | Stage::New => &[],
+        }
+    }
+
+    /// The flags, which only make a node wait longer, are unset: safety must not depend on them.
+    fn create_report(&self, node: &Node) -> NodeReport {
+        let stages = node.log.iter().filter_map(|(id, stage)| Some((*id, (*stage)?)));
+        let mut rosters: Vec<_> = std::iter::once((LogId::default(), Stage::Old))
+            .chain(stages)
+            .filter(|(id, _)| id.index >= node.applied_length as u64)
+            .map(|(id, stage)| (id, self.get_roles(stage)))
+            .collect();
+        if self.has_mutation(Mutation::OmitLeavingNode) {
+            rosters.drain(..rosters.len() - 1);
+        }
+        if self.has_mutation(Mutation::OmitLearner) {
+            rosters.iter_mut().for_each(|(_, roles)| roles.nodes = roles.get_all_voters());
+        }
+        NodeReport {
+            boot_id: node.boot_id,
+            vote: node.vote,
+            last_id: node.get_last_id(),
+            rosters,
+            ..NodeReport::default()
+        }
     }
 
     fn start_raft(&self, node: &mut Node, bound: PromiseBound) {
@@ -132,32 +219,52 @@ impl Cluster {
             return None;
         }
         voter.accept_vote(candidate.vote)?;
+        self.count_vote(state, node, peer)
+    }
+
+    fn count_vote(&self, state: &mut State, node: usize, peer: usize) -> Option<()> {
+        let node_count = state.nodes.len();
+        let candidate = &mut state.nodes[node];
         let Role::Candidate(grants) = &mut candidate.role else { return None };
-        *grants |= 1 << peer;
-        if self.is_majority(grants.count_ones() as usize) {
-            let mut lengths = vec![0; self.node_count];
+        *grants = grants.union(NodeSet::from_iter([peer as u8]));
+        if self.get_roles(get_stage(&candidate.log)).is_quorum(*grants) {
+            let mut lengths = vec![0; node_count];
             lengths[node] = candidate.log.len();
             (candidate.role, candidate.vote.is_committed) = (Role::Leader(lengths), true);
-            let is_later = Some(&candidate.append_entry()) >= state.committed.last();
+            let is_later = Some(candidate.append_entry(None)) >= state.committed.last().map(|(id, _)| *id);
             state.is_violated |= is_later && !candidate.log[..candidate.log.len() - 1].starts_with(&state.committed);
         }
         Some(())
     }
 
+    /// Returns the length that `leader` has committed in its own term, or 0.
+    fn get_commit_length(&self, leader: &Node) -> usize {
+        let (Role::Leader(lengths), vote) = (&leader.role, leader.vote) else { return 0 };
+        let roles = self.get_roles(get_stage(&leader.log));
+        let is_committed = |(id, _): &Entry| {
+            let holders = (0..).zip(lengths).filter(|(_, length)| **length as u64 >= id.index).map(|(index, _)| index);
+            (id.term, id.leader) == (vote.term, vote.candidate) && roles.is_quorum(holders.collect())
+        };
+        leader.log.iter().rposition(is_committed).map_or(0, |position| position + 1)
+    }
+
     fn replicate_log(&self, state: &mut State, node: usize, peer: usize, length: usize) -> Option<()> {
-        let (vote, entries) = (state.nodes[node].vote, state.nodes[node].log[..length].to_vec());
+        let leader = &state.nodes[node];
+        let (vote, entries, applied_length) = (leader.vote, leader.log[..length].to_vec(), leader.applied_length);
         let follower = &mut state.nodes[peer];
         follower.accept_vote(vote)?;
         if !follower.log.starts_with(&entries) {
+            state.is_violated |= !entries.starts_with(&follower.log[..follower.applied_length]);
             follower.log.clone_from(&entries);
+            follower.applied_length = follower.applied_length.min(count_to_last_roster(&entries));
         }
-        let Role::Leader(lengths) = &mut state.nodes[node].role else { return None };
+        follower.apply_entries(applied_length.min(length));
+        let leader = &mut state.nodes[node];
+        let Role::Leader(lengths) = &mut leader.role else { return None };
         lengths[peer] = length;
-        let is_committed = |id: &&LogId| {
-            (id.term, id.leader) == (vote.term, vote.candidate)
-                && self.is_majority(lengths.iter().filter(|length| **length as u64 >= id.index).count())
-        };
-        let committed = &entries[..entries.iter().rfind(is_committed).map_or(0, |id| id.index as usize)];
+        let commit_length = self.get_commit_length(leader);
+        leader.apply_entries(commit_length);
+        let committed = &leader.log[..commit_length];
         if committed.starts_with(&state.committed) {
             state.committed = committed.to_vec();
         } else {
@@ -176,32 +283,62 @@ impl Cluster {
             restarted.log.truncate(length);
             (restarted.vote, restarted.has_old_disk) = (PromiseBound::from_barrier(restarted.get_last_id()).vote, true);
         }
+        restarted.applied_length =
+            count_to_last_roster(&restarted.log[..restarted.applied_length.min(restarted.log.len())]);
         (restarted.role, restarted.boot_id) = (Role::Starting, restarted.boot_id + 1);
-        (!self.is_majority(state.nodes.iter().filter(|node| node.has_old_disk).count())).then_some(())
+        let old_nodes = (0..).zip(&state.nodes).filter(|(_, node)| node.has_old_disk).map(|(index, _)| index).collect();
+        let stage = get_stage(&state.committed);
+        let roles = self.get_roles(if matches!(stage, Stage::New | Stage::Cancelled) { stage } else { Stage::Joint });
+        (!roles.voters.iter().any(|voters| voters.has_majority_in(old_nodes))).then_some(())
     }
 
     fn request_report(&self, state: &mut State, node: usize, peer: usize) -> Option<()> {
-        let current: Vec<_> = state.nodes.iter().map(|node| Some(node.create_report())).collect();
-        let surveyor = &mut state.nodes[node];
-        // Boot IDs that were collected earlier either equal these, or fail the survey.
-        if surveyor.role == Role::Starting {
-            surveyor.role = Role::Surveying(Survey::from_reports(&current).ok()?, vec![None; self.node_count]);
+        let [own_report, mut report] = [node, peer].map(|index| self.create_report(&state.nodes[index]));
+        if self.has_mutation(Mutation::TrustOwnRoster) {
+            report.rosters.clone_from(&own_report.rosters);
         }
-        let Role::Surveying(survey, reports) = &mut surveyor.role else { return None };
-        (reports[node], reports[peer]) = (current[node], current[peer]);
-        let missing_count = reports.iter().filter(|report| report.is_none()).count();
-        let bound = match (self.mutation, missing_count) {
-            (Some(Mutation::OmitNode), 1) | (Some(Mutation::IgnoreBootIds), 0) => {
-                Survey::from_operator(reports, false).derive_bound(reports)
-            }
-            _ => survey.derive_bound(reports),
-        };
-        match bound {
-            Ok(bound) => self.start_raft(surveyor, bound),
-            Err(_) if missing_count == 0 => surveyor.role = Role::Starting,
-            Err(_) => {}
+        // Boot IDs that were collected earlier either equal these, or fail the survey.
+        let current_boot_ids = state.nodes.iter().map(|node| node.boot_id).collect();
+        let surveyor = &mut state.nodes[node];
+        if surveyor.role == Role::Starting {
+            surveyor.role = Role::Surveying(current_boot_ids, Reports::default());
+        }
+        let Role::Surveying(boot_ids, reports) = &mut surveyor.role else { return None };
+        reports.0.extend([(node as u8, own_report), (peer as u8, report)]);
+        // The first pass may have reached any of the nodes, so it is taken to be the one that lets this pass succeed.
+        let mut survey = Survey::from_operator(reports, false);
+        survey.may_omit_nodes = self.has_mutation(Mutation::OmitNode) && reports.list_missing_nodes().len() == 1;
+        if !self.has_mutation(Mutation::IgnoreBootIds) {
+            survey.boot_ids.iter_mut().for_each(|(index, boot_id)| *boot_id = boot_ids[usize::from(*index)]);
+        }
+        match survey.derive_bound(reports) {
+            Ok(bound) if reports.get_required_nodes().contains(node as u8) => self.start_raft(surveyor, bound),
+            _ if reports.0.len() == boot_ids.len() => surveyor.role = Role::Starting,
+            _ => {}
         }
         Some(())
+    }
+
+    fn list_leader_actions(&self, state: &State, node: usize, lengths: &[usize], actions: &mut Vec<Action>) {
+        let leader = &state.nodes[node];
+        let stage = get_stage(&leader.log);
+        for peer in self.get_roles(stage).nodes.union(NodeSet::from_iter([node as u8])).iter().map(usize::from) {
+            actions.extend((lengths[peer] + 1..=leader.log.len()).map(|length| Action::Replicate {
+                node,
+                peer,
+                length,
+            }));
+        }
+        if state.proposal_count < self.max_proposal_count {
+            actions.push(Action::Propose { node, stage: None });
+        }
+        if self.get_commit_length(leader) >= count_to_last_roster(&leader.log).max(1) {
+            let is_allowed = |stage: &&Stage| {
+                may_append_roster(&self.get_roles(**stage), node as u8) || self.has_mutation(Mutation::RemoveLeader)
+            };
+            let stages = self.list_next_stages(stage).iter().filter(is_allowed);
+            actions.extend(stages.map(|stage| Action::Propose { node, stage: Some(*stage) }));
+        }
     }
 }
 
@@ -209,51 +346,58 @@ impl Model for Cluster {
     type State = State;
     type Action = Action;
 
-    /// Node 0 has just been elected.
+    /// Node 0 has just been elected, or has committed the roster of `initial_stage` on all nodes.
     fn init_states(&self) -> Vec<State> {
         let vote = Vote { term: 1, candidate: 0, is_committed: true };
-        let follower = Node { boot_id: 0, vote, log: Vec::new(), has_old_disk: false, role: Role::Follower };
-        let mut nodes = vec![follower; self.node_count];
-        nodes[0].role = Role::Leader(vec![0; self.node_count]);
-        nodes[0].append_entry();
-        vec![State { nodes, committed: Vec::new(), is_violated: false, election_count: 0, restart_count: 0 }]
+        let mut follower =
+            Node { boot_id: 0, vote, log: Vec::new(), applied_length: 0, has_old_disk: false, role: Role::Follower };
+        if self.initial_stage != Stage::Old {
+            follower.append_entry(Some(self.initial_stage));
+            follower.apply_entries(1);
+        }
+        let (node_count, committed) = (self.get_roles(Stage::Joint).nodes.len(), follower.log.clone());
+        let mut nodes = vec![follower; node_count];
+        nodes[0].role = Role::Leader(vec![committed.len(); node_count]);
+        if committed.is_empty() {
+            nodes[0].append_entry(None);
+        }
+        vec![State { nodes, committed, is_violated: false, election_count: 0, restart_count: 0, proposal_count: 0 }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for (node, Node { role, log, .. }) in state.nodes.iter().enumerate() {
+            let voters = self.get_roles(get_stage(log)).get_all_voters();
             if state.restart_count < self.max_restart_count {
                 let old_lengths = (0..=log.len()).map(Some).chain([None]);
                 actions.extend(old_lengths.map(|old_length| Action::Restart { node, old_length }));
             }
-            if state.election_count < self.max_election_count && matches!(role, Role::Follower | Role::Candidate(_)) {
+            let may_campaign = matches!(role, Role::Follower | Role::Candidate(_)) && voters.contains(node as u8);
+            if state.election_count < self.max_election_count && may_campaign {
                 actions.push(Action::StartElection { node });
             }
-            if matches!(role, Role::AwaitingBarrier(id) if state.committed.contains(id)) {
-                actions.push(Action::ReceiveBarrier { node });
-            }
-            for peer in 0..self.node_count {
-                match role {
-                    Role::Leader(lengths) => {
-                        actions.extend((lengths[peer] + 1..=log.len()).map(|length| Action::Replicate {
-                            node,
-                            peer,
-                            length,
-                        }));
-                    }
-                    Role::Candidate(grants) if grants & (1 << peer) == 0 => {
-                        actions.push(Action::RequestVote { node, peer })
-                    }
-                    Role::Surveying(_, reports) if reports[peer].is_none() => {
-                        actions.push(Action::RequestReport { node, peer })
-                    }
-                    Role::Starting if peer != node => {
+            let peers = 0..state.nodes.len();
+            match role {
+                Role::AwaitingBarrier(id) if state.committed.contains(&(*id, None)) => {
+                    actions.push(Action::ReceiveBarrier { node })
+                }
+                Role::Leader(lengths) => self.list_leader_actions(state, node, lengths, actions),
+                Role::Candidate(grants) => actions.extend(
+                    voters.difference(*grants).iter().map(|peer| Action::RequestVote { node, peer: peer.into() }),
+                ),
+                Role::Surveying(_, reports) => actions.extend(
+                    peers
+                        .filter(|peer| !reports.0.contains_key(&(*peer as u8)))
+                        .map(|peer| Action::RequestReport { node, peer }),
+                ),
+                Role::Starting => {
+                    for peer in peers.filter(|peer| *peer != node) {
                         actions.push(Action::RequestReport { node, peer });
                         if matches!(state.nodes[peer].role, Role::Leader(_)) {
                             actions.push(Action::RequestBarrier { node, peer });
                         }
                     }
-                    _ => {}
                 }
+                _ => {}
             }
         }
     }
@@ -265,17 +409,22 @@ impl Model for Cluster {
                 state.election_count += 1;
                 let candidate = &mut state.nodes[node];
                 candidate.vote = Vote { term: candidate.vote.term + 1, candidate: node as u8, is_committed: false };
-                candidate.role = Role::Candidate(1 << node);
+                candidate.role = Role::Candidate(NodeSet::default());
+                self.count_vote(&mut state, node, node)?;
             }
             Action::RequestVote { node, peer } => self.request_vote(&mut state, node, peer)?,
+            Action::Propose { node, stage } => {
+                state.proposal_count += u8::from(stage.is_none());
+                state.nodes[node].append_entry(stage);
+            }
             Action::Replicate { node, peer, length } => self.replicate_log(&mut state, node, peer, length)?,
             Action::Restart { node, old_length } => self.restart_node(&mut state, node, old_length)?,
             Action::RequestBarrier { node, .. } if self.has_mutation(Mutation::ReuseBarrier) => {
-                let id = state.committed.last().copied().unwrap_or_default();
+                let id = state.committed.last().map(|(id, _)| *id).unwrap_or_default();
                 self.start_raft(&mut state.nodes[node], PromiseBound::from_barrier(id));
             }
             Action::RequestBarrier { node, peer } => {
-                state.nodes[node].role = Role::AwaitingBarrier(state.nodes[peer].append_entry());
+                state.nodes[node].role = Role::AwaitingBarrier(state.nodes[peer].append_entry(None));
             }
             Action::ReceiveBarrier { node } => {
                 let Role::AwaitingBarrier(id) = state.nodes[node].role else { return None };
@@ -292,26 +441,56 @@ impl Model for Cluster {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::always(SAFETY, |_, state: &State| !state.is_violated),
-            Property::sometimes("a restarted node leads and commits", |_, state: &State| {
-                state.committed.last().is_some_and(|id| {
-                    let node = &state.nodes[usize::from(id.leader)];
-                    id.index > 1 && id.term > 1 && node.boot_id > 0 && matches!(node.role, Role::Leader(_))
-                })
-            }),
-        ]
+        let mut properties = vec![Property::always(SAFETY, |_, state: &State| !state.is_violated)];
+        if self.mutation.is_none() {
+            properties.push(Property::sometimes(
+                "a restarted node leads, and commits after any change",
+                |cluster: &Self, state: &State| {
+                    let is_complete = cluster.list_next_stages(get_stage(&state.committed)).is_empty()
+                        && get_stage(&state.committed) != Stage::Cancelled;
+                    is_complete
+                        && state.committed.last().is_some_and(|(id, _)| {
+                            let node = &state.nodes[usize::from(id.leader)];
+                            id.index > 1 && id.term > 1 && node.boot_id > 0 && matches!(node.role, Role::Leader(_))
+                        })
+                },
+            ));
+        }
+        properties
     }
 }
 
 fn build_cluster(node_count: usize, max_election_count: u8, max_restart_count: u8) -> Cluster {
-    Cluster { node_count, max_election_count, max_restart_count, mutation: None }
+    let nodes = &[0, 1, 2, 3, 4][..node_count];
+    build_change([nodes; 2], Stage::Old, max_election_count, max_restart_count)
+}
+
+fn build_change(
+    configurations: [&'static [u8]; 2],
+    initial_stage: Stage,
+    max_election_count: u8,
+    max_restart_count: u8,
+) -> Cluster {
+    Cluster {
+        configurations,
+        initial_stage,
+        max_election_count,
+        max_restart_count,
+        max_proposal_count: 0,
+        mutation: None,
+    }
 }
 
 fn check_safety(cluster: Cluster) {
     let checker = cluster.checker().threads(4).spawn_dfs().join();
-    println!("{} nodes: {} states", cluster.node_count, checker.unique_state_count());
+    println!("{cluster:?}: {} states", checker.unique_state_count());
     checker.assert_properties();
+}
+
+fn check_mutation((mutation, cluster): (Mutation, Cluster)) {
+    let checker = Cluster { mutation: Some(mutation), ..cluster }.checker().threads(4).spawn_dfs().join();
+    println!("{mutation:?}: {} states", checker.unique_state_count());
+    assert!(checker.discovery(SAFETY).is_some(), "{mutation:?} was not detected");
 }
 
 #[test]
@@ -327,16 +506,57 @@ fn no_longer_schedule_loses_a_committed_entry() {
 
 #[test]
 fn each_mutation_loses_a_committed_entry() {
-    for (mutation, cluster) in [
+    let cases = [
         (Mutation::OmitNode, build_cluster(3, 1, 1)),
         (Mutation::ReuseBarrier, build_cluster(5, 1, 1)),
         (Mutation::KeepVote, build_cluster(3, 1, 2)),
         (Mutation::VoteEarly, build_cluster(3, 1, 1)),
         (Mutation::OmitNode, build_cluster(5, 1, 1)),
         (Mutation::IgnoreBootIds, build_cluster(3, 1, 3)),
-    ] {
-        let checker = Cluster { mutation: Some(mutation), ..cluster }.checker().threads(4).spawn_dfs().join();
-        println!("{mutation:?}: {} states", checker.unique_state_count());
-        assert!(checker.discovery(SAFETY).is_some(), "{mutation:?} was not detected");
-    }
+    ];
+    cases.into_iter().for_each(check_mutation);
+}
+
+/// Node 0 leads, so it must hand over first in the changes that remove it.
+const REPLACEMENTS: [[&[u8]; 2]; 2] = [[&[0, 1, 2], &[0, 1, 3]], [&[0, 1, 2], &[1, 2, 3]]];
+
+#[test]
+fn no_schedule_of_a_change_loses_a_committed_entry() {
+    REPLACEMENTS
+        .map(|configurations| build_change(configurations, Stage::Joint, 1, 1))
+        .into_iter()
+        .for_each(check_safety);
+    let cases: [([&[u8]; 2], u8); 5] = [
+        ([&[0, 1, 2], &[0, 1]], 1),
+        ([&[0, 1, 2], &[1, 2]], 1),
+        ([&[0, 1], &[0, 1, 2]], 1),
+        ([&[0], &[0, 1]], 2),
+        ([&[0], &[1]], 2),
+    ];
+    cases
+        .into_iter()
+        .for_each(|(configurations, count)| check_safety(build_change(configurations, Stage::Old, count, count)));
+}
+
+#[test]
+fn each_mutation_of_a_change_loses_a_committed_entry() {
+    let cases = [
+        (Mutation::TrustOwnRoster, build_change([&[0, 1], &[0, 1, 2]], Stage::Old, 1, 1)),
+        (Mutation::OmitLeavingNode, build_change(REPLACEMENTS[0], Stage::Joint, 1, 1)),
+        (Mutation::SkipJointConsensus, build_change(REPLACEMENTS[0], Stage::Learner, 1, 1)),
+    ];
+    cases.into_iter().for_each(check_mutation);
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn longer_schedules_of_a_change_lose_a_committed_entry_only_with_a_mutation() {
+    let with_proposal = Cluster { max_proposal_count: 1, ..build_change(REPLACEMENTS[1], Stage::Joint, 1, 1) };
+    check_mutation((Mutation::RemoveLeader, with_proposal));
+    check_safety(with_proposal);
+    REPLACEMENTS
+        .map(|configurations| build_change(configurations, Stage::Learner, 1, 1))
+        .into_iter()
+        .for_each(check_safety);
+    check_mutation((Mutation::OmitLearner, build_change(REPLACEMENTS[0], Stage::Learner, 1, 2)));
 }

@@ -1,0 +1,166 @@
+//! The ledger's own nodes, and their operators' consent to a change of them. See journal/ledger-membership.md.
+//!
+//! A change is *approved* while a majority of the nodes consents to it. The leader *begins* it once the new node has
+//! caught up, which makes it irrevocable, and *certifies* it with the signatures of a majority of the old nodes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::limits::{MAX_CONFIGURATION_CHANGES, MAX_LEDGER_KEYS, MAX_LEDGER_NODES};
+use bucketlog_proof::membership::{ConfigurationChain, ConfigurationChange, check_address, count_majority};
+use bucketlog_proof::{Member, Membership, PublicKey};
+use bucketlog_rpc::ledger::MembershipChange;
+
+use super::store::{Table, TableId};
+use super::{ApplyError, Ledger, Outcome, Rejection, Store, StoreError};
+
+const MEMBERSHIP: Table<(), MembershipState> = Table::new(TableId::Membership);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum MembershipCommand {
+    /// Stores the genesis file's nodes before the first consent, and has no effect later.
+    Initialize { membership: Membership, retired_keys: Vec<(u8, PublicKey)> },
+    /// Replaces the consent of node `sender`, or withdraws it.
+    Consent { sender: PublicKey, change: Option<MembershipChange> },
+    /// Has no effect unless these are the nodes of the approved change.
+    Begin(Vec<Member>),
+    /// Has no effect unless it is the change that has begun.
+    Certify(ConfigurationChange),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MembershipState {
+    pub current: Membership,
+    /// By node index. They all end when a change is certified.
+    pub consents: BTreeMap<u8, MembershipChange>,
+    /// The nodes after the approved change.
+    pub target: Option<Vec<Member>>,
+    pub has_begun: bool,
+    /// The index of each key that has ever been approved, and whether it has been in a configuration.
+    keys: BTreeMap<PublicKey, (u8, bool)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MembershipRejection {
+    #[error("key {key} is not one of the ledger's nodes")]
+    UnknownNode { key: PublicKey },
+    #[error("key {key} is already one of the ledger's nodes; to change its address, replace it with itself")]
+    ExistingNode { key: PublicKey },
+    #[error("key {key} is retired or invalid, and cannot join; create a new one with `bucketlog ledger init --join`")]
+    UnusableKey { key: PublicKey },
+    #[error("node {index} already has the address {address}")]
+    AddressInUse { index: u8, address: String },
+    #[error("the ledger would have {node_count} nodes; it must have 1 to {MAX_LEDGER_NODES}")]
+    NodeCount { node_count: usize },
+    #[error("the ledger has reached its limit of {MAX_CONFIGURATION_CHANGES} changes or {MAX_LEDGER_KEYS} keys")]
+    TooManyChanges,
+    #[error("a change of the ledger's nodes has begun, and cannot be cancelled; retry once it is complete")]
+    ChangeInProgress,
+}
+
+impl MembershipState {
+    pub(super) fn load(store: &impl Store) -> Result<Option<Arc<Self>>, StoreError> {
+        Ok(MEMBERSHIP.get(store, &())?.map(Arc::new))
+    }
+
+    fn new(current: Membership, retired_keys: &[(u8, PublicKey)]) -> Self {
+        let keys = current.nodes.iter().map(|node| (node.index, node.key)).chain(retired_keys.iter().copied());
+        let keys = keys.map(|(index, key)| (key, (index, true))).collect();
+        Self { current, consents: BTreeMap::new(), target: None, has_begun: false, keys }
+    }
+
+    /// Returns the change to which a majority consents.
+    pub fn find_approved_change(&self) -> Option<&MembershipChange> {
+        let count_consents = |change| self.consents.values().filter(|other| *other == change).count();
+        self.consents.values().find(|change| count_consents(*change) >= count_majority(self.current.nodes.len()))
+    }
+
+    fn record_consent(&mut self, sender: &PublicKey, change: Option<&MembershipChange>) -> Result<(), Rejection> {
+        // A retry is valid even if the change has removed its sender.
+        let is_known = |key: &PublicKey| self.keys.get(key).is_some_and(|(_, has_served)| *has_served);
+        if change.is_some_and(|change| change.is_complete(&self.current) && change.removed_key.iter().all(is_known)) {
+            return Ok(());
+        }
+        let index = self.current.find_node(sender).ok_or(MembershipRejection::UnknownNode { key: *sender })?.index;
+        if self.has_begun && change != self.find_approved_change() {
+            return Err(MembershipRejection::ChangeInProgress.into());
+        }
+        change.map(|change| self.build_target(change)).transpose()?;
+        self.consents.remove(&index);
+        self.consents.extend(change.map(|change| (index, change.clone())));
+        self.target = self.find_approved_change().map(|change| self.build_target(change)).transpose()?;
+        for node in self.target.iter().flatten() {
+            self.keys.entry(node.key).or_insert((node.index, false));
+        }
+        Ok(())
+    }
+
+    fn build_target(&self, change: &MembershipChange) -> Result<Vec<Member>, Rejection> {
+        let (mut nodes, number) = (self.current.nodes.clone(), self.current.get_number() + 1);
+        if let Some(key) = change.removed_key {
+            self.current.find_node(&key).ok_or(MembershipRejection::UnknownNode { key })?;
+            nodes.retain(|node| node.key != key);
+        }
+        if let Some((key, address)) = change.added_node.clone() {
+            check_address(&address)?;
+            if nodes.iter().any(|node| node.key == key) {
+                return Err(MembershipRejection::ExistingNode { key }.into());
+            }
+            if let Some(node) = nodes.iter().find(|node| node.address == address) {
+                return Err(MembershipRejection::AddressInUse { index: node.index, address }.into());
+            }
+            let next_index = self.keys.values().map(|(index, _)| index.saturating_add(1)).max().unwrap_or_default();
+            let (index, has_served) = self.keys.get(&key).copied().unwrap_or((next_index, false));
+            if key.is_small_order() || has_served && change.removed_key != Some(key) {
+                return Err(MembershipRejection::UnusableKey { key }.into());
+            }
+            nodes.push(Member { index, key, address, address_version: number });
+            nodes.sort_by_key(|node| node.index);
+        }
+        if !(1..=MAX_LEDGER_NODES).contains(&nodes.len()) {
+            return Err(MembershipRejection::NodeCount { node_count: nodes.len() }.into());
+        }
+        if number as usize > MAX_CONFIGURATION_CHANGES
+            || nodes.iter().any(|node| node.index as usize >= MAX_LEDGER_KEYS)
+        {
+            return Err(MembershipRejection::TooManyChanges.into());
+        }
+        Ok(nodes)
+    }
+
+    /// Returns the change that has begun, without signatures.
+    pub fn get_begun_change(&self) -> Option<ConfigurationChange> {
+        self.target.as_deref().filter(|_| self.has_begun).map(ConfigurationChange::from_members)
+    }
+
+    fn certify_change(&mut self, change: &ConfigurationChange) {
+        let is_begun = self.get_begun_change().is_some_and(|begun| begun.addresses_hash == change.addresses_hash);
+        let Some(nodes) = self.target.take_if(|_| is_begun) else { return };
+        self.keys.extend(nodes.iter().map(|node| (node.key, (node.index, true))));
+        let changes = self.current.changes.0.iter().chain([change]).cloned().collect();
+        self.current = Membership { nodes, changes: ConfigurationChain(changes) };
+        (self.consents, self.has_begun) = (BTreeMap::new(), false);
+    }
+}
+
+impl<S: Store> Ledger<S> {
+    pub(super) fn execute_membership_command(&mut self, command: &MembershipCommand) -> Result<Outcome, ApplyError> {
+        let mut state = match (self.summary.membership.as_deref(), command) {
+            (Some(state), _) => state.clone(),
+            (None, MembershipCommand::Initialize { membership, retired_keys }) => {
+                MembershipState::new(membership.clone(), retired_keys)
+            }
+            (None, _) => return Ok(Outcome::Applied),
+        };
+        match command {
+            MembershipCommand::Initialize { .. } => {}
+            MembershipCommand::Consent { sender, change } => state.record_consent(sender, change.as_ref())?,
+            MembershipCommand::Begin(nodes) => state.has_begun |= state.target.as_ref() == Some(nodes),
+            MembershipCommand::Certify(change) => state.certify_change(change),
+        }
+        MEMBERSHIP.put(&mut self.store, &(), &state);
+        self.summary.membership = Some(Arc::new(state));
+        Ok(Outcome::Applied)
+    }
+}
