@@ -6,3 +6,6 @@ No limit, timeout or seed changed.
 |---|---|---|
 | `refused_write_is_not_submitted_again_after_a_revocation`, `refused_write_is_not_submitted_again_after_a_later_grant_is_revoked`, `interrupted_write_is_not_submitted_after_a_revocation` | The first repetition exits 1, and the revoked key cannot decrypt the second. | The first repetition succeeds, and the revoked key cannot decrypt it. The exit advised the command that [saved a second copy](../bugs/append-after-revocation-is-saved-twice.md). |
 | `write_without_members_is_submitted_again_only_if_no_revoked_key_can_decrypt_it` | The repetition of an exposed write exits 1. | It succeeds, and the revoked key cannot decrypt it, for the same reason. |
+| `append_updates_the_store_at_most_twice_and_an_unchanged_head_never` | The first append writes to the store once or twice. | The first append through a primary has one more write, which the test requires to be the cached [writer key](../writer-authenticators.md). The second append has the old bound. |
+| The round model's tests | They had no entry rule. | They name `EntryRule::Signature`, which is the same model. A new test has the rule with authenticators. |
+| Every simulator seed | Devices sent no authenticators. | Devices have three quarters of the keys. That draws no random number. The new attacks and withdrawals have their own range of seeds. |

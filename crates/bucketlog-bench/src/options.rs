@@ -60,6 +60,9 @@ pub struct CommonOptions {
     /// Fraction of operations that are verified without the signature cache that the simulated clients share
     #[arg(long, value_name = "F", default_value_t = 0.01, value_parser = parse_fraction)]
     pub uncached_fraction: f64,
+    /// Fraction of the appends, or of the real devices with stored state, that lack writer keys [default: 0.1, or 0]
+    #[arg(long, value_name = "F", value_parser = parse_fraction)]
+    pub keyless_fraction: Option<f64>,
     /// Time after which a client gives up an operation
     #[arg(long, value_name = "DURATION", default_value = "45s", value_parser = parse_positive_duration)]
     pub timeout: Duration,

@@ -112,13 +112,18 @@ async fn run_phases(
         None => Vec::new(),
     };
     let device_plan = plan.get_device_plan();
+    // Among real devices, the new ones lack keys.
+    let keyless_fraction = plan.common.keyless_fraction.unwrap_or(if device_plan.is_some() { 0.0 } else { 0.1 });
+    if device_plan.is_none() && keyless_fraction < 1.0 {
+        buckets.fetch_writer_keys(keyless_fraction).await?;
+    }
     let devices = Devices::new(
         buckets.clone(),
         device_plan.and_then(|plan| plan.link),
         plan.common.timeout,
         collector.log().clone(),
     );
-    operations.extend(devices.prepare_stores(device_plan.map_or(&[], |plan| &plan.returning)).await?);
+    operations.extend(devices.prepare_stores(device_plan.map_or(&[], |plan| &plan.returning), keyless_fraction).await?);
     let (subscriber_count, bucket_count) =
         (device_plan.map_or(0, |plan| plan.subscriber_count), plan.bucket_numbers.len());
     let subscribers = Subscribers::connect(&devices, subscriber_count, bucket_count as u32, plan.common.seed).await?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bucketlog_proof::audit::Challenge;
 use bucketlog_proof::{
     BucketLookup, Checkpoint, Digest, EntryHeader, EntryProof, Frontier, Policy, ProviderId, Receipt, SignedCheckpoint,
-    SignedEntry, SigningKey, VerifiedCheckpoint,
+    SignedEntry, SigningKey, VerifiedCheckpoint, WriterKey,
 };
 use bucketlog_protocol::device::{EntryKey, ProveResponse};
 
@@ -60,7 +60,7 @@ pub struct ConnectionId {
 pub struct Operation {
     /// The state that the answer must extend, and that it updates.
     pub bucket: Arc<BucketState>,
-    /// Signs read grants.
+    /// Signs read grants and requests for writer keys.
     pub key: SigningKey,
     /// The providers that may serve it.
     pub target: Target,
@@ -127,6 +127,8 @@ pub enum Task {
         /// The primary whose fetches are counted.
         peer: ProviderId,
     },
+    /// Ends with [`Answer::WriterKey`], which the bucket's state then uses. It needs [`Target::Once`] or [`Target::Pinned`].
+    GetWriterKey,
     /// Ends with [`Answer::Location`].
     Locate {
         /// `None` selects the active epoch.
@@ -161,6 +163,8 @@ pub enum Output {
     Located { bucket: Arc<BucketState>, lookup: Box<BucketLookup> },
     /// Store `update`, which one of the core's own reads has verified.
     Checkpoint { bucket: Arc<BucketState>, update: CheckpointUpdate },
+    /// Keep `key`, which `provider` has issued to `writer`, for [`BucketState::insert_writer_key`] in a later process.
+    WriterKey { writer: SigningKey, provider: ProviderId, key: WriterKey },
     /// Store `update`, and then pass `event` to the application.
     Event { operation: OperationId, event: Event, update: Option<CheckpointUpdate> },
 }
@@ -222,6 +226,8 @@ pub enum Answer {
     FetchCounters(bucketlog_protocol::audit::supply::FetchCounters),
     /// The provider says that it will make a possession claim.
     ClaimQueued,
+    /// The provider that answered, and the key that it has issued. A wrong one only makes that provider verify signatures.
+    WriterKey(ProviderId, WriterKey),
     /// Verified records, or a provider's unverified claim that there are none.
     Location(Option<Box<BucketLookup>>),
     /// The result of [`crate::ClientCore::start_ping`].

@@ -92,6 +92,7 @@ impl ResponseChecker<'_> {
                 Answer::Samples(answer.verify(challenge, self.network, self.verifier)? as u64)
             }
             (Task::GetFetchCounters { .. }, Response::FetchCounters(counters)) => Answer::FetchCounters(counters),
+            (Task::GetWriterKey, Response::WriterKey(key)) => Answer::WriterKey(self.provider, key),
             (Task::ClaimPossession { .. }, Response::ClaimQueued) => Answer::ClaimQueued,
             (Task::Locate { epoch }, Response::Location(lookup)) => {
                 if let Some(lookup) = &lookup {

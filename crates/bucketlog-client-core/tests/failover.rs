@@ -101,7 +101,7 @@ impl Device {
         match output {
             Output::Connect { connection, provider } => {
                 self.connections.insert(connection, (provider, FrameDecoder::new(MAX_REQUEST_BYTES)));
-                self.core.handle_opened(connection, now);
+                self.core.handle_opened(connection, [0; _], now);
             }
             Output::Transmit { connection, bytes } => {
                 let ((provider, decoder), mut input) = (self.connections.get_mut(&connection).unwrap(), &bytes[..]);

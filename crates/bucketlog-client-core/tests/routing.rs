@@ -62,7 +62,7 @@ fn run_appends(
             match output {
                 Output::Connect { connection, provider } => {
                     connections.insert(connection, (usize::from(provider.0[0]), FrameDecoder::new(MAX_REQUEST_BYTES)));
-                    core.handle_opened(connection, now);
+                    core.handle_opened(connection, [0; _], now);
                 }
                 Output::Transmit { connection, bytes } => {
                     let (index, decoder) = connections.get_mut(&connection).unwrap();
@@ -71,7 +71,7 @@ fn run_appends(
                         encoder.push_message(0, &Response::Received { chunk_byte_count: decoder.count_chunk_bytes() });
                         let Decoded::Message { id, message } = decoded else { continue };
                         let response = match message {
-                            Request::Append(_) => match answer_append(*index, now.elapsed) {
+                            Request::Append(..) => match answer_append(*index, now.elapsed) {
                                 Some(Refusal::Overloaded) => Response::Overloaded(Overload {
                                     cause: OverloadCause::AppendQueue,
                                     retry_after_ms: 500,

@@ -56,7 +56,7 @@ fn upload_batch(blob_lengths: &[usize], bytes_per_second: u64) -> History {
         now.elapsed += STEP;
         for (connection, count) in &mut received_counts {
             if *count == 0 {
-                core.handle_opened(*connection, now);
+                core.handle_opened(*connection, [0; _], now);
             }
             *count += bytes_per_second * STEP.as_millis() as u64 / 1000;
             let (mut encoder, mut bytes) = (FrameEncoder::default(), Vec::new());

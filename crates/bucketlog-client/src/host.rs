@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use bucketlog_client_core::{Answer, CheckpointUpdate, ClientCore, Event, LogEntry, OperationError, Statistics};
 use bucketlog_proof::random::generate_bytes;
-use bucketlog_proof::{BucketId, BucketLookup, ProviderId, ReadNonce};
+use bucketlog_proof::{BucketId, BucketLookup, ProviderId, ReadNonce, SigningKey, WriterKey};
 use bucketlog_rpc::{Connector, DeviceConnector};
 use tokio::sync::{mpsc, oneshot};
 
@@ -65,6 +65,10 @@ impl Host for Shared {
         if let Some(state) = self.open_buckets.get_state(&update.signed.checkpoint.bucket) {
             self.store_update(&state, Some(update), None, warn_about_failure);
         }
+    }
+
+    fn store_writer_key(&self, writer: &SigningKey, provider: &ProviderId, key: WriterKey) {
+        self.persistence.cache_writer_key(writer, provider, key);
     }
 
     fn deliver_event(self: &Arc<Self>, handler: &mut Handler, event: Event, update: Option<CheckpointUpdate>) {

@@ -59,6 +59,7 @@ mod replacement;
 mod state;
 mod successor;
 mod transaction;
+mod writer_keys;
 
 pub use append::{AppendObserver, PendingAppend};
 #[cfg(not(target_family = "wasm"))]

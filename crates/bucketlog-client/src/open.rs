@@ -114,7 +114,9 @@ impl Client {
         let receipts: Vec<_> = stored.receipts.values().flat_map(|by_proposer| by_proposer.values()).cloned().collect();
         let state = shared.open_buckets.insert_state(stored.into_state(key.clone())?);
         receipts.into_iter().for_each(|kept| watch_receipt(shared, &state, &Arc::new(HeldReceipt::from_store(kept))));
-        Ok(self.build_handle(state, key.clone()))
+        let bucket = self.build_handle(state, key.clone());
+        bucket.insert_writer_keys(shared.persistence.load_writer_keys(key, &bucket.record().primaries).await);
+        Ok(bucket)
     }
 
     /// Returns true if the store has receipts of `bucket`. It sends no request.

@@ -9,6 +9,7 @@ mod simd;
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use hex_literal::hex;
@@ -50,14 +51,21 @@ impl PublicKey {
 /// A secret key. Clones share it.
 #[derive(Clone)]
 pub struct SigningKey {
-    pair: Arc<signer::KeyPair>,
+    secrets: Arc<Secrets>,
     public_key: PublicKey,
+}
+
+struct Secrets {
+    pair: signer::KeyPair,
+    /// The key of [`SigningKey::derive_secret`]. It does not reveal the seed.
+    derivation_key: [u8; 32],
 }
 
 impl SigningKey {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         let (pair, public_key) = signer::derive_key_pair(seed);
-        Self { pair: Arc::new(pair), public_key }
+        let derivation_key = blake3::derive_key("bucketlog/derived-secrets/1", seed);
+        Self { secrets: Arc::new(Secrets { pair, derivation_key }), public_key }
     }
 
     pub fn generate() -> Self {
@@ -69,7 +77,12 @@ impl SigningKey {
     }
 
     pub fn sign_digest(&self, digest: &Digest) -> Signature {
-        signer::sign_message(&self.pair, &encode_message(digest))
+        signer::sign_message(&self.secrets.pair, &encode_message(digest))
+    }
+
+    /// Returns a secret for the domain-separated `purpose`, which only a holder of the seed can compute.
+    pub(crate) fn derive_secret(&self, purpose: &Digest) -> [u8; 32] {
+        blake3::keyed_hash(&self.secrets.derivation_key, &purpose.0).into()
     }
 }
 
@@ -127,6 +140,8 @@ impl SignatureVerifier for DirectVerifier {
 #[derive(Debug)]
 pub struct CachingVerifier {
     valid: Cache<SignedDigest, ()>,
+    signature_count: AtomicU64,
+    batch_count: AtomicU64,
 }
 
 impl CachingVerifier {
@@ -142,7 +157,19 @@ impl CachingVerifier {
             .ghost_allocation(0.0)
             .build()
             .expect("the capacity is set");
-        Self { valid: Cache::with_options(options, UnitWeighter, Default::default(), Default::default()) }
+        let valid = Cache::with_options(options, UnitWeighter, Default::default(), Default::default());
+        Self { valid, signature_count: 0.into(), batch_count: 0.into() }
+    }
+
+    /// Returns the number of signatures that were not in the cache, and the number of batches that verified them.
+    pub fn count_verifications(&self) -> (u64, u64) {
+        (self.signature_count.load(Ordering::Relaxed), self.batch_count.load(Ordering::Relaxed))
+    }
+
+    fn verify_batch(&self, signatures: &[SignedDigest]) -> bool {
+        self.signature_count.fetch_add(signatures.len() as u64, Ordering::Relaxed);
+        self.batch_count.fetch_add(1, Ordering::Relaxed);
+        is_batch_valid(signatures)
     }
 
     /// Verifies `signatures` in batches, caches each batch that is entirely valid, and clears the list.
@@ -165,7 +192,7 @@ impl CachingVerifier {
         let batch_count = unknown.len().div_ceil(get_max_batch_length()).max(1);
         let mut unknown_results = results.iter_mut().filter(|is_cached| !**is_cached);
         for batch in unknown.chunks(unknown.len().div_ceil(batch_count).max(1)) {
-            let is_valid = is_batch_valid(batch);
+            let is_valid = self.verify_batch(batch);
             unknown_results.by_ref().take(batch.len()).for_each(|result| *result = is_valid);
         }
         results
@@ -184,7 +211,9 @@ impl CachingVerifier {
 impl SignatureVerifier for CachingVerifier {
     fn verify_signature(&self, signed: &SignedDigest) -> Result<(), VerifyError> {
         if !self.valid.contains_key(signed) {
-            DirectVerifier.verify_signature(signed)?;
+            if !self.verify_batch(std::slice::from_ref(signed)) {
+                return Err(VerifyError::InvalidSignature { signer: signed.signer });
+            }
             self.insert_valid(*signed);
         }
         Ok(())

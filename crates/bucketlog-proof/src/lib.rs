@@ -1,6 +1,7 @@
 //! Bucketlog's signed formats and their verifiers. This crate performs no I/O.
 
 pub mod audit;
+pub mod authenticator;
 pub mod checkpoint;
 pub mod collapse;
 pub mod credits;
@@ -36,6 +37,7 @@ pub mod transaction;
 pub mod verdict;
 pub mod withdrawal;
 
+pub use authenticator::{Authenticator, Authenticators, WriterKey};
 pub use checkpoint::{Checkpoint, SignedCheckpoint, VerifiedCheckpoint};
 pub use collapse::{Collapse, CollapsedRun, Horizon, RunBounds};
 pub use credits::Credits;

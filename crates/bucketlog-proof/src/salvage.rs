@@ -2,10 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::entry::build_entry_tree;
 use crate::error::check_field;
+use crate::mmr::check_root;
 use crate::{
-    BucketId, CollapsedRun, Digest, Leaf, LogPosition, LogRange, Proposal, RunBounds, SignedCheckpoint, SignedEntry,
-    VerifiedCheckpoint, VerifyError,
+    BucketId, CollapsedRun, Digest, EntryKind, Leaf, LogPosition, LogRange, NetworkId, Primaries, Proposal, ProviderId,
+    RunBounds, SignatureVerifier, SignedCheckpoint, SignedEntry, Statement, StatementSignature, VerifiedCheckpoint,
+    VerifyError,
 };
 
 /// The answer to a request for a range.
@@ -39,7 +42,49 @@ pub struct PendingRequest {
 pub struct PendingResponse {
     /// A checkpoint that the copy has not reached.
     pub target: Option<SignedCheckpoint>,
-    pub candidate: Option<(Proposal, Vec<SignedEntry>)>,
+    pub candidate: Option<HeldCandidate>,
+}
+
+/// A proposal that a primary holds.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct HeldCandidate {
+    pub proposal: Proposal,
+    /// A blob's signature may be invalid if there is a `proposer_vote`.
+    pub entries: Vec<SignedEntry>,
+    pub proposer_vote: Option<StatementSignature>,
+}
+
+impl HeldCandidate {
+    /// Checks that the writers have written `entries`, given that `holder` sent them, and that at most one of
+    /// `primaries` is faulty. Those are the primaries of the proposal's epoch, if they are known.
+    pub fn verify_entries(
+        &self,
+        network: &NetworkId,
+        holder: &ProviderId,
+        primaries: Option<&Primaries>,
+        verifier: &impl SignatureVerifier,
+    ) -> Result<(), VerifyError> {
+        let Self { proposal, entries, proposer_vote } = self;
+        check_field("entry count", (proposal.entry_count as usize).max(1), entries.len())?;
+        let tree = build_entry_tree(entries.iter().map(|signed| signed.entry.header.id()));
+        check_root(&proposal.entries_root, tree.root())?;
+        // One of two primaries is honest, and has authenticated every blob.
+        let is_primary = |provider| primaries.is_some_and(|primaries| primaries.0.contains(provider));
+        let has_two_primaries = *holder != proposal.proposer && is_primary(holder) && is_primary(&proposal.proposer);
+        let is_proposer_vote = |vote: &StatementSignature| {
+            vote.signer == proposal.proposer
+                && vote.verify(&Statement::Vote(proposal.to_value()), network, verifier).is_ok()
+        };
+        let are_blobs_authentic = has_two_primaries && proposer_vote.as_ref().is_some_and(is_proposer_vote);
+        entries.iter().try_for_each(|signed| {
+            check_field("bucket", proposal.bucket, signed.entry.header.bucket)?;
+            signed.entry.verify_blob()?;
+            match signed.entry.header.kind {
+                EntryKind::Blob if are_blobs_authentic => Ok(()),
+                _ => verifier.verify_signature(&signed.to_signed_digest(network)?),
+            }
+        })
+    }
 }
 
 /// One entry or one collapsed run as hashes. Only the next leaf of the log can prove its byte offsets.

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
+use bucketlog_proof::authenticator::WriterSecret;
 use bucketlog_proof::{
     BucketId, CachingVerifier, MigrationStep, NetworkId, PathCache, ProviderId, RoundValue, SignatureVerifier,
     SignedDigest, Statement, StatementSignature, Support, VerifyError,
@@ -61,6 +62,7 @@ impl Usage {
 pub(crate) struct Context<S> {
     pub config: ShardConfig,
     pub identity: Identity,
+    pub writer_secret: WriterSecret,
     pub storage: S,
     pub verifier: Arc<CachingVerifier>,
     path_cache: RefCell<PathCache>,
@@ -107,6 +109,7 @@ impl<S: Storage> Context<S> {
         Self {
             timeouts: Timeouts::new(&config),
             path_cache: RefCell::default(),
+            writer_secret: WriterSecret::derive(&identity.key, &identity.network),
             config,
             identity,
             storage,

@@ -3,8 +3,8 @@
 use bucketlog_proof::market::AgreementRecord;
 use bucketlog_proof::recovery::BucketClaim;
 use bucketlog_proof::{
-    BucketId, BucketRecord, HashedRange, MigrationRecord, MigrationStep, ProviderId, ProviderRecord, RoundValue,
-    SignedCheckpoint, SignedEntry, Submission,
+    Authenticators, BucketId, BucketRecord, HashedRange, MigrationRecord, MigrationStep, ProviderId, ProviderRecord,
+    RoundValue, SignedCheckpoint, SignedEntry, Submission,
 };
 
 use crate::Message;
@@ -32,7 +32,7 @@ pub struct RequestToken {
 #[expect(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub enum Input {
     /// A client's write, not yet verified. A primary that does not lead forwards it.
-    Append { token: RequestToken, entry: SignedEntry },
+    Append { token: RequestToken, entry: SignedEntry, authenticators: Authenticators },
     /// Asks for [`Output::RoundReached`] once the stored checkpoint has reached `min_round` and, if `is_fresh`, covers
     /// every round that this primary has voted in or knows to be decided.
     AwaitRound { token: RequestToken, bucket: BucketId, min_round: u64, is_fresh: bool },

@@ -30,7 +30,8 @@ pub(crate) struct StoredCandidate {
     pub proposal: Proposal,
     pub sender_index: u8,
     pub own_kind: Option<SupportKind>,
-    /// The peers' votes that a follower needs in order to complete the round by itself.
+    /// The peers' votes that a follower needs in order to complete the round by itself. Without the proposer's,
+    /// nobody would accept a blob that was taken on an authenticator.
     pub votes: Vec<StatementSignature>,
 }
 
@@ -55,11 +56,14 @@ impl Pending {
         self.decision.is_some()
     }
 
-    /// Lists the proposals of the unfinished round with their entries, those that are likeliest to be decided first.
-    pub fn list_candidates(&self) -> Vec<(Proposal, StagedId)> {
-        let proposals = self.candidates.iter().map(|candidate| candidate.proposal);
-        let mut candidates: Vec<_> = proposals.zip(self.staged.iter().copied()).collect();
-        candidates.sort_by_cached_key(|(proposal, _)| {
+    /// Lists the proposals of the unfinished round with their entries and, unless this primary has proposed them,
+    /// their proposers' votes. Those that are likeliest to be decided come first.
+    pub fn list_candidates(&self) -> Vec<(Proposal, StagedId, Option<StatementSignature>)> {
+        let describe_candidate = |(StoredCandidate { proposal, votes, .. }, staged): (&StoredCandidate, &StagedId)| {
+            (*proposal, *staged, votes.iter().find(|vote| vote.signer == proposal.proposer).cloned())
+        };
+        let mut candidates: Vec<_> = self.candidates.iter().zip(&self.staged).map(describe_candidate).collect();
+        candidates.sort_by_cached_key(|(proposal, ..)| {
             (
                 self.decision != Some(proposal.to_value()),
                 self.ballot.get_first_vote() != Some(proposal.to_value().proposal),

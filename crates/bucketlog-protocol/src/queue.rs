@@ -1,13 +1,16 @@
 //! A bucket's entries that are verified and not yet saved, in order of arrival.
 
-use bucketlog_proof::{Digest, SignedEntry};
+use bucketlog_proof::{Authenticators, Digest, SignedEntry};
 use indexmap::IndexMap;
 use smallvec::SmallVec;
 
 use crate::RequestToken;
 
 pub(crate) struct QueuedEntry {
+    /// Its signature is valid, so every honest primary accepts it from this one.
     pub entry: SignedEntry,
+    /// They are unverified, and only passed on.
+    pub authenticators: Authenticators,
     /// The client requests that wait for this entry.
     pub tokens: SmallVec<[RequestToken; 1]>,
     pub arrival_us: u64,
@@ -21,6 +24,12 @@ pub(crate) struct QueuedEntry {
     pub is_saved: bool,
     /// For each primary, whether the entry has been forwarded to it.
     pub is_forwarded: [bool; 3],
+}
+
+impl QueuedEntry {
+    pub fn has_authenticators(&self) -> bool {
+        self.authenticators != Authenticators::default()
+    }
 }
 
 #[derive(Default)]
@@ -76,6 +85,7 @@ impl EntryQueue {
             self.byte_count += entry.entry.blob.len();
             QueuedEntry {
                 entry,
+                authenticators: Authenticators::default(),
                 tokens: SmallVec::new(),
                 arrival_us,
                 arrival_round,

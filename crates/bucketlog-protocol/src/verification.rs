@@ -2,10 +2,11 @@
 //!
 //! It only saves work. A handler verifies, one at a time, whatever this stage has skipped or found in a failed batch.
 
+use bucketlog_proof::authenticator::WriterSecret;
 use bucketlog_proof::limits::MAX_ROUND_ENTRIES;
 use bucketlog_proof::{
-    CachingVerifier, Digest, NetworkId, Signature, SignatureVerifier, SignedCheckpoint, SignedDigest, SignedEntry,
-    Statement, StatementSignature,
+    Authenticator, CachingVerifier, Digest, EntryKind, NetworkId, Signature, SignatureVerifier, SignedCheckpoint,
+    SignedDigest, SignedEntry, Statement, StatementSignature,
 };
 use foldhash::{HashSet, HashSetExt};
 
@@ -25,7 +26,15 @@ const MIN_THREAD_ENTRY_COUNT: usize = 124;
 #[derive(Clone, Copy)]
 pub(crate) struct EntryCheck {
     id: Digest,
-    is_verified: bool,
+    proof: Option<WriterProof>,
+}
+
+/// What shows that an entry is its writer's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum WriterProof {
+    Signature,
+    /// It convinces no other primary, and the signature may be invalid.
+    Authenticator,
 }
 
 impl EntryCheck {
@@ -33,9 +42,9 @@ impl EntryCheck {
         self.id
     }
 
-    /// Returns true if the blob and the writer's signature are known to be valid.
-    pub fn is_verified(&self) -> bool {
-        self.is_verified
+    /// Returns the proof that is known to be valid. If there is one, the blob matches the header too.
+    pub fn proof(&self) -> Option<WriterProof> {
+        self.proof
     }
 }
 
@@ -64,6 +73,7 @@ struct EntryTask<'a> {
     bucket: Option<&'a Bucket>,
     /// False if the handler will probably need only the ID.
     should_verify: bool,
+    authenticator: Option<&'a Authenticator>,
 }
 
 impl<'a, S: Storage> CheckBatch<'a, S> {
@@ -83,7 +93,7 @@ impl<'a, S: Storage> CheckBatch<'a, S> {
             match input {
                 Input::Append { entry, .. } => {
                     let bucket = table.get_bucket(&entry.entry.header.bucket);
-                    self.add_entries(get_entries(input), bucket, admissible_count > 0);
+                    self.add_entries(get_entries(input), &[], bucket, admissible_count > 0);
                     admissible_count = admissible_count.saturating_sub(1);
                 }
                 Input::Fetched { response: Some(response), .. } => {
@@ -98,7 +108,8 @@ impl<'a, S: Storage> CheckBatch<'a, S> {
 
     /// Caches the valid statement signatures, and returns the results for [`get_entries`] of each input in turn.
     pub fn verify_checks(self) -> Vec<EntryCheck> {
-        let verifier = Verifier { cache: &self.context.verifier, network: &self.context.identity.network };
+        let Context { verifier, identity, writer_secret, .. } = self.context;
+        let verifier = Verifier { cache: verifier, network: &identity.network, writer_secret };
         verifier.verify_in_parallel(&self.entries, self.signatures, self.context.config.verifier_thread_count)
     }
 
@@ -111,7 +122,7 @@ impl<'a, S: Storage> CheckBatch<'a, S> {
                 self.add_statement(build_statement, &message.support.signature);
                 let bucket = table.get_bucket(&message.proposal.bucket);
                 let is_new = bucket.is_none_or(|bucket| bucket.is_new_proposal(&message.proposal));
-                self.add_entries(&message.entries, bucket, is_new);
+                self.add_entries(&message.entries, &message.authenticators, bucket, is_new);
             }
             Message::Commit(commit) => {
                 self.add_statement(|| Statement::Checkpoint(commit.checkpoint), &commit.cosignature);
@@ -123,7 +134,7 @@ impl<'a, S: Storage> CheckBatch<'a, S> {
                 self.add_statement(|| Statement::Checkpoint(*checkpoint), cosignature);
             }
             Message::Checkpoint(signed) => self.add_checkpoint(signed),
-            Message::Forward { bucket, entries } => self.add_entries(entries, table.get_bucket(bucket), true),
+            Message::Forward { bucket, entries, .. } => self.add_entries(entries, &[], table.get_bucket(bucket), true),
             Message::Report(report) => report.checkpoint.iter().for_each(|signed| self.add_checkpoint(signed)),
             Message::Relay(RelayMessage::Answer { signed: Some(signed), .. }) => {
                 self.add_statement(|| Statement::Fresh(signed.statement), &signed.signature);
@@ -147,9 +158,17 @@ impl<'a, S: Storage> CheckBatch<'a, S> {
         }
     }
 
-    fn add_entries(&mut self, entries: &'a [SignedEntry], bucket: Option<&'a Bucket>, should_verify: bool) {
+    fn add_entries(
+        &mut self,
+        entries: &'a [SignedEntry],
+        authenticators: &'a [Authenticator],
+        bucket: Option<&'a Bucket>,
+        should_verify: bool,
+    ) {
         let should_verify = should_verify && entries.len() <= MAX_ROUND_ENTRIES;
-        self.entries.extend(entries.iter().map(|signed| EntryTask { signed, bucket, should_verify }));
+        let mut authenticators = authenticators.iter();
+        let build_task = |signed| EntryTask { signed, bucket, should_verify, authenticator: authenticators.next() };
+        self.entries.extend(entries.iter().map(build_task));
     }
 
     fn add_checkpoint(&mut self, signed: &'a SignedCheckpoint) {
@@ -167,10 +186,18 @@ impl<'a, S: Storage> CheckBatch<'a, S> {
     }
 }
 
+/// An entry's state before the signatures are verified.
+enum PartialCheck {
+    Skipped,
+    Authenticated,
+    Signed { signature_index: usize },
+}
+
 #[derive(Clone, Copy)]
 struct Verifier<'a> {
     cache: &'a CachingVerifier,
     network: &'a NetworkId,
+    writer_secret: &'a WriterSecret,
 }
 
 impl Verifier<'_> {
@@ -199,37 +226,46 @@ impl Verifier<'_> {
         // A signature of one entry is needed only once, so caching it would cost more than it saves.
         let mut reusable_indexes: Vec<usize> = (0..signatures.len()).collect();
         signatures.reserve(tasks.len());
-        let add_signature = |task: &EntryTask<'_>| {
-            let id = task.signed.entry.header.id();
-            if task.should_verify
-                && !task.bucket.is_some_and(|bucket| bucket.is_queued(&id))
-                && let Ok(signed) = task.signed.to_signed_digest_with_id(&id, self.network)
-            {
-                if signatures.last() != Some(&signed) {
-                    reusable_indexes.extend((task.signed.signature.inclusion.size > 1).then_some(signatures.len()));
-                    signatures.push(signed);
-                }
-                return (id, Some(signatures.len() - 1));
+        let start_check = |task: &EntryTask<'_>| {
+            let SignedEntry { entry, signature } = task.signed;
+            let id = entry.header.id();
+            if !task.should_verify || task.bucket.is_some_and(|bucket| bucket.is_queued(&id)) {
+                return (id, PartialCheck::Skipped);
             }
-            (id, None)
+            let is_authentic = |mac| self.writer_secret.is_authentic(mac, &entry.header.writer, &id, signature);
+            if entry.header.kind == EntryKind::Blob && task.authenticator.is_some_and(is_authentic) {
+                return (id, PartialCheck::Authenticated);
+            }
+            let Ok(signed) = task.signed.to_signed_digest_with_id(&id, self.network) else {
+                return (id, PartialCheck::Skipped);
+            };
+            if signatures.last() != Some(&signed) {
+                reusable_indexes.extend((signature.inclusion.size > 1).then_some(signatures.len()));
+                signatures.push(signed);
+            }
+            (id, PartialCheck::Signed { signature_index: signatures.len() - 1 })
         };
-        let signature_indexes: Vec<_> = tasks.iter().map(add_signature).collect();
+        let partial_checks: Vec<_> = tasks.iter().map(start_check).collect();
         let is_valid = self.cache.verify_in_batches(&signatures);
         for index in reusable_indexes.into_iter().filter(|index| is_valid[*index]) {
             self.cache.insert_valid(signatures[index]);
         }
         // The blobs come last, so that the handlers find them in the CPU's cache.
-        let finish_check = |(task, (id, index)): (&EntryTask<'_>, (Digest, Option<usize>))| {
-            let is_signed = index.is_some_and(|index| is_valid[index]);
-            EntryCheck { id, is_verified: is_signed && task.signed.entry.verify_blob().is_ok() }
+        let finish_check = |(task, (id, partial)): (&EntryTask<'_>, (Digest, PartialCheck))| {
+            let proof = match partial {
+                PartialCheck::Skipped => None,
+                PartialCheck::Authenticated => Some(WriterProof::Authenticator),
+                PartialCheck::Signed { signature_index } => is_valid[signature_index].then_some(WriterProof::Signature),
+            };
+            EntryCheck { id, proof: proof.filter(|_| task.signed.entry.verify_blob().is_ok()) }
         };
-        tasks.iter().zip(signature_indexes).map(finish_check).collect()
+        tasks.iter().zip(partial_checks).map(finish_check).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use bucketlog_proof::{BucketId, Entry, EntryKind, SigningKey, WriteId};
+    use bucketlog_proof::{BucketId, Entry, SigningKey, WriteId};
 
     use super::*;
 
@@ -247,12 +283,21 @@ mod tests {
         entries[signature_index].signature.signature.0[40] ^= 1;
         entries[header_index].entry.header.write_id.0[15] ^= 1;
 
-        let tasks =
-            Vec::from_iter(entries.iter().map(|signed| EntryTask { signed, bucket: None, should_verify: true }));
-        let verifier = Verifier { cache: &CachingVerifier::new(1024), network: &network };
+        let tasks = Vec::from_iter(entries.iter().map(|signed| EntryTask {
+            signed,
+            bucket: None,
+            should_verify: true,
+            authenticator: None,
+        }));
+        let writer_secret = &WriterSecret::derive(&key, &network);
+        let verifier = Verifier { cache: &CachingVerifier::new(1024), network: &network, writer_secret };
         let checks = verifier.verify_in_parallel(&tasks, Vec::new(), 3);
         assert!(checks.iter().map(EntryCheck::id).eq(entries.iter().map(|signed| signed.entry.header.id())));
-        assert_eq!([blob_index, signature_index, header_index].map(|index| checks[index].is_verified), [false; 3]);
-        assert!(checks[blob_index + 1..2 * MIN_THREAD_ENTRY_COUNT].iter().all(EntryCheck::is_verified));
+        assert_eq!([blob_index, signature_index, header_index].map(|index| checks[index].proof), [None; 3]);
+        assert!(
+            checks[blob_index + 1..2 * MIN_THREAD_ENTRY_COUNT]
+                .iter()
+                .all(|check| check.proof == Some(WriterProof::Signature))
+        );
     }
 }

@@ -55,7 +55,10 @@ async fn collapse_log(session: &Arc<Session>, bucket: BucketId, pass_index: u64)
         let plan = move |session: &Session, state| sign_next_entry(session, &state, pass_index, first_sequence);
         let Some((entry, next_sequence)) = threads.read_bucket(session, bucket, plan).await? else { return Ok(()) };
         let expected = Horizon::from_header(&entry.entry.header);
-        session.shards.send_inputs(vec![Input::Append { token: TOKEN, entry }], 0).await;
+        session
+            .shards
+            .send_inputs(vec![Input::Append { token: TOKEN, entry, authenticators: Default::default() }], 0)
+            .await;
         let wait_until_saved = async {
             while Some(threads.read_bucket(session, bucket, |_, state| Ok(state.info.horizon)).await?) != expected {
                 sleep(POLL_INTERVAL).await;

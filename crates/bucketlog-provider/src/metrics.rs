@@ -79,6 +79,7 @@ impl Monitor for ProviderMonitor {
         let shards = session.shards.list_statistics();
         let sum = |get_value: fn(&ShardStatistics) -> u64| shards.iter().map(get_value).sum();
         let (audits, repair) = (&session.audits.counters, session.store.get_repair_progress());
+        let (signature_count, batch_count) = session.shards.verifier.count_verifications();
         let (counters, store) = (&session.counters, session.store.get_statistics());
         for (name, help, value) in [
             ("proposed_rounds", "Own proposals that reached a checkpoint", sum(|shard| shard.proposed_round_count)),
@@ -89,6 +90,13 @@ impl Monitor for ProviderMonitor {
             ("signed_batches", "Batch signatures created", sum(|shard| shard.signed_batch_count)),
             ("steps", "Steps of all workers", counters.steps.get()),
             ("step_inputs", "Inputs of all steps", counters.step_inputs.get()),
+            ("verified_signatures", "Signatures of writers and peers that were verified", signature_count),
+            ("verified_batches", "Batches in which they were verified", batch_count),
+            (
+                "authenticated_entries",
+                "Entries accepted on an authenticator",
+                sum(|shard| shard.authenticated_entry_count),
+            ),
             ("link_received_frames", "Frames received from peers", counters.received_frames.get()),
             ("link_received_bytes", "Bytes received from peers", counters.received_bytes.get()),
             ("link_dropped_messages", "Messages dropped at a full or closed link", counters.dropped_messages.get()),

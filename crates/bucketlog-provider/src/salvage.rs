@@ -6,7 +6,9 @@ use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::mmr::{prove_consistency, prove_inclusion};
-use bucketlog_proof::salvage::{LostEntry, LostRun, PendingRequest, PendingResponse, SalvageContent, SalvageResponse};
+use bucketlog_proof::salvage::{
+    HeldCandidate, LostEntry, LostRun, PendingRequest, PendingResponse, SalvageContent, SalvageResponse,
+};
 use bucketlog_proof::{
     BucketId, CollapsedRun, Entry, EntryKind, Frontier, LogPosition, PublicKey, RunBounds, decode, encode,
 };
@@ -111,7 +113,9 @@ fn read_pending(store: &Store, caller: &PublicKey, request: PendingRequest) -> R
     let (store, state) = open_owned_copy(store, caller, &request.bucket)?;
     let pending = state.pending.unwrap_or_default();
     let candidate = pending.list_candidates().into_iter().nth(request.candidate_index.into());
-    let candidate = candidate.map(|(proposal, staged)| store.read_staged(staged).map(|entries| (proposal, entries)));
+    let candidate = candidate.map(|(proposal, staged, proposer_vote)| {
+        store.read_staged(staged).map(|entries| HeldCandidate { proposal, entries, proposer_vote })
+    });
     Ok(PendingResponse { target: pending.get_target().cloned(), candidate: candidate.transpose()? })
 }
 

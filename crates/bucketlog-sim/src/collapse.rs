@@ -44,7 +44,10 @@ impl Cluster {
                 if let Some((entry, _)) = planned.expect(STORAGE_ERROR) {
                     self.env.checker.record_issued_entry(&entry);
                     let entry = SignedEntry::sign_entries(vec![entry], key, &topology.network).remove(0);
-                    self.send_input(index, Input::Append { token: COLLAPSER_TOKEN, entry });
+                    self.send_input(
+                        index,
+                        Input::Append { token: COLLAPSER_TOKEN, entry, authenticators: Default::default() },
+                    );
                 }
             }
         }

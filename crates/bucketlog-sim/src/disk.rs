@@ -33,7 +33,7 @@ pub struct Image {
     pub feed_cursor: u64,
     pub providers: BTreeMap<ProviderId, ProviderRecord>,
     pub buckets: BTreeMap<BucketId, StoredBucket>,
-    staged: BTreeMap<u64, Rc<[SignedEntry]>>,
+    pub staged: BTreeMap<u64, Rc<[SignedEntry]>>,
     /// The real store's files, in a backup of a disk that has one.
     files: Option<SimulatedPlatform>,
 }

@@ -270,11 +270,15 @@ impl Process {
                 return Some((sender, Packet::FetchReply { request_id, response }, 0));
             }
             (_, Packet::FetchReply { request_id, response }) => self.receive_fetched(request_id, Some(response))?,
-            (Node::Client(client), Packet::Append { request_id, entry, is_takeover }) => {
+            (Node::Client(client), Packet::Append { request_id, entry, authenticators, is_takeover }) => {
                 if is_takeover {
                     self.inputs.push(build_delegation(env.topology.get_provider_id(self.index), &entry));
                 }
-                Input::Append { token: RequestToken { connection_id: client as u64, request_id }, entry }
+                Input::Append {
+                    token: RequestToken { connection_id: client as u64, request_id },
+                    entry,
+                    authenticators,
+                }
             }
             (Node::Client(client), Packet::Read { request_id, query, mode }) => {
                 self.reads.start_read(RequestToken { connection_id: client as u64, request_id }, query, mode)?
@@ -352,7 +356,10 @@ impl Process {
 
 /// Returns the input that makes a primary propose `entry` at once, as if `sender` took it for the leader.
 pub(crate) fn build_delegation(sender: ProviderId, entry: &bucketlog_proof::SignedEntry) -> Input {
-    let message =
-        bucketlog_protocol::Message::Forward { bucket: entry.entry.header.bucket, entries: vec![entry.clone()] };
+    let message = bucketlog_protocol::Message::Forward {
+        bucket: entry.entry.header.bucket,
+        entries: vec![entry.clone()],
+        authenticators: Vec::new(),
+    };
     Input::Message { sender, message }
 }

@@ -60,7 +60,7 @@ impl Cluster {
         Some(format!("{kind} {index} of bucket {:.4}", request.bucket))
     }
 
-    /// A receipt may lapse if its signer has lost disk state since, or if the policy or the horizon forbids its entry.
+    /// A receipt may lapse if its signer has lost disk state since, or if the policy, the horizon or a withdrawal forbids its entry.
     fn find_unbacked_receipt(&self, buckets: &[BucketId]) -> Option<String> {
         let topology = &self.env.topology;
         self.clients.requests.iter().filter(|request| buckets.contains(&request.bucket)).find_map(|request| {
@@ -76,6 +76,7 @@ impl Cluster {
             let history = self.env.checker.get_history(&request.bucket);
             (history.find_entry(entry).is_none()
                 && !history.is_expired(&entry.header)
+                && history.find_withdrawal(&entry.header).is_none()
                 && entry.header.writer == topology.owner_key.public_key())
             .then(|| format!("{signer:.4} acknowledged {:?}", entry.header.id()))
         })

@@ -1,7 +1,11 @@
 //! The keys, providers and buckets of one simulated network.
 
+use bucketlog_proof::authenticator::WriterSecret;
 use bucketlog_proof::market::MarketConfig;
-use bucketlog_proof::{BucketId, Genesis, LedgerNode, NetworkId, Primaries, ProviderId, SigningKey, WindowConfig};
+use bucketlog_proof::{
+    Authenticator, BucketId, Genesis, LedgerNode, NetworkId, Primaries, ProviderId, PublicKey, SignedEntry, SigningKey,
+    WindowConfig, WriterKey,
+};
 
 pub struct Topology {
     pub genesis: Genesis,
@@ -63,6 +67,17 @@ impl Topology {
 
     pub fn get_provider_index(&self, provider: &ProviderId) -> usize {
         self.provider_keys.iter().position(|key| key.public_key() == *provider).expect("the provider exists")
+    }
+
+    /// Returns the key that provider `index` issues to `writer`.
+    pub fn derive_writer_key(&self, index: usize, writer: &PublicKey) -> WriterKey {
+        WriterSecret::derive(&self.provider_keys[index], &self.network).derive_writer_key(writer)
+    }
+
+    /// Returns the authenticator that the writer of `signed` makes for provider `index`.
+    pub fn authenticate_entry(&self, index: usize, signed: &SignedEntry) -> Authenticator {
+        let header = &signed.entry.header;
+        self.derive_writer_key(index, &header.writer).authenticate_entry(&header.id(), &signed.signature)
     }
 
     pub fn get_bucket(&self, bucket: &BucketId) -> &BucketLayout {

@@ -83,9 +83,14 @@ impl Devices {
     }
 
     /// Gives each of `devices` stored state, by a session with one write. Returns those writes, which end at time 0.
-    pub async fn prepare_stores(self: &Arc<Self>, devices: &[DeviceId]) -> Result<Vec<Operation>> {
+    pub async fn prepare_stores(
+        self: &Arc<Self>,
+        devices: &[DeviceId],
+        keyless_fraction: f64,
+    ) -> Result<Vec<Operation>> {
         let progress = create_progress_bar("preparing devices", devices.len());
-        let spawn_session = |id: &DeviceId| tokio::spawn(self.clone().prepare_store(*id));
+        let spawn_session =
+            |id: &DeviceId| tokio::spawn(self.clone().prepare_store(*id, !rand::random_bool(keyless_fraction)));
         let mut sessions = stream::iter(devices).map(spawn_session).buffer_unordered(PREPARATION_CONCURRENCY);
         let mut operations = Vec::with_capacity(devices.len());
         while let Some(result) = sessions.next().await {
@@ -95,9 +100,12 @@ impl Devices {
         Ok(operations)
     }
 
-    async fn prepare_store(self: Arc<Self>, (bucket_index, device): DeviceId) -> Result<Operation> {
+    async fn prepare_store(self: Arc<Self>, (bucket_index, device): DeviceId, has_keys: bool) -> Result<Operation> {
         let store = Arc::new(MemoryStore::default());
         let (_, bucket) = self.start_client(bucket_index, &store, Arc::default()).await?;
+        if has_keys {
+            bucket.fetch_writer_keys().await?;
+        }
         let write = append_random_blobs(bucket, 1, 64..=64).await?[0];
         self.returning_stores.lock().insert((bucket_index, device), store);
         Ok(Operation { bucket_index, device, ..write })

@@ -1,7 +1,7 @@
 //! The simulated users' buckets. Each has its own new key, so runs and generators never share a bucket.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -9,6 +9,7 @@ use bucketlog_client::{Bucket, Client, Error, KnownCheckpoint};
 use bucketlog_proof::market::{Delegation, DelegationRequest, ManagementOperation};
 use bucketlog_proof::{
     BucketId, BucketRecord, BucketRequest, Operation, Primaries, ProviderRecord, SignedEntry, SigningKey, Transaction,
+    WriterKey,
 };
 use bucketlog_rpc::ledger::Outcome;
 use futures::future::try_join_all;
@@ -23,6 +24,7 @@ use crate::retry::retry_for;
 
 const CREATION_BATCH_SIZE: usize = 2048;
 const MAX_CONCURRENT_BATCHES: usize = 8;
+const MAX_CONCURRENT_KEY_FETCHES: usize = 1024;
 const MAX_DESTINATION_ATTEMPTS: usize = 8;
 const MAX_REPLAY_COUNT: usize = 256;
 const FEED_TIMEOUT: Duration = Duration::from_secs(300);
@@ -35,6 +37,13 @@ pub struct BucketTable {
     placements: Vec<[u16; 3]>,
     payer: SigningKey,
     replay_entries: Vec<Mutex<Option<SignedEntry>>>,
+    writer_keys: OnceLock<WriterKeyTable>,
+}
+
+struct WriterKeyTable {
+    /// Those of each bucket's first primaries.
+    keys: Vec<[WriterKey; 3]>,
+    keyless_fraction: f64,
 }
 
 impl BucketTable {
@@ -67,11 +76,40 @@ impl BucketTable {
             placements,
             payer: SigningKey::generate(),
             replay_entries: (0..MAX_REPLAY_COUNT).map(|_| Mutex::default()).collect(),
+            writer_keys: OnceLock::new(),
         };
         table.create_range(0..numbers.len()).await?;
         table.create_range(marker_indexes.clone()).await?;
         try_join_all(marker_indexes.map(|index| table.wait_for_first_primary(index as u32))).await?;
         Ok(Arc::new(table))
+    }
+
+    /// Gets every owner's writer keys, which a returning device has stored.
+    pub async fn fetch_writer_keys(self: &Arc<Self>, keyless_fraction: f64) -> Result<()> {
+        let progress = create_progress_bar("fetching writer keys", self.keys.len());
+        let fetch_keys = |index| {
+            let table = self.clone();
+            tokio::spawn(async move {
+                let bucket = table.attach_bucket(index, None);
+                let keys = retry_for(FEED_TIMEOUT, || bucket.fetch_writer_keys()).await?;
+                Ok::<_, Error>(std::array::from_fn(|index| keys[index].1))
+            })
+        };
+        let mut results = stream::iter(0..self.get_count()).map(fetch_keys).buffered(MAX_CONCURRENT_KEY_FETCHES);
+        let mut keys = Vec::with_capacity(self.keys.len());
+        while let Some(result) = results.next().await {
+            keys.push(result?.context("cannot fetch writer keys")?);
+            progress.inc(1);
+        }
+        self.writer_keys.get_or_init(|| WriterKeyTable { keys, keyless_fraction });
+        Ok(())
+    }
+
+    /// Gives `bucket`, a handle of bucket `index`, its fetched writer keys, unless it is drawn to lack them.
+    pub fn insert_writer_keys(&self, index: u32, bucket: &Bucket) {
+        if let Some(table) = self.writer_keys.get().filter(|table| !rand::random_bool(table.keyless_fraction)) {
+            bucket.insert_writer_keys(self.get_primaries(index as usize).0.into_iter().zip(table.keys[index as usize]));
+        }
     }
 
     /// Has every owner make the payer its bucket's manager.

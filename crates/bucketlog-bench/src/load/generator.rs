@@ -164,6 +164,9 @@ impl Generator {
                 Some(record) => self.buckets.attach_record(bucket_index, record, known),
                 None => self.buckets.attach_bucket(bucket_index, known),
             });
+        if kind == OperationKind::Append {
+            self.buckets.insert_writer_keys(bucket_index, &bucket);
+        }
         run_operation(bucket, arrival, pending, &self.buckets, random)
     }
 }

@@ -174,7 +174,12 @@ impl GrpcConnection {
         let (mut batch, mut reads) = (Vec::new(), FuturesUnordered::new());
         for (request, request_id) in requests.into_iter().zip(0..) {
             match request {
-                Request::Append(entry) => batch.push(AppendRequest { request_id, entry, is_takeover: false }),
+                Request::Append(entry, _) => batch.push(AppendRequest {
+                    request_id,
+                    entry,
+                    is_takeover: false,
+                    authenticators: Default::default(),
+                }),
                 Request::Read { query, .. } => reads.push(self.client.read(query)),
                 Request::FreshRead { query, .. } => {
                     reads.push(self.client.read(ReadRequest { is_fresh: true, ..query }))

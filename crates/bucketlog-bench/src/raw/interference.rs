@@ -179,22 +179,25 @@ impl Caller {
     fn build_request(&self) -> Request {
         let (target, max_bytes) = (&self.target, u32::MAX);
         match self.kind {
-            InterferenceKind::Invalid => Request::Append(SignedEntry {
-                signature: self.saved_entry.signature.clone(),
-                ..target.sign_blob(BLOB_LENGTH)
-            }),
+            InterferenceKind::Invalid => Request::Append(
+                SignedEntry { signature: self.saved_entry.signature.clone(), ..target.sign_blob(BLOB_LENGTH) },
+                Default::default(),
+            ),
             InterferenceKind::Repeated => {
                 let mut signed = self.saved_entry.clone();
                 signed.entry.blob.clear();
-                Request::Append(signed)
+                Request::Append(signed, Default::default())
             }
             InterferenceKind::Valid | InterferenceKind::BusySubscribers => {
-                Request::Append(target.sign_blob(BLOB_LENGTH))
+                Request::Append(target.sign_blob(BLOB_LENGTH), Default::default())
             }
             InterferenceKind::Uploads => {
                 let mut entry = self.saved_entry.entry.clone();
                 entry.header.write_id = WriteId(rand::random());
-                Request::Append(SignedEntry::sign_entries(vec![entry], &target.key, &target.network).remove(0))
+                Request::Append(
+                    SignedEntry::sign_entries(vec![entry], &target.key, &target.network).remove(0),
+                    Default::default(),
+                )
             }
             InterferenceKind::Reads => Request::Read { query: target.build_query(0, 1), max_bytes },
             InterferenceKind::FreshReads => {

@@ -49,7 +49,7 @@ impl Target {
             let entry = target.sign_blob(blob_length);
             let append = async || {
                 let mut connection = RawConnection::open(&target, Transport::Frames, FIRST_HOST_INDEX, None).await?;
-                connection.call_one(Request::Append(entry.clone())).await
+                connection.call_one(Request::Append(entry.clone(), Default::default())).await
             };
             retry_for(SETUP_TIMEOUT, append).await?;
             anyhow::Ok((target, entry))

@@ -114,9 +114,9 @@ impl Meter<'_> {
             *connection = RawConnection::open(&target, self.options.transport, host_index, None).await?;
         }
         // This opens the gRPC connections and streams.
-        self.send_requests(|| Request::Append(target.sign_blob(BLOB_LENGTH))).await?;
+        self.send_requests(|| Request::Append(target.sign_blob(BLOB_LENGTH), Default::default())).await?;
         self.take_cpu_us().await;
-        self.measure_requests(|| Request::Append(target.sign_blob(BLOB_LENGTH))).await
+        self.measure_requests(|| Request::Append(target.sign_blob(BLOB_LENGTH), Default::default())).await
     }
 
     async fn measure_requests(&mut self, build_request: impl Fn() -> Request) -> Result<u64> {

@@ -2,18 +2,22 @@
 
 mod epochs;
 mod known;
+mod writer_keys;
 
 use std::collections::BTreeSet;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use bucketlog_proof::{
-    BucketId, BucketRecord, Checkpoint, NetworkId, ProviderId, ReadGrant, SignedCheckpoint, SigningKey,
+    Authenticators, BucketId, BucketRecord, Checkpoint, NetworkId, ProviderId, PublicKey, ReadGrant, SignedCheckpoint,
+    SignedEntry, SigningKey, WriterKey,
 };
 
 use self::epochs::KnownEpochs;
 pub use self::epochs::MAX_EARLIER_EPOCH_COUNT;
 pub use self::known::{KnownCheckpoint, KnownCheckpoints, Peaks, Prefix};
+use self::writer_keys::WriterKeys;
+pub(crate) use self::writer_keys::can_authenticate;
 use crate::{Fork, OperationId};
 
 /// The verified epochs and checkpoints of a bucket. The application's handles and their operations share it, and the
@@ -35,6 +39,7 @@ pub(crate) struct Fields {
     pub download_index: Option<usize>,
     /// The grant that was used last.
     grant: Option<Box<(ProviderId, ReadGrant)>>,
+    pub writer_keys: WriterKeys,
     pub subscriptions: Vec<OperationId>,
     /// The time of the next check of a subscription's source. It outlasts a subscription, so that restarts do not delay it.
     pub source_check_at: Option<Duration>,
@@ -65,6 +70,7 @@ impl BucketState {
             home_index: None,
             download_index: None,
             grant: None,
+            writer_keys: WriterKeys::default(),
             subscriptions: Vec::new(),
             source_check_at: None,
             consistency_check: None,
@@ -130,6 +136,16 @@ impl BucketState {
             fields.signed = Some(Box::new(signed));
         }
         Ok(())
+    }
+
+    /// Has later blobs of `writer` carry an authenticator for `provider`, which has issued `key`.
+    pub fn insert_writer_key(&self, writer: PublicKey, provider: ProviderId, key: WriterKey) {
+        self.lock().writer_keys.insert_key(writer, provider, key);
+    }
+
+    pub(crate) fn authenticate_entry(&self, signed: &SignedEntry) -> Authenticators {
+        let fields = self.lock();
+        fields.writer_keys.authenticate_entry(signed, &fields.epochs.current().primaries)
     }
 
     pub(crate) fn get_grant(&self, key: &SigningKey, network: &NetworkId, provider: ProviderId) -> ReadGrant {

@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bucketlog_proof::VerifyError;
+use bucketlog_proof::authenticator::SessionBinding;
 use bucketlog_protocol::device::{
     Decoded, FrameDecoder, FrameEncoder, MAX_RESPONSE_BYTES, MAX_WHOLE_MESSAGE_BYTES, Request, Response,
 };
@@ -36,6 +37,8 @@ pub(crate) struct Connection {
     pub first_packet_delay: Duration,
     /// The shortest round trip, or `None` until the handshake has ended.
     pub round_trip: Option<Duration>,
+    /// It is set when the handshake ends.
+    pub session_binding: SessionBinding,
     /// The IDs of the attempts that were sent on it, or that wait for the handshake.
     pub request_ids: BTreeSet<u64>,
     pub progress: Progress,
@@ -79,6 +82,7 @@ impl Connection {
             started_at: now,
             first_packet_delay: Duration::ZERO,
             round_trip: None,
+            session_binding: [0; _],
             request_ids: BTreeSet::new(),
             progress: Progress::default(),
             ping: None,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bucketlog_proof::ProviderId;
+use bucketlog_proof::authenticator::SessionBinding;
 use bucketlog_protocol::device::{Request, Response};
 
 use super::operation::{Phase, to_operation_id, to_request_id};
@@ -39,10 +40,11 @@ impl ClientCore {
     }
 
     /// Reports that the handshake of `connection` has succeeded.
-    pub fn handle_opened(&mut self, connection: ConnectionId, now: Now) {
+    pub fn handle_opened(&mut self, connection: ConnectionId, session_binding: SessionBinding, now: Now) {
         let Some(provider_index) = self.find_connection(connection, now) else { return };
         let now = self.now;
         let connection = self.edit_connection(provider_index);
+        connection.session_binding = session_binding;
         // TCP and TLS take one round trip each.
         connection.round_trip = Some((now - connection.started_at) / 2);
         if let Some(ping) = &mut connection.ping {

@@ -51,6 +51,8 @@ pub(super) enum Purpose {
     SourceCheck(OperationId),
     /// A lookup of a bucket's records, which are adopted when they arrive.
     Lookup,
+    /// A request for a writer key, which is adopted when it arrives.
+    WriterKey,
 }
 
 /// The providers that may serve an operation in one epoch.

@@ -1,6 +1,7 @@
 //! Builds the request of an attempt, and queues it on an open connection.
 
 use bucketlog_proof::ProviderId;
+use bucketlog_proof::authenticator::WriterKeyRequest;
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
 use bucketlog_protocol::api::MAX_RANGE_BYTES;
 use bucketlog_protocol::device::{
@@ -9,10 +10,11 @@ use bucketlog_protocol::device::{
 
 use super::ClientCore;
 use super::operation::{Attempt, PendingOperation, Phase, Purpose};
+use crate::bucket::can_authenticate;
 use crate::health::RequestClass;
 use crate::timing::{SLOW_LINK_BYTES_PER_SECOND, TLS_RECORD_BYTES, get_transfer_time};
 use crate::verify::get_min_round;
-use crate::{Failure, KnownCheckpoint, Task};
+use crate::{Failure, KnownCheckpoint, Operation, Target, Task};
 
 impl ClientCore {
     /// Queues attempt `request_id`, whose connection is open.
@@ -21,7 +23,7 @@ impl ClientCore {
         let attempt_index = operation.find_request(request_id).expect("the attempt is pending");
         let (provider_index, now) = (operation.attempts[attempt_index].provider_index, self.now);
         let known = list_known_checkpoints(operation);
-        let request = self.build_request(operation, self.providers[provider_index].id, &known);
+        let request = self.build_request(operation, provider_index, &known);
         let predecessor = self.find_predecessor(operation).and_then(|other| other.find_attempt(provider_index));
         let predecessor_id = predecessor.map(|attempt| attempt.request_id);
         let is_append = operation.get_class() == RequestClass::Append;
@@ -41,6 +43,21 @@ impl ClientCore {
         }
         operation.attempts[attempt_index].known = known;
         self.start_wait(operation, attempt_index, is_short_upload);
+        self.request_writer_key(operation, self.providers[provider_index].id);
+    }
+
+    /// Asks `provider`, to which `operation` has just been sent, for a missing writer key. That costs no round trip.
+    ///
+    /// A state that is not stored may serve one append only, and then the request would cost more than the key saves.
+    fn request_writer_key(&mut self, operation: &PendingOperation, provider: ProviderId) {
+        let Operation { bucket, key, task: Task::Append { entry, .. }, .. } = &operation.request else { return };
+        let writer = key.public_key();
+        let is_useful = bucket.is_stored() && can_authenticate(entry) && entry.entry.header.writer == writer;
+        if is_useful && bucket.lock().writer_keys.start_request(writer, provider) {
+            let (id, request) =
+                (self.allocate_internal_id(), operation.derive_request(Task::GetWriterKey, Target::Once(provider)));
+            self.insert_operation(id, request, Purpose::WriterKey);
+        }
     }
 
     /// Starts the timeout for the next response to an attempt. `is_short_upload` is the result of `push_append`.
@@ -91,7 +108,8 @@ impl ClientCore {
         });
     }
 
-    fn build_request(&self, operation: &PendingOperation, provider: ProviderId, known: &[KnownCheckpoint]) -> Request {
+    fn build_request(&self, operation: &PendingOperation, provider_index: usize, known: &[KnownCheckpoint]) -> Request {
+        let provider = self.providers[provider_index].id;
         let (state, task) = (&operation.request.bucket, &operation.request.task);
         let (bucket, max_bytes) = (state.id(), MAX_RANGE_BYTES as u32);
         let get_grant = || state.get_grant(&operation.request.key, &self.network, provider);
@@ -108,7 +126,11 @@ impl ClientCore {
             }
         };
         match *task {
-            Task::Append { ref entry, .. } => Request::Append(entry.clone()),
+            Task::Append { ref entry, .. } => Request::Append(entry.clone(), state.authenticate_entry(entry)),
+            Task::GetWriterKey => {
+                let binding = &self.get_connection(provider_index).session_binding;
+                Request::GetWriterKey(WriterKeyRequest::sign(&operation.request.key, &self.network, &provider, binding))
+            }
             Task::Read(_) => Request::Read { query: build_query(), max_bytes },
             Task::FreshRead(_) => Request::FreshRead { query: build_query(), max_bytes, nonce: operation.nonce },
             Task::Subscribe { .. } => {

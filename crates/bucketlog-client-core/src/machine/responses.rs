@@ -7,7 +7,7 @@ use bucketlog_proof::{DirectVerifier, SignatureVerifier, SignedCheckpoint, Signe
 use super::operation::{PendingOperation, Phase, to_operation_id};
 use super::{ClientCore, Completion};
 use crate::verify::{Claim, DeferredVerifier, ResponseChecker};
-use crate::{Answer, CheckpointUpdate, Failure, Fork, VerifiedTree};
+use crate::{Answer, CheckpointUpdate, Failure, Fork, Operation, Output, VerifiedTree};
 
 /// A response whose hashes and paths are checked, and whose signatures are not.
 struct CheckedResponse {
@@ -98,6 +98,13 @@ impl ClientCore {
             answer => {
                 if let Answer::Location(Some(lookup)) = &answer {
                     self.adopt_lookup(&operation.request.bucket, lookup.clone());
+                }
+                if let Answer::WriterKey(provider, key) = answer {
+                    let Operation { bucket, key: writer, .. } = &operation.request;
+                    bucket.insert_writer_key(writer.public_key(), provider, key);
+                    let output =
+                        bucket.is_stored().then(|| Output::WriterKey { writer: writer.clone(), provider, key });
+                    self.outputs.extend(output);
                 }
                 let (result, update) = match answer.get_checkpoint() {
                     Some(signed) => self.record_checkpoint(operation, signed, tree),

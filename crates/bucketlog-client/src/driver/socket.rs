@@ -9,6 +9,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bucketlog_proof::ProviderId;
+use bucketlog_proof::authenticator::{SESSION_BINDING_LABEL, SessionBinding};
 use bucketlog_rpc::{Connector, DeviceConnector, open_socket};
 use bucketlog_runtime::AbortOnDropHandle;
 use bucketlog_runtime::time::timeout;
@@ -35,7 +36,7 @@ pub(crate) trait Dialer: Send + Sync + 'static {
 pub(super) enum SocketEvent {
     /// The TLS handshake has begun.
     Connected,
-    Opened,
+    Opened(SessionBinding),
     /// Dropping the permit allows a further read.
     Received(Vec<u8>, OwnedSemaphorePermit),
     Closed(String),
@@ -58,8 +59,8 @@ impl Socket {
         let task = bucketlog_runtime::spawn(async move {
             // Boxed, so that an open connection does not keep the memory of the handshake's future.
             let reason = match Box::pin(open_stream(&*dialer, provider, &report_event)).await {
-                Ok(stream) => {
-                    report_event(SocketEvent::Opened);
+                Ok((stream, binding)) => {
+                    report_event(SocketEvent::Opened(binding));
                     let Err(error) =
                         tokio::try_join!(write_bytes(&stream, receiver), read_bytes(&stream, &report_event));
                     format!("the connection ended: {}", error.kind())
@@ -80,16 +81,18 @@ async fn open_stream<D: Dialer>(
     dialer: &D,
     provider: ProviderId,
     report_event: &(dyn Fn(SocketEvent) + Sync),
-) -> Result<Box<Mutex<impl AsyncBufRead + AsyncWrite + Unpin + use<D>>>, String> {
+) -> Result<(Box<Mutex<impl AsyncBufRead + AsyncWrite + Unpin + use<D>>>, SessionBinding), String> {
     let address = dialer.find_address(&provider).await.map_err(|reason| format!("its address is unknown: {reason}"))?;
     let handshake = async {
         let (connector, tls) = dialer.get_connectors();
         let stream = open_socket(connector, &address).await?;
         report_event(SocketEvent::Connected);
-        timeout(HANDSHAKE_TIMEOUT, tls.connect(BufReader::with_capacity(READ_BUFFER_BYTES, stream), provider)).await?
+        let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
+        let stream = timeout(HANDSHAKE_TIMEOUT, tls.connect(stream, provider)).await??;
+        let binding = stream.get_ref().1.export_keying_material([0; _], SESSION_BINDING_LABEL, None);
+        io::Result::Ok((Box::new(Mutex::new(stream)), binding.map_err(io::Error::other)?))
     };
-    let result = handshake.await;
-    result.map(|stream| Box::new(Mutex::new(stream))).map_err(|error| format!("cannot connect to {address}: {error}"))
+    handshake.await.map_err(|error| format!("cannot connect to {address}: {error}"))
 }
 
 async fn write_bytes(

@@ -8,7 +8,7 @@ use bucketlog_client_core::{
     Answer, BucketState, CheckpointUpdate, ClientCore, ConnectionId, Event, Now, Operation, OperationError,
     OperationId, Output, Statistics,
 };
-use bucketlog_proof::{BucketId, BucketLookup};
+use bucketlog_proof::{BucketId, BucketLookup, ProviderId, SigningKey, WriterKey};
 use bucketlog_runtime::time::{Instant, sleep_until};
 use foldhash::HashMap;
 use tokio::sync::mpsc;
@@ -39,6 +39,8 @@ pub(crate) trait Host: Dialer + Sized {
 
     /// Stores an update that no caller waits for. Later results rely on it, because the core reports it only once.
     fn store_checkpoint(self: &Arc<Self>, update: CheckpointUpdate);
+
+    fn store_writer_key(&self, writer: &SigningKey, provider: &ProviderId, key: WriterKey);
 
     /// Passes on an event other than the last one of its operation.
     fn deliver_event(self: &Arc<Self>, handler: &mut Self::Handler, event: Event, update: Option<CheckpointUpdate>);
@@ -166,6 +168,7 @@ impl<H: Host> CoreTask<H> {
             }
             Output::Located { bucket, lookup } => self.host.store_lookup(&bucket, lookup),
             Output::Checkpoint { update, .. } => self.host.store_checkpoint(update),
+            Output::WriterKey { writer, provider, key } => self.host.store_writer_key(&writer, &provider, key),
             Output::Event { operation, event, update } => {
                 match (event, self.handlers.entry(operation)) {
                     (Event::Finished(result), Entry::Occupied(handler)) => {
@@ -182,7 +185,7 @@ impl<H: Host> CoreTask<H> {
     fn handle_socket_event(&mut self, id: ConnectionId, event: SocketEvent, now: Now) {
         match event {
             SocketEvent::Connected => self.core.handle_handshake_progress(id, now),
-            SocketEvent::Opened => self.core.handle_opened(id, now),
+            SocketEvent::Opened(binding) => self.core.handle_opened(id, binding, now),
             SocketEvent::Received(bytes, _permit) => self.core.handle_bytes(id, &bytes, now),
             SocketEvent::Closed(reason) => self.core.handle_closed(id, reason, now),
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bucketlog_proof::{BucketId, BucketRecord, NetworkId, RecordProof};
+use bucketlog_proof::{BucketId, BucketRecord, NetworkId, Primaries, ProviderId, RecordProof, SigningKey, WriterKey};
 use bucketlog_state::{Durability, StateError};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -42,6 +42,32 @@ impl Persistence {
 
     pub async fn load_addresses(&self) -> Result<Addresses, Error> {
         Ok(self.load_value(&self.get_addresses_key()).await?.unwrap_or_default())
+    }
+
+    /// Returns the cached keys of `writer` for `primaries`. The providers supply a missing or unreadable one again.
+    pub async fn load_writer_keys(&self, writer: &SigningKey, primaries: &Primaries) -> Vec<(ProviderId, WriterKey)> {
+        let names = primaries.0.iter().map(|provider| self.get_writer_key_name(writer, provider)).collect();
+        let decrypt_key = |(provider, item): (ProviderId, Option<Bytes>)| {
+            let encrypted = WriterKey(item?[..].try_into().ok()?);
+            Some((provider, encrypted.apply_keystream(writer, &self.network, &provider)))
+        };
+        let items = self.store.read_cache(names).await.unwrap_or_default();
+        primaries.0.into_iter().zip(items).filter_map(decrypt_key).collect()
+    }
+
+    /// Caches `key` in the background, encrypted under the key of `writer`.
+    pub fn cache_writer_key(&self, writer: &SigningKey, provider: &ProviderId, key: WriterKey) {
+        let encrypted = Bytes::from_owner(key.apply_keystream(writer, &self.network, provider).0);
+        let (store, item) = (self.store.clone(), (self.get_writer_key_name(writer, provider), Some(encrypted)));
+        let mut write = Box::pin(async move {
+            if let Err(error) = store.write_cache(vec![item]).await {
+                tracing::debug!(%error, "cannot cache a writer key");
+            }
+        });
+        // A store in memory needs no task.
+        if (&mut write).now_or_never().is_none() {
+            bucketlog_runtime::spawn(write);
+        }
     }
 
     /// Stores a bucket unless another process already has, and returns the stored state.
@@ -160,6 +186,10 @@ impl Persistence {
 
     fn get_bucket_key(&self, bucket: &BucketId) -> String {
         format!("{:.16}-bucket-{bucket}", self.network)
+    }
+
+    fn get_writer_key_name(&self, writer: &SigningKey, provider: &ProviderId) -> String {
+        format!("writer-keys/{:.16}-{}-{provider}", self.network, writer.public_key())
     }
 
     fn get_addresses_key(&self) -> String {

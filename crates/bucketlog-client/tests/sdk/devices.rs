@@ -37,6 +37,10 @@ async fn append_updates_the_store_at_most_twice_and_an_unchanged_head_never() {
     let take_write_count = || std::mem::take(&mut store.control.lock().write_count);
     take_write_count();
     bucket.append(build_blob(0)).await.unwrap();
+    // The first append through a primary also caches its writer key.
+    assert_eq!(store.list_cache("writer-keys/").await.unwrap().len(), 1);
+    assert!((2..=3).contains(&take_write_count()));
+    bucket.append(build_blob(1)).await.unwrap();
     assert!((1..=2).contains(&take_write_count()));
     bucket.head().await.unwrap();
     assert_eq!(take_write_count(), 0);

@@ -107,7 +107,7 @@ impl Device {
         }
         for (id, Socket { provider, open_at, pipes: [upload, download] }) in &mut self.sockets {
             if open_at.take_if(|time| *time <= now.elapsed).is_some() {
-                self.core.handle_opened(*id, now);
+                self.core.handle_opened(*id, [0; _], now);
             }
             download.write_bytes(&self.world.exchange_bytes(provider, &upload.read_bytes(now.elapsed)).unwrap());
             let bytes = download.read_bytes(now.elapsed);

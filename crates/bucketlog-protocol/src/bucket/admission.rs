@@ -1,9 +1,9 @@
 //! Accepts entries from clients and peers into a bucket's queue.
 
-use bucketlog_proof::{Digest, EntryHeader, EntryKind, ProviderId, SignedEntry, VerifyError};
+use bucketlog_proof::{Authenticators, Digest, EntryHeader, EntryKind, ProviderId, SignedEntry, VerifyError};
 
 use super::Bucket;
-use super::validation::LogStatus;
+use super::validation::{BlobEvidence, LogStatus};
 use crate::api::{AppendReply, Refusal, load_later_peaks, prove_sequence};
 use crate::context::Context;
 use crate::timing::STALLED_RETRY_COUNT;
@@ -28,11 +28,11 @@ impl Bucket {
         &mut self,
         context: &mut Context<impl Storage>,
         token: RequestToken,
-        entry: SignedEntry,
+        (entry, authenticators): (SignedEntry, Authenticators),
         check: EntryCheck,
     ) -> Result<(), StorageError> {
         let kind = entry.entry.header.kind;
-        match self.admit_entry(context, check, entry, false)? {
+        match self.admit_entry(context, check, entry, authenticators, false)? {
             Admission::Queued => self.add_waiter(context, &check.id(), token),
             Admission::Duplicate { sequence } => {
                 let reply = self.prove_saved(context, sequence)?;
@@ -53,11 +53,13 @@ impl Bucket {
         context: &mut Context<impl Storage>,
         sender: &ProviderId,
         entries: Vec<SignedEntry>,
+        authenticators: &[Authenticators],
         checks: &[EntryCheck],
     ) -> Result<(), StorageError> {
         let mut resolved_ids = Vec::new();
-        for (entry, check) in entries.into_iter().zip(checks) {
-            match self.admit_entry(context, *check, entry, true)? {
+        for (index, (entry, check)) in entries.into_iter().zip(checks).enumerate() {
+            let authenticators = authenticators.get(index).copied().unwrap_or_default();
+            match self.admit_entry(context, *check, entry, authenticators, true)? {
                 Admission::Refused(Refusal::Invalid(_)) => {
                     context.statistics.invalid_message_count += 1;
                     break;
@@ -105,6 +107,7 @@ impl Bucket {
         context: &mut Context<impl Storage>,
         check: EntryCheck,
         entry: SignedEntry,
+        authenticators: Authenticators,
         is_delegated: bool,
     ) -> Result<Admission, StorageError> {
         if let Some(refusal) = self.get_membership_refusal() {
@@ -112,7 +115,12 @@ impl Bucket {
         }
         let id = check.id();
         // The ID covers only the header, so a repeated entry may have another blob or signature.
-        let find_forgery = || self.verify_entry(context, &entry, check).err().map(to_refusal).map(Admission::Refused);
+        let find_forgery = || {
+            self.verify_entry(context, &entry, check, BlobEvidence::Signature)
+                .err()
+                .map(to_refusal)
+                .map(Admission::Refused)
+        };
         if let Some(queued) = self.queue.get(&id) {
             if queued.entry != entry
                 && let Some(refusal) = find_forgery()
@@ -132,7 +140,11 @@ impl Bucket {
                 return Ok(Admission::Refused(Refusal::Unauthorized));
             }
         }
-        self.queue.insert(id, entry, context.now_us(), self.checkpoint.round).is_delegated |= is_delegated;
+        let queued = self.queue.insert(id, entry, context.now_us(), self.checkpoint.round);
+        queued.is_delegated |= is_delegated;
+        if !queued.has_authenticators() {
+            queued.authenticators = authenticators;
+        }
         Ok(Admission::Queued)
     }
 
@@ -191,7 +203,7 @@ impl Bucket {
         {
             return Err(Refusal::Overloaded);
         }
-        self.verify_entry(context, entry, check).map_err(to_refusal)
+        self.verify_entry(context, entry, check, BlobEvidence::Signature).map_err(to_refusal)
     }
 
     /// Returns true if the bucket can save nothing now, and so must leave the second half of the shard's queue to others.

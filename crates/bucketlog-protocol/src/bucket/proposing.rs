@@ -264,6 +264,7 @@ impl Bucket {
         let (bucket, peer) = (self.id(), self.get_primary(index));
         let mut budget = RoundBudget::default();
         let (mut capacity, mut entries) = (self.get_link_capacity(context, index), Vec::new());
+        let mut authenticators = Vec::new();
         // The leader often has these entries from their client too, so they must leave most of a slow link to rounds.
         let is_in_transit = self.leadership.bulk_forwards[index].is_in_transit(context.now_us());
         capacity.bulk_bytes = if is_in_transit { 0 } else { capacity.bulk_bytes.min(MAX_BULK_FORWARD_BYTES) };
@@ -273,11 +274,15 @@ impl Bucket {
                 break;
             }
             queued.is_forwarded[index] = true;
+            if queued.has_authenticators() {
+                authenticators.resize(entries.len(), Default::default());
+                authenticators.push(queued.authenticators);
+            }
             entries.push(queued.entry.clone());
         }
         if !entries.is_empty() {
             let is_bulk = entries.iter().any(is_bulk_entry);
-            let status = context.send_entries(peer, Message::Forward { bucket, entries }, None);
+            let status = context.send_entries(peer, Message::Forward { bucket, entries, authenticators }, None);
             if is_bulk {
                 self.leadership.bulk_forwards[index] = status;
             }

@@ -72,7 +72,8 @@ impl Bucket {
         }
         self.retention.forward_entries(record, &self.queue, context.now_us(), |peer, entries, status| {
             if status.may_repeat(context.peers.get(&peer).connected_us, context.now_us()) {
-                let message = Message::Forward { bucket: record.bucket, entries: entries.to_vec() };
+                let message =
+                    Message::Forward { bucket: record.bucket, entries: entries.to_vec(), authenticators: Vec::new() };
                 *status = context.send_entries(peer, message, None);
             }
         });

@@ -1,7 +1,9 @@
 //! The checks that entries and proposals pass before a primary supports them.
 
 use bucketlog_proof::error::{check_field, check_limit};
-use bucketlog_proof::limits::{MAX_ROUND_BYTES, MAX_ROUND_DELETION_SEQUENCES, MAX_ROUND_ENTRIES};
+use bucketlog_proof::limits::{
+    MAX_ENTRIES_PER_SIGNATURE, MAX_ROUND_BYTES, MAX_ROUND_DELETION_SEQUENCES, MAX_ROUND_ENTRIES,
+};
 use bucketlog_proof::mmr::check_root;
 use bucketlog_proof::{
     Canonical, Deletion, Digest, EntryHeader, EntryKind, Policy, Proposal, SignatureVerifier, SignedEntry, Statement,
@@ -10,11 +12,14 @@ use bucketlog_proof::{
 
 use super::Bucket;
 use super::quota::count_deleted_sequences;
-use crate::candidate::EntryList;
+use crate::ballot::get_third_index;
+use crate::candidate::{EntryList, Supports};
 use crate::context::{Context, HandlerError};
 use crate::storage::Role;
-use crate::verification::EntryCheck;
+use crate::verification::{EntryCheck, WriterProof};
 use crate::{Storage, StorageError};
+
+const MAX_SIGNATURE_PATH_LENGTH: usize = MAX_ENTRIES_PER_SIGNATURE.ilog2() as usize;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum LogStatus {
@@ -26,19 +31,58 @@ pub(super) enum LogStatus {
     Withdrawn,
 }
 
+/// What a blob needs in order to count as its writer's. Every other kind of entry needs a valid signature.
+#[derive(Clone, Copy)]
+pub(super) enum BlobEvidence {
+    Signature,
+    SignatureOrAuthenticator,
+    /// An honest primary has authenticated it already.
+    None,
+}
+
 impl Bucket {
-    /// Checks what does not depend on the log: the bucket, the blob and the writer's signature.
+    /// Returns what the blobs of a proposal need, given its verified `supports`.
+    ///
+    /// A blob without a valid signature is accepted only beside its proposer's vote. That vote and this primary's then
+    /// convince the third primary, which may be unable to authenticate the blob.
+    pub(super) fn select_blob_evidence(
+        &self,
+        supports: &Supports,
+        proposer_index: usize,
+        is_decided: bool,
+    ) -> BlobEvidence {
+        if proposer_index == self.own_index || supports.votes[proposer_index].is_none() {
+            BlobEvidence::Signature
+        } else if is_decided || supports.votes[get_third_index(self.own_index, proposer_index)].is_some() {
+            BlobEvidence::None
+        } else {
+            BlobEvidence::SignatureOrAuthenticator
+        }
+    }
+
+    /// Checks what does not depend on the log: the bucket, the blob, and that the entry is its writer's.
     pub(super) fn verify_entry(
         &self,
         context: &Context<impl Storage>,
         signed: &SignedEntry,
         check: EntryCheck,
+        evidence: BlobEvidence,
     ) -> Result<(), VerifyError> {
         check_field("bucket", self.id(), signed.entry.header.bucket)?;
-        if !check.is_verified() {
+        // The size of what is stored must have a limit also if the signature is not verified.
+        check_limit("signature path length", signed.signature.inclusion.path.len(), MAX_SIGNATURE_PATH_LENGTH)?;
+        if check.proof().is_none() {
             signed.entry.verify_blob()?;
-            let signature = signed.to_signed_digest_with_id(&check.id(), &context.identity.network)?;
-            context.verifier.verify_signature(&signature)?;
+        }
+        let evidence = if signed.entry.header.kind == EntryKind::Blob { evidence } else { BlobEvidence::Signature };
+        match (evidence, check.proof()) {
+            (_, Some(WriterProof::Signature))
+            | (BlobEvidence::SignatureOrAuthenticator, Some(WriterProof::Authenticator))
+            | (BlobEvidence::None, _) => {}
+            _ => {
+                let signature = signed.to_signed_digest_with_id(&check.id(), &context.identity.network)?;
+                context.verifier.verify_signature(&signature)?;
+            }
         }
         match signed.entry.header.kind {
             EntryKind::Blob => (),
@@ -90,6 +134,7 @@ impl Bucket {
         proposal: &Proposal,
         list: &EntryList,
         checks: &[EntryCheck],
+        evidence: BlobEvidence,
     ) -> Result<(), HandlerError> {
         assert_eq!(checks.len(), list.entries.len(), "each entry needs a check");
         check_field("epoch", self.info.record.epoch, proposal.epoch)?;
@@ -118,7 +163,7 @@ impl Bucket {
             allowance.add_entry(&signed.entry.header).map_err(|error| reject_proposal(&error.to_string()))?;
             // A forwarded entry was verified when it was queued.
             if self.queue.get(id).is_none_or(|queued| queued.entry != *signed) {
-                self.verify_entry(context, signed, *check)?;
+                self.verify_entry(context, signed, *check, evidence)?;
             }
             // One of the two primaries that supported a decided value is honest, and has checked the time.
             if Self::has_premature_horizon(context, &signed.entry.header) && self.decision != Some(proposal.to_value())

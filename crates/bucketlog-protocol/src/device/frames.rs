@@ -418,7 +418,10 @@ mod tests {
     fn chunked_append_keeps_its_blob_in_the_buffer_of_the_message() {
         let (key, blob) = (SigningKey::generate(), build_message(20_000).into());
         let entry = Entry::new(BucketId([1; 32]), EntryKind::Blob, WriteId([2; 16]), key.public_key(), blob).unwrap();
-        let expected = Request::Append(SignedEntry::sign_entries(vec![entry], &key, &NetworkId([0; 32])).remove(0));
+        let expected = Request::Append(
+            SignedEntry::sign_entries(vec![entry], &key, &NetworkId([0; 32])).remove(0),
+            Default::default(),
+        );
         let bytes = Bytes::from(bucketlog_proof::encode(&expected));
         let actual = decode_append(&bytes).unwrap();
         assert_eq!(actual, expected);

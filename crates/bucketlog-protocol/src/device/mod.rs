@@ -8,9 +8,12 @@ mod reads;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::audit::ChallengeAnswer;
+use bucketlog_proof::authenticator::WriterKeyRequest;
 use bucketlog_proof::fresh::FreshnessProof;
 use bucketlog_proof::lookup::{BucketLookup, ReadNonce};
-use bucketlog_proof::{BucketId, EntryProof, Policy, Receipt, SignedCheckpoint, SignedEntry};
+use bucketlog_proof::{
+    Authenticators, BucketId, EntryProof, Policy, Receipt, SignedCheckpoint, SignedEntry, WriterKey,
+};
 
 pub use self::frames::{Decoded, FrameDecoder, FrameEncoder, MAX_CHUNK_BYTES, MAX_WHOLE_MESSAGE_BYTES};
 pub use self::reads::{
@@ -35,7 +38,7 @@ pub const MAX_RETRY_AFTER_MS: u16 = 1000;
 pub enum Request {
     /// Gets any number of [`Response::Acknowledged`], and then [`Response::Saved`] or a refusal.
     /// A primary that is not the leader forwards the entry, and proposes it after its own timeout.
-    Append(SignedEntry),
+    Append(SignedEntry, Authenticators),
     /// The range ends with the entry at which its blobs reach `max_bytes`.
     Read {
         query: ReadRequest,
@@ -83,6 +86,8 @@ pub enum Request {
         grant: bucketlog_proof::ReadGrant,
         min_round: u64,
     },
+    /// Asks for the key of the writer's authenticators for this provider. That key grants no permission.
+    GetWriterKey(WriterKeyRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -120,6 +125,7 @@ pub enum Response {
     FetchCounters(crate::audit::supply::FetchCounters),
     /// The provider has queued its claim for the ledger.
     ClaimQueued,
+    WriterKey(WriterKey),
 }
 
 /// A provider's unverified claim that it lacks capacity for a request.

@@ -14,7 +14,7 @@ fn build_forward(blob_lengths: &[usize]) -> Message {
         Entry::new(BUCKET, EntryKind::Blob, WriteId([0; 16]), key.public_key(), blob.into()).unwrap()
     };
     let entries = SignedEntry::sign_entries(blob_lengths.iter().map(build_entry).collect(), &key, &NetworkId([0; 32]));
-    Message::Forward { bucket: BUCKET, entries }
+    Message::Forward { bucket: BUCKET, entries, authenticators: Vec::new() }
 }
 
 fn build_grant(nonce: u64) -> Message {

@@ -115,7 +115,7 @@ fn is_epoch_open(BucketState { info, checkpoint, pending, .. }: &BucketState) ->
     let mut candidates = pending.iter().flat_map(Pending::list_candidates);
     matches!(info.role, Role::Active { .. })
         && !checkpoint.is_sealed
-        && !candidates.any(|(proposal, _)| proposal.is_seal())
+        && !candidates.any(|(proposal, ..)| proposal.is_seal())
 }
 
 /// Decides with what this provider stores, and with the lease of `caller`. Blocks.

@@ -4,8 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use bucketlog_proof::CachingVerifier;
-use bucketlog_protocol::{CACHED_SIGNATURE_COUNT, SendWindows, Shard};
+use bucketlog_protocol::{SendWindows, Shard};
 use bucketlog_store::Store;
 
 use super::connection_table::ConnectionTable;
@@ -14,9 +13,6 @@ use super::router::move_inputs;
 use crate::hook::ShardHook;
 use crate::service::ReplyQueue;
 use crate::session::Session;
-
-/// The signature cache grows with the number of shards, up to this many.
-const MAX_CACHE_FACTOR: usize = 8;
 
 /// Everything but the shard, which its worker's group holds.
 pub(super) struct Partition {
@@ -32,7 +28,7 @@ pub(super) type MovedPartition = Box<(Partition, Shard<Store>)>;
 
 pub(super) fn create_partitions(session: &Session) -> io::Result<Vec<MovedPartition>> {
     let (node, inboxes) = (&session.node, &session.shards.inboxes);
-    let verifier = Arc::new(CachingVerifier::new(CACHED_SIGNATURE_COUNT * inboxes.len().min(MAX_CACHE_FACTOR)));
+    let verifier = &session.shards.verifier;
     let (config, windows) = (node.config.to_shard_config(node.genesis.window), SendWindows::default());
     let create_partition = |(index, inbox): (usize, &Arc<Inbox>)| {
         let partition = Partition {

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bucketlog_proof::CachingVerifier;
+use bucketlog_protocol::CACHED_SIGNATURE_COUNT;
 use bucketlog_protocol::leader::get_shard_index;
 use bucketlog_protocol::{Input, ShardStatistics};
 use bucketlog_rpc::provider::AppendResponse;
@@ -18,9 +20,12 @@ use super::writers::WriterCounter;
 const MAX_TASK_BYTES: usize = 48 << 20;
 /// What each input counts in addition to its payload, which bounds their number and so the duration of a step.
 const INPUT_OVERHEAD_BYTES: usize = 4 << 10;
+/// The signature cache grows with the number of shards, up to this many.
+const MAX_CACHE_FACTOR: usize = 8;
 
 pub(crate) struct ShardRouter {
     pub(super) inboxes: Vec<Arc<Inbox>>,
+    pub verifier: Arc<CachingVerifier>,
     task_capacity: Arc<Semaphore>,
     /// The sum of all inboxes' [`super::inbox::Delivery::connection_bytes`].
     pub(super) connection_bytes: AtomicUsize,
@@ -35,6 +40,7 @@ impl ShardRouter {
     pub fn new(shard_count: usize) -> Self {
         Self {
             inboxes: (0..shard_count).map(|_| Arc::default()).collect(),
+            verifier: Arc::new(CachingVerifier::new(CACHED_SIGNATURE_COUNT * shard_count.min(MAX_CACHE_FACTOR))),
             task_capacity: Arc::new(Semaphore::new(MAX_TASK_BYTES)),
             connection_bytes: AtomicUsize::new(0),
             added_connection_count: AtomicUsize::new(0),

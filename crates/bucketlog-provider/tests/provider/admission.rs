@@ -37,7 +37,9 @@ async fn invalid_repeated_and_valid_appends_of_one_address_get_only_its_share() 
     for (create_entry, host) in generators.into_iter().zip(2..) {
         sleep(USAGE_EXPIRY).await;
         let mut busy_device = Device::connect(&cluster, 0, host).await;
-        let ids = Vec::from_iter((0..250).map(|_| busy_device.queue_request(&Request::Append(create_entry()))));
+        let ids = Vec::from_iter(
+            (0..250).map(|_| busy_device.queue_request(&Request::Append(create_entry(), Default::default()))),
+        );
         let start_time = Instant::now();
         busy_device.send_frames(0).await;
         device.append_entry(&bucket, &bucket.sign_blob("note")).await;
@@ -48,8 +50,12 @@ async fn invalid_repeated_and_valid_appends_of_one_address_get_only_its_share() 
         }
     }
 
-    let build_request =
-        |request_id| AppendRequest { request_id, entry: busy_bucket.sign_blob("gRPC"), is_takeover: false };
+    let build_request = |request_id| AppendRequest {
+        request_id,
+        entry: busy_bucket.sign_blob("gRPC"),
+        is_takeover: false,
+        authenticators: Default::default(),
+    };
     let batch = Vec::from_iter((0..250).map(build_request));
     sleep(USAGE_EXPIRY).await;
     let (client, start_time) = (cluster.connect_provider(0), Instant::now());

@@ -72,7 +72,12 @@ impl Bucket {
 
     /// Makes one attempt, verifies every reply, and returns the entry's sequence number.
     pub async fn try_append(&self, client: &ProviderClient, entry: &SignedEntry) -> Result<u64, ProviderError> {
-        let request = AppendRequest { request_id: 1, entry: entry.clone(), is_takeover: false };
+        let request = AppendRequest {
+            request_id: 1,
+            entry: entry.clone(),
+            is_takeover: false,
+            authenticators: Default::default(),
+        };
         let responses: Vec<_> = client.append(stream::iter([vec![request]])).await?.try_concat().await?;
         for response in responses {
             if let Some(result) = self.verify_reply(entry, response.reply) {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
 
+use bucketlog_proof::authenticator::{SESSION_BINDING_LABEL, SessionBinding};
 use bucketlog_proof::fresh::{Freshness, FreshnessProof};
 use bucketlog_proof::{
     BucketRecord, Checkpoint, DirectVerifier, ProviderId, ReadGrant, ReadNonce, SignedEntry, SigningKey,
@@ -25,6 +26,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 
 pub struct Device {
     pub encoder: FrameEncoder,
+    pub session_binding: SessionBinding,
     genesis: bucketlog_proof::Genesis,
     provider: ProviderId,
     stream: Box<dyn Stream>,
@@ -46,6 +48,7 @@ impl Device {
         let stream = DeviceConnector::new(cluster.identity.network()).connect(stream, provider).await.unwrap();
         Self {
             encoder: FrameEncoder::default(),
+            session_binding: stream.get_ref().1.export_keying_material([0; _], SESSION_BINDING_LABEL, None).unwrap(),
             genesis: cluster.genesis.clone(),
             provider,
             stream: Box::new(stream),
@@ -118,7 +121,7 @@ impl Device {
     pub async fn append_entry(&mut self, bucket: &Bucket, entry: &SignedEntry) -> u64 {
         let append = async {
             loop {
-                let id = self.send_request(Request::Append(entry.clone())).await;
+                let id = self.send_request(Request::Append(entry.clone(), Default::default())).await;
                 match self.receive_final_reply(id).await {
                     Response::Saved { checkpoint, proof, later_peaks } => {
                         return AppendReply::Saved { checkpoint, proof, later_peaks };

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bucketlog_proof::authenticator::{WriterKeyRequest, WriterSecret};
 use bucketlog_proof::fresh::{FreshnessProof, hash_policy};
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
 use bucketlog_proof::{DirectVerifier, EntryKind, Policy, SigningKey, Statement, StatementSignature, encode};
@@ -33,6 +34,20 @@ async fn session_needs_one_connection_and_no_ledger() {
         assert_eq!(device.append_entry(&bucket, &bucket.sign_blob("note")).await, sequence);
         assert_eq!(list_blob_lengths(&bucket, sequence, device.receive_response(subscription).await.unwrap()), [4]);
         assert_eq!(cluster.get_metric(index, "client_connections").await, Some(1));
+    }
+}
+
+#[tokio::test]
+async fn request_for_a_writer_key_is_valid_on_one_connection_only() {
+    let cluster = Cluster::start().await;
+    let (writer, network, provider) = (SigningKey::generate(), cluster.genesis.network_id(), &cluster.keys[0]);
+    let mut device = Device::connect(&cluster, 0, 1).await;
+    let request = WriterKeyRequest::sign(&writer, &network, &provider.public_key(), &device.session_binding);
+    let expected = WriterSecret::derive(provider, &network).derive_writer_key(&writer.public_key());
+    assert_eq!(device.call_provider(Request::GetWriterKey(request)).await, Response::WriterKey(expected));
+    for index in [0, 1] {
+        let response = Device::connect(&cluster, index, 1).await.call_provider(Request::GetWriterKey(request)).await;
+        assert!(matches!(response, Response::Refused(Refusal::Invalid(_))), "{response:?}");
     }
 }
 
@@ -124,10 +139,10 @@ async fn note_is_saved_in_the_middle_of_an_upload() {
     let bucket = Bucket::create(&cluster).await;
     let mut device = Device::connect(&cluster, 0, 1).await;
     device.append_entry(&bucket, &bucket.sign_blob("first")).await;
-    let upload = device.queue_request(&Request::Append(bucket.sign_blob(vec![7; MAX_BLOB_BYTES])));
+    let upload = device.queue_request(&Request::Append(bucket.sign_blob(vec![7; MAX_BLOB_BYTES]), Default::default()));
     device.send_frames(50_000).await;
     while device.receive_response(0).await.unwrap() != (Response::Received { chunk_byte_count: 50_000 }) {}
-    let note = device.queue_request(&Request::Append(bucket.sign_blob("note")));
+    let note = device.queue_request(&Request::Append(bucket.sign_blob("note"), Default::default()));
     device.send_frames(0).await;
     assert!(matches!(device.receive_final_reply(note).await, Response::Saved { proof, .. } if proof.sequence == 1));
     device.send_frames(usize::MAX).await;
@@ -222,7 +237,7 @@ async fn fresh_head_reaches_the_statements_of_a_round_that_ends_during_the_read(
     device.append_entry(&bucket, &bucket.sign_blob("first")).await;
     for saved_count in 1..30 {
         let entry = bucket.sign_blob("note");
-        device.queue_request(&Request::Append(entry.clone()));
+        device.queue_request(&Request::Append(entry.clone(), Default::default()));
         // `read_fresh` verifies that the head reaches each statement.
         assert!(device.read_fresh(&cluster, &bucket).await.unwrap().0.size >= saved_count);
         device.append_entry(&bucket, &entry).await;

@@ -20,7 +20,12 @@ use crate::bucket::Bucket;
 use crate::cluster::{Cluster, wait_until};
 
 fn build_request(bucket: &Bucket, request_id: u64) -> AppendRequest {
-    AppendRequest { request_id, entry: bucket.sign_blob("blob"), is_takeover: false }
+    AppendRequest {
+        request_id,
+        entry: bucket.sign_blob("blob"),
+        is_takeover: false,
+        authenticators: Default::default(),
+    }
 }
 
 fn build_fetch(bucket: &Bucket, first_sequence: u64) -> proto::Payload {

@@ -25,7 +25,7 @@ async fn receive_sequences(device: &mut Device, request_ids: &[u64]) -> Option<V
 }
 
 async fn send_append(device: &mut Device, bucket: &Bucket) -> u64 {
-    let id = device.send_request(Request::Append(bucket.sign_blob("note"))).await;
+    let id = device.send_request(Request::Append(bucket.sign_blob("note"), Default::default())).await;
     sleep(Duration::from_millis(1)).await;
     id
 }

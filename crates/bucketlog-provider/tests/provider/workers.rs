@@ -18,7 +18,7 @@ async fn save_appends(cluster: &Cluster, index: usize, bucket: &Bucket, is_done:
     let mut saved_count = device.append_entry(bucket, &bucket.sign_blob("0")).await + 1;
     while !is_done.load(Ordering::Relaxed) {
         let sequences = saved_count..saved_count + PIPELINE_LENGTH;
-        let build_request = |sequence: u64| Request::Append(bucket.sign_blob(sequence.to_string()));
+        let build_request = |sequence: u64| Request::Append(bucket.sign_blob(sequence.to_string()), Default::default());
         let ids = Vec::from_iter(sequences.clone().map(|sequence| device.queue_request(&build_request(sequence))));
         device.send_frames(usize::MAX).await;
         for (id, sequence) in ids.into_iter().zip(sequences) {

@@ -6,6 +6,7 @@ use std::cell::RefCell;
 use std::io::{self, BufRead, IoSlice, Read, Write};
 use std::net::TcpStream;
 
+use bucketlog_proof::authenticator::{SESSION_BINDING_LABEL, SessionBinding};
 use rustls::{ClientConnection, Connection};
 
 use crate::Stream;
@@ -38,6 +39,10 @@ impl TlsSocket {
         tls.set_buffer_limit(None);
         let is_closed = tls.process_new_packets().map_err(io::Error::other)?.peer_has_closed();
         Ok(Self { transport: Transport { socket: socket.into_std()?, proxy_tls }, tls, is_closed })
+    }
+
+    pub fn export_session_binding(&self) -> SessionBinding {
+        self.tls.export_keying_material([0; _], SESSION_BINDING_LABEL, None).expect("the handshake has ended")
     }
 
     /// Returns the socket, for a poll. Reading or writing it corrupts the connection.

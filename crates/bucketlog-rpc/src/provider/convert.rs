@@ -136,7 +136,12 @@ impl Wire for AppendRequest {
     fn from_proto(message: Self::Proto) -> Result<Self, VerifyError> {
         let entry = Entry { header: decode(&message.header)?, blob: message.blob };
         let entry = SignedEntry { entry, signature: decode(&message.signature)? };
-        Ok(Self { request_id: message.request_id, entry, is_takeover: message.is_takeover })
+        Ok(Self {
+            authenticators: Default::default(),
+            request_id: message.request_id,
+            entry,
+            is_takeover: message.is_takeover,
+        })
     }
 }
 

@@ -33,6 +33,8 @@ pub struct AppendRequest {
     /// Chosen by the client, and returned in every reply to this request.
     pub request_id: u64,
     pub entry: SignedEntry,
+    /// Only the device protocol carries them.
+    pub authenticators: bucketlog_proof::Authenticators,
     /// Asks the recipient to propose the entry itself, because the leader did not answer.
     pub is_takeover: bool,
 }

@@ -4,7 +4,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketlog_proof::{BucketRecord, Checkpoint, Digest, Entry, EntryKind, Leaf, Policy, Proposal, PublicKey};
+use bucketlog_proof::withdrawal::WITHDRAWAL_BLOB;
+use bucketlog_proof::{
+    BucketRecord, Checkpoint, Digest, Entry, EntryHeader, EntryKind, Leaf, Policy, Proposal, PublicKey,
+};
 use sha2::{Digest as _, Sha256};
 
 #[derive(Debug, Default)]
@@ -48,6 +51,16 @@ impl History {
         self.entries.iter().position(|other| other.header == entry.header)
     }
 
+    /// Returns the index of the entry that withdraws the blob with `header`.
+    pub fn find_withdrawal(&self, header: &EntryHeader) -> Option<usize> {
+        self.entries.iter().position(|Entry { header: other, blob }| {
+            (other.kind, header.kind) == (EntryKind::Blob, EntryKind::Blob)
+                && (other.writer, other.write_id) == (header.writer, header.write_id)
+                && blob == WITHDRAWAL_BLOB
+                && other != header
+        })
+    }
+
     /// Checks that `log` and the history agree wherever both have an entry.
     pub(super) fn check_prefix<'a>(&self, log: impl Iterator<Item = &'a Entry>) {
         for (sequence, (expected, actual)) in self.entries.iter().zip(log).enumerate() {
@@ -75,7 +88,10 @@ impl History {
         assert!(checkpoint.byte_count == byte_count as u64, "invalid checkpoint: expected {byte_count} bytes");
         let live_bytes = count_live_bytes(log);
         assert!(checkpoint.live_byte_count == live_bytes, "invalid checkpoint: expected {live_bytes} live bytes");
-        for entry in log.iter().skip(self.entries.len()) {
+        let old_size = self.entries.len();
+        for entry in log.iter().skip(old_size) {
+            let is_withdrawn = self.find_withdrawal(&entry.header).is_some_and(|index| index < old_size);
+            assert!(!is_withdrawn, "invalid entry: {:?} was withdrawn in an earlier round", entry.header);
             self.append_entry(entry, owner);
         }
         let previous_size = self.get_size(checkpoint.round - 1);

@@ -132,7 +132,7 @@ impl Device {
                     self.send_packet(Node::Ledger, Packet::Lookup { request_id, bucket, epoch: None }, env);
                 }
                 Output::Event { operation, event, .. } => events.push((operation, event)),
-                Output::Located { .. } | Output::Checkpoint { .. } => {}
+                Output::Located { .. } | Output::Checkpoint { .. } | Output::WriterKey { .. } => {}
             }
         }
         self.send_handshakes(env);
@@ -156,7 +156,7 @@ impl Device {
             (Some(Call::Handshake(connection)), _) => {
                 let handshake = self.links.get_mut(&connection).and_then(|link| link.handshake_us.take());
                 if handshake.is_some() {
-                    self.core.handle_opened(connection, now);
+                    self.core.handle_opened(connection, [0; _], now);
                 }
             }
             (Some(Call::LedgerLookup(bucket, _)), Packet::LookupReply { lookup, .. }) => {
@@ -198,9 +198,14 @@ impl Device {
             let subscriptions = &mut self.links.get_mut(&connection).expect("the link exists").subscriptions;
             let build_read = |query, mode| Packet::Read { request_id, query: Box::new(query), mode };
             let packet = match request {
-                Request::Append(entry) => {
+                Request::Append(entry, authenticators) => {
                     self.sent_headers.insert(request_id, entry.entry.header.clone());
-                    Packet::Append { request_id, entry, is_takeover: std::mem::take(&mut self.is_takeover) }
+                    Packet::Append {
+                        request_id,
+                        entry,
+                        authenticators,
+                        is_takeover: std::mem::take(&mut self.is_takeover),
+                    }
                 }
                 Request::Read { query, .. } => build_read(query, ReadMode::Plain),
                 Request::FreshRead { query, nonce, .. } => build_read(query, ReadMode::Fresh(nonce)),

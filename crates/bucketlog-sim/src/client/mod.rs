@@ -51,6 +51,8 @@ pub enum Outcome {
     OverLimit,
     /// Two primaries refused the entry because the horizon covers it.
     Expired,
+    /// Two primaries refused the entry because the log has its withdrawal.
+    Withdrawn,
     Read {
         size: u64,
     },
@@ -231,8 +233,18 @@ impl Clients {
         let mut records = epochs.range(..=epoch).rev().chain(epochs.range(epoch..)).map(|(_, record)| *record);
         let record = records.find(|record| first_provider.is_none_or(|id| record.primaries.0.contains(&id)));
         let record = record.unwrap_or(epochs[epoch]);
-        let create_state =
-            || BucketState::new(record, KnownCheckpoints::new(Checkpoint::initial(bucket)), None, false).into();
+        let create_state = || {
+            let state = BucketState::new(record, KnownCheckpoints::new(Checkpoint::initial(bucket)), None, false);
+            let topology = &env.topology;
+            // Each device lacks the writer keys of another quarter of the providers.
+            for index in (0..topology.provider_keys.len()).filter(|index| (index + device_index) % 4 != 3) {
+                for writer in [&topology.owner_key, &topology.guest_key].map(|key| key.public_key()) {
+                    let key = topology.derive_writer_key(index, &writer);
+                    state.insert_writer_key(writer, topology.get_provider_id(index), key);
+                }
+            }
+            state.into()
+        };
         let device = &mut self.devices[device_index];
         device.buckets.entry(bucket).or_insert_with(create_state);
         device.is_takeover = first_provider.is_some();
@@ -296,6 +308,11 @@ impl Request {
             {
                 Some(Outcome::Expired)
             }
+            (Err(OperationError::Refused(Refusal::Withdrawn)), Operation::Write(write))
+                if is_withdrawn(&write.entry.entry, env) =>
+            {
+                Some(Outcome::Withdrawn)
+            }
             (Err(OperationError::Timeout(_) | OperationError::Refused(Refusal::UnknownBucket)), _) => None,
             (result, _) => panic!("invalid reply: one faulty primary caused the result {result:?}"),
         }
@@ -339,6 +356,7 @@ impl Request {
             AppendReply::Refused(Refusal::Unauthorized) if entry.header.writer != topology.owner_key.public_key() => {}
             AppendReply::Refused(Refusal::Unauthorized | Refusal::Invalid(_)) => return None,
             AppendReply::Refused(Refusal::Expired { .. }) if !is_expired(entry, env) => return None,
+            AppendReply::Refused(Refusal::Withdrawn) if !is_withdrawn(entry, env) => return None,
             AppendReply::Refused(_) => {}
         }
         Some(())
@@ -349,6 +367,13 @@ impl Request {
 fn is_expired(entry: &Entry, env: &Environment) -> bool {
     let history = env.checker.get_history(&entry.header.bucket);
     history.is_expired(&entry.header) && history.find_entry(entry).is_none_or(|index| history.is_collapsed(index))
+}
+
+/// Returns true if the log has the withdrawal of `entry`, and does not hold `entry`.
+fn is_withdrawn(entry: &Entry, env: &Environment) -> bool {
+    let history = env.checker.get_history(&entry.header.bucket);
+    history.find_withdrawal(&entry.header).is_some()
+        && history.find_entry(entry).is_none_or(|index| history.is_collapsed(index))
 }
 
 /// Returns `None` unless two primaries of an activated epoch have signed.

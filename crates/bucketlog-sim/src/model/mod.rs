@@ -4,6 +4,7 @@
 //! exchange of reports are abstractions, whose real code the simulator checks. The Byzantine primary has signed every
 //! possible statement. Blobs and timeouts are not modeled, and [`EpochModel`] covers epochs.
 
+mod authenticators;
 mod epochs;
 mod locks;
 mod startup;
@@ -15,6 +16,7 @@ use std::hash::Hash;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
+pub use self::authenticators::EntryRule;
 pub use self::epochs::{EpochModel, Flaw};
 pub use self::startup::StartupModel;
 use self::state::{MAX_ROUND_COUNT, State, VALUE_COUNT};
@@ -41,12 +43,15 @@ pub struct RoundModel {
     /// The most proposals that compete in one round.
     #[arg(long = "values", default_value_t = VALUE_COUNT)]
     pub max_value_count: usize,
+    /// What a primary requires of entries before it supports them.
+    #[arg(long, value_enum, default_value_t)]
+    pub entry_rule: EntryRule,
 }
 
 impl RoundModel {
     /// Explores every state. Returns their number, or a violated property with the steps that lead to it.
     pub fn check_states(self, thread_count: usize) -> Result<usize, String> {
-        explore_states(self, thread_count, &[NO_FORK, NOT_BLOCKED], FINISHES)
+        explore_states(self, thread_count, &[NO_FORK, NO_FORGERY, NOT_BLOCKED], FINISHES)
     }
 
     fn is_honest(&self, index: usize) -> bool {
@@ -90,6 +95,7 @@ impl RoundModel {
 }
 
 const NO_FORK: &str = "no fork";
+const NO_FORGERY: &str = "no forged entry";
 const NOT_BLOCKED: &str = "not blocked";
 const FINISHES: &str = "all rounds can finish";
 
@@ -98,7 +104,7 @@ impl Model for RoundModel {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::default()]
+        self.list_initial_states()
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -117,6 +123,7 @@ impl Model for RoundModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NO_FORK, |_, state: &State| !state.is_forked),
+            Property::always(NO_FORGERY, |_, state: &State| !state.has_supported_forgery()),
             Property::always(NOT_BLOCKED, |model: &Self, state| !model.is_blocked(state)),
             Property::sometimes(FINISHES, Self::is_finished),
         ]

@@ -2,6 +2,8 @@
 
 use bucketlog_protocol::ballot::Ballot;
 
+use super::authenticators::EntryClass;
+
 pub const MAX_ROUND_COUNT: usize = 3;
 /// Two proposals in the name of each primary: one for each incarnation, or an adversary's two equivocations.
 pub const VALUE_COUNT: usize = 6;
@@ -21,6 +23,8 @@ pub struct State {
     /// The round after the ledger's latest decision.
     pub ledger_round: u8,
     pub is_forked: bool,
+    /// Those of the Byzantine primary's two values, in every round.
+    pub entry_classes: [EntryClass; 2],
 }
 
 /// The statements that honest primaries ever signed in one round. Each is the highest incarnation in which the
@@ -78,7 +82,14 @@ impl Default for State {
             has_returned_disk: false,
         };
         let replicas = [replica.clone(), replica.clone(), replica];
-        Self { replicas, rounds: Default::default(), incarnations: [1; 3], ledger_round: 0, is_forked: false }
+        Self {
+            replicas,
+            rounds: Default::default(),
+            incarnations: [1; 3],
+            ledger_round: 0,
+            is_forked: false,
+            entry_classes: Default::default(),
+        }
     }
 }
 

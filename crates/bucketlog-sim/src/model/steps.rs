@@ -4,7 +4,7 @@ use bucketlog_proof::{SupportKind, decode, encode};
 use bucketlog_protocol::ballot::{Ballot, Tally, get_third_index, list_other_indexes};
 
 use super::state::{Replica, Report, RoundRecord, State, VALUE_COUNT, Value, get_proposer};
-use super::{BYZANTINE_INDEX, RoundModel};
+use super::{BYZANTINE_INDEX, EntryRule, RoundModel};
 
 /// The highest incarnation that the Byzantine primary registers or claims.
 const MAX_INCARNATION: u8 = 2;
@@ -19,6 +19,7 @@ pub enum Step {
         value: Value,
         votes: [u8; 3],
         yields: [u8; 3],
+        has_authenticator: bool,
     },
     CosignDirectly(usize, Value),
     CosignDecision(usize),
@@ -80,7 +81,7 @@ impl RoundModel {
             if replica.recovery.is_some() {
                 continue;
             }
-            if record.is_ledger_decided && has_entries {
+            if record.is_ledger_decided && has_entries && self.accepts_decision(state, index, group) {
                 steps.push(Step::CosignDecision(index));
             }
             if replica.round >= replica.first_open_round {
@@ -92,7 +93,9 @@ impl RoundModel {
             for value in self.list_values() {
                 let is_supporter =
                     |index: &&usize| !self.is_honest(**index) || state.has_supported(**index, round, value);
-                if group.iter().filter(is_supporter).count() >= 2 {
+                if group.iter().filter(is_supporter).count() >= 2
+                    || self.can_submit_stored_vote(state, group, round, value)
+                {
                     steps.push(Step::Submit { round, value });
                 }
             }
@@ -135,11 +138,12 @@ impl RoundModel {
                 state.replicas[index].ballot.propose(value).then_some(())?;
                 record_support(&mut state, index, value, SupportKind::Vote);
             }
-            Step::Support { index, value, votes, yields } => {
+            Step::Support { index, value, votes, yields, has_authenticator } => {
+                self.accepts_offer(previous, index, value, votes, has_authenticator).then_some(())?;
                 let replica = &mut state.replicas[index];
                 let is_open = replica.ballot == Ballot::Open;
                 let kind = replica.ballot.support(&create_tally(replica, index, value, votes, yields))?;
-                if is_open && kind == SupportKind::Vote {
+                if is_open && kind == SupportKind::Vote && self.entry_rule != EntryRule::UnverifiedProposer {
                     // An offer carries the third primary's vote, and the Byzantine primary needs no offer.
                     let is_relayed = |voter| self.is_honest(get_third_index(index, voter));
                     for voter in list_other_indexes(index).into_iter().filter(|voter| is_relayed(*voter)) {
@@ -242,7 +246,7 @@ impl RoundModel {
             } else {
                 yields[peer] = state.incarnations[peer];
             }
-            steps.push(Step::Support { index, value, votes, yields });
+            steps.push(Step::Support { index, value, votes, yields, has_authenticator: false });
         }
     }
 
@@ -267,7 +271,7 @@ impl RoundModel {
             for second_pair in list_statements(second) {
                 let (mut votes, mut yields) = ([0; 3], [0; 3]);
                 ((votes[first], yields[first]), (votes[second], yields[second])) = (first_pair, second_pair);
-                steps.push(Step::Support { index, value, votes, yields });
+                steps.push(Step::Support { index, value, votes, yields, has_authenticator: true });
             }
         }
     }

@@ -218,7 +218,13 @@ impl Source {
             signature: self.sign_statement(1, Statement::Vote(proposal.to_value())),
         };
         let entries = SignedEntry::sign_entries(vec![entry], &key, &self.topology.network).into();
-        let message = Message::Propose(ProposeMessage { proposal, entries, support, third_vote: None });
+        let message = Message::Propose(ProposeMessage {
+            proposal,
+            entries,
+            support,
+            third_vote: None,
+            authenticators: Vec::new(),
+        });
         (proposal.to_value(), Input::Message { sender: proposer, message })
     }
 

@@ -42,7 +42,7 @@ fn deletion_that_follows_the_fence_in_the_log_is_not_confirmed() {
 
     // A peer has admitted the entry before it saw the fence.
     let (deletion, sender) = (script.create_delete_entry(bucket, 0..1), script.env.topology.get_provider_id(B));
-    let message = Message::Forward { bucket, entries: vec![deletion.clone()] };
+    let message = Message::Forward { bucket, entries: vec![deletion.clone()], authenticators: Vec::new() };
     script.send_input(A, Input::Message { sender, message });
     script.run_for(2 * SECOND_US);
     let request_index = script.start_write(deletion, WriteOptions::default());

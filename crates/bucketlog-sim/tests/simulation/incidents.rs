@@ -118,7 +118,13 @@ fn lost_proposal_stays_on_disk_if_the_quota_shortens_its_repetition() {
     let entries = vec![script.create_large_entry(bucket, 1000), script.create_large_entry(bucket, 1000)];
     let limits = Limits { quota_bytes: 1500, write_limit_bytes: 1 << 40, paid_until_ms: u64::MAX };
     script.drop_packets(|envelope| envelope.sender == Node::Provider(A) && matches!(envelope.packet, Packet::Peer(_)));
-    script.send_input(A, Input::Message { sender, message: Message::Forward { bucket, entries: entries.clone() } });
+    script.send_input(
+        A,
+        Input::Message {
+            sender,
+            message: Message::Forward { bucket, entries: entries.clone(), authenticators: Vec::new() },
+        },
+    );
     script.run_for(EXCHANGE_US);
     script.set_limits(A, bucket, limits);
     (0..2).for_each(|_| script.save_entry_at(B));

@@ -1,6 +1,6 @@
 //! The model checks that are small enough to run with the other tests.
 
-use bucketlog_sim::model::{EpochModel, Flaw, RoundModel, StartupModel};
+use bucketlog_sim::model::{EntryRule, EpochModel, Flaw, RoundModel, StartupModel};
 
 fn check_model(model: RoundModel) {
     if let Err(violation) = model.check_states(2) {
@@ -11,6 +11,7 @@ fn check_model(model: RoundModel) {
 #[test]
 fn byzantine_primary_neither_forks_nor_blocks_a_round() {
     check_model(RoundModel {
+        entry_rule: EntryRule::Signature,
         round_count: 1,
         has_byzantine_primary: true,
         disk_loss_count: 0,
@@ -22,6 +23,7 @@ fn byzantine_primary_neither_forks_nor_blocks_a_round() {
 #[test]
 fn disk_loss_neither_forks_nor_blocks_a_round() {
     check_model(RoundModel {
+        entry_rule: EntryRule::Signature,
         round_count: 1,
         has_byzantine_primary: false,
         disk_loss_count: 1,
@@ -33,6 +35,7 @@ fn disk_loss_neither_forks_nor_blocks_a_round() {
 #[test]
 fn byzantine_primary_neither_forks_nor_blocks_two_rounds() {
     check_model(RoundModel {
+        entry_rule: EntryRule::Signature,
         round_count: 2,
         has_byzantine_primary: true,
         disk_loss_count: 0,
@@ -44,6 +47,7 @@ fn byzantine_primary_neither_forks_nor_blocks_two_rounds() {
 #[test]
 fn byzantine_primary_gains_nothing_from_a_disk_loss() {
     check_model(RoundModel {
+        entry_rule: EntryRule::Signature,
         round_count: 1,
         has_byzantine_primary: true,
         disk_loss_count: 1,
@@ -55,6 +59,7 @@ fn byzantine_primary_gains_nothing_from_a_disk_loss() {
 #[test]
 fn one_returned_disk_neither_forks_nor_blocks_a_round() {
     check_model(RoundModel {
+        entry_rule: EntryRule::Signature,
         round_count: 1,
         has_byzantine_primary: false,
         disk_loss_count: 3,
@@ -122,5 +127,21 @@ fn restarts_on_old_disks_replace_a_write_without_the_link_rule_or_without_any_wi
     ] {
         let violation = model.check_states(2).expect_err("the model has no violation");
         assert!(violation.contains(expected), "{model:?} {violation}");
+    }
+}
+
+#[test]
+fn authenticators_neither_forge_nor_block_and_each_clause_of_their_rule_is_needed() {
+    let build_model = |entry_rule| RoundModel {
+        entry_rule,
+        round_count: 1,
+        has_byzantine_primary: true,
+        disk_loss_count: 0,
+        returned_disk_count: 0,
+        max_value_count: 6,
+    };
+    check_model(build_model(EntryRule::Complete));
+    for rule in [EntryRule::NoDecision, EntryRule::NoFollowerVote, EntryRule::OneVote, EntryRule::UnverifiedProposer] {
+        assert!(build_model(rule).check_states(1).is_err(), "{rule:?} passes");
     }
 }

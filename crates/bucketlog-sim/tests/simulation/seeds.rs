@@ -1,6 +1,8 @@
 //! The fixed subset of seeds that runs with the other tests.
 
-use bucketlog_sim::{Summary, run_collapse_seed, run_migration_seed, run_seed, run_slow_link_seed};
+use bucketlog_sim::{
+    FIRST_WRITER_ATTACK_SEED, Summary, run_collapse_seed, run_migration_seed, run_seed, run_slow_link_seed,
+};
 
 #[test]
 fn first_seeds_pass_and_cover_each_fault_class() {
@@ -54,6 +56,20 @@ fn first_slow_link_seeds_pass() {
     }
     assert!(total.saved_write_count > 2000 && total.activated_epoch_count > 100, "{total:?}");
     assert!(total.byzantine_run_count > 50 && total.disk_loss_run_count > 25, "{total:?}");
+}
+
+#[test]
+fn first_writer_attack_seeds_pass() {
+    let mut total = Summary::default();
+    for seed in FIRST_WRITER_ATTACK_SEED..FIRST_WRITER_ATTACK_SEED + 240 {
+        println!("seed {seed}");
+        total += match seed % 4 {
+            0 => run_migration_seed(seed, false),
+            1 => run_collapse_seed(seed, false, false),
+            _ => run_seed(seed, false),
+        };
+    }
+    assert!(total.unsigned_support_count > 300 && total.withdrawn_write_count > 20, "{total:?}");
 }
 
 /// Slow links extend the timeouts, which delayed overdue entries, relayed reads and `Ready` for too long.

@@ -125,7 +125,13 @@ fn lost_proposal_is_repeated_whole_after_the_window_has_shrunk() {
     let (bucket, proposer) = (script.bucket, script.env.topology.get_provider_id(A));
     let propose_blobs = |script: &mut Script, blob_count| {
         let entries = Vec::from_iter((0..blob_count).map(|_| script.create_large_entry(bucket, MIB)));
-        script.send_input(A, Input::Message { sender: proposer, message: Message::Forward { bucket, entries } });
+        script.send_input(
+            A,
+            Input::Message {
+                sender: proposer,
+                message: Message::Forward { bucket, entries, authenticators: Vec::new() },
+            },
+        );
         script.run_for(SECOND_US);
     };
     let get_latest_proposal = |script: &mut Script| {
@@ -163,7 +169,11 @@ fn proposal_that_loses_before_its_sync_frees_the_send_windows() {
     let mut cluster = start_cluster(2, 1 << 30);
     let [first_bucket, second_bucket] = [0, 1].map(|index| cluster.env.topology.buckets[index].id);
     let start_upload = |cluster: &mut Cluster, bucket, proposers: &[usize]| {
-        let message = Message::Forward { bucket, entries: vec![cluster.create_large_entry(bucket, MIB)] };
+        let message = Message::Forward {
+            bucket,
+            entries: vec![cluster.create_large_entry(bucket, MIB)],
+            authenticators: Vec::new(),
+        };
         for &proposer in proposers {
             let sender = cluster.env.topology.get_provider_id(proposer);
             cluster.send_input(proposer, Input::Message { sender, message: message.clone() });
@@ -244,7 +254,11 @@ fn votes_overtake_the_blobs_of_other_buckets() {
     let propose_blob = |cluster: &mut Cluster, proposer: usize| {
         let (bucket, sender) =
             (cluster.env.topology.buckets[proposer].id, cluster.env.topology.get_provider_id(proposer));
-        let message = Message::Forward { bucket, entries: vec![cluster.create_large_entry(bucket, MIB)] };
+        let message = Message::Forward {
+            bucket,
+            entries: vec![cluster.create_large_entry(bucket, MIB)],
+            authenticators: Vec::new(),
+        };
         cluster.send_input(proposer, Input::Message { sender, message });
     };
     [A, B].into_iter().for_each(|proposer| propose_blob(&mut cluster, proposer));
@@ -298,7 +312,11 @@ fn receipts_stop_while_both_links_are_slow_and_one_slow_peer_cannot_stop_them() 
         cluster.env.network.bytes_per_second.insert((X, A), bytes_per_second);
         cluster.run_for(SECOND_US);
         let (bucket, sender) = (cluster.env.topology.buckets[0].id, cluster.env.topology.get_provider_id(X));
-        let message = Message::Forward { bucket, entries: vec![cluster.create_large_entry(bucket, MIB)] };
+        let message = Message::Forward {
+            bucket,
+            entries: vec![cluster.create_large_entry(bucket, MIB)],
+            authenticators: Vec::new(),
+        };
         cluster.send_input(X, Input::Message { sender, message });
         cluster.run_for(25 * SECOND_US);
         let proposals = record_receipts(&mut cluster);

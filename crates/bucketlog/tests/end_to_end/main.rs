@@ -6,6 +6,7 @@ mod append_retries;
 mod archive;
 mod archive_damage;
 mod audits;
+mod authenticators;
 mod collapse;
 mod commands;
 mod deletion;

@@ -3,16 +3,13 @@
 //! A client learns that a round is saved before the primaries have stored its checkpoint, so a lone primary often holds
 //! the last saved write only as a proposal. A faulty one may invent proposals, so they pass the checks of a voter.
 
-use bucketlog_proof::entry::build_entry_tree;
-use bucketlog_proof::error::{check_field, check_limit};
-use bucketlog_proof::limits::MAX_BLOB_BYTES;
-use bucketlog_proof::mmr::{check_root, list_aligned_subtrees};
+use bucketlog_proof::error::check_field;
+use bucketlog_proof::mmr::list_aligned_subtrees;
 use bucketlog_proof::policy::KeyAccess;
-use bucketlog_proof::salvage::{PendingRequest, PendingResponse};
+use bucketlog_proof::salvage::{HeldCandidate, PendingRequest, PendingResponse};
 use bucketlog_proof::{
     Canonical, Checkpoint, CollapsedRun, Deletion, Digest, DirectVerifier, Entry, EntryHeader, EntryKind, Frontier,
-    Horizon, Leaf, NetworkId, Policy, Proposal, PublicKey, RangeEntry, SignatureVerifier, SignedEntry, VerifyError,
-    decode,
+    Horizon, Leaf, Policy, Proposal, ProviderId, PublicKey, RangeEntry, SignedEntry, VerifyError, decode,
 };
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::salvage_client::SalvageClient;
@@ -62,19 +59,24 @@ impl Copies {
                 {
                     round.saved.add_checkpoint(*target.checkpoint());
                 }
-                if let Some((proposal, _)) = &response.candidate {
-                    round.saved.check_for_decided_seal(proposal);
+                let Some(held) = response.candidate else { continue };
+                round.saved.check_for_decided_seal(&held.proposal);
+                if check_parent(&held.proposal, &head).is_ok() && self.is_authentic(&held, provider, &head).await {
+                    round.candidates.push((held.proposal, held.entries));
                 }
-                let network = self.bucket.client.network_id();
-                round
-                    .candidates
-                    .extend(response.candidate.filter(|item| verify_candidate(item, &head, network).is_ok()));
             }
         }
         if !failures.is_empty() && failures.len() == self.connections.len() {
             return Err(UnavailableCause::Provider(ProviderFailures(failures)).into());
         }
         Ok(round)
+    }
+
+    /// Returns true if the writers have written the entries of `held`, which `holder` has sent and which follows `head`.
+    async fn is_authentic(&self, held: &HeldCandidate, holder: &ProviderId, head: &Checkpoint) -> bool {
+        // The proposal's own epoch could name one in which both signers are faulty.
+        let (network, record) = (self.bucket.client.network_id(), self.get_record(head.epoch).await.ok());
+        held.verify_entries(network, holder, record.as_ref().map(|record| &record.primaries), &DirectVerifier).is_ok()
     }
 
     /// Returns the first entries of `run`, which is lost in `checkpoint`, if a copy that is behind holds them as a proposal.
@@ -216,22 +218,10 @@ fn is_write(header: &EntryHeader) -> bool {
     matches!(header.kind, EntryKind::Blob | EntryKind::Delete)
 }
 
-/// Checks what does not depend on the log's entries.
-fn verify_candidate(
-    (proposal, entries): &Candidate,
-    head: &Checkpoint,
-    network: &NetworkId,
-) -> Result<(), VerifyError> {
+fn check_parent(proposal: &Proposal, head: &Checkpoint) -> Result<(), VerifyError> {
+    check_field("bucket", head.bucket, proposal.bucket)?;
     check_field("parent", head.digest(), proposal.parent)?;
-    check_field("round", head.round.saturating_add(1), proposal.round)?;
-    check_field("entry count", (proposal.entry_count as usize).max(1), entries.len())?;
-    check_root(&proposal.entries_root, build_entry_tree(entries.iter().map(|signed| signed.entry.header.id())).root())?;
-    entries.iter().try_for_each(|signed| {
-        check_field("bucket", head.bucket, signed.entry.header.bucket)?;
-        check_limit("blob length", signed.entry.blob.len(), MAX_BLOB_BYTES)?;
-        signed.entry.verify_blob()?;
-        DirectVerifier.verify_signature(&signed.to_signed_digest(network)?)
-    })
+    check_field("round", head.round.saturating_add(1), proposal.round)
 }
 
 /// Decides which of the proposed entries may follow a log.

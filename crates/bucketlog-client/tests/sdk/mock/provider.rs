@@ -123,7 +123,7 @@ impl World {
         subscriptions: &mut Subscriptions,
     ) -> Vec<Response> {
         match request {
-            Request::Append(_) => self.append_indexes.lock().push(index),
+            Request::Append(..) => self.append_indexes.lock().push(index),
             Request::Subscribe { .. } => self.subscription_indexes.lock().push(index),
             Request::Credit(count) => subscriptions.get_mut(&id).into_iter().for_each(|(_, credit)| *credit += count),
             Request::Cancel => drop(subscriptions.remove(&id)),
@@ -137,7 +137,7 @@ impl World {
                 Response::Overloaded(Overload { cause: OverloadCause::AppendQueue, retry_after_ms: 0 })
             }
             (_, Behavior::Refusing(refusal)) => Response::Refused(refusal),
-            (Request::Append(signed), _) => return self.handle_append(index, signed.entry),
+            (Request::Append(signed, _), _) => return self.handle_append(index, signed.entry),
             (Request::Read { query, .. }, _) => {
                 if let Some(sizes) = &mut *self.ignored_read_sizes.lock() {
                     sizes.extend(query.known_sizes);
@@ -150,6 +150,7 @@ impl World {
                 let (query, credit) = subscriptions.entry(id).or_insert((query, credit));
                 self.push_entries(index, query, credit)
             }
+            (Request::GetWriterKey(_), _) => Response::WriterKey(bucketlog_proof::WriterKey([index as u8; 32])),
             (Request::Prove(request), _) => self.prove_entry(index, request.entry),
             // A corrupting provider reports the first policy instead of the last.
             (Request::GetPolicy(_), behavior) => {

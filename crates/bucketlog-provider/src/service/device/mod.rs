@@ -42,7 +42,8 @@ pub(super) struct DeviceConnection {
 impl DeviceConnection {
     pub fn new(session: Arc<Session>, device: DeviceSocket) -> Self {
         let now = Instant::now();
-        let requests = Requests::new(session, device.permit.budget().clone(), now);
+        let requests =
+            Requests::new(session, device.permit.budget().clone(), device.socket.export_session_binding(), now);
         Self {
             device,
             requests,

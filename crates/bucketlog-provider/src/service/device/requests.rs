@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use bucketlog_proof::authenticator::SessionBinding;
 use bucketlog_protocol::Input;
 use bucketlog_protocol::api::{AppendReply, Refusal};
 use bucketlog_protocol::device::{
@@ -27,6 +28,7 @@ use crate::worker::ConnectionContext;
 pub(super) struct Requests {
     pub call: ReadCall,
     pub decoder: FrameDecoder,
+    session_binding: SessionBinding,
     /// The time until which no request is decoded, because the address is above its rate.
     pub resume_time: Option<Instant>,
     /// The IDs and memory of the chunked requests that are arriving.
@@ -40,10 +42,11 @@ pub(super) struct Requests {
 }
 
 impl Requests {
-    pub fn new(session: Arc<Session>, budget: ConnectionBudget, now: Instant) -> Self {
+    pub fn new(session: Arc<Session>, budget: ConnectionBudget, session_binding: SessionBinding, now: Instant) -> Self {
         Self {
             call: ReadCall { session, session_key: None, budget },
             decoder: FrameDecoder::new(MAX_REQUEST_BYTES),
+            session_binding,
             resume_time: None,
             uploads: Vec::new(),
             appends: None,
@@ -123,7 +126,7 @@ impl Requests {
 
     fn handle_request(&mut self, id: u64, request: Request, context: &mut ConnectionContext<'_>) -> io::Result<()> {
         let is_chunked = self.uploads.extract_if(.., |(upload_id, _)| *upload_id == id).count() > 0;
-        if is_chunked && !matches!(request, Request::Append(_)) {
+        if is_chunked && !matches!(request, Request::Append(..)) {
             return Err(io::Error::other(format!("only an append may exceed {MAX_WHOLE_MESSAGE_BYTES} bytes")));
         }
         let cost = get_cost(&request);
@@ -139,10 +142,21 @@ impl Requests {
             return Ok(());
         }
         match request {
-            Request::Append(entry) => {
-                return self.start_append(AppendRequest { request_id: id, entry, is_takeover: false }, context);
+            Request::Append(entry, authenticators) => {
+                return self.start_append(
+                    AppendRequest { request_id: id, entry, is_takeover: false, authenticators },
+                    context,
+                );
             }
             Request::Checkpoint(signed) => context.push_input(Input::Checkpoint(signed), 0),
+            Request::GetWriterKey(request) => {
+                let identity = &self.call.session.identity;
+                let response = match request.issue_key(&identity.key, &identity.network, &self.session_binding) {
+                    Ok(key) => Response::WriterKey(key),
+                    Err(error) => Response::Refused(Refusal::Invalid(error.to_string())),
+                };
+                self.output.queue_response(id, &response);
+            }
             Request::Ping => self.output.queue_response(id, &Response::Pong),
             request => return self.calls.handle_request(&self.call, id, request, &mut self.output),
         }
@@ -184,12 +198,16 @@ fn queue_append_result(output: &mut OutputQueue, (id, result): AppendResult) {
 
 fn get_cost(request: &Request) -> Duration {
     match request {
-        Request::Append(signed) => costs::get_append_cost(signed.entry.blob.len()),
+        Request::Append(signed, _) => costs::get_append_cost(signed.entry.blob.len()),
         Request::FreshRead { .. }
         | Request::Locate { .. }
         | Request::Checkpoint(_)
         | Request::ClaimPossession { .. } => REPLICATED_COST,
-        Request::Read { .. } | Request::Subscribe { .. } | Request::Prove(_) | Request::GetPolicy(_) => READ_COST,
+        Request::Read { .. }
+        | Request::Subscribe { .. }
+        | Request::Prove(_)
+        | Request::GetPolicy(_)
+        | Request::GetWriterKey(_) => READ_COST,
         Request::Sample(request) => costs::get_sample_cost(request),
         Request::Credit(_) | Request::Cancel | Request::Ping | Request::GetFetchCounters { .. } => CONTROL_COST,
     }
