@@ -104,12 +104,14 @@ impl Bucket {
         if self.end.frontier.size() == 0 || context.storage.is_newer_than_log(header)? {
             return Ok(LogStatus::Absent);
         }
-        Ok(match (context.storage.find_entry(&self.id(), id)?, header.to_withdrawal()) {
-            (Some(sequence), _) => LogStatus::Saved { sequence },
-            (None, Some(withdrawal)) if context.storage.find_entry(&self.id(), &withdrawal.id())?.is_some() => {
-                LogStatus::Withdrawn
-            }
-            (None, _) => LogStatus::Absent,
+        if let Some(sequence) = context.storage.find_entry(&self.id(), id)? {
+            return Ok(LogStatus::Saved { sequence });
+        }
+        let Some(withdrawal) = header.to_withdrawal() else { return Ok(LogStatus::Absent) };
+        Ok(match context.storage.find_entry(&self.id(), &withdrawal.id())? {
+            // The entry may follow in the withdrawal's own round, of which a copy can have only a part.
+            Some(sequence) if sequence < self.checkpoint.size => LogStatus::Withdrawn,
+            _ => LogStatus::Absent,
         })
     }
 
@@ -165,9 +167,9 @@ impl Bucket {
             if self.queue.get(id).is_none_or(|queued| queued.entry != *signed) {
                 self.verify_entry(context, signed, *check, evidence)?;
             }
-            // One of the two primaries that supported a decided value is honest, and has checked the time.
-            if Self::has_premature_horizon(context, &signed.entry.header) && self.decision != Some(proposal.to_value())
-            {
+            // One of two primaries that have supported a value is honest, and has checked the time.
+            let is_time_checked = matches!(evidence, BlobEvidence::None) || self.decision == Some(proposal.to_value());
+            if !is_time_checked && Self::has_premature_horizon(context, &signed.entry.header) {
                 return Err(reject_proposal("the horizon of a collapse entry is too recent"));
             }
             if self.has_invalid_runs(context, &signed.entry)? {
