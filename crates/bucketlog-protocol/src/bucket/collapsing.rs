@@ -13,6 +13,9 @@ use crate::context::Context;
 use crate::storage::NewEntries;
 use crate::{Storage, StorageError};
 
+/// The local clock only guards against a ledger that is days ahead, so it may be this slow with any `collapse_delay`.
+const LOCAL_CLOCK_TOLERANCE_MS: u64 = 2 * 3_600_000;
+
 impl Bucket {
     /// Returns true if the current policy and horizon let the header's writer append it.
     pub(super) fn is_authorized(&self, header: &EntryHeader) -> bool {
@@ -52,7 +55,8 @@ impl Bucket {
     pub(super) fn has_premature_horizon(context: &Context<impl Storage>, header: &EntryHeader) -> bool {
         Horizon::from_header(header).is_some_and(|horizon| {
             let due_ms = horizon.write_time_us / 1000 + context.config.collapse_delay.as_millis() as u64;
-            !context.receipt_clock.has_reading() || context.get_ledger_time_ms().min(context.now.unix_ms) < due_ms
+            let local_ms = context.now.unix_ms.saturating_add(LOCAL_CLOCK_TOLERANCE_MS);
+            !context.receipt_clock.has_reading() || context.get_ledger_time_ms().min(local_ms) < due_ms
         })
     }
 
