@@ -1,7 +1,5 @@
 # Verifying fewer signatures per write
 
-The rules here are designed and partly model-checked. They are not built yet.
-
 ## Problem
 
 A write costs 3.25 verifications with 3 providers, and 8 with 60. Without AVX-512 that is [89 and 210 µs](write-roofline.md), and batching cannot lower it. Every
@@ -40,21 +38,21 @@ later the only survivor and lacks the checkpoint, `verify_candidate` in `archive
 ### Keys
 
 ```text
-secret        = derive_key("bucketlog/writer-secret/1", network || the provider's seed)
+secret        = keyed_hash(derive_key("bucketlog/derived-secrets/1", the provider's seed), a tagged hash of the network)
 writer key    = keyed_hash(secret, the writer's public key)
-authenticator = the first 16 bytes of keyed_hash(writer key, entry ID || the encoded WriterSignature)
+authenticator = the first 16 bytes of keyed_hash(writer key, entry ID || the 64 bytes of the signature)
 ```
 
 All three are BLAKE3, and the comparison takes constant time. A provider stores nothing, and its keys survive a disk loss. The authenticator covers the signature, so only a writer can
-pair a valid one with an invalid signature.
+pair a valid one with an invalid signature. It exists only for a signature of one entry, whose path is empty.
 
 | Message | Change |
 |---|---|
 | `Request::GetWriterKey { writer, signature }` | New. The writer signs the digest of `bucketlog/writer-key/1`, the network, the provider's ID and 32 bytes exported from **this TLS session**. It costs a device no round trip, since it follows the first append. |
 | `Response::WriterKey([u8; 32])` | New. The provider checks only that signature, and charges it as a read. A key grants no permission. |
-| `Request::Append` | Gains `[Option<Authenticator>; 3]`, in the order of the primaries that the device knows. A wrong order costs only time. |
+| `Request::Append` | Gains three authenticators, in the order of the primaries that the device knows. Zeros stand for a missing one, because an `Option` of one byte would take 17 in memory. A wrong order costs only time. |
 | `Message::Forward` | Carries the same for each entry. |
-| `ProposeMessage` | Carries one optional authenticator for each entry, for its recipient. Only a proposer sends them. |
+| `ProposeMessage` | Carries one authenticator for each entry, for its recipient. Only a proposer sends them. |
 
 Authenticators are no part of `SignedEntry`, and are never journaled. After a restart a proposer sends none. gRPC has none.
 
@@ -77,7 +75,10 @@ a key encrypted under the writer's seed, because a stolen key would let X forge 
 7. **A salvage accepts a candidate's blobs without their signatures** if the response has the proposer's verified vote, and the proposer and the responder are two different primaries of the proposal's epoch.
    `PendingResponse` gains that vote. `AppendRules` still applies.
 
-`ballot.rs` does not change. In the code, `EntryCheck` must tell a verified signature from a verified authenticator, and only `verify_proposal` may accept the second.
+`ballot.rs` does not change. `select_blob_evidence` in `bucket/validation.rs` is rule 4, and `HeldCandidate::verify_entries` is rule 7.
+
+Building it added two rules. A signature's path has at most 10 hashes also where it is not verified, or one relayed proposal could make a follower store megabytes. And a salvage takes the primaries from the epoch of
+its head, since the proposal's own field could name an old epoch in which both signers are faulty.
 
 **No forgery.** Take the first honest primary that supports a proposal. The other honest one has not voted, and the ledger, which needs two supporters, has not decided. So it has verified
 a signature or its own authenticator, and X can compute neither. In rule 7, the responder or the proposer is honest.
@@ -105,7 +106,7 @@ One property is weaker: a saved blob may never have had a valid signature, if it
 
 ## What the model checked
 
-Commit `caf63e85` adds `--entry-rule` to the [round model](../docs/testing.md#model), and the next commit removes it again until the rule is built. Each of X's two proposals is signed, only
+The [round model](../docs/testing.md#model) has the option `--entry-rule`. Each of X's two proposals is signed, only
 authenticated, or forged, in all nine combinations, and X supplies either follower's authenticator at any time. A new invariant is that no honest primary supports a forged proposal.
 
 | `bucketlog-sim model --byzantine` with | Rule 4 | Result |
@@ -119,11 +120,28 @@ authenticated, or forged, in all nine combinations, and X supplies either follow
 | `--entry-rule one-vote` | The proposer's vote alone | **Forged** |
 
 Two guesses were wrong. The second design dropped the ledger's decision as redundant, and accepted an authenticator only for a first vote. It passed without disk losses, and blocked with one. The third kept
-that restriction, which was believed to be necessary. The model passed without it, so it is gone. Neither of those two variants is in the commit.
+that restriction, which was believed to be necessary. The model passed without it, so it is gone. Neither of those two variants is kept.
 
-**Not checked:** rules 1 to 3, 6 and 7, the keys, epochs, and proposals that mix kinds of entries. The model assumes rule 5 when a primary fetches a decided proposal. No simulator seed or mutation has run.
-Before adoption, the simulator's adversary needs a colluding writer that sends each subset of valid authenticators with an invalid signature, followed by a new incarnation. It also needs corrupted signatures
-beside valid authenticators. Each clause of rules 1, 3, 4 and 7 needs a mutation, and the session binding needs a test that replays a request on another connection.
+The model omits rules 1 to 3, 6 and 7, the keys, epochs, and proposals that mix kinds of entries.
+
+## What the simulator checked
+
+Seeds from 2,000,000,000,000 on add three attacks: a colluding writer that pairs an invalid signature with any subset of valid authenticators, often followed by a new incarnation; corrupted signatures beside the original
+authenticators; and forged entries. The checker requires that an honest primary supports no forged entry, and an invalid signature only of a blob, as a follower, with the proposer's vote on its disk.
+
+| Options of `bucketlog-sim run` | Seeds, all passed | Honest votes and yields for an invalid signature |
+|---|--:|--:|
+| The new range | 60,000 | 208,388 |
+| With `--migrations` | 15,000 | 27,568 |
+| With `--collapses`; and `--migrations` | 10,000; 5,000 | 30,883; 8,629 |
+| With `--slow-links`; and `--migrations` | 3,000; 2,000 | 11,103; 4,162 |
+| Seeds from 0 | 5,000 | 0 |
+
+They ran on the commit "Let a voter's clock be two hours slow for a collapse horizon", before its rebase. Earlier runs failed, and none because of authenticators: 2 in 15,000 for a
+[withdrawal](bugs/append-after-revocation-is-saved-twice.md) in a partly copied round, and about 1 in 500 with collapses for [slow clocks](bugs/fast-ledger-admits-future-horizon.md).
+
+The scripted tests are in `tests/simulation/authenticators.rs`. They catch each of the 24 mutations of rules 1 to 5 and 7 and of the keys. The clause "never in the primary's own name" has none: a primary never
+receives its own vote, so the next clause implies it.
 
 ## Deferred checks between providers
 

@@ -22,6 +22,9 @@ receipt has reached it, and nothing withdraws a signed entry. It has three choic
 writer and write ID and fixed bytes, so its entry ID follows from the first entry's header, and the existing index finds it. `append` saves it, searches the log once more, and
 then appends a new ciphertext. It no longer exits 1. No stored format changes. A dispute has the new defense `Withdrawn`, whose finding is that of a revocation.
 
+**Failed attempts.** The first version refused an entry as soon as the log had its withdrawal. In 2 of 15,000 simulator seeds a primary had copied a round up to the withdrawal, and the entry followed in that round.
+A withdrawal now counts only below the primary's checkpoint.
+
 **Rejected in design.**
 
 | Option | Reason |
@@ -34,4 +37,4 @@ then appends a new ciphertext. It no longer exits 1. No stored format changes. A
 **Cost.** The log gets one entry of 22 bytes, which has no plaintext. A blob whose write ID is not the log's newest takes two index lookups instead of one.
 
 **Test.** `append_after_a_revocation_is_saved_once_although_the_first_entry_arrives_later` and
-`withdrawal_keeps_a_returning_primary_from_saving_the_entry_and_dismisses_its_dispute`. The finder's script is in `tests/known-bugs/fixed`.
+`withdrawal_keeps_a_returning_primary_from_saving_the_entry_and_dismisses_its_dispute`. The simulator withdraws entries too, and five mutations remove one check each. The finder's script is in `tests/known-bugs/fixed`.
