@@ -6,12 +6,10 @@ use std::time::{Duration, Instant};
 
 use bucketlog_protocol::StorageError;
 
-use super::RepairStatus;
+use super::{MAX_OUTAGE_DURATION, RepairStatus};
 use crate::ScrubStep;
 use crate::store::Shared;
 
-/// A disk is repaired once it has answered no read for this long. That precedes the deadline of a challenge.
-const MAX_OUTAGE_DURATION: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]

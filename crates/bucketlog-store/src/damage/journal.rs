@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bucketlog_protocol::StorageError;
 
-use super::RepairStatus;
 use super::check::JournalCheck;
+use super::{MAX_OUTAGE_DURATION, RepairStatus};
 use crate::directory::Marker;
 use crate::footers::writer::FooterBuilder;
 use crate::store::Shared;
@@ -46,10 +46,14 @@ impl Store {
         let check = self.check_and_record(positions.clone(), MAX_CHECKED_BYTES, None)?;
         // Only this caller repairs what it finds, so a check by the scrub delays no later one.
         let now = shared.config.platform.get_monotonic_time();
+        let mut is_recent = false;
         for (_, DamagedRange { status, .. }) in shared.damage.ranges.lock().range_mut(positions.start..check.end) {
+            is_recent |= now - status.first_time < MAX_OUTAGE_DURATION;
             status.check_time = status.check_time.map(|_| now + status.backoff.take_delay());
         }
-        Ok(Some(check.step))
+        let is_outage =
+            check.has_read_errors && is_recent && !shared.journal.segments.is_disk_readable(positions.start);
+        Ok(Some(if is_outage { ScrubStep::default() } else { check.step }))
     }
 
     /// Runs [`Shared::check_journal`] within the disk's budget, and notes the damage that it finds.

@@ -24,6 +24,8 @@ use crate::index::EntryRow;
 use crate::store::Shared;
 use crate::{ScrubStep, Store};
 
+/// A disk is repaired once it has answered no read for this long. That precedes the deadline of a challenge.
+const MAX_OUTAGE_DURATION: Duration = Duration::from_secs(10);
 const CHECK_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(5));
 
 #[derive(Default)]

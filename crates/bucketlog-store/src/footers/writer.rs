@@ -25,11 +25,13 @@ use crate::{ScrubStep, Store};
 
 /// A record gets its footer after one to two times this delay.
 const SHORT_DELAY: Duration = Duration::from_secs(5);
-/// On a busy store with one disk, this delay applies instead. Most checkpoints are superseded by then, and their signatures
+/// On a store with one disk that is busy with small entries, this delay applies instead. Most checkpoints are superseded by then, and their signatures
 /// are three quarters of a footer.
 const LONG_DELAY: Duration = Duration::from_mins(5);
-/// A store is busy if it writes more than this within [`SHORT_DELAY`].
-const MAX_IDLE_BYTES: u64 = 8 << 20;
+/// A store is busy if it appends more entries than this per second.
+const MAX_IDLE_ENTRY_RATE: u64 = 500;
+/// Entries are small if each takes less than this of the journal. Their signatures would then add over 3% to it.
+const MIN_LARGE_ENTRY_BYTES: u64 = 16 << 10;
 /// The most bytes of the journal that one step reads.
 const MAX_SCANNED_BYTES: u64 = 64 << 20;
 const MAX_FOOTER_BYTES: u64 = 4 << 20;
@@ -47,8 +49,8 @@ struct WriterState {
     next_position: u64,
     /// The records before this position are due for footers.
     due_end: u64,
-    /// The next `due_end`, and when the journal reached it.
-    mark: Option<(u64, Instant)>,
+    /// The next `due_end`, when the journal reached it, and the number of entries at that time.
+    mark: Option<(u64, Instant, u64)>,
     /// The positions whose footers may have shrunk, and the journal's end at that time.
     stale_ranges: VecDeque<(Range<u64>, u64)>,
 }
@@ -200,11 +202,15 @@ impl Shared {
     /// Returns the positions of the first hole that is due.
     fn find_due_hole(&self) -> Option<Range<u64>> {
         let (footers, now) = (&self.journal.segments.footers, self.config.platform.get_monotonic_time());
+        let entry_count = self.state.stripes.iter().map(|stripe| stripe.read().summary.entry_count).sum::<u64>();
         let (state, end) = (&mut *self.footer_writer.state.lock(), self.journal.progress.get_durable_sequence());
-        let (position, time) = *state.mark.get_or_insert((end, now));
-        let is_busy = !self.has_footer_mirror() && end - position > MAX_IDLE_BYTES;
+        let (position, time, previous_count) = *state.mark.get_or_insert((end, now, entry_count));
+        let new_count = entry_count.saturating_sub(previous_count);
+        let is_busy = !self.has_footer_mirror()
+            && new_count as f64 > MAX_IDLE_ENTRY_RATE as f64 * (now - time).as_secs_f64()
+            && (end - position) / MIN_LARGE_ENTRY_BYTES < new_count;
         if now - time >= if is_busy { LONG_DELAY } else { SHORT_DELAY } {
-            (state.due_end, state.mark) = (state.due_end.max(position), Some((end, now)));
+            (state.due_end, state.mark) = (state.due_end.max(position), Some((end, now, entry_count)));
         }
         state.next_position = footers.find_hole(state.next_position);
         Some(state.next_position..state.due_end.min(footers.find_next_start(state.next_position)))

@@ -314,6 +314,38 @@ fn frequent_scrubs_do_not_postpone_a_repair() {
 }
 
 #[test]
+fn short_outage_of_all_reads_needs_no_peer() {
+    let provider = Provider::new(2, 0);
+    let store = provider.open_store();
+    store.write_footers().unwrap();
+    let segments = provider.list_files("journal");
+    segments.iter().for_each(|(path, bytes)| provider.platform.add_bad_sectors(path, 0..bytes.len()));
+    assert_ne!(store.scrub_entries(&mut Default::default(), u64::MAX).unwrap().damaged, []);
+    let count_missing =
+        || std::iter::from_fn(|| store.check_damage().unwrap()).map(|step| step.damaged.len()).sum::<usize>();
+    assert_eq!(count_missing(), 0);
+    provider.platform.advance_time(Duration::from_secs(10));
+    assert!(count_missing() > 0 && store.get_failure().is_none());
+}
+
+#[test]
+fn footers_wait_only_on_a_store_that_is_busy_with_small_entries() {
+    for (entries_per_second, blob_bytes, is_delayed) in [(100, 100, false), (600, 100, true), (600, 17_000, false)] {
+        let platform = SimulatedPlatform::new(0, &DISK_NAMES);
+        let config = StoreConfig { extra_directories: Vec::new(), segment_bytes: 1 << 30, ..build_config(&platform) };
+        let (mut store, mut buckets) = (Store::open(config).unwrap(), (0..11).map(ModelBucket::new));
+        for mut bucket in &mut buckets {
+            bucket.save(&mut store, &vec![blob_bytes; entries_per_second]);
+            store.sync_journal().unwrap();
+            while store.update_footers().unwrap().is_some() {}
+            platform.advance_time(Duration::from_secs(1));
+        }
+        let is_unprotected = store.get_repair_progress().unprotected_bytes == store.get_statistics().journal_bytes;
+        assert_eq!(is_unprotected, is_delayed, "{entries_per_second} entries of {blob_bytes} bytes");
+    }
+}
+
+#[test]
 fn segment_that_returns_before_its_repair_is_used_again() {
     let provider = Provider::new(2, 0);
     let (path, _) = provider.list_files("journal").into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
