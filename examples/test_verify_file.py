@@ -23,6 +23,7 @@ INVALID_EXIT_CODE = 3
 VALID_ALTERATIONS = {
     "proof.json": {"/anchor: null"},
     "conflicting-votes.json": {"/evidence/equivocation/verdict: null"},
+    "certified-proof.json": {"/checkpoint/signatures: reversed"},
     "continuity.json": {"/seal/checkpoint/signatures: reversed", "/first/checkpoint/signatures: reversed"},
 }
 
