@@ -58,3 +58,9 @@ The Raft term stayed at 1 until the leader was killed in all four runs, so load 
 - Each flush spans both random bucket keys and append-only history, so compaction rewrites the history too. A second
   tree would avoid that.
 - Replication has one request in flight per follower, which costs up to one extra round trip on wide-area links.
+
+## openraft's storage suite
+
+The suite cannot take our log directly: it needs 64-bit node IDs, and a log without an implicit entry 0. `storage/conformance.rs` adapts both. The first
+run failed in the second test, because the suite leaves gaps in a log and ours finds entries by position. Raft never does that, and a gap on disk counts as corruption,
+so the adapter fills gaps. All tests then passed, and found no bug. They say nothing about our state machine, for which the adapter has a stand-in, or about crashes.

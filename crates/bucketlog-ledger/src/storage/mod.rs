@@ -10,6 +10,8 @@
 
 pub mod archive;
 pub mod batching;
+#[cfg(test)]
+mod conformance;
 pub mod files;
 pub mod log;
 mod segments;
