@@ -9,7 +9,7 @@ Status: fixed. Rank 3. Promises: C5.
 **Cause.** Only outages after the end of the term postponed a deletion. To the ledger the jump is an outage, and it consumed the term.
 
 **Fix.** The part of a term that falls into an outage of an hour or more also postpones the deletion. Renewals and migrations keep that postponement.
-[The escrow is still paid out](wrong-clocks-at-start-drain-escrow.md).
+[The escrow is still paid out](wrong-clocks-after-reboot-drain-escrow.md).
 
 **Failed attempts.** Rejected without being built: counting every outage since the bucket's creation needs no state, but after a jump of 50 years no
 renewed bucket could be pruned again.

@@ -1,18 +1,16 @@
 # Most ledger nodes start with clocks far ahead, and the escrow is paid out
 
-Status: open. Rank 3. Promises: C3.
+Status: fixed. Rank 3. Promises: C3.
 
 **Found by** the developer of [the fix for clock steps](known-clock-step-drains-escrow.md).
 
 **Symptom.** Two of three ledger nodes start 400 days ahead. The escrow drops to 0, and the bucket is read-only until it is paid again.
-It is [kept for its whole term](clock-jump-lets-paid-bucket-be-pruned.md). A step that lasts over an hour is accepted in the same way.
 
-**Cause.** Billing periods follow ledger time, and time counts toward a term while the ledger is down.
+**Cause.** A node's filter of clock steps is in its memory, so a starting node trusted its clock, and ledger time followed any stamp forward.
 
-**Fix.** No node can detect it: if all start with such clocks, their disks and readings equal those after a real outage of 400 days.
+**Fix.** This was thought to be undetectable, but the stamps have since gained [the machines' clocks since boot](../ledger-time.md#measuring-an-outage).
+While one machine has not rebooted, the ledger knows the true gap. It now ignores stamps over an hour ahead of that until they have lasted an hour of uptime.
+The price: after a pause of all virtual machines, a restart of the nodes no longer corrects ledger time at once. A reboot does.
+[A reboot of every machine](wrong-clocks-after-reboot-drain-escrow.md) remains undetectable.
 
-**Failed attempts.** Rejected without being built: billing by uptime leaves providers unpaid in outages and changes what each signed `paid_until_ms`
-means. Waiting for an operator's confirmation after a long gap breaks L3. Following a minority of slower clocks after a long gap breaks L8, because a
-node without a hardware clock resumes at its last saved time. Billing only a part of an outage breaks C12.
-
-**Test.** [An expected failure](../../tests/known-bugs/3-rules/wrong-clocks-at-start-drain-escrow.py).
+**Test.** `large_step_across_a_measured_outage_counts_only_after_an_hour_of_uptime`, and [a script](../../tests/known-bugs/fixed/wrong-clocks-at-start-drain-escrow.py).

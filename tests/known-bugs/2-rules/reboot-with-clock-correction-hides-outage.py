@@ -4,22 +4,10 @@ It needs faketime and user namespaces. CONTROL=1 omits the reboot.
 """
 
 import json
-import shlex
 import time
-import uuid
 
-from harness.clocks import restart_with_offset
+from harness.clocks import restart_with_offset, start_after_reboot
 from harness.migration import IS_CONTROL, Cluster, run_main
-
-
-def start_after_reboot(cluster, node):
-    """Starts `node` in a mount namespace of its own, in which the kernel's boot ID is a new one."""
-    boot_id_path, executable = cluster.directory / "boot_id", cluster.directory / "run-after-reboot"
-    boot_id_path.write_text(f"{uuid.uuid4()}\n")
-    script = f'mount --bind {boot_id_path} /proc/sys/kernel/random/boot_id && exec bucketlog "$@"'
-    executable.write_text(f'#!/bin/sh\nexec unshare --map-root-user --mount sh -c {shlex.quote(script)} sh "$@"\n')
-    executable.chmod(0o755)
-    cluster.start_nodes(node, executable=executable)
 
 
 def run_test():

@@ -1,9 +1,11 @@
 """Late saves after an outage in which the ledger's clock is corrected."""
 
 import json
+import shlex
 import signal
 import subprocess
 import time
+import uuid
 
 from harness.migration import Cluster
 
@@ -49,3 +51,13 @@ def check_receipt_after_outage(clock_error_s, trigger):
         offset = (receipt_time_ms - stop_time_ms) / 1000
         message = f"receipt dated {offset:.0f} s after ledger time stopped; the entry was unsaved for 40 s of ledger uptime; `dispute` gives {result}"
         return len(result["evidence"]) == 1, message
+
+
+def start_after_reboot(cluster, *nodes, environment=None):
+    """Starts `nodes` in mount namespaces of their own, in which the kernel's boot ID is a new one."""
+    boot_id_path, executable = cluster.directory / "boot_id", cluster.directory / "run-after-reboot"
+    boot_id_path.write_text(f"{uuid.uuid4()}\n")
+    script = f'mount --bind {boot_id_path} /proc/sys/kernel/random/boot_id && exec bucketlog "$@"'
+    executable.write_text(f'#!/bin/sh\nexec unshare --map-root-user --mount sh -c {shlex.quote(script)} sh "$@"\n')
+    executable.chmod(0o755)
+    cluster.start_nodes(*nodes, executable=executable, environment=environment)

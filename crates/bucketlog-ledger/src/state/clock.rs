@@ -14,6 +14,10 @@ const SLEW_DIVISOR: u64 = 100;
 /// The most that unmeasured outages add to ledger time while it is ahead of the nodes' clocks. Without a limit, machines
 /// that boot with wrong clocks would advance ledger time, and the payments with it, without bound.
 const MAX_OUTAGE_ADVANCE_MS: u64 = 3_600_000;
+/// A larger forward step of the stamps, beyond the measured time, is not trusted at once: payments cannot move back.
+const MAX_TRUSTED_STEP_MS: u64 = 3_600_000;
+/// The uptime for which such a step must persist. It may be a correction, as after the pause of a virtual machine.
+const STEP_CONFIRMATION_MS: u64 = 3_600_000;
 
 // One gap that counts as uptime must not make a provider offline.
 const _: () = assert!(2 * MAX_WORKING_GAP_MS < super::HEARTBEAT_TIMEOUT_MS);
@@ -42,6 +46,8 @@ enum PreviousCommand {
         has_leader_changed: bool,
         /// The used part of [`MAX_OUTAGE_ADVANCE_MS`]. It decreases by the uptime that slewing omits from ledger time.
         outage_advance_ms: u64,
+        /// The uptime since which the stamps have been more than [`MAX_TRUSTED_STEP_MS`] ahead of ledger time.
+        step_uptime_ms: Option<u64>,
     },
 }
 
@@ -51,7 +57,7 @@ impl Clock {
         let (previous_ms, has_leader_changed, outage_advance_ms) = match self.previous_command {
             PreviousCommand::Unknown => (timestamp_ms, false, 0),
             PreviousCommand::BeforeV4 { timestamp_ms } => (timestamp_ms, false, 0),
-            PreviousCommand::SinceV4 { timestamp_ms, has_leader_changed, outage_advance_ms } => {
+            PreviousCommand::SinceV4 { timestamp_ms, has_leader_changed, outage_advance_ms, .. } => {
                 (timestamp_ms, has_leader_changed, outage_advance_ms)
             }
         };
@@ -70,16 +76,32 @@ impl Clock {
         // shortens no deadline, whereas an underestimate leaves the providers' receipts post-dated.
         let unmeasured_ms = if has_leader_changed && elapsed_ms.is_none() { gap_ms } else { 0 };
         let outage_end_ms = self.time_ms.saturating_add(unmeasured_ms);
-        self.time_ms = self.time_ms.max(timestamp_ms);
+        let step_uptime_ms = self.find_untrusted_step(timestamp_ms).filter(|_| elapsed_ms.is_some());
+        if step_uptime_ms.is_none() {
+            self.time_ms = self.time_ms.max(timestamp_ms);
+        }
         self.previous_command = if rules >= RulesVersion::V4 {
             let used_ms = outage_advance_ms.saturating_sub(slew_ms);
             let advance_ms = outage_end_ms.saturating_sub(self.time_ms).min(MAX_OUTAGE_ADVANCE_MS - used_ms);
             self.time_ms += advance_ms;
             let outage_advance_ms = used_ms + advance_ms;
-            PreviousCommand::SinceV4 { timestamp_ms: latest_ms, has_leader_changed: false, outage_advance_ms }
+            PreviousCommand::SinceV4 {
+                timestamp_ms: latest_ms,
+                has_leader_changed: false,
+                outage_advance_ms,
+                step_uptime_ms,
+            }
         } else {
             PreviousCommand::BeforeV4 { timestamp_ms: latest_ms }
         };
+    }
+
+    /// Returns the uptime at which the stamps stepped far ahead of ledger time, unless that has lasted long enough.
+    fn find_untrusted_step(&self, timestamp_ms: u64) -> Option<u64> {
+        let PreviousCommand::SinceV4 { step_uptime_ms, .. } = self.previous_command else { return None };
+        let step_uptime_ms = step_uptime_ms.unwrap_or(self.uptime_ms);
+        let is_ahead = timestamp_ms.saturating_sub(self.time_ms) > MAX_TRUSTED_STEP_MS;
+        (is_ahead && self.uptime_ms - step_uptime_ms < STEP_CONFIRMATION_MS).then_some(step_uptime_ms)
     }
 
     /// Excludes the time until the next command from `uptime_ms`.
@@ -109,6 +131,26 @@ mod tests {
         clock.advance(START_MS + lead_ms, None, RulesVersion::V4);
         clock.advance(START_MS, None, RulesVersion::V4);
         clock
+    }
+
+    #[test]
+    fn large_step_across_a_measured_outage_counts_only_after_an_hour_of_uptime() {
+        for (wrong_minutes, expected_lead_ms) in [(59, 0), (61, YEAR_MS)] {
+            let mut clock = create_leading_clock(0);
+            clock.mark_outage();
+            clock.advance(START_MS + MINUTE_MS + YEAR_MS, Some(MINUTE_MS), RulesVersion::V4);
+            assert_eq!(clock.time_ms, START_MS + MINUTE_MS);
+            let end_ms = START_MS + (1 + wrong_minutes) * MINUTE_MS;
+            for real_ms in (START_MS + MINUTE_MS..=end_ms).step_by(TICK_INTERVAL_MS as usize).skip(1) {
+                clock.advance(real_ms + YEAR_MS, Some(TICK_INTERVAL_MS), RulesVersion::V4);
+            }
+            clock.advance(end_ms, Some(0), RulesVersion::V4);
+            assert_eq!(clock.time_ms, end_ms + expected_lead_ms, "{wrong_minutes} minutes");
+        }
+        let mut clock = create_leading_clock(0);
+        clock.mark_outage();
+        clock.advance(START_MS + YEAR_MS, Some(YEAR_MS), RulesVersion::V4);
+        assert_eq!(clock.time_ms, START_MS + YEAR_MS);
     }
 
     #[test]
