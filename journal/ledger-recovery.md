@@ -99,6 +99,8 @@ Each of five mutations loses a committed entry: omitting one node from a survey,
 not raising the vote, and voting before the bound is reached. The model delivers no request after its sender has changed its role,
 and five nodes with two restarts are too many states. A test on real processes covers two old disks of five.
 
+[ledger-membership.md](ledger-membership.md) extends the survey and the model to changes of the nodes.
+
 ## Unreadable files
 
 btrfs reports a flipped bit as `EIO`, which counted as a transient error, so the node reopened the same file forever. Treating every `EIO` as

@@ -25,7 +25,7 @@ recording about 40 MB compressed. With constant ones, and without four floods, i
 | Option | Result |
 |---|---|
 | The leader writes its root into the log, and followers check it | A diverged leader stops every follower, and keeps signing. Followers also sign records after the last check. |
-| Proofs carry a majority's signatures | Changes every proof file and verifier. |
+| Proofs carry a majority's signatures | Changes every proof file and verifier. It was [built later](ledger-membership.md), against stolen keys. |
 | **A node asks the others for their root at its own size, and signs once a majority agrees** | Chosen. |
 
 A proof of a record under the last confirmed head costs nothing extra, and needs no signature of its own any more. A proof of a newer record, and a

@@ -558,5 +558,35 @@ fn longer_schedules_of_a_change_lose_a_committed_entry_only_with_a_mutation() {
         .map(|configurations| build_change(configurations, Stage::Learner, 1, 1))
         .into_iter()
         .for_each(check_safety);
-    check_mutation((Mutation::OmitLearner, build_change(REPLACEMENTS[0], Stage::Learner, 1, 2)));
+}
+
+/// Two elections and two restarts are too many states to search. Only learner 3 gets the joint roster, and campaigns.
+#[test]
+fn survey_without_the_learner_loses_a_committed_entry() {
+    use Action::*;
+    let schedule = [
+        Propose { node: 0, stage: Some(Stage::Joint) },
+        Replicate { node: 0, peer: 3, length: 2 },
+        StartElection { node: 3 },
+        RequestVote { node: 3, peer: 1 },
+        Restart { node: 1, old_length: Some(1) },
+        Restart { node: 0, old_length: None },
+        RequestReport { node: 1, peer: 0 },
+        RequestReport { node: 1, peer: 2 },
+        RequestReport { node: 0, peer: 1 },
+        RequestReport { node: 0, peer: 2 },
+        StartElection { node: 0 },
+        RequestVote { node: 0, peer: 1 },
+        Replicate { node: 0, peer: 0, length: 2 },
+        Replicate { node: 0, peer: 1, length: 2 },
+        RequestVote { node: 3, peer: 2 },
+    ];
+    for (mutation, expected) in [(Some(Mutation::OmitLearner), Some(true)), (None, None)] {
+        let cluster = Cluster { mutation, ..build_change(REPLACEMENTS[0], Stage::Learner, 2, 2) };
+        let take_action = |state: State, action| {
+            cluster.next_steps(&state).into_iter().find(|(enabled, _)| *enabled == action).map(|(_, next)| next)
+        };
+        let end = schedule.into_iter().try_fold(cluster.init_states().remove(0), take_action);
+        assert_eq!(end.map(|state| state.is_violated), expected, "{mutation:?}");
+    }
 }
