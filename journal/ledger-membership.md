@@ -77,7 +77,7 @@ Each roster also triggers a snapshot. Without one, a restart would forget that t
 | 0 to 0, 1 | The beginning | 2 | 2 | 91,953 | Safe |
 
 Five mutations lose a committed entry: surveying the disk's own roster, omitting the leaving node, omitting the learner, a leader that removes itself, and skipping joint consensus.
-A search with one election ran for over 20 minutes without showing the third. It needs two elections and two restarts, so its test is one written schedule. The model has one change,
+The search found the third only after 251 million states and over 20 minutes, so its test is one written schedule. The model has one change,
 at most four nodes in it, and no liveness property. The last of the three rules is argued, not checked.
 
 ## Cost

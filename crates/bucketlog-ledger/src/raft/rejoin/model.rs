@@ -560,7 +560,7 @@ fn longer_schedules_of_a_change_lose_a_committed_entry_only_with_a_mutation() {
         .for_each(check_safety);
 }
 
-/// Two elections and two restarts are too many states to search. Only learner 3 gets the joint roster, and campaigns.
+/// A search needs 250 million states to find this mutation. Only learner 3 gets the joint roster, and campaigns.
 #[test]
 fn survey_without_the_learner_loses_a_committed_entry() {
     use Action::*;
