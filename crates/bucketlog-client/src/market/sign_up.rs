@@ -4,12 +4,17 @@ use std::collections::BTreeMap;
 
 use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::market::{
-    Delegation, DelegationRequest, MONTH_MS, ManagementOperation, Plan, Purchase, Renewal, SignUpRequest,
+    Delegation, DelegationRequest, MONTH_MS, ManagementOperation, MarketAnswer, MarketQuery, Plan, Purchase, Renewal,
+    SignUpRequest,
 };
 use bucketlog_proof::{BucketId, BucketRecord, Credits, Operation, PublicKey, SigningKey, VerifyError};
 
 use super::selection::MAX_PRICE_FACTOR;
+use crate::transaction::report_mismatch;
 use crate::{Client, Error};
+
+/// The earlier buckets of an owner among which the one that an import replaces is expected.
+const MAX_PREDECESSOR_COUNT: usize = 16;
 
 impl Client {
     /// Returns the first bucket index that `owner` has not used.
@@ -80,11 +85,10 @@ impl Client {
         }
         self.accept_repeated_requests(&payer.public_key(), requests, &mut results).await?;
         for (request, result) in requests.iter().zip(&mut results) {
-            if request.quota_bytes > initial_quota_bytes
-                && result.is_ok()
-                && self.get_agreement(request.creation.bucket()).await?.plan.quota_bytes < request.quota_bytes
+            if result.is_ok()
+                && let Some(purchase) = self.plan_import_purchase(payer.public_key(), request).await?
             {
-                let renewal = self.build_quota_renewal(request).await?;
+                let renewal = Renewal { purchase, max_monthly_cost: None };
                 self.renew_buckets(payer, &renewal, |_, quote| *result = quote.and(result.clone())).await?;
             }
         }
@@ -125,14 +129,36 @@ impl Client {
         Ok(())
     }
 
-    /// An import that fills the quota uses half of the first month's writes.
-    async fn build_quota_renewal(&self, request: &SignUpRequest) -> Result<Renewal, Error> {
-        let purchase = Purchase {
-            buckets: vec![request.creation.bucket()],
-            min_plan: Plan::for_quota(request.quota_bytes),
-            min_paid_until_ms: self.get_ledger_time_ms().await? + MONTH_MS,
-            max_cost: Credits(u128::MAX),
+    /// Returns what `payer` buys beyond the initial plan and term, if `request` is for an import. That is the requested
+    /// quota, and the term that it has prepaid for the owner's earlier buckets.
+    pub async fn plan_import_purchase(
+        &self,
+        payer: PublicKey,
+        SignUpRequest { creation, quota_bytes, .. }: &SignUpRequest,
+    ) -> Result<Option<Purchase>, Error> {
+        if *quota_bytes == 0 {
+            return Ok(None);
+        }
+        let mut min_paid_until_ms = 0;
+        for index in (0..creation.bucket_index).rev().take(MAX_PREDECESSOR_COUNT) {
+            let query = MarketQuery::PrepaidUntil(payer, BucketId::derive(&creation.owner, index));
+            let MarketAnswer::PrepaidUntil(time_ms) = self.ledger().query_market(&query).await? else {
+                return Err(report_mismatch());
+            };
+            min_paid_until_ms = min_paid_until_ms.max(time_ms);
+        }
+        let (bucket, config, time_ms) = (creation.bucket(), &self.genesis().market, self.get_ledger_time_ms().await?);
+        let (plan, paid_until_ms) = match self.get_agreement(bucket).await {
+            Err(Error::BucketNotFound { .. }) => (config.initial_plan, time_ms + config.initial_term_ms),
+            result => result.map(|agreement| (agreement.plan, agreement.limits.paid_until_ms))?,
         };
-        Ok(Renewal { purchase, max_monthly_cost: None })
+        let mut min_plan = Plan::default();
+        if plan.quota_bytes < *quota_bytes {
+            // An import that fills the quota uses half of the first month's writes.
+            (min_plan, min_paid_until_ms) = (Plan::for_quota(*quota_bytes), min_paid_until_ms.max(time_ms + MONTH_MS));
+        } else if min_paid_until_ms <= paid_until_ms {
+            return Ok(None);
+        }
+        Ok(Some(Purchase { buckets: vec![bucket], min_plan, min_paid_until_ms, max_cost: Credits(u128::MAX) }))
     }
 }

@@ -54,6 +54,8 @@ pub enum MarketQuery {
     /// The ledger time at which this account's latest lease of this job ends, or 0.
     LeaseEnd(PublicKey, PeriodicJob),
     Listing(ProviderId),
+    /// The ledger time until which this account, as the payer of this open bucket, has paid its share, or else 0.
+    PrepaidUntil(PublicKey, BucketId),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -79,6 +81,7 @@ pub enum MarketAnswer {
     HeldRefund(Credits),
     LeaseEnd(u64),
     Listing(Option<Box<Listing>>),
+    PrepaidUntil(u64),
 }
 
 /// Records that have no effect on a provider that has missed nothing.

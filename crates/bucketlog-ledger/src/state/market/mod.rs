@@ -301,6 +301,9 @@ impl<S: Store> View<'_, S> {
             MarketQuery::LeaseEnd(account, job) => MarketAnswer::LeaseEnd(self.get_lease_end_ms(account, *job)?),
             MarketQuery::Time => MarketAnswer::Time(self.summary.clock.time_ms),
             MarketQuery::Listing(provider) => MarketAnswer::Listing(self.find_listing(provider)?.map(Box::new)),
+            MarketQuery::PrepaidUntil(payer, bucket) => {
+                MarketAnswer::PrepaidUntil(self.get_prepaid_until_ms(payer, bucket)?)
+            }
             MarketQuery::Listings => MarketAnswer::Listings(self.list_listings()?),
             &MarketQuery::ExpiredBuckets { provider, from_index } => {
                 MarketAnswer::ExpiredBuckets(self.list_expired_buckets(provider, from_index)?)

@@ -220,6 +220,15 @@ impl<S: Store> Ledger<S> {
 }
 
 impl<S: Store> View<'_, S> {
+    pub(super) fn get_prepaid_until_ms(&self, payer: &PublicKey, bucket: &BucketId) -> Result<u64, StoreError> {
+        let agreement =
+            self.get_agreement(bucket)?.filter(|agreement| agreement.payer == *payer && !agreement.is_closed);
+        let Some(paid_until_ms) = agreement.map(|agreement| agreement.limits.paid_until_ms) else { return Ok(0) };
+        let period_ms = u64::from(self.summary.market.config.billing_period_ms.get());
+        let terms = PAYER_TERMS.get(self.store, bucket)?;
+        Ok(terms.map_or(paid_until_ms, |terms| paid_until_ms.min(terms.end_period.saturating_mul(period_ms))))
+    }
+
     pub(super) fn quote_purchase(&self, sender: &PublicKey, purchase: &Purchase) -> Result<Credits, ApplyError> {
         Ok(self.prepare_purchase(sender, purchase)?.escrow.cost)
     }

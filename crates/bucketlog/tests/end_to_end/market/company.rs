@@ -288,12 +288,33 @@ fn explorer_names_replaced_and_deleted_buckets() {
 fn import_that_would_shorten_a_prepaid_term_is_refused_and_names_the_option() {
     let market = start_market(3);
     let [user] = sign_up_users(&market);
-    run_as_company(&market, &["renew", "--term", "90d"]);
     let sequence = user.append_blob(b"archived");
     user.get_json(&["export", "archive"]);
     let request = user.get_stdout(&["import", "archive", "--request"], b"");
     market.treasury.get_stdout(&build_arguments(&["create-buckets", "-", "--max-quota", "1MB"]), &request);
+    let bucket = user.get_json(&["status"])["bucket"].as_str().unwrap().to_owned();
+    market.treasury.get_stdout(&build_arguments(&["fund", "-", "--term", "90d"]), bucket.as_bytes());
     user.assert_failure(&["import", "archive"], b"", 1, "see --term");
     user.get_json(&["import", "archive", "--term", "1d"]);
     assert_eq!(user.read_blob(sequence), b"archived");
+}
+
+#[test]
+fn paid_request_of_an_import_buys_the_term_that_its_payer_had_prepaid_and_not_the_owners() {
+    let market = start_market(3);
+    let users: [User; 2] = sign_up_users(&market);
+    run_as_company(&market, &["renew", "--term", "90d"]);
+    market.send_credits(&users[1].get_json(&["account"])["account"], "100");
+    users[1].get_json(&["fund", "--term", "360d"]);
+    for user in &users {
+        let get_end_day = || user.get_json(&["status"])["limits"]["paid_until_ms"].as_u64().unwrap() / DAY_MS;
+        let end_day = get_end_day();
+        user.get_json(&["export", "archive"]);
+        let request = user.get_stdout(&["import", "archive", "--request"], b"");
+        let balance = parse_credits(&run_as_company(&market, &[])["balance"]);
+        market.treasury.get_stdout(&build_arguments(&["create-buckets", "-"]), &request);
+        assert_eq!((balance - parse_credits(&run_as_company(&market, &[])["balance"])).to_whole(), 3);
+        user.get_json(&["import", "archive"]);
+        assert_eq!((get_end_day(), user.read_blob(0)), (end_day, b"note".to_vec()));
+    }
 }

@@ -16,7 +16,7 @@ use axum::routing::post;
 use bucketlog::files::read_text_file;
 use bucketlog_proof::Credits;
 use bucketlog_proof::file::{FileSummary, ReceiptFile, verify_file};
-use bucketlog_proof::market::{MONTH_MS, Plan, SignUpRequest};
+use bucketlog_proof::market::{MONTH_MS, Plan, Purchase, SignUpRequest};
 use serde_json::{Value, json};
 
 use super::Daemon;
@@ -140,10 +140,13 @@ impl Daemon {
         // A repeated request costs nothing.
         let buckets: Vec<_> = requests.iter().map(|request| request.creation.bucket()).collect();
         let statuses = client.get_bucket_statuses(&buckets).await?;
-        let unpaid = requests.iter().zip(statuses).filter(|(request, status)| {
-            status.as_ref().is_none_or(|status| status.summary.agreement.plan.quota_bytes < request.quota_bytes)
-        });
-        let max_cost = unpaid.map(|(request, _)| self.get_max_sign_up_cost(request, max_monthly_cost)).sum();
+        let mut max_cost = Credits::ZERO;
+        for (request, status) in requests.iter().zip(statuses) {
+            let purchase = client.plan_import_purchase(self.key.public_key(), request).await?;
+            if status.is_none() || purchase.is_some() {
+                max_cost += self.get_max_sign_up_cost(purchase, max_monthly_cost).await?;
+            }
+        }
         let _reservation = self.reserve_budget(max_cost, max_cost).await?;
         let (buckets, rejected) =
             submit_sign_ups(client, &self.key, requests, max_quota, Some(max_monthly_cost), |_| ()).await?;
@@ -152,18 +155,19 @@ impl Daemon {
     }
 
     /// `max_monthly_cost` is the limit on the network's initial plan.
-    fn get_max_sign_up_cost(&self, request: &SignUpRequest, max_monthly_cost: Credits) -> Credits {
+    async fn get_max_sign_up_cost(&self, purchase: Option<Purchase>, max_monthly_cost: Credits) -> Result<Credits> {
         let config = &self.client.genesis().market;
         let (initial, mut term_ms, mut factor) = (config.initial_plan, config.initial_term_ms, 1);
-        let plan = Plan::for_quota(request.quota_bytes.min(self.options.max_quota.unwrap_or(0)));
-        if plan.quota_bytes > initial.quota_bytes {
+        if let Some(Purchase { min_plan, min_paid_until_ms, .. }) = purchase {
+            // A request for a larger quota is rejected.
+            let plan = min_plan.lower_to(Plan::for_quota(self.options.max_quota.unwrap_or(0))).raise_to(initial);
             let write_factor = plan.monthly_write_bytes.div_ceil(initial.monthly_write_bytes.max(1));
-            factor = write_factor.max(plan.quota_bytes.div_ceil(initial.quota_bytes.max(1)));
-            term_ms = term_ms.max(MONTH_MS);
+            factor = write_factor.max(plan.quota_bytes.div_ceil(initial.quota_bytes.max(1))).max(1);
+            term_ms = term_ms.max(min_paid_until_ms.saturating_sub(self.client.get_ledger_time_ms().await?));
         }
         // The term starts and ends within a billing period.
         let term_ms = term_ms + 2 * u64::from(config.billing_period_ms.get());
-        max_monthly_cost * term_ms / MONTH_MS * factor
+        Ok(max_monthly_cost * term_ms / MONTH_MS * factor)
     }
 }
 
