@@ -1,6 +1,6 @@
 # A provider that is not liable for a challenge avoids its verdict by exiting
 
-Status: open. Rank 3.
+Status: fixed. Rank 3.
 
 **Found by** a model-run test of [the fix for liable challenges](exit-cancels-running-challenges.md).
 
@@ -10,6 +10,11 @@ exits. The repair cancels them, so it gets no verdict `uncommitted`. `audit` the
 **Cause.** `is_answer_due` keeps only a liable challenge beyond its epoch. An honest primary that lags sends the same exoneration, and cannot catch up once it is a former
 primary, so a verdict would blame it for a migration.
 
-**Possible fix.** Postpone the activation of an exit's repair until the provider's challenges in that bucket have ended. It was not built: anyone could then delay an exit with challenges.
+**Fix.** An exit opens no repair of a bucket while a challenge in it that was opened before the exit has no result. The provider remains a primary, so an honest one can catch up and pass. Later challenges do not count, so nobody can
+prolong an exit. A liable challenge counts too, since its exoneration could follow the repair. Neither an eviction's repair nor a recovery from a disk loss, during which no queued challenge starts, waits.
 
-**Script.** `tests/known-bugs/3-rules/exit-cancels-unliable-challenge.py`.
+**Rejected without being built.** Postponing the activation would keep a sealed bucket from taking writes. Keeping the challenge beyond its epoch would blame an honest primary that lags.
+
+**Limit.** A challenge without liability is still cancelled if it is opened after the exit began, or if another primary's repair or the owner ends the epoch.
+
+**Test.** `exit_waits_for_the_verdict_of_an_earlier_challenge_without_liability` and the two tests after it. [The script](../../tests/known-bugs/fixed/exit-cancels-unliable-challenge.py) covers it on real processes.

@@ -50,3 +50,4 @@ A second model, which did not write the replacement, checked it by reading and d
 |---|---|---|
 | The ledger tests' helper `pass_challenges` | It sends the answers. | It also sends the reports of the providers that are online, as real ones do. `answer_challenges` is the old helper. |
 | `release_challenge_that_overlaps_an_outage_is_repeated`, now `release_challenge_that_overlaps_a_supply_in_an_outage_is_repeated_once` | Any outage of the ledger repeats the challenge. | The peers' reports decide, so an outage without a supply repeats nothing. `answer_that_was_fetched_in_a_ledger_outage_does_not_release_the_former_primary` covers an outage with one, on real providers. |
+| The ledger tests' helper `exit_during_challenges` | It opens the challenges, and then starts the exit. | It uses the opposite order, because [earlier challenges postpone the exit](../bugs/exit-cancels-unliable-challenge.md) and its tests need an ended epoch. They keep their assertions. `exit_waits_for_the_verdict_of_an_earlier_challenge_without_liability` has the old order. |

@@ -9,6 +9,7 @@ use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{Digest, Primaries, ProviderId, SignedCheckpoint};
 use bucketlog_protocol::api::MAX_RANGE_ENTRIES;
 use bucketlog_runtime::time::{Instant, sleep};
+use futures::{StreamExt, stream};
 
 use super::AuditScope;
 use crate::Bucket;
@@ -83,23 +84,43 @@ impl<'a> DirectCheck<'a> {
 
     async fn check_samples(&self) -> Result<u64, CheckFailure> {
         let bytes = ByteRange::from_checkpoint(&self.checkpoint.checkpoint);
-        let (provider, checkpoint) = (self.provider, self.checkpoint.clone());
-        let request =
-            ChallengeRequest { provider, checkpoint, bytes, sample_count: MAX_SAMPLE_COUNT, nonce: 0, vote: None };
-        let challenge = Challenge { request, primaries: self.primaries, seed: self.seed };
-        let request_samples = || async {
-            let answer = self.bucket.run_task_once(Task::Sample(Box::new(challenge.clone())), provider).await?;
-            let Answer::Samples(count) = answer else { unreachable!("the task asks for samples") };
-            Ok(count)
+        let request_samples = || self.request_samples(bytes, MAX_SAMPLE_COUNT);
+        let cause = match retry_request(self.bucket, request_samples).await {
+            Ok(count) => return Ok(count),
+            Err(cause) => cause,
         };
-        retry_request(self.bucket, request_samples).await.map_err(|cause| {
-            // Fresh positions would probably miss a small loss, so the ledger is asked for these.
-            let ranges: Vec<_> =
-                challenge.list_positions().map(|start| (ByteRange { start, end: start + 1 }, 1)).collect();
-            let stages = ranges.chunks(STAGE_LENGTH).map(<[_]>::to_vec);
-            let first_stage = matches!(cause, Failure::Unreachable(_)).then(|| vec![(bytes, MAX_SAMPLE_COUNT)]);
-            CheckFailure { cause, stages: first_stage.into_iter().chain(stages).collect() }
-        })
+        // Fresh positions would probably miss a small loss, so the ledger is asked for these.
+        let challenge = self.create_challenge(bytes, MAX_SAMPLE_COUNT);
+        let ranges: Vec<_> = challenge.list_positions().map(|start| (ByteRange { start, end: start + 1 }, 1)).collect();
+        // Each challenge that fails takes one of the primary's slots for 30 s, and one verdict suffices.
+        let first_range = match cause {
+            Failure::Unreachable(_) => Some((bytes, MAX_SAMPLE_COUNT)),
+            _ => self.find_failed_range(&ranges).await,
+        };
+        let stages = ranges.chunks(STAGE_LENGTH).map(<[_]>::to_vec);
+        Err(CheckFailure { cause, stages: first_range.map(|range| vec![range]).into_iter().chain(stages).collect() })
+    }
+
+    /// Asks for each of `ranges` separately, and returns the first that fails.
+    async fn find_failed_range(&self, ranges: &[(ByteRange, u8)]) -> Option<(ByteRange, u8)> {
+        let check_range = |&(bytes, count): &(ByteRange, u8)| async move {
+            self.request_samples(bytes, count).await.err().map(|_| (bytes, count))
+        };
+        let checks = stream::iter(Vec::from_iter(ranges.iter().map(check_range))).buffer_unordered(STAGE_LENGTH);
+        checks.filter_map(std::future::ready).next().await
+    }
+
+    fn create_challenge(&self, bytes: ByteRange, sample_count: u8) -> Challenge {
+        let (provider, checkpoint) = (self.provider, self.checkpoint.clone());
+        let request = ChallengeRequest { provider, checkpoint, bytes, sample_count, nonce: 0, vote: None };
+        Challenge { request, primaries: self.primaries, seed: self.seed }
+    }
+
+    async fn request_samples(&self, bytes: ByteRange, sample_count: u8) -> Result<u64, Failure> {
+        let task = Task::Sample(Box::new(self.create_challenge(bytes, sample_count)));
+        let answer = self.bucket.run_task_once(task, self.provider).await?;
+        let Answer::Samples(count) = answer else { unreachable!("the task asks for samples") };
+        Ok(count)
     }
 
     async fn check_next_entries(&mut self) -> Result<(), CheckFailure> {

@@ -14,8 +14,11 @@ use bucketlog_runtime::time::{Instant, sleep};
 
 use crate::{Bucket, Client, Error, InputError, UnavailableCause, VerificationCause};
 
-/// The longest wait for a verdict. A challenge takes longer behind others, or while its provider recovers.
+/// The longest wait for a verdict while none of the provider's challenges starts, as during its recovery.
 const VERDICT_TIMEOUT: Duration = Duration::from_millis(3 * CHALLENGE_DEADLINE_MS);
+/// The longest wait behind other challenges, of which about 450 can fail in that time.
+const QUEUE_TIMEOUT: Duration = Duration::from_mins(15);
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(25), Duration::from_millis(500));
 
 impl Client {
@@ -77,13 +80,15 @@ impl Client {
         challenger: &SigningKey,
         requests: Vec<ChallengeRequest>,
     ) -> Result<Option<EvidenceFile>, Error> {
-        let cases: Vec<_> =
-            requests.iter().map(|item| (item.bucket(), item.get_case(&challenger.public_key()))).collect();
+        let cases: Vec<_> = requests
+            .iter()
+            .map(|item| (item.provider, item.bucket(), item.get_case(&challenger.public_key())))
+            .collect();
         let operation = Operation::Audit(AuditOperation::OpenChallenges(requests));
         self.submit_item_operation(operation, cases.len(), challenger).await?;
-        let deadline = Instant::now() + VERDICT_TIMEOUT;
-        for (bucket, case) in cases {
-            if let Some(verdict) = self.wait_for_verdict(bucket, case, deadline).await? {
+        let mut progress = QueueProgress::new();
+        for (provider, bucket, case) in cases {
+            if let Some(verdict) = self.wait_for_verdict(provider, bucket, case, &mut progress).await? {
                 return self.build_challenge_evidence(verdict).await.map(Some);
             }
         }
@@ -93,12 +98,13 @@ impl Client {
     /// Returns `None` if the provider passes.
     async fn wait_for_verdict(
         &self,
+        provider: ProviderId,
         bucket: BucketId,
         case: Digest,
-        deadline: Instant,
+        progress: &mut QueueProgress,
     ) -> Result<Option<RecordProof>, Error> {
         let mut backoff = POLL_BACKOFF;
-        while Instant::now() < deadline {
+        while Instant::now() < progress.deadline {
             // The challenge outlasts an outage of the ledger.
             let proof = self.ledger().prove_case(case).await.ok().flatten();
             match proof.as_ref().map(|proof| &proof.record) {
@@ -107,9 +113,46 @@ impl Client {
                 Some(Record::Audit(AuditRecord::ChallengeCancelled { .. })) => {
                     return Err(UnavailableCause::ChangingPrimaries { bucket }.into());
                 }
-                _ => sleep(backoff.take_delay()).await,
+                // The challenge has not started, or it has since the last poll of the queue.
+                _ if !progress.running_cases.contains(&case) => progress.poll_queue(self, provider).await,
+                _ => {}
             }
+            sleep(backoff.take_delay()).await;
         }
-        Err(UnavailableCause::ChallengeOpen { case, timeout: VERDICT_TIMEOUT }.into())
+        Err(UnavailableCause::ChallengeOpen {
+            case,
+            timeout: Duration::from_secs(progress.start_time.elapsed().as_secs()),
+        }
+        .into())
+    }
+}
+
+/// Extends the wait for a verdict while the provider's queue advances.
+struct QueueProgress {
+    start_time: Instant,
+    deadline: Instant,
+    next_poll_time: Instant,
+    running_cases: Vec<Digest>,
+}
+
+impl QueueProgress {
+    fn new() -> Self {
+        let now = Instant::now();
+        let (deadline, next_poll_time) = (now + VERDICT_TIMEOUT, now + QUEUE_POLL_INTERVAL);
+        Self { start_time: now, deadline, next_poll_time, running_cases: Vec::new() }
+    }
+
+    async fn poll_queue(&mut self, client: &Client, provider: ProviderId) {
+        let now = Instant::now();
+        if now < self.next_poll_time {
+            return;
+        }
+        self.next_poll_time = now + QUEUE_POLL_INTERVAL;
+        let Ok(status) = client.ledger().get_audit_status(provider, None).await else { return };
+        let cases = Vec::from_iter(status.challenges.into_iter().map(|(case, _)| case));
+        if cases.iter().any(|case| !self.running_cases.contains(case)) {
+            self.deadline = (now + VERDICT_TIMEOUT).min(self.start_time + QUEUE_TIMEOUT);
+        }
+        self.running_cases = cases;
     }
 }

@@ -113,6 +113,7 @@ pub(crate) enum TableId {
     PossessionClaimSets = 75,
     LiableChallenges = 76,
     AwaitedAnswers = 74,
+    ExitBlockingChallenges = 73,
     Faults = 100,
     FaultOperators = 101,
     AvoidedProviders = 102,

@@ -25,13 +25,18 @@ fn declare_loss(harness: &mut Harness, index: u8) {
     harness.execute_audit(get_provider(index), AuditAction::DeclareLoss(loss));
 }
 
-/// Provider 0 is liable for `challenge_count` challenges, of which 16 run, and provider `exiting_index` is replaced.
-fn exit_during_challenges(challenge_count: usize, exiting_index: u8) -> Harness {
-    let mut harness = Harness::with_bucket();
+fn open_challenges(harness: &mut Harness, challenge_count: usize) {
     let mut signed = create_seal(&harness.get_entry(0).record);
     signed.checkpoint.byte_count = 100;
     (0..challenge_count).for_each(|_| harness.challenge_provider(0, &signed).unwrap());
+}
+
+/// Provider 0 is liable for `challenge_count` challenges, of which 16 run, and provider `exiting_index` is replaced.
+fn exit_during_challenges(challenge_count: usize, exiting_index: u8) -> Harness {
+    let mut harness = Harness::with_bucket();
+    // Earlier challenges would postpone the exit of provider 0.
     harness.start_exit(exiting_index);
+    open_challenges(&mut harness, challenge_count);
     harness.run_heartbeats(2_000, &[]);
     harness.finish_migration(0);
     harness.run_heartbeats(2_000, &[]);
@@ -280,4 +285,48 @@ fn exonerated_former_primary_is_released_without_a_verdict() {
     harness.run_heartbeats(60_000, &[]);
     assert_eq!((count_verdicts(&harness), harness.get_custody(0).retained_count), (0, 0));
     assert_eq!(harness.view().get_supply().unwrap().held, bucketlog_proof::Credits::ZERO);
+}
+
+/// Provider 0 has exonerated itself from a challenge, and then begun to exit.
+fn exit_after_exoneration() -> Harness {
+    let mut harness = Harness::with_bucket();
+    open_challenges(&mut harness, 1);
+    let (case, challenge) = get_status(&harness, 0).challenges.remove(0);
+    harness.execute_audit(get_provider(0), AuditAction::Exonerate { case, challenge: challenge.digest() });
+    harness.start_exit(0);
+    harness
+}
+
+fn is_repair_open(harness: &Harness) -> bool {
+    harness.get_entry(0).migration.target.is_some()
+}
+
+#[test]
+fn exit_waits_for_the_verdict_of_an_earlier_challenge_without_liability() {
+    for offline_indexes in [&[][..], &[0]] {
+        let mut harness = exit_after_exoneration();
+        harness.run_heartbeats(28_000, offline_indexes);
+        assert!(!is_repair_open(&harness));
+        harness.run_heartbeats(10_000, offline_indexes);
+        assert_eq!((count_verdicts(&harness), is_repair_open(&harness)), (1, true));
+    }
+}
+
+#[test]
+fn exiting_primary_that_catches_up_gets_no_verdict_and_later_challenges_do_not_delay_it() {
+    let mut harness = exit_after_exoneration();
+    harness.run_heartbeats(20_000, &[]);
+    assert_eq!((is_repair_open(&harness), harness.pass_challenges(0)), (false, 1));
+    open_challenges(&mut harness, 1);
+    harness.run_heartbeats(6_000, &[]);
+    assert_eq!((count_verdicts(&harness), is_repair_open(&harness)), (0, true));
+}
+
+#[test]
+fn challenge_that_waits_for_a_recovery_does_not_delay_an_exit() {
+    let mut harness = Harness::with_bucket();
+    declare_disk_loss(&mut harness, 0);
+    open_challenges(&mut harness, 1);
+    harness.start_exit(0);
+    assert_eq!((get_status(&harness, 0).queued_count, is_repair_open(&harness)), (1, true));
 }

@@ -1,5 +1,6 @@
 //! Challenges, audits between primaries, the restriction of fetches, and scrubbing.
 
+mod queue;
 mod supplies;
 
 use std::sync::Arc;

@@ -249,6 +249,7 @@ impl<S: Store> Ledger<S> {
         failure: ChallengeFailure,
     ) -> Result<(), StoreError> {
         let provider = audits.provider;
+        self.unblock_exit(&provider, running.bucket, running.case);
         if matches!(failure, ChallengeFailure::Uncommitted | ChallengeFailure::Interrupted) {
             self.schedule_replacement(provider, running.bucket, running.epoch);
         }

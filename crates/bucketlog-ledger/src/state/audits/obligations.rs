@@ -1,4 +1,5 @@
-//! The liable challenges that outlast their epoch, so that a provider cannot end them by leaving the bucket.
+//! Keeps a provider from ending its challenges by leaving the bucket. A liable one outlasts its epoch, and any that
+//! precedes an exit postpones it.
 
 use bucketlog_proof::{BucketId, Digest, ProviderId};
 
@@ -9,12 +10,40 @@ use crate::state::{Ledger, RulesVersion, Store, StoreError, View};
 
 /// The queued and running challenges for which the provider was liable when they were opened.
 const LIABLE: Table<(ProviderId, BucketId, Digest), ()> = Table::new(TableId::LiableChallenges);
+/// The queued and running challenges without a verdict that were opened before their provider began to exit. With later
+/// ones, anyone could delay an exit.
+const EXIT_BLOCKING: Table<(ProviderId, BucketId, Digest), ()> = Table::new(TableId::ExitBlockingChallenges);
 
 impl<S: Store> Ledger<S> {
     pub(super) fn add_obligation(&mut self, provider: &ProviderId, running: &RunningChallenge) {
-        if running.is_liable() && self.summary.rules >= RulesVersion::V4 {
-            LIABLE.put(&mut self.store, &(*provider, running.bucket, running.case), &());
+        if self.summary.rules < RulesVersion::V4 {
+            return;
         }
+        let key = (*provider, running.bucket, running.case);
+        if running.is_liable() {
+            LIABLE.put(&mut self.store, &key, &());
+        }
+        if self.get_provider_row(provider).is_ok_and(|row| !row.is_exiting) {
+            EXIT_BLOCKING.put(&mut self.store, &key, &());
+        }
+    }
+
+    pub(super) fn unblock_exit(&mut self, provider: &ProviderId, bucket: BucketId, case: Digest) {
+        if self.summary.rules >= RulesVersion::V4 {
+            EXIT_BLOCKING.delete(&mut self.store, &(*provider, bucket, case));
+        }
+    }
+
+    /// Returns true if `provider` must remain a primary of `bucket`, which can catch up, until a challenge has a result.
+    /// No queued challenge starts during the recovery from a disk loss, so none then delays an exit.
+    pub(in crate::state) fn is_exit_blocked(
+        &self,
+        provider: &ProviderId,
+        bucket: &BucketId,
+    ) -> Result<bool, StoreError> {
+        let [first_key, last_key] = [0, u8::MAX].map(|byte| (*provider, *bucket, Digest([byte; 32])));
+        Ok(!EXIT_BLOCKING.list_values(&self.store, &first_key, &last_key, 1)?.is_empty()
+            && !self.load_audits(provider)?.row.declarations.has_lost_disk(&self.summary.clock))
     }
 
     /// Releases the copies that were kept only for the `challenges`, which are no longer queued or running.
@@ -24,6 +53,7 @@ impl<S: Store> Ledger<S> {
         challenges: impl IntoIterator<Item = (BucketId, Digest)>,
     ) -> Result<(), StoreError> {
         for (bucket, case) in challenges {
+            self.unblock_exit(provider, bucket, case);
             if LIABLE.get(&self.store, &(*provider, bucket, case))?.is_some() {
                 LIABLE.delete(&mut self.store, &(*provider, bucket, case));
                 self.release_unneeded_copies(&bucket)?;

@@ -64,12 +64,16 @@ impl<S: Store> Ledger<S> {
         }
         let indexes = self.view().list_memberships(provider, row.scan.next_index, MAX_STEP_BUCKETS)?;
         let mut next_index = indexes.get(MAX_STEP_BUCKETS - 1).map_or(0, |index| index + 1);
+        let is_voluntary = self.providers.get(&provider).is_some_and(|row| !self.has_failed(row));
         for index in indexes {
             if self.custody.get_row(&provider).counts.repair_count == row.counts.repair_count + MAX_STEP_REPAIRS {
                 next_index = index;
                 break;
             }
             let Record::Bucket(record) = get_record(&self.store, index)?.record else { continue };
+            if is_voluntary && self.is_exit_blocked(&provider, &record.bucket)? {
+                continue;
+            }
             self.update_migration(&record.bucket, |ledger, migration| {
                 let is_due = migration.active.epoch == record.epoch && migration.row.open.is_none();
                 if is_due { ledger.open_repair(migration, provider) } else { Ok(()) }
@@ -88,9 +92,13 @@ impl<S: Store> Ledger<S> {
 
     /// Returns true if the provider's buckets must move to others.
     pub(super) fn needs_repair(&self, row: &ProviderRow) -> bool {
+        row.is_exiting || self.has_failed(row)
+    }
+
+    /// Returns true if the provider is evicted, or has been offline for too long.
+    fn has_failed(&self, row: &ProviderRow) -> bool {
         let silence_ms = self.summary.clock.uptime_ms - row.heartbeat_uptime_ms;
-        row.is_exiting
-            || row.record.status == ProviderStatus::Evicted
+        row.record.status == ProviderStatus::Evicted
             || (row.is_offline && silence_ms >= self.summary.market.config.repair_delay_ms)
     }
 

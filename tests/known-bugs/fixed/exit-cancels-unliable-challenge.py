@@ -3,8 +3,6 @@
 It is bucketlog-bench with `discard` and `Evade`. CONTROL=1 omits the exit.
 """
 
-# Race: the repair must end before the deadline of the audit's challenge.
-
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
