@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
 """Runs bucketlog-bench once for each argument, and prints one line of figures for each.
 
-An argument is a load, followed by comma-separated provider settings and upper-case environment variables:
+An argument is a load, followed by comma-separated provider settings, options of bucketlog-bench and upper-case
+environment variables:
 
-    benchmarks/compare_variants.py c1 c64 c1024 c1024,min_threads=4 d500 s40000
+    benchmarks/compare_variants.py c1 c64 c1024 c1024,min_threads=4 d500 s40000,--read-fraction=0.28
 
 cN is N closed-loop clients of three providers, and rN the same with 4 to 256 KiB. dN is N new devices per
-second on six providers. sN is N writes per second on 60 providers. It needs 32 CPUs.
+second on six providers. sN is N writes per second on 60 providers, and bN on one bucket. It needs 32 CPUs.
 
 The last columns are from one provider, during the second-to-last second.
 """
@@ -26,11 +27,19 @@ SIX_PROVIDERS = "--providers 6 --server-cpus 0-17 --generator-cpus 18-31"
 LOADS = {
     "c": f"{THREE_PROVIDERS} --buckets 100000 --blob-size 4096 --warm-up 1s --duration 3s --concurrency",
     "r": f"{THREE_PROVIDERS} --buckets 20000 --blob-size 4096..262144 --warm-up 1s --duration 3s --concurrency",
+    "b": f"{THREE_PROVIDERS} --buckets 1 --generator-threads 6 --warm-up 2s --duration 4s --rate",
     "d": f"{SIX_PROVIDERS} --buckets 20000 --warm-up 7s --duration 4s --sessions",
     "s": "--providers 60 --buckets 200000 --generator-threads 6 --warm-up 3s --duration 5s --rate",
 }
-SAMPLE_COUNTS = {"c": 3, "r": 3, "d": 10, "s": 7}
-FIGURES = ["saved_per_second", "saved_p50_ms", "saved_p99_ms", "server_cpu_us_per_write", "unsaved_count"]
+SAMPLE_COUNTS = {"c": 3, "r": 3, "b": 5, "d": 10, "s": 7}
+FIGURES = [
+    "saved_per_second",
+    "saved_p50_ms",
+    "saved_p99_ms",
+    "read_p99_ms",
+    "server_cpu_us_per_write",
+    "unsaved_count",
+]
 COUNTERS = ["steps_total", "signed_batches_total", "journal_syncs_total"]
 
 
@@ -52,6 +61,8 @@ def run_variant(variant: str) -> str:
         name, value = setting.split("=")
         if name.isupper():
             environment[name] = value
+        elif name.startswith("--"):
+            command.append(setting)
         else:
             command += ["--provider-setting", setting]
     samples: list[dict[str, float]] = []
@@ -76,7 +87,7 @@ def run_variant(variant: str) -> str:
 
 
 def main() -> None:
-    print("variant, writes/s, p50 ms, p99 ms, CPU µs per write, unsaved | steps/s, signatures/s, syncs/s, workers")
+    print("writes/s, p50 ms, p99 ms, reads' p99, CPU µs per write, unsaved | steps/s, signatures/s, syncs/s, workers")
     for variant in sys.argv[1:]:
         print(variant, run_variant(variant), flush=True)
 
