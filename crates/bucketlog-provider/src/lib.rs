@@ -8,6 +8,7 @@ mod collapser;
 mod config;
 mod disk_confirmation;
 mod disk_consent;
+mod disks;
 mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;

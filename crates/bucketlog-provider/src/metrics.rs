@@ -73,6 +73,10 @@ impl Monitor for ProviderMonitor {
         Some(&self.admission)
     }
 
+    fn create_pages(self: Arc<Self>) -> axum::Router {
+        crate::disks::create_page(move || self.session.lock().upgrade())
+    }
+
     fn collect_metrics(&self, metrics: &mut Metrics) {
         let Some(session) = self.session.lock().upgrade() else { return };
         crate::ledger::collect_listing_metrics(&session, metrics);
@@ -81,6 +85,7 @@ impl Monitor for ProviderMonitor {
         let (audits, repair) = (&session.audits.counters, session.store.get_repair_progress());
         let (signature_count, batch_count) = session.shards.verifier.count_verifications();
         let (counters, store) = (&session.counters, session.store.get_statistics());
+        crate::disks::add_metrics(&session.store, &store, metrics);
         for (name, help, value) in [
             ("proposed_rounds", "Own proposals that reached a checkpoint", sum(|shard| shard.proposed_round_count)),
             ("ledger_rounds", "Own proposals that the ledger decided", sum(|shard| shard.ledger_round_count)),

@@ -10,8 +10,8 @@ use std::sync::{Arc, OnceLock};
 use crate::directory::{DataDirectory, Marker};
 use crate::identity::DiskIdentity;
 use crate::journal::listing::SegmentFile;
-use crate::platform::{Caching, Directory, Platform, ignore_missing};
-use crate::progress::is_device_error;
+use crate::platform::{Directory, Platform, ignore_missing};
+use crate::progress::{is_device_error, is_disk_full};
 use crate::{OpenError, StoreConfig};
 
 const MAX_EXTRA_DIRECTORIES: usize = 63;
@@ -114,7 +114,6 @@ impl DiskList {
             present_ids.push(read_text(&*root, ID_FILE_NAME)?);
             disks.push(Disk::new(root));
         }
-        restore_damaged_id(&text, &mut present_ids);
         let is_missing = |id: &str| present_ids.iter().flatten().all(|present_id| present_id != id);
         let missing_disks = Vec::from_iter(parse_list(&text).filter(|(id, _)| is_missing(id)));
         let is_own_id = |id: &str| identity.is_some_and(|identity| id.starts_with(&identity.get_disk_id_prefix()));
@@ -185,19 +184,15 @@ impl DiskList {
     ) -> Result<Vec<Option<String>>, OpenError> {
         disks[0].create_subdirectory(&*config.platform, JOURNAL_NAME)?;
         disks[0].find_journal()?;
-        let create_id = |disk: &Disk| {
+        let generate_id = || {
             let [high, low] = [(); 2].map(|()| config.platform.generate_u64());
-            let id = format!("{}{high:016x}{low:016x}", identity.get_disk_id_prefix());
-            disk.root.replace_file(ID_FILE_NAME, id.as_bytes())?;
-            directory.add_lock(&*disk.root, ID_FILE_NAME).map(|()| id)
+            format!("{}{high:016x}{low:016x}", identity.get_disk_id_prefix())
         };
         let (mut ids, mut lines) = (Vec::new(), Vec::new());
         for ((disk_index, disk), id) in disks.iter().enumerate().skip(1).zip(self.ids) {
-            let id = id.map_or_else(|| create_id(disk), Ok)?;
-            if read_text(&*disk.root, ID_FILE_NAME)?.as_ref() != Some(&id) {
-                // In place, because the file is locked.
-                let mut file = disk.root.create_file(ID_FILE_NAME, Caching::Buffered)?;
-                file.write_at(id.as_bytes(), 0).and_then(|()| file.sync())?;
+            let id = id.unwrap_or_else(generate_id);
+            if write_text(&*disk.root, ID_FILE_NAME, &id)? {
+                directory.add_lock(&*disk.root, ID_FILE_NAME)?;
             }
             let listed_disk = parse_list(&self.text).find(|(listed_id, _)| *listed_id == id);
             if listed_disk.is_none() {
@@ -208,9 +203,7 @@ impl DiskList {
             lines.push(format!("{id}{}", if is_bulk_only { BULK_ONLY_SUFFIX } else { "" }));
             ids.push(Some(id));
         }
-        if lines.join("\n") != self.text {
-            directory.root.replace_file(LIST_FILE_NAME, lines.join("\n").as_bytes())?;
-        }
+        write_text(&*directory.root, LIST_FILE_NAME, &lines.join("\n"))?;
         Ok(ids)
     }
 }
@@ -222,41 +215,49 @@ pub(crate) fn restore_list(disks: &[Disk], identity: &DiskIdentity) -> io::Resul
         let id = read_text(&*disk.root, ID_FILE_NAME)?.filter(|id| id.starts_with(&identity.get_disk_id_prefix()));
         lines.extend(id.map(|id| format!("{id}{BULK_ONLY_SUFFIX}")));
     }
-    disks[0].root.replace_file(LIST_FILE_NAME, lines.join("\n").as_bytes())
+    write_text(&*disks[0].root, LIST_FILE_NAME, &lines.join("\n")).map(drop)
 }
 
 /// Records in the data directory `root` that the disk with `id` has no journal segment. The caller excludes other writers.
 pub(crate) fn mark_bulk_only(root: &(dyn Directory + 'static), id: &str) -> io::Result<()> {
     let text = read_text(root, LIST_FILE_NAME)?.unwrap_or_default();
     let lines = text.lines().map(|line| format!("{line}{}", if line == id { BULK_ONLY_SUFFIX } else { "" }));
-    match Vec::from_iter(lines).join("\n") {
-        new_text if new_text == text => root.sync(),
-        new_text => root.replace_file(LIST_FILE_NAME, new_text.as_bytes()),
-    }
+    write_text(root, LIST_FILE_NAME, &Vec::from_iter(lines).join("\n"))?;
+    // An earlier attempt may have replaced the file without a sync.
+    root.sync()
 }
 
 /// Lists each ID, with true if its disk has no journal segment.
 fn parse_list(text: &str) -> impl Iterator<Item = (&str, bool)> {
-    let disks = text.lines().map(|line| line.strip_suffix(BULK_ONLY_SUFFIX).map_or((line, false), |id| (id, true)));
-    // The disk of a damaged line is taken into use again, like one that returns.
-    disks.filter(|(id, _)| is_valid_id(id))
+    text.lines().map(|line| line.strip_suffix(BULK_ONLY_SUFFIX).map_or((line, false), |id| (id, true)))
 }
 
-fn is_valid_id(id: &str) -> bool {
-    !id.is_empty() && id.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-')
+/// Returns the names of a small file's two copies, which one damaged sector does not both destroy.
+pub(crate) fn list_copy_names(name: &str) -> [String; 2] {
+    [name.to_owned(), format!("{name}.copy")]
 }
 
-/// Replaces the only damaged one of `present_ids` with the only ID of the list `text` that is missing.
-fn restore_damaged_id(text: &str, present_ids: &mut [Option<String>]) {
-    let missing_ids = parse_list(text).filter(|(id, _)| present_ids.iter().flatten().all(|other| other != id));
-    let missing_ids = Vec::from_iter(missing_ids.map(|(id, _)| id));
-    let mut damaged_ids = Vec::from_iter(present_ids.iter_mut().flatten().filter(|id| !is_valid_id(id)));
-    if let ([missing_id], [damaged_id]) = (&missing_ids[..], &mut damaged_ids[..]) {
-        tracing::warn!(id = missing_id, "restoring a damaged disk-id");
-        **damaged_id = missing_id.to_string();
-    }
-}
-
+/// Returns `None` if the file `name` does not exist, and its second copy if it is damaged.
 fn read_text(directory: &(dyn Directory + 'static), name: &str) -> io::Result<Option<String>> {
-    Ok(ignore_missing(directory.read_file(name))?.map(|bytes| String::from_utf8_lossy(&bytes).into_owned()))
+    let is_text = |bytes: &Vec<u8>| bytes.iter().all(|byte| byte.is_ascii_graphic() || byte.is_ascii_whitespace());
+    let [name, copy_name] = list_copy_names(name);
+    let bytes = match ignore_missing(directory.read_file(&name)) {
+        Ok(bytes) if bytes.as_ref().is_none_or(is_text) => bytes,
+        result => directory.read_file(&copy_name).ok().filter(is_text).map_or(result, |bytes| Ok(Some(bytes)))?,
+    };
+    Ok(bytes.map(|bytes| String::from_utf8_lossy(&bytes).into_owned()))
+}
+
+/// Replaces each copy of the file `name` that differs from `text`. Returns true if the first one did.
+fn write_text(directory: &(dyn Directory + 'static), name: &str, text: &str) -> io::Result<bool> {
+    let replace_copy = |name: &str| match ignore_missing(directory.read_file(name)) {
+        Ok(bytes) if bytes.as_deref().unwrap_or_default() == text.as_bytes() => Ok(false),
+        _ => directory.replace_file(name, text.as_bytes()).map(|()| true),
+    };
+    let [name, copy_name] = list_copy_names(name);
+    match replace_copy(&copy_name) {
+        // An earlier release wrote no second copy, and its disk may be full.
+        Err(error) if !is_disk_full(&error) => Err(error),
+        _ => replace_copy(&name),
+    }
 }

@@ -275,6 +275,8 @@ pub enum ProviderCommand {
         config: PathBuf,
     },
     #[command(flatten)]
+    Disk(crate::commands::disks::DiskCommand),
+    #[command(flatten)]
     Operator(OperatorCommand),
 }
 

@@ -1,23 +1,23 @@
-//! One bulk disk: its health, and the limit on the threads that it can block.
+//! One bulk disk: its health, and reads that give up on it.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
 use parking_lot::{Condvar, Mutex};
 
 use crate::StoreConfig;
 use crate::budget::DiskBudget;
-use crate::disks::{BULK_NAME, ID_FILE_NAME};
+use crate::disks::{BULK_NAME, ID_FILE_NAME, list_copy_names};
 use crate::maintenance::Signal;
-use crate::platform::{Caching, Directory, Platform};
+use crate::platform::{Caching, Directory, FileReader, Platform, check_disk_access};
 use crate::progress::{is_data_unreadable, is_disk_full};
 
-/// The most reads in progress, and so the most readers that a hung disk can block for good.
+/// The most reads in progress, and so the most threads that a hung disk can block.
 const MAX_READ_COUNT: usize = 4;
-/// A disk is stalled once it has completed none of its reads for this long.
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A read fails after this long, and the disk is stalled once it has completed none of its reads for as long.
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for the worker, whose sync may flush a whole file.
 pub(super) const WORKER_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a disk takes no blobs after an error.
@@ -32,8 +32,8 @@ pub(crate) struct BulkDisk {
     pub(super) health: Mutex<Health>,
     /// The contents of `disk-id`, and their hash. A new disk has none until the store is activated.
     pub(super) id: OnceLock<(String, u64)>,
-    directory: OnceLock<Arc<dyn Directory>>,
-    read_finished: Condvar,
+    directory: Arc<OnceLock<Arc<dyn Directory>>>,
+    reads: Arc<ReadSlots>,
     platform: Arc<dyn Platform>,
 }
 
@@ -55,16 +55,20 @@ pub(super) struct Health {
     pub work_time: Option<Instant>,
     /// The time of each recent compaction that has left records behind, by segment.
     pub compaction_times: BTreeMap<u64, Instant>,
-    read_count: usize,
-    /// The time at which the last read ended, or the first of those in progress began.
-    read_time: Option<Instant>,
+}
+
+#[derive(Default)]
+struct ReadSlots {
+    /// The number of reads in progress, and the time at which the last one ended or the first of those began.
+    state: Mutex<(usize, Option<Instant>)>,
+    read_finished: Condvar,
 }
 
 impl BulkDisk {
     pub fn new(config: &StoreConfig, root: Arc<dyn Directory>) -> Self {
-        let (signal, step_lock, health, id, directory, read_finished) = Default::default();
+        let (signal, step_lock, health, id, directory, reads) = Default::default();
         let (budget, platform) = (DiskBudget::new(config), config.platform.clone());
-        Self { root, budget, signal, step_lock, health, id, directory, read_finished, platform }
+        Self { root, budget, signal, step_lock, health, id, directory, reads, platform }
     }
 
     pub fn get_id(&self) -> Option<u64> {
@@ -72,10 +76,15 @@ impl BulkDisk {
     }
 
     pub(super) fn get_directory(&self) -> io::Result<&(dyn Directory + 'static)> {
-        if let Some(directory) = self.directory.get() {
-            return Ok(&**directory);
-        }
-        self.root.open_directory(BULK_NAME).map(|directory| &**self.directory.get_or_init(|| directory))
+        open_bulk_directory(&*self.root, &self.directory)
+    }
+
+    /// Opens the file `name` of the bulk directory, as a [`Self::run_read`].
+    pub(super) fn open_file(&self, name: String) -> io::Result<Arc<dyn FileReader>> {
+        let (root, directory) = (self.root.clone(), self.directory.clone());
+        self.run_read(move || {
+            open_bulk_directory(&*root, &directory)?.open_reader(&name, Caching::Direct).map(Arc::from)
+        })
     }
 
     /// Returns the free space, unless the disk takes no blobs.
@@ -92,41 +101,55 @@ impl BulkDisk {
     }
 
     pub fn is_stalled(&self) -> bool {
-        let (now, health) = (self.platform.get_monotonic_time(), self.health.lock());
-        health.are_reads_stalled(now) || health.work_time.is_some_and(|time| now >= time + WORKER_TIMEOUT)
+        let (now, read_time) = (self.platform.get_monotonic_time(), self.reads.state.lock().1);
+        read_time.is_some_and(|time| now >= time + READ_TIMEOUT)
+            || self.health.lock().work_time.is_some_and(|time| now >= time + WORKER_TIMEOUT)
     }
 
     /// Returns true if the disk answers a read that bypasses the page cache.
     pub fn is_readable(&self) -> bool {
-        let result = self.run_read(|| {
-            let file = self.root.open_reader(ID_FILE_NAME, Caching::Direct)?;
-            match file.read_uncached(0, 1) {
-                Err(error) if error.kind() == io::ErrorKind::Unsupported => file.read_exact_at(&mut [0], 0),
-                result => result.map(drop),
-            }
-        });
-        result.is_ok()
+        let read_file = |name: String| {
+            let root = self.root.clone();
+            self.run_read(move || {
+                let file = root.open_reader(&name, Caching::Direct)?;
+                match file.read_uncached(0, 1) {
+                    Err(error) if error.kind() == io::ErrorKind::Unsupported => file.read_exact_at(&mut [0], 0),
+                    result => result.map(drop),
+                }
+            })
+        };
+        list_copy_names(ID_FILE_NAME).into_iter().any(|name| read_file(name).is_ok())
     }
 
-    /// Waits until fewer than [`MAX_READ_COUNT`] reads are in progress, and runs `read`. Fails instead if they are stalled.
-    pub(super) fn run_read<T>(&self, read: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        let mut health = self.health.lock();
-        while health.read_count >= MAX_READ_COUNT {
-            if health.are_reads_stalled(self.platform.get_monotonic_time()) {
-                return Err(io::Error::new(io::ErrorKind::TimedOut, format!("{:?} does not answer", self.root.path())));
-            }
-            self.read_finished.wait_for(&mut health, STALL_TIMEOUT / 8);
-        }
-        health.read_count += 1;
-        health.read_time.get_or_insert_with(|| self.platform.get_monotonic_time());
-        drop(health);
-        let result = read();
-        let mut health = self.health.lock();
-        health.read_count -= 1;
-        health.read_time = (health.read_count > 0).then(|| self.platform.get_monotonic_time());
-        health.error_count += u64::from(result.as_ref().is_err_and(|error| !is_data_unreadable(error)));
-        self.read_finished.notify_one();
+    /// Runs `read` on a thread of its own, so that a disk that hangs blocks no thread that also serves the other disks.
+    pub(super) fn run_read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        check_disk_access()?;
+        let result = if self.platform.has_threads() { self.spawn_read(read) } else { read() };
+        self.health.lock().error_count += u64::from(result.as_ref().is_err_and(|error| !is_data_unreadable(error)));
         result
+    }
+
+    fn spawn_read<T: Send + 'static>(&self, read: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
+        let build_error = || io::Error::new(io::ErrorKind::TimedOut, format!("{:?} does not answer", self.root.path()));
+        let mut state = self.reads.state.lock();
+        while let (MAX_READ_COUNT.., Some(time)) = *state {
+            let remaining_time = (time + READ_TIMEOUT).checked_duration_since(self.platform.get_monotonic_time());
+            self.reads.read_finished.wait_for(&mut state, remaining_time.ok_or_else(build_error)?);
+        }
+        let (slots, platform, (sender, receiver)) = (self.reads.clone(), self.platform.clone(), mpsc::sync_channel(1));
+        thread::Builder::new().name("store-read".into()).spawn(move || {
+            // The caller may have given up.
+            let _ = sender.send(read());
+            let mut state = slots.state.lock();
+            *state = (state.0 - 1, (state.0 > 1).then(|| platform.get_monotonic_time()));
+            slots.read_finished.notify_one();
+        })?;
+        *state = (state.0 + 1, state.1.or(Some(self.platform.get_monotonic_time())));
+        drop(state);
+        receiver.recv_timeout(READ_TIMEOUT).map_err(|_| build_error())?
     }
 
     /// Runs the worker's `operation`, during which other disks take the moves.
@@ -153,8 +176,12 @@ impl BulkDisk {
     }
 }
 
-impl Health {
-    fn are_reads_stalled(&self, now: Instant) -> bool {
-        self.read_time.is_some_and(|time| now >= time + STALL_TIMEOUT)
+fn open_bulk_directory<'a>(
+    root: &dyn Directory,
+    cached: &'a OnceLock<Arc<dyn Directory>>,
+) -> io::Result<&'a (dyn Directory + 'static)> {
+    if let Some(directory) = cached.get() {
+        return Ok(&**directory);
     }
+    root.open_directory(BULK_NAME).map(|directory| &**cached.get_or_init(|| directory))
 }

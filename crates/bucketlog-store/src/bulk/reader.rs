@@ -1,8 +1,8 @@
 //! Reads of moved records: one read for each run of nearby records, and all disks in parallel.
 
+use std::cell::Cell;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bucketlog_proof::{BucketId, Entry};
 use bucketlog_protocol::StorageError;
@@ -16,7 +16,7 @@ use super::tables::ExtentCursor;
 use crate::index::{BucketKey, EntryRow};
 use crate::journal::frame::RecordKind;
 use crate::journal::verify_record;
-use crate::platform::{Caching, FileReader};
+use crate::platform::{FileReader, check_disk_access};
 use crate::progress::{is_data_unreadable, is_device_error};
 use crate::store::Shared;
 
@@ -80,9 +80,9 @@ impl Shared {
             let addresses = owner.find_addresses(self.get_log_key(bucket)?, rows)?;
             let spans = list_spans(&addresses, |(_, address)| *address);
             for (offsets, items) in spans.iter().skip(1) {
-                let length = (offsets.end - offsets.start) as u32;
+                let (offset, length) = (offsets.start, (offsets.end - offsets.start) as u32);
                 // The read that follows reports any error.
-                let _ = owner.use_file(items[0].1.segment_id, |file| file.prefetch_bytes(offsets.start, length));
+                let _ = owner.use_file(items[0].1.segment_id, move |file| file.prefetch_bytes(offset, length));
             }
             for (offsets, items) in spans {
                 let read_bytes = |offsets| owner.use_file(items[0].1.segment_id, |file| read_cached(file, offsets));
@@ -161,19 +161,21 @@ impl Shared {
         self.bulk.find_disk(row.disk_id).filter(|_| !row.is_file_absent)
     }
 
-    /// Calls `read` with the file of segment `id`, as one of its disk's limited reads.
-    pub(super) fn use_file<T>(&self, id: u64, read: impl FnOnce(&dyn FileReader) -> io::Result<T>) -> io::Result<T> {
+    /// Calls `read` with the file of segment `id`. Fails if its disk does not answer in time.
+    pub(super) fn use_file<T: Send + 'static>(
+        &self,
+        id: u64,
+        read: impl FnOnce(&dyn FileReader) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        check_disk_access()?;
         let disk = self.find_segment_disk(id).ok_or(io::ErrorKind::NotFound)?;
-        disk.run_read(|| {
-            let name = get_file_name(id, SEGMENT_EXTENSION);
-            let open_file = || disk.get_directory()?.open_reader(&name, Caching::Direct).map(Arc::from);
-            let file = self.bulk.open_files.get_or_insert_with(&id, open_file)?;
-            // A descriptor that was opened during the segment's removal would keep its space in use.
-            if self.find_segment_disk(id).is_none() {
-                self.bulk.open_files.remove(&id);
-            }
-            read(&*file)
-        })
+        let file =
+            self.bulk.open_files.get_or_insert_with(&id, || disk.open_file(get_file_name(id, SEGMENT_EXTENSION)))?;
+        // A descriptor that was opened during the segment's removal would keep its space in use.
+        if self.find_segment_disk(id).is_none() {
+            self.bulk.open_files.remove(&id);
+        }
+        disk.run_read(move || read(&*file))
     }
 
     /// Lists the index and the address of each of `rows` that has moved, by position.
@@ -204,12 +206,13 @@ fn visit_span<T>(
     read_bytes: impl Fn(Range<u64>) -> io::Result<Bytes>,
     mut visit_item: impl FnMut(&T, Option<Bytes>) -> io::Result<bool>,
 ) -> io::Result<bool> {
+    let is_timed_out = Cell::new(false);
     let try_read = |offsets| match read_bytes(offsets) {
-        Err(error)
-            if is_data_unreadable(&error) || is_device_error(&error) || error.kind() == io::ErrorKind::TimedOut =>
-        {
+        Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+            is_timed_out.set(true);
             Ok(None)
         }
+        Err(error) if is_data_unreadable(&error) || is_device_error(&error) => Ok(None),
         result => result.map(Some),
     };
     let span_bytes = try_read(offsets.clone())?;
@@ -218,7 +221,7 @@ fn visit_span<T>(
         let bytes = match &span_bytes {
             Some(bytes) => Some(bytes.slice((start - offsets.start) as usize..(end - offsets.start) as usize)),
             // The unreadable block may belong to another record of the span.
-            None if items.len() > 1 => try_read(start..end)?,
+            None if items.len() > 1 && !is_timed_out.get() => try_read(start..end)?,
             None => None,
         };
         if !visit_item(item, bytes)? {

@@ -4,6 +4,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
+use serde::{Deserialize, Serialize};
+
 use super::disk::BulkDisk;
 use crate::Store;
 use crate::disks::ID_FILE_NAME;
@@ -12,7 +14,8 @@ use crate::platform::{Platform, ignore_missing};
 /// While an extra directory has this file, its blobs move to the other ones.
 pub(super) const DRAIN_FILE_NAME: &str = "drain";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum DiskState {
     Healthy,
     /// It has less than `min_free_bytes`, or no room for a segment beside them.
@@ -28,7 +31,7 @@ pub enum DiskState {
     Removed,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskStatus {
     /// Empty for [`DiskState::Removed`].
     pub directory: PathBuf,

@@ -29,7 +29,7 @@ pub(super) fn is_memory_only() -> bool {
 }
 
 /// Fails inside [`read_from_memory`].
-pub(super) fn check_disk_access() -> io::Result<()> {
+pub(crate) fn check_disk_access() -> io::Result<()> {
     if !is_memory_only() {
         return Ok(());
     }

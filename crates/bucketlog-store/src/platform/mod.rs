@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 pub use self::interceptor::{Interceptor, intercept_platform};
+pub(crate) use self::memory_only::check_disk_access;
 pub use self::memory_only::read_from_memory;
 #[cfg(feature = "fuzzing")]
 pub(crate) use self::native::NativeFile;

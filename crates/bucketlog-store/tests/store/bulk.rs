@@ -8,8 +8,8 @@ use bucketlog_proof::{NetworkId, PublicKey};
 use bucketlog_protocol::{LogReader, Storage, StorageError};
 use bucketlog_store::platform::{Fault, IoCounts, Platform, SimulatedPlatform};
 use bucketlog_store::{BackgroundTask, DiskState, Store, StoreConfig, set_draining};
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::model::{ModelBucket, verify_buckets};
 use crate::runs::apply_random_step;
@@ -286,6 +286,31 @@ fn removed_disk_costs_only_its_blobs_and_may_return() {
 }
 
 #[test]
+fn damaged_disk_id_or_list_of_disks_is_restored_from_its_copy() {
+    let machine = Machine::new();
+    let (store, buckets) = machine.fill_and_move(8);
+    store.close();
+    for path in ["/bulk-1/disk-id", "/bulk-1/disk-id.copy", "/fast/data/disks", "/fast/data/disks.copy"] {
+        let expected = machine.platform.read_files().remove(Path::new(path));
+        machine.platform.corrupt_file(path.as_ref(), |bytes| bytes.fill(0));
+        verify_buckets(&buckets, &machine.open_store()).unwrap();
+        machine.platform.add_bad_sectors(path.as_ref(), 0..1);
+        verify_buckets(&buckets, &machine.open_store()).unwrap();
+        assert_eq!(machine.platform.read_files().remove(Path::new(path)), expected);
+    }
+}
+
+#[test]
+fn read_from_memory_never_waits_for_a_bulk_disk() {
+    let machine = Machine::new();
+    let (store, buckets) = machine.fill_and_move(8);
+    let read_count = machine.sum_bulk_counts(|counts| counts.read_count);
+    assert!(bucketlog_store::platform::read_from_memory(|| store.read_entries(&buckets[0].id, 0..1, 0)).is_none());
+    assert_eq!(machine.sum_bulk_counts(|counts| counts.read_count), read_count);
+    assert_eq!(store.get_statistics().damaged_entry_count, 0);
+}
+
+#[test]
 fn outage_of_a_bulk_disk_loses_and_deletes_nothing() {
     let machine = Machine::new();
     let (store, buckets) = machine.fill_and_move(32);
@@ -429,4 +454,56 @@ fn segment_whose_journal_record_is_gone_is_committed_again() {
     machine.finish_tasks(&store);
     assert_eq!(store.get_statistics().bulk_file_bytes, file_bytes);
     verify_buckets(&buckets, &store).unwrap();
+}
+
+/// Prints the operations of 12 bulk disks for each entry, with buckets, segments and windows at 1/100 of their real sizes.
+#[test]
+#[ignore = "a measurement that takes 4 GB of memory"]
+fn measure_disk_operations() {
+    const BUCKET_COUNT: usize = 1500;
+    const ENTRY_COUNT: usize = 33_000;
+    let names = Vec::from_iter((0..13).map(|index| format!("disk-{index}")));
+    let platform = SimulatedPlatform::new(1, &Vec::from_iter(names.iter().map(String::as_str)));
+    let config = StoreConfig {
+        extra_directories: names[1..].iter().map(|name| Path::new("/").join(name)).collect(),
+        segment_bytes: 10 << 20,
+        move_window_bytes: 320 << 20,
+        platform: Arc::new(platform.clone()),
+        ..StoreConfig::new("/disk-0/data", NetworkId([1; 32]), PublicKey([2; 32]))
+    };
+    let (mut store, mut random) = (Store::open(config).unwrap(), StdRng::seed_from_u64(1));
+    let mut buckets = Vec::from_iter((0..BUCKET_COUNT as u32).map(ModelBucket::new));
+    let mut previous = [0; 4];
+    let mut print_counts = |phase: &str, entry_count: usize, store: &Store| {
+        let counts = names[1..].iter().map(|name| platform.get_counts(name));
+        let values = counts.map(|counts| {
+            [counts.read_count, counts.read_bytes, counts.write_count + counts.sync_count, counts.written_bytes]
+        });
+        let sums = values.fold([0; 4], |sums, values| std::array::from_fn(|index| sums[index] + values[index]));
+        let [reads, read_bytes, writes, written_bytes] =
+            std::array::from_fn(|index| (sums[index] - previous[index]) as f64 / entry_count as f64);
+        let milliseconds = 6.7 * reads + 8.3 * writes + (read_bytes + written_bytes) / 200e3;
+        let statistics = store.get_statistics();
+        println!(
+            "{phase}: {reads:.3} reads of {read_bytes:.0} B, {writes:.3} writes and syncs of {written_bytes:.0} B, \
+             {milliseconds:.2} ms; journal {} B, bulk {} B",
+            statistics.journal_file_bytes, statistics.bulk_file_bytes
+        );
+        previous = sums;
+    };
+    for index in 0..ENTRY_COUNT {
+        buckets[random.random_range(0..BUCKET_COUNT)].save(&mut store, &[30_000]);
+        if index % 100 == 99 {
+            store.finish_tasks().unwrap();
+        }
+    }
+    print_counts("a write", ENTRY_COUNT, &store);
+    for bucket in &buckets {
+        store.read_entries(&bucket.id, 0..bucket.entries.len() as u64, usize::MAX).unwrap();
+    }
+    print_counts("a copied entry", ENTRY_COUNT, &store);
+    let released_count = buckets[..BUCKET_COUNT * 3 / 10].iter().map(|bucket| bucket.entries.len()).sum();
+    buckets[..BUCKET_COUNT * 3 / 10].iter_mut().for_each(|bucket| bucket.delete_log(&mut store).unwrap());
+    store.finish_tasks().unwrap();
+    print_counts("a released entry", released_count, &store);
 }

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::{fs, io};
 
-use bucketlog_protocol::Storage;
+use bucketlog_protocol::{LogReader, Storage, StorageError};
 use bucketlog_store::platform::{FileWriter, Interceptor, intercept_platform};
 use bucketlog_store::{DiskState, Store};
 
 use crate::disk::{TestDisk, wait_until};
 use crate::model::{ModelBucket, fill_buckets, verify_buckets};
 
-/// While `is_hung`, each write below `directory` blocks.
+/// While `is_hung`, each write below `directory` and each read of a bulk disk blocks.
 #[derive(Debug)]
 struct Hang {
     directory: PathBuf,
@@ -29,6 +29,13 @@ impl Interceptor for HangingDisk {
     fn get_available_bytes(&self, directory: &Path) -> io::Result<u64> {
         // The mover prefers the emptier disk.
         Ok(if directory.starts_with(&self.0.directory) { 1 << 41 } else { 1 << 40 })
+    }
+
+    fn check_read(&self) -> io::Result<()> {
+        if std::thread::current().name() == Some("store-read") {
+            wait_until(|| !self.0.is_hung.load(Ordering::Relaxed));
+        }
+        Ok(())
     }
 
     fn wrap_segment(&self, path: &Path, file: Box<dyn FileWriter>) -> Box<dyn FileWriter> {
@@ -74,10 +81,18 @@ fn hung_disk_delays_no_save_and_another_disk_takes_its_move() {
             .any(|bytes| bytes.windows(32).any(|window| *window == blocked_blob[..32]))
     };
     wait_until(|| !is_in_journal());
-    bucket.verify(&store).unwrap();
+    // No reader is blocked for good.
+    let read_first_entry = || store.read_entries(&bucket.id, 0..1, 0);
+    std::thread::scope(|scope| {
+        let readers = [(); 6].map(|()| scope.spawn(read_first_entry));
+        assert!(
+            readers.into_iter().all(|reader| matches!(reader.join().unwrap(), Err(StorageError::DamagedEntry { .. })))
+        );
+    });
+    assert!(!store.is_entry_lost(&bucket.id, 0).unwrap());
     // The late file has only extents that the other disk has taken.
     hang.is_hung.store(false, Ordering::Relaxed);
-    wait_until(|| store.list_disks()[2].state == DiskState::Healthy);
+    wait_until(|| store.list_disks().iter().all(|disk| disk.state == DiskState::Healthy));
     bucket.verify(&disk.reopen_without_index(store)).unwrap();
 }
 

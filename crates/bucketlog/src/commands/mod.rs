@@ -5,6 +5,7 @@ mod archive;
 pub mod audit;
 mod cluster;
 mod demo;
+pub mod disks;
 mod dispute;
 mod entries;
 mod evidence;
@@ -52,6 +53,7 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         }
         Command::Provider(ProviderCommand::RestoreJournal { config }) => node::restore_journal(context, &config),
         Command::Provider(ProviderCommand::Run { config }) => bucketlog::node::run_provider_node(&config),
+        Command::Provider(ProviderCommand::Disk(command)) => block_on(disks::run_disk_command(context, command)),
         Command::Provider(ProviderCommand::Operator(command)) => {
             block_on(market::run_operator_command(context, command))
         }
