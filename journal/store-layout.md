@@ -1,6 +1,6 @@
 # The store's layout for 45 TB on hard disks
 
-The decision is measured on prototypes. The format, the interface and the plan after it are argued, and not built yet.
+The decision is measured on prototypes. [bulk-disks.md](bulk-disks.md) has the format that was built, which moves only blobs.
 
 ## Problem
 
@@ -43,25 +43,10 @@ The index's write amplification, memory and restart time do not depend on this c
 **A wrong guess.** The starting design sorted each 1 GiB segment by bucket. That gains almost nothing: 35,000 entries of 150,000 buckets make 0.89 reads per copied entry, against 1.01. Locality comes from the window's entries per bucket. At 33 GB it is 0.14 reads, and a survivor's
 share of a dead provider, 25 million entries, takes 38 minutes of its disks instead of 3.5 hours. Its link needs 1.7 hours, so a larger window gains little. It would raise what a lost fast disk must fetch from peers, which is the window: 9 minutes of writes. The fast disk needs two windows, the index and 7 days of anchors, about 320 GB.
 
-## Format
+## The first format
 
-**The journal stays as it is, on the fast disk.** Its positions remain the permanent names of records, so signatures, rollback detection and index rows do not change. It keeps votes, metadata, boots, anchors, and each bucket's latest info and checkpoint.
-
-| Part of `bulk/<ID>.segment` | Contents |
-|---|---|
-| Summary, in the first and the last 4 KiB | The store's identity, the segment's ID, the footer's length and checksum, the window's positions, the ID of the boot that wrote it, and the IDs that it replaces |
-| Footer, after the first summary and before the second | For each *extent*, which is one log's adjacent records: the bucket, the log's start and first sequence number; each record's kind, position and length; each entry's ID, blob length and deletions; any change of the info |
-| Records | Entries, updates, packs and runs, by log and position, framed as in the journal. Their checksums depend on the position, so a move copies bytes. |
-
-A new index table maps a log and a position to an extent's segment and record offsets. A move or a compaction writes one row per extent, and none per entry.
-
-A move journals its intent, writes and syncs the file and its directory, and journals a `Move` record with the extents. Today's compaction then frees the window. A start deletes a bulk file only if the journal has its unfinished intent, or a durable replacement. It quarantines any other unknown file.
-
-**With one disk nothing moves.** A sealed journal segment gets the same footer twice in a file beside it, so a blob is still written once. The scrub writes those files for earlier releases' segments. That is the whole migration: it runs online, and copies no data. Segments that are already on extra disks stay there until compaction takes them.
-
-**One repair mechanism.** Damage of any size marks its extents as missing, and the index stays. Entries are fetched from peers and checked against their IDs. A footer repeats all of an update but its signed checkpoint, so a damaged update no longer truncates a log. After the loss of the fast disk, the index is rebuilt from footers, and the new journal starts above their highest position.
-
-Two questions are open. A lost bulk disk loses the earliest checkpoints that answer this provider's disputes, so the other primaries' anchors must suffice, as they do for a damaged anchor today. And a lost fast disk with 1.5 billion entries takes 50 minutes to index at today's 0.5 million a second, so partitions must rebuild in parallel.
+It was argued and never built. Updates, packs and runs would have moved with their entries, and the footers would have repeated each update without its signatures, so that the index could be rebuilt from them. Two questions stayed open: a lost
+bulk disk would lose the earliest checkpoints that answer disputes, and a rebuild of 1.5 billion entries would take 50 minutes. [bulk-disks.md](bulk-disks.md) says why only blobs move.
 
 ## The journal's interface for shards
 

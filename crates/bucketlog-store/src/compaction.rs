@@ -170,7 +170,9 @@ impl Shared {
         }
         let moved_ranges = self.load_moved_ranges();
         let is_freeable = |size: &SegmentSize| {
-            let is_moved = moved_ranges.iter().any(|range| range.start <= size.0.start && size.0.end <= range.end);
+            let is_moved = moved_ranges
+                .get(moved_ranges.partition_point(|range| range.end < size.0.end))
+                .is_some_and(|range| range.start <= size.0.start);
             is_moved
                 && segments.get_segment(size.0.start).is_some_and(|segment| match segment.disk_index {
                     0 if segment.compacted_bytes.is_none() => 5 * usage.count_needed_bytes(size) <= 4 * size.1,

@@ -181,7 +181,8 @@ impl Shared {
         let mut parts = Vec::new();
         for (mut positions, segment) in self.journal.segments.list_ended_segments() {
             // Compaction may have merged moved and unmoved segments.
-            for moved in &moved_ranges {
+            let first_index = moved_ranges.partition_point(|moved| moved.end <= positions.start);
+            for moved in moved_ranges[first_index..].iter().take(2) {
                 if moved.contains(&positions.start) {
                     positions.start = moved.end;
                 } else if moved.start > positions.start {

@@ -360,6 +360,28 @@ fn damaged_or_unreadable_blob_keeps_its_extent_on_a_draining_disk_until_it_is_re
 }
 
 #[test]
+fn salvage_reads_the_moved_blobs_after_a_lost_update_even_once_their_disk_is_drained() {
+    let machine = Machine::new();
+    let (store, buckets) = machine.fill_and_move(32);
+    store.close();
+    let (bucket, signature) = (&buckets[0], buckets[0].checkpoints[10].signatures[0].signature.0);
+    for (path, bytes) in machine.list_files("/fast/data/journal") {
+        find_blob(&bytes, &signature)
+            .into_iter()
+            .for_each(|offset| machine.platform.corrupt_file(&path, |bytes| bytes[offset..][..8].fill(0)));
+    }
+    machine.remove_index();
+    let store = Store::open(machine.config.clone()).unwrap();
+    assert_eq!(store.get_checkpoint(&bucket.id).unwrap().unwrap().checkpoint.size, 10);
+    ["/bulk-1", "/bulk-2"].into_iter().for_each(|path| set_draining(&machine.platform, path.as_ref(), true).unwrap());
+    machine.finish_tasks(&store);
+    assert_eq!(list_states(&store)[1..3], [DiskState::Drained; 2]);
+    let copy = store.open_for_salvage(&bucket.id, Duration::ZERO).unwrap().unwrap();
+    let entries = copy.read_entries(&bucket.id, 0..32, usize::MAX).unwrap();
+    assert!(entries.into_iter().map(|stored| stored.entry).eq(bucket.entries.iter().cloned()));
+}
+
+#[test]
 fn old_copy_of_the_data_directory_is_detected_and_deletes_no_later_segment() {
     let machine = Machine::new();
     let (mut store, mut buckets) = machine.fill_and_move(8);
