@@ -6,9 +6,14 @@ source bindings/toolchain.sh
 
 install_wasm_bindgen
 select_rust_targets "$wasm_target"
-cargo build --locked --config bindings/npm/cargo-config.toml --profile wasm --target "$wasm_target" --package bucketlog-wasm
+# Panic messages would otherwise have the paths of this machine.
+remap="target.$wasm_target.rustflags=['--remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}/registry/src=']"
+cargo build --locked --config "$remap" --config bindings/npm/cargo-config.toml --profile wasm --target "$wasm_target" --package bucketlog-wasm
 rm -rf bindings/npm/dist
-wasm-bindgen --target web --remove-name-section --remove-producers-section --out-dir bindings/npm/dist \
-  "$CARGO_TARGET_DIR/$wasm_target/wasm/bucketlog_wasm.wasm"
+wasm-bindgen --target web --out-dir bindings/npm/dist "$CARGO_TARGET_DIR/$wasm_target/wasm/bucketlog_wasm.wasm"
+# The order puts the instances of one generic function within gzip's window, and inlining would make them differ.
+module=bindings/npm/dist/bucketlog_wasm_bg.wasm
+node_modules/.bin/wasm-opt $module --output $module --one-caller-inline-max-function-size 0 -Oz \
+  --reorder-functions-by-name --strip-debug --strip-producers
 cp LICENSE-APACHE LICENSE-MIT bindings/npm/dist
 node_modules/.bin/tsc --project bindings/npm

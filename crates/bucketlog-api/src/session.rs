@@ -93,7 +93,7 @@ impl Session {
 
     /// Stores a file without the queue, and returns once it is saved. `base` is the version that it replaces, if any.
     pub async fn write_file(&self, path: &str, contents: Vec<u8>, base: Option<FileVersion>) -> Result<WrittenFile> {
-        let base = base.map(parse_version).transpose()?;
+        let (base, _guard) = (base.map(parse_version).transpose()?, self.synchronizer.start_upload());
         Ok(convert_report(self.get_vault().write_file(&path.parse()?, contents, base).await?))
     }
 

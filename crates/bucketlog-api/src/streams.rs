@@ -56,7 +56,11 @@ impl Session {
             let piece = receiver.recv().await.ok_or_else(|| FileError::InvalidInput("the writer was dropped".into()));
             Ok(piece?.map(|piece| (piece, receiver)))
         });
-        let upload = async move { Ok(convert_report(vault.write_stream(&path, pieces, expected_bytes, base).await?)) };
+        let guard = self.synchronizer.start_upload();
+        let upload = async move {
+            let _guard = guard;
+            Ok(convert_report(vault.write_stream(&path, pieces, expected_bytes, base).await?))
+        };
         Ok(FileWriter { sender, result: unwrap_task(AbortOnDropHandle::new(spawn(upload))).boxed().shared() })
     }
 

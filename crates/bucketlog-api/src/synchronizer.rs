@@ -19,6 +19,7 @@ use crate::{DocumentInfo, Error, ErrorKind, FailedEdit, Result, SaveState, Statu
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(15));
 /// Two tabs that save one edit add only one version, but upload it twice.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
+const UPLOAD_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// The evidence of further lapsed receipts stays in the store with them.
 const MAX_EVIDENCE_COUNT: usize = 1024;
 
@@ -28,6 +29,9 @@ pub(crate) struct Synchronizer {
     current: Mutex<OpenBucket>,
     pub status: watch::Sender<Status>,
     flush_request: Notify,
+    /// Each running upload holds a receiver.
+    uploads: watch::Sender<()>,
+    upload_start: Notify,
 }
 
 impl Synchronizer {
@@ -44,7 +48,8 @@ impl Synchronizer {
                 account.select_bucket(bucket_index.ok_or_else(report_absence)?).await?
             }
         };
-        Ok(Self { account, current: Mutex::new(current), status, flush_request: Notify::new() })
+        let (flush_request, uploads, upload_start) = Default::default();
+        Ok(Self { account, current: Mutex::new(current), status, flush_request, uploads, upload_start })
     }
 
     pub fn get_current(&self) -> OpenBucket {
@@ -72,6 +77,13 @@ impl Synchronizer {
 
     pub fn request_flush(&self) {
         self.flush_request.notify_one();
+    }
+
+    /// Until the result is dropped, the task polls for changes, because a subscription would download the upload again.
+    pub fn start_upload(&self) -> impl Send + use<> {
+        let guard = self.uploads.subscribe();
+        self.upload_start.notify_waiters();
+        guard
     }
 
     pub fn close(&self) {
@@ -180,7 +192,15 @@ impl Synchronizer {
             // The wait skips the changes that other calls have replayed during the download.
             update_status(&self.status, |_| {});
         }
-        vault.wait_for_change().await
+        let upload_start = self.upload_start.notified();
+        if self.uploads.is_closed() {
+            tokio::select! {
+                result = vault.wait_for_change() => return result,
+                () = upload_start => {}
+            }
+        }
+        timeout(UPLOAD_POLL_INTERVAL, self.uploads.closed()).await.ok();
+        Ok(())
     }
 }
 

@@ -251,7 +251,7 @@ def check_evidence(app: App, page: Page) -> None:
         with app.cluster.pause_processes(followers):
             text_area.fill(f"attempt {attempt_index}")
             app.texts["Plan"].append(f"attempt {attempt_index}")
-            page.wait_for_function("state.textContent === 'Acknowledged' || alerts.textContent !== ''")
+            expect(page.locator("#state[data-state=acknowledged], #alerts .notice").first).to_be_visible()
             if page.locator("#state").text_content() == "Acknowledged":
                 take_screenshots(page, "acknowledged")
                 page.get_by_role("button", name="Storage (").click()

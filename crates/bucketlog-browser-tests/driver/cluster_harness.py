@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 import threading
 import time
+import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -137,6 +138,12 @@ class Cluster:
         return int(
             next(item["pid"] for item in status["nodes"] + status["relays"] if name in (item["name"], item.get("id")))
         )
+
+    def count_relayed_bytes(self) -> int:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        urls = [f"{relay['http_url']}/metrics" for relay in self.get_json("cluster", "status")["relays"]]
+        pages = [opener.open(url).read() for url in urls]
+        return sum(int(page.split(b"\nbucketlog_relay_forwarded_bytes_total ")[1].split()[0]) for page in pages)
 
     def kill_process(self, name: str) -> None:
         os.kill(self.get_process_id(name), signal.SIGKILL)

@@ -25,7 +25,7 @@ from websockets.client import ClientProtocol
 from websockets.frames import Frame
 from websockets.uri import parse_uri
 
-ROUND_TRIP_SECONDS = 0.2
+ROUND_TRIP_SECONDS = (0.1, 0.4)
 AUTOSAVE_COUNT = 300
 FILE_MIB = 200
 IDLE_CONNECTION_COUNT = 2000
@@ -65,11 +65,18 @@ def measure_size(_browser: Browser, _cluster: Cluster) -> Result:
 
 
 def measure_round_trips(browser: Browser, cluster: Cluster) -> Result:
+    """The difference between two links excludes the local work. The relay has no TLS, which would add one to the first."""
     tab = cluster.open_session(browser)
     tab.run_script(TIME_AUTOSAVES, 2, 0)
     tab.page.close()
+    near, far = (time_saves(browser, cluster, seconds) for seconds in ROUND_TRIP_SECONDS)
+    difference_ms = (ROUND_TRIP_SECONDS[1] - ROUND_TRIP_SECONDS[0]) * 1000
+    return {name: (far[name] - near[name]) / difference_ms for name in near}
+
+
+def time_saves(browser: Browser, cluster: Cluster, round_trip_seconds: float) -> Result:
     for link in cluster.links:
-        link.round_trip_seconds = ROUND_TRIP_SECONDS
+        link.round_trip_seconds = round_trip_seconds
     tab = cluster.open_network(browser.open_tab())
     script = f"""
       const signInTime = performance.now();
@@ -78,7 +85,8 @@ def measure_round_trips(browser: Browser, cluster: Cluster) -> Result:
       const times = await (async () => {{ {TIME_AUTOSAVES} }})();
       return [signInMs + times[0], ...times.slice(1)];
     """
-    times = [time_ms / 1000 / ROUND_TRIP_SECONDS for time_ms in tab.run_script(script, 6, 100, cluster.phrase)]
+    times = tab.run_script(script, 6, 100, cluster.phrase)
+    tab.page.close()
     return {"first_save": times[0], "later_save": statistics.median(times[1:])}
 
 
@@ -112,9 +120,11 @@ def measure_large_file(browser: Browser, cluster: Cluster) -> Result:
         time.sleep(2)
         process_ids = browser.list_process_ids()
         start_cpu_seconds = sum(map(read_cpu_seconds, process_ids))
+        start_bytes = cluster.count_relayed_bytes()
         seconds, added_bytes = run_sampled(process_ids, lambda: tab.run_script(script))  # noqa: B023
         result[f"{name}_mb_per_second"] = (FILE_MIB << 20) / 1e6 / seconds
         result[f"{name}_added_mb"] = added_bytes / 1e6
+        result[f"{name}_relayed_mb"] = (cluster.count_relayed_bytes() - start_bytes) / 1e6
         result[f"{name}_cpu_seconds"] = sum(map(read_cpu_seconds, process_ids)) - start_cpu_seconds
         browser.kill_and_restart()
     return result

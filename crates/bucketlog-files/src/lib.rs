@@ -23,6 +23,7 @@ pub mod internal;
 mod log;
 mod losses;
 mod options;
+mod pack_cipher;
 mod packs;
 mod queue;
 mod refresh;

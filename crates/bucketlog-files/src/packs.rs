@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::catalog::ChunkLocation;
-use super::envelope::{PACK_BYTES, compress_bytes};
+use super::envelope::{PACK_BYTES, compress_bytes, decompress_bytes};
 use super::error::{FileError, Result};
 use super::log::read_entry;
 use super::record::Operation;
@@ -23,7 +23,7 @@ pub(super) use super::record::hash_chunk;
 use super::replica::decode_pack;
 use super::vault::Shared;
 use super::window::MAX_WINDOW;
-use super::{StoredEntry, Vault};
+use super::{StoredEntry, Vault, pack_cipher};
 
 /// An upload indexes its saved packs after this many, or after [`INDEX_INTERVAL`]. A later upload reuses those.
 const MAX_UNINDEXED_PACKS: usize = 64;
@@ -136,9 +136,13 @@ impl Vault {
                 parts.push(read_entry(&*self.0.log, part).await?.blob);
             }
             let new_entry = (uses_cache && is_new).then(|| entry.clone());
+            let keyring = self.0.state.read().keyring.clone();
+            let frame = pack_cipher::decrypt_in_browser(&keyring, &entry).await;
             let decode_and_consume = move |shared: &Shared| -> Result<_> {
-                let keyring = shared.state.read().keyring.clone();
-                let pack = Pack(decode_pack(&keyring, &entry, parts)?);
+                let pack = Pack(match frame {
+                    Some(frame) => decompress_bytes(sequence, &frame, PACK_BYTES)?,
+                    None => decode_pack(&keyring, &entry, parts)?,
+                });
                 drop(entry);
                 if shared.remove_false_locations(sequence, &pack) {
                     // Callers handle this error by locating their chunks again.

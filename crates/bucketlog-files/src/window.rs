@@ -8,8 +8,8 @@ use bucketlog_runtime::join_task;
 use bucketlog_runtime::time::Instant;
 use futures::stream::{self, FuturesOrdered, Stream, StreamExt};
 
-/// The most packs in flight, which bounds the memory of a transfer.
-pub(super) const MAX_WINDOW: usize = 24;
+/// The most packs in flight, which bounds the memory of a transfer. WebAssembly never returns memory.
+pub(super) const MAX_WINDOW: usize = if cfg!(target_family = "wasm") { MIN_WINDOW } else { 24 };
 /// At 20 Mbit/s and 600 ms, this many keep the link busy during the round trips in which TCP repairs a loss.
 const MIN_WINDOW: usize = 8;
 /// The window grows by one after each faster transfer, and shrinks by one after each slower one.

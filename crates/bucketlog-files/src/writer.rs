@@ -18,7 +18,7 @@ use super::error::{FileError, Result};
 use super::record::{Operation, Record};
 use super::replica::Replica;
 use super::vault::Shared;
-use super::{Author, LogHead, StoredEntry, Timestamp, Vault};
+use super::{Author, LogHead, StoredEntry, Timestamp, Vault, pack_cipher};
 
 /// The start of a request after which the replica had every policy entry that was saved before.
 #[derive(Clone, Copy)]
@@ -220,8 +220,12 @@ impl Vault {
         loop {
             self.confirm_key().await?;
             let (keyring, link) = self.0.encrypt_with(|state, link| (state.keyring.clone(), link));
-            if let Some(blob) = keyring.encrypt_entry(link, body_kind.clone(), body) {
-                return Ok(blob);
+            if let Some((mut entry, key)) = keyring.start_entry(link, body_kind.clone(), body.len()) {
+                match body_kind {
+                    BodyKind::Pack => pack_cipher::append_blob(&key, body, &mut entry).await,
+                    _ => key.append_blob(body, &mut entry),
+                }
+                return Ok(entry.into());
             }
         }
     }

@@ -16,9 +16,7 @@ use rustls::crypto::{CryptoProvider, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::SingleCertAndKey;
-use rustls::{
-    AlertDescription, CipherSuite, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme,
-};
+use rustls::{AlertDescription, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -37,18 +35,14 @@ pub(crate) const EXTENSION_HEADER: [u8; 2] = [0x04, 96];
 /// The smallest size at which rustls's ticket cache keeps a server's entry.
 const TICKET_CACHE_SIZE: usize = 16;
 
-#[cfg_attr(
-    target_family = "wasm",
-    expect(deprecated, reason = "AWS-LC, which replaces ring, does not compile for browsers")
-)]
+#[cfg(target_family = "wasm")]
+pub(crate) static CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| crate::web::create_crypto_provider().into());
+
+#[cfg(not(target_family = "wasm"))]
 pub(crate) static CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    // AES-128 is as strong as the identity keys, and common processors have instructions for it and for SHA-256.
-    // WebAssembly has neither. A server accepts the client's first suite.
-    let (mut provider, first_suite) = cfg_select! {
-        target_family = "wasm" => (rustls::crypto::ring::default_provider(), CipherSuite::TLS13_CHACHA20_POLY1305_SHA256),
-        _ => (rustls::crypto::aws_lc_rs::default_provider(), CipherSuite::TLS13_AES_128_GCM_SHA256),
-    };
-    provider.cipher_suites.sort_by_key(|suite| suite.suite() != first_suite);
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    // This suite is as strong as the identity keys, and common processors have instructions for its hash.
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
     Arc::new(provider)
 });
 

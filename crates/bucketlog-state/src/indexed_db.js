@@ -62,7 +62,9 @@ export class Database {
   }
 
   connect() {
-    this.#connection ??= this.#openConnection().catch((error) => {
+    // An attempt that overlaps the deletion of the database is aborted.
+    const retryAttempt = (error) => (error.name === "AbortError" ? this.#openConnection() : Promise.reject(error));
+    this.#connection ??= this.#openConnection().catch(retryAttempt).catch((error) => {
       this.#connection = undefined;
       throw error;
     });
@@ -71,7 +73,7 @@ export class Database {
 
   close() {
     this.#channel.close();
-    this.#disconnect();
+    this.#connection?.then((connection) => connection.close(), () => {});
   }
 
   announceChange() {
@@ -150,28 +152,32 @@ export class Database {
     this.#resolveAnnouncement?.();
   }
 
-  #disconnect() {
-    this.#connection?.then((connection) => connection.close(), () => {});
-    this.#connection = undefined;
+  /** Replaces the promise `connection`, unless another call has. Closing it would suppress the event that others wait for. */
+  #reconnect(connection) {
+    if (this.#connection === connection) {
+      this.#connection = undefined;
+    }
+    return this.connect();
   }
 
   async #run(names, mode, sendRequests, durability = "relaxed") {
-    const startTransaction = async () => (await this.connect()).transaction(names, mode, { durability });
-    // The browser can close a connection before it reports that.
-    const transaction = await startTransaction().catch((error) => {
+    const connection = this.connect();
+    let transaction;
+    try {
+      transaction = (await connection).transaction(names, mode, { durability });
+    } catch (error) {
+      // The browser can close a connection before it reports that.
       if (error.name !== "InvalidStateError") {
         throw error;
       }
-      this.#disconnect();
-      return startTransaction();
-    });
+      transaction = (await this.#reconnect(connection)).transaction(names, mode, { durability });
+    }
     try {
       return await runTransaction(transaction, () => sendRequests(...names.map((name) => transaction.objectStore(name))));
     } catch (error) {
       // A new connection fails with a more exact error if the cause is a deletion.
       if (error.name !== "QuotaExceededError") {
-        this.#disconnect();
-        await this.connect();
+        await this.#reconnect(connection);
       }
       throw error;
     }

@@ -29,6 +29,13 @@ pub struct BlobCipher {
     data_key: DataKey,
 }
 
+/// What AES-256-GCM needs for one blob. The nonce is zero.
+pub struct BlobKey {
+    pub key: [u8; 32],
+    /// The start of the blob, which is also the associated data.
+    pub header: [u8; HEADER_BYTES],
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CipherError {
     #[error("the plaintext exceeds the limit of {MAX_PLAINTEXT_BYTES} bytes for one blob; split it into several blobs")]
@@ -55,30 +62,31 @@ impl BlobCipher {
         if plaintext.len() > MAX_PLAINTEXT_BYTES {
             return Err(CipherError::PlaintextTooLarge);
         }
-        let mut blob = Vec::with_capacity(plaintext.len() + ENVELOPE_OVERHEAD_BYTES);
-        blob.push(VERSION);
-        blob.extend(generate_bytes::<SALT_BYTES>());
-        blob.extend(plaintext);
-        let (header, body) = blob.split_at_mut(HEADER_BYTES);
-        let tag = seal_in_place(&self.derive_blob_key(&header[1..]), header, body);
-        blob.extend(tag);
+        let mut blob = Vec::new();
+        self.generate_blob_key().append_blob(plaintext, &mut blob);
         Ok(blob)
     }
 
     pub fn decrypt_blob(&self, blob: &[u8]) -> Result<Vec<u8>, CipherError> {
-        if blob.len() < ENVELOPE_OVERHEAD_BYTES {
-            return Err(CipherError::Truncated { length: blob.len() });
-        }
-        let (header, body) = blob.split_at(HEADER_BYTES);
+        let (key, body) = self.split_blob(blob)?;
+        key.decrypt_body(body)
+    }
+
+    /// Returns the key of a new blob. It must encrypt only one plaintext.
+    pub fn generate_blob_key(&self) -> BlobKey {
+        let mut header = [VERSION; HEADER_BYTES];
+        header[1..].copy_from_slice(&generate_bytes::<SALT_BYTES>());
+        self.derive_blob_key(header)
+    }
+
+    /// Returns the key of `blob`, and its ciphertext with the tag.
+    pub fn split_blob<'a>(&self, blob: &'a [u8]) -> Result<(BlobKey, &'a [u8]), CipherError> {
+        let parts = blob.split_first_chunk().filter(|_| blob.len() >= ENVELOPE_OVERHEAD_BYTES);
+        let (header, body) = parts.ok_or(CipherError::Truncated { length: blob.len() })?;
         if header[0] != VERSION {
             return Err(CipherError::UnknownVersion { actual: header[0] });
         }
-        let mut plaintext = body.to_vec();
-        if !open_in_place(&self.derive_blob_key(&header[1..]), header, &mut plaintext) {
-            return Err(CipherError::Authentication);
-        }
-        plaintext.truncate(body.len() - TAG_BYTES);
-        Ok(plaintext)
+        Ok((self.derive_blob_key(*header), body))
     }
 
     /// Returns a keyed hash that identifies `plaintext` in the profile without revealing it.
@@ -87,8 +95,30 @@ impl BlobCipher {
         Digest(blake3::keyed_hash(&key, plaintext).into())
     }
 
-    fn derive_blob_key(&self, salt: &[u8]) -> [u8; 32] {
-        derive_key(&self.data_key.0, salt, &[b"bucketlog/blob-key/1", &self.bucket.0])
+    fn derive_blob_key(&self, header: [u8; HEADER_BYTES]) -> BlobKey {
+        BlobKey { key: derive_key(&self.data_key.0, &header[1..], &[b"bucketlog/blob-key/1", &self.bucket.0]), header }
+    }
+}
+
+impl BlobKey {
+    /// Appends the blob of `plaintext`, which has at most [`MAX_PLAINTEXT_BYTES`], to `output`.
+    pub fn append_blob(&self, plaintext: &[u8], output: &mut Vec<u8>) {
+        output.reserve_exact(plaintext.len() + ENVELOPE_OVERHEAD_BYTES);
+        output.extend(self.header);
+        let start = output.len();
+        output.extend(plaintext);
+        let tag = seal_in_place(&self.key, &self.header, &mut output[start..]);
+        output.extend(tag);
+    }
+
+    /// `body` is the ciphertext with the tag.
+    pub fn decrypt_body(&self, body: &[u8]) -> Result<Vec<u8>, CipherError> {
+        let mut plaintext = body.to_vec();
+        if !open_in_place(&self.key, &self.header, &mut plaintext) {
+            return Err(CipherError::Authentication);
+        }
+        plaintext.truncate(body.len() - TAG_BYTES);
+        Ok(plaintext)
     }
 }
 

@@ -148,18 +148,21 @@ impl BodyKind {
     }
 }
 
-/// Requires a `body` of at most [`MAX_PLAINTEXT_BYTES`].
-pub fn seal_entry(header_cipher: &BlobCipher, mut header: Header, body_cipher: &BlobCipher, body: &[u8]) -> Bytes {
+/// Returns the start of an entry, with the capacity for the blob of its body, which has `body_length` bytes of plaintext.
+pub fn seal_header(header_cipher: &BlobCipher, mut header: Header, body_length: usize) -> Vec<u8> {
+    assert!(body_length <= MAX_PLAINTEXT_BYTES, "the caller limits the body's length");
     let body_kind = BodyKind::Record { parts: Vec::new() };
     let guard = HeaderVersion1 { range: 0..0, sequences: Vec::new(), key: GUARD_KEY, body_kind };
     let length =
-        2 * (1 + size_of::<u16>()) + 3 * ENVELOPE_OVERHEAD_BYTES + encode(&(&guard, &header)).len() + body.len();
+        2 * (1 + size_of::<u16>()) + 3 * ENVELOPE_OVERHEAD_BYTES + encode(&(&guard, &header)).len() + body_length;
     header.padding = (is_data_length(length) == header.body_kind.is_metadata()).then_some(0);
     let [guard, header] = [encode(&guard), encode(&header)].map(|header| {
         let header = header_cipher.encrypt_blob(&header).expect("a header has less than MAX_HEADER_BYTES");
         [&[HEADER_TAG][..], &(header.len() as u16).to_le_bytes(), &header].concat()
     });
-    [guard, header, body_cipher.encrypt_blob(body).expect("the caller limits the body's length")].concat().into()
+    let mut entry = [guard, header].concat();
+    entry.reserve_exact(body_length + ENVELOPE_OVERHEAD_BYTES);
+    entry
 }
 
 /// Returns the header and the encrypted body, or `None` if the blob is deleted or not a vault's.

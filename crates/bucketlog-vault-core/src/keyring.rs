@@ -13,12 +13,12 @@ use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{BucketId, EntryKind, NetworkId, Policy, PublicKey, decode, encode};
 use bytes::Bytes;
 
-use crate::envelope::{BodyKind, Header, Link, MAX_KEY_ENTRIES, open_header, seal_entry};
+use crate::envelope::{BodyKind, Header, Link, MAX_KEY_ENTRIES, open_header, seal_header};
 use crate::error::{Result, VaultError};
 use crate::keys::derive_key;
 use crate::replica::{Author, StoredEntry};
 use crate::sealed::{SealedKey, SealingSecret};
-use crate::{BlobCipher, BucketAccess, DataKey, Keys};
+use crate::{BlobCipher, BlobKey, BucketAccess, CipherError, DataKey, Keys};
 
 pub type KeyId = [u8; 8];
 
@@ -166,6 +166,13 @@ impl Keyring {
     }
 
     pub fn decrypt_entry(&self, sequence: u64, blob: &[u8]) -> Result<(Header, Vec<u8>)> {
+        let (header, key, body) = self.split_entry(sequence, blob)?;
+        let to_error = |error: CipherError| VaultError::Malformed { sequence, reason: error.to_string() };
+        Ok((header, key.decrypt_body(body).map_err(to_error)?))
+    }
+
+    /// Like [`Self::decrypt_entry`], but returns the body's key and its ciphertext.
+    pub fn split_entry<'a>(&self, sequence: u64, blob: &'a [u8]) -> Result<(Header, BlobKey, &'a [u8])> {
         let to_error = |reason| VaultError::Malformed { sequence, reason };
         let opened = open_header(&self.header_cipher, blob);
         let (header, body) = opened.ok_or_else(|| to_error("its header does not decrypt".to_owned()))?;
@@ -174,13 +181,18 @@ impl Keyring {
             BodyKind::Blob { recipients, .. } => self.unseal_key(recipients),
             _ => None,
         });
-        let plaintext = self.create_cipher(key.ok_or(VaultError::MissingKey { sequence })?).decrypt_blob(body);
-        Ok((header, plaintext.map_err(|error| to_error(error.to_string()))?))
+        let parts = self.create_cipher(key.ok_or(VaultError::MissingKey { sequence })?).split_blob(body);
+        parts.map(|(key, body)| (header, key, body)).map_err(|error| to_error(error.to_string()))
     }
 
     /// Encrypts `body` under the current key. Returns `None` if [`Self::encrypt_share`] has to replace that first.
     pub fn encrypt_entry(&self, link: Link, body_kind: BodyKind, body: &[u8]) -> Option<Bytes> {
         Some(self.encrypt_with_key(self.get_shared_key()?, link, body_kind, body))
+    }
+
+    /// Like [`Self::encrypt_entry`], but leaves the body to the caller, who appends its blob under the returned key.
+    pub fn start_entry(&self, link: Link, body_kind: BodyKind, body_length: usize) -> Option<(Vec<u8>, BlobKey)> {
+        Some(self.start_with_key(self.get_shared_key()?, link, body_kind, body_length))
     }
 
     /// Encrypts `plaintext` under a new key that only the owner and this device get, so the policy need not be known.
@@ -313,8 +325,14 @@ impl Keyring {
     }
 
     fn encrypt_with_key(&self, key: &DataKey, link: Link, body_kind: BodyKind, body: &[u8]) -> Bytes {
+        let (mut entry, blob_key) = self.start_with_key(key, link, body_kind, body.len());
+        blob_key.append_blob(body, &mut entry);
+        entry.into()
+    }
+
+    fn start_with_key(&self, key: &DataKey, link: Link, body_kind: BodyKind, body_length: usize) -> (Vec<u8>, BlobKey) {
         let header = Header { link, key: derive_key_id(key), body_kind, padding: None, is_version_1: false };
-        seal_entry(&self.header_cipher, header, &self.create_cipher(key.clone()), body)
+        (seal_header(&self.header_cipher, header, body_length), self.create_cipher(key.clone()).generate_blob_key())
     }
 
     fn seal_key(&self, key: &DataKey, recipients: BTreeSet<PublicKey>) -> Vec<Recipient> {

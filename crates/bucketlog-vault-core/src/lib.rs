@@ -20,7 +20,7 @@ pub mod replica;
 mod sealed;
 
 pub use catalog::Item;
-pub use cipher::{BlobCipher, CipherError, ENVELOPE_OVERHEAD_BYTES, MAX_PLAINTEXT_BYTES};
+pub use cipher::{BlobCipher, BlobKey, CipherError, ENVELOPE_OVERHEAD_BYTES, MAX_PLAINTEXT_BYTES};
 pub use error::VaultError;
 pub use invitation::{Invitation, InvitationError};
 pub use keys::{BucketAccess, DataKey, Keys};

@@ -10,6 +10,7 @@ export class RelaySocket {
   #socket;
   #messages = [];
   #unreadBytes = 0;
+  #takenMessage;
   // Why the socket has closed, or undefined.
   #closeReason;
   #nextEvent;
@@ -34,9 +35,10 @@ export class RelaySocket {
     return this.#closeReason;
   }
 
-  /** Returns the next message, or undefined if there is none yet. */
+  /** Returns the next message, or undefined if there is none yet. The next call frees it, long before a collection would. */
   takeMessage() {
-    const message = this.#messages.shift();
+    this.#takenMessage?.buffer.transfer?.(0);
+    const message = (this.#takenMessage = this.#messages.shift());
     this.#unreadBytes -= message?.length ?? 0;
     return message;
   }
