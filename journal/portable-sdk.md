@@ -42,7 +42,6 @@ callback in each language; a status cannot overflow, and a slow reader loses not
 
 ## Not done
 
-- Archives are files, so a browser cannot export or import. Without them it also cannot prove that an unreachable bucket of release 0.2's imports is empty, and treats it as a possible import.
+- Archives are files, so a browser cannot import. Without them it also cannot prove that an unreachable bucket of release 0.2's imports is empty, and treats it as a possible import.
 - The delays after which a client tries a second node assume TCP. Through a relay a handshake takes two more round trips, so on a slow link it is often duplicated.
 - Encryption and hashing run on the page's thread unless the application uses a worker.
-- Size and speed in the browser were not measured.

@@ -17,3 +17,5 @@ before the first refresh a conflict, and drops a removal that it prints as done.
 
 **Test.** `test_notes_continue_in_an_imported_bucket` has a device with an open note. Without the fix it failed in 3 of 3 runs, because
 the typed text never arrived.
+
+The notes web app has replaced that example, and `check_import` in `check_notes_app.py` that test.

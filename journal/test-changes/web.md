@@ -10,3 +10,11 @@
 | `check_large_file` | The same name | Streams instead of whole files. It adds failed uploads and the export. |
 | `check_silent_ledger_connection` | The same name | An `AbortSignal` cancels the call. |
 | `check_offline_edits` | The same name | The provider is killed instead of stopped. The package does not return the number of flushed edits, so the check waits until both tabs show all 20 as saved. The history is compared as before. |
+
+The notes web app replaces the terminal example `notes.rs`, which repeated the loop of `bucketlog-api`. Its tests went with it.
+
+| Former test | Now, in `check_notes_app.py` or `end_to_end/api.rs` |
+|---|---|
+| `test_notes_sync_live_in_both_directions`, `test_notes_save_the_line_after_a_title` | `check_live_edits`, `check_import` for the removal, and `edits_reach_other_devices_with_history_and_proofs` |
+| `test_notes_continue_in_an_imported_bucket`, `notes_keep_their_bases_when_the_app_selects_the_successor` | `check_import`, and `open_document_continues_after_an_import` |
+| `test_notes_start_offline_and_keep_an_edit_through_a_kill` | `check_offline_restart`, and `offline_edit_is_unsaved_until_the_network_returns` |

@@ -214,7 +214,7 @@ def check_offline_restart(app: App, browser: Browser, pages: list[Page]) -> list
 
 def check_history_and_storage(app: App, page: Page) -> None:
     app.expect_text(page, "Plan")
-    click_button(page, "History and proofs")
+    click_button(page, "History")
     expect(page.locator("#versions li")).to_have_count(len(app.texts["Plan"]))
     take_screenshots(page, "history")
     app.cluster.verify_file(download_file(page, page, "Proof"))
@@ -276,6 +276,21 @@ def check_eviction(app: App, tab: Tab) -> None:
     expect(text_area).to_have_value(app.texts["Plan"][-1])
 
 
+def check_import(app: App, pages: list[Page]) -> None:
+    """Notes that were opened before an import are edited and removed after it, without a conflict copy."""
+    text_area = app.expect_text(pages[0], "Plan")
+    app.expect_text(pages[1], "Tab 1")
+    for command in ("export", "import"):
+        app.cluster.get_json(command, "archive")
+    text_area.fill("typed after the import")
+    click_button(pages[1], "Remove note")
+    expect(find_note(pages[0], "Tab 1")).to_be_hidden()
+    expect(pages[0].locator("#state")).to_have_text("Saved")
+    assert app.cluster.read_file("notes/Plan.md") == b"typed after the import"
+    paths = {file["path"] for file in app.cluster.get_json("ls", "notes")["files"]} - {"notes"}
+    assert paths == {f"notes/{title}.md" for title in app.texts if title != "Tab 1"}, paths
+
+
 def find_leader(cluster: Cluster) -> str:
     receipt_file = cluster.home / f"receipt-{os.urandom(4).hex()}.json"
     cluster.run_command("append", "-", "--receipt", str(receipt_file), stdin=b"blob")
@@ -314,6 +329,8 @@ def run_scenario(app: App, browser: Browser) -> None:
         check_eviction(app, open_app(browser))
     with run_step(browser, "one version per edit"):
         app.assert_history()
+    with run_step(browser, "an import"):
+        check_import(app, [open_app(browser).page for _ in range(2)])
 
 
 def main() -> None:

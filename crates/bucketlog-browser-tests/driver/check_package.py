@@ -95,6 +95,24 @@ def check_large_file(browser: Browser, cluster: Cluster) -> None:
     assert hashlib.sha256(cluster.read_file("copy")).digest() == expected_hash
 
 
+def check_upload_is_not_downloaded(browser: Browser, cluster: Cluster) -> None:
+    tab = cluster.open_network(browser.open_tab())
+    script = f"""
+      let receivedBytes = 0;
+      globalThis.WebSocket = class extends WebSocket {{
+        constructor(url) {{
+          super(url);
+          this.addEventListener("message", ({{ data }}) => (receivedBytes += data.byteLength));
+        }}
+      }};
+      const session = await network.signIn(parameters[0]);
+      await session.writeFile("large", new Blob(Array.from({{ length: 20 }}, () => {RANDOM_BYTES})));
+      return receivedBytes;
+    """
+    received_bytes = tab.run_script(script, cluster.phrase)
+    assert received_bytes < 10 << 20, f"an upload of 40 MiB has received {received_bytes} bytes"
+
+
 def check_guest(browser: Browser, cluster: Cluster) -> None:
     cluster.put_file("note", b"from the owner")
     tab = cluster.open_network(browser.open_tab())

@@ -28,7 +28,6 @@ mod malformed;
 mod market;
 mod migration;
 mod migration_sdk;
-mod notes;
 mod relay;
 mod repair;
 mod replacement;
