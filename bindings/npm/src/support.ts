@@ -36,11 +36,9 @@ export class AbortListener {
 export class ByteSource {
   readonly byteCount: number | undefined;
   readonly #reader: ReadableStreamDefaultReader<unknown> | undefined;
-  readonly #isBlob: boolean;
   #unread: Uint8Array = new Uint8Array();
 
   constructor(contents: unknown) {
-    this.#isBlob = contents instanceof Blob;
     if (contents instanceof ReadableStream) {
       this.#reader = contents.getReader();
     } else if (contents instanceof Blob) {
@@ -55,10 +53,6 @@ export class ByteSource {
   /** Returns `undefined` at the end. */
   async readChunk(): Promise<Uint8Array | undefined> {
     while (this.#unread.length === 0) {
-      // Only this object has the chunks of a blob, and the garbage collector lets tens of megabytes accumulate.
-      if (this.#isBlob) {
-        (this.#unread.buffer as { transfer?: (length: number) => unknown }).transfer?.(0);
-      }
       const result = await this.#reader?.read();
       if (result?.done !== false) {
         return undefined;

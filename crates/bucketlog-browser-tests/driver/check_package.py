@@ -27,6 +27,9 @@ def list_version_paths(cluster: Cluster, root: str) -> list[str]:
 def check_notes(browser: Browser, cluster: Cluster) -> None:
     cluster.put_file("note", b"from the command line")
     tab = cluster.open_session(browser)
+    full_width_phrase = cluster.phrase.replace("a", "\uff41").replace("e", "\uff45")
+    key = tab.run_script("return network.derivePublicKey(parameters[0])", full_width_phrase)
+    assert key == cluster.get_json("key")["key"]
     assert tab.run_script("return readText('note')") == "from the command line"
     tab.run_script("await setText('note', 'from the browser'); await waitForState('note', 'saved')")
     assert cluster.read_file("note") == b"from the browser"

@@ -8,9 +8,3 @@ export async function importKey(operation, key) {
 export async function runAesGcm(operation, key, additionalData, text) {
   return crypto.subtle[operation]({ name: "AES-GCM", iv: new Uint8Array(12), additionalData }, key, text);
 }
-
-/** Also frees `source`, because the garbage collector lets tens of megabytes accumulate. */
-export function moveBytes(source, destination) {
-  destination.set(new Uint8Array(source));
-  source.transfer?.(0);
-}

@@ -9,7 +9,7 @@ use crate::keyring::Keyring;
 mod web {
     use bucketlog_runtime::{spawn, unwrap_task};
     use bucketlog_vault_core::BlobKey;
-    use js_sys::{ArrayBuffer, Promise};
+    use js_sys::{ArrayBuffer, Promise, Uint8Array};
     use wasm_bindgen::prelude::*;
     use wasm_bindgen_futures::JsFuture;
 
@@ -19,8 +19,6 @@ mod web {
         fn import_key(operation: &str, key: &[u8]) -> Promise;
         #[wasm_bindgen(js_name = runAesGcm)]
         fn run_aes_gcm(operation: &str, key: JsValue, associated_data: &[u8], text: &[u8]) -> Promise;
-        #[wasm_bindgen(js_name = moveBytes)]
-        fn move_bytes(source: ArrayBuffer, destination: &mut [u8]);
     }
 
     /// Returns `None` if `text` is not authentic, or the page has no WebCrypto because it is served without HTTPS.
@@ -34,7 +32,7 @@ mod web {
     pub fn append_bytes(source: ArrayBuffer, output: &mut Vec<u8>) {
         let start = output.len();
         output.resize(start + source.byte_length() as usize, 0);
-        move_bytes(source, &mut output[start..]);
+        Uint8Array::new(&source).copy_to(&mut output[start..]);
     }
 }
 

@@ -49,7 +49,14 @@ impl FromStr for RecoveryPhrase {
         if words.len() != WORD_COUNT {
             return Err(PhraseError::WordCount { actual: words.len() });
         }
-        Mnemonic::parse_in(Language::English, words.join(" ")).map(Self).map_err(|error| match error {
+        // A browser has its own Unicode tables, which would add 35 KB to the module's download.
+        let result = cfg_select! {
+            target_family = "wasm" => {
+                Mnemonic::parse_in_normalized(Language::English, &String::from(js_sys::JsString::from(words.join(" ")).normalize("NFKD")))
+            }
+            _ => Mnemonic::parse_in(Language::English, words.join(" ")),
+        };
+        result.map(Self).map_err(|error| match error {
             bip39::Error::UnknownWord(index) => PhraseError::UnknownWord { position: index + 1 },
             _ => PhraseError::Checksum,
         })

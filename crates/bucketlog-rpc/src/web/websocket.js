@@ -10,7 +10,6 @@ export class RelaySocket {
   #socket;
   #messages = [];
   #unreadBytes = 0;
-  #takenMessage;
   // Why the socket has closed, or undefined.
   #closeReason;
   #nextEvent;
@@ -35,10 +34,9 @@ export class RelaySocket {
     return this.#closeReason;
   }
 
-  /** Returns the next message, or undefined if there is none yet. The next call frees it, long before a collection would. */
+  /** Returns the next message, or undefined if there is none yet. */
   takeMessage() {
-    this.#takenMessage?.buffer.transfer?.(0);
-    const message = (this.#takenMessage = this.#messages.shift());
+    const message = this.#messages.shift();
     this.#unreadBytes -= message?.length ?? 0;
     return message;
   }
