@@ -29,7 +29,7 @@ leaves that connection open and repeats the attempt: 14 of 14 report the deletio
 
 ## Size
 
-Bytes of the module with gzip, without 13 KB of JavaScript. Main grew by about 15 KB between these builds.
+Bytes of the module with gzip, without 13 KB of JavaScript. Other changes landed between the builds, so a step's gain is approximate.
 
 | Step | Bytes |
 |---|--:|
@@ -41,6 +41,8 @@ Bytes of the module with gzip, without 13 KB of JavaScript. Main grew by about 1
 | Functions sorted by name | 1,493,000 |
 | Sorted, after `-Oz` | 1,496,000 |
 | Sorted, after `-Oz` without inlining of single callers | 1,479,000 |
+| The same after the ledger's membership changes and writer authenticators | 1,516,000 |
+| The browser's Unicode normalization for the recovery phrase, instead of its own tables | 1,458,000 |
 
 The wrong guess was that less code means a smaller download. The module has 31 instances of one sort and dozens of each B-tree operation, and gzip finds them only within 32 KB, so the order gained more
 than the optimizer. What remains is mostly the SDK's own code: JSON and borsh for the proof formats (400 KB before compression) and the state machines of async functions.
@@ -54,10 +56,12 @@ than the optimizer. What remains is mostly the SDK's own code: JSON and borsh fo
 | Everything at level "z" | 7.4; 36; 143 | 14; 19; 76 |
 | ChaCha20 for TLS, ciphers at level 3 | 15; 21; 146 | 29; 10; 80 |
 | WebCrypto for packs, and 8 packs in flight instead of 24 | 16; 19; 122 | 33; 9.0; 120 |
-| No subscription during an upload, and buffers freed by `transfer(0)` | FINAL_UP | FINAL_DOWN |
+| No subscription during an upload, and fewer copies for WebCrypto. Two runs, at a load of 73 and 80. | 20 and 21; 14; 106 and 93 | 21 and 25; 13 and 12; 82 and 109 |
+| Also freeing each buffer with `transfer(0)`. Not kept. | 17; 17; 482 | 27; 10; 139 |
 
 WebCrypto first gained almost nothing: it removed 12 ms of AES per MB, but each call left two more megabytes to the garbage collector, and fresh pages are slow on this virtual machine. The smaller window took the
-module's memory from 105 to 43 MB, while garbage kept the total high.
+module's memory from 105 to 43 MB, while garbage kept the total high. Freeing the large buffers by hand made that worse, probably because they are what starts a
+collection of the rest. WebCrypto's own gain is within the noise of these runs, but it let the core return to level "z".
 
 A profile showed twice as much ChaCha20 for an upload as for a download. The guess was that a busy tab hedged its appends. A trace of the WebSocket showed instead that the session's subscription received each
 of its own packs: 395 MB were relayed for 210. `check_upload_is_not_downloaded` covers it.

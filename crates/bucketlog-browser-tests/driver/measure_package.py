@@ -65,7 +65,7 @@ def measure_size(_browser: Browser, _cluster: Cluster) -> Result:
 
 
 def measure_round_trips(browser: Browser, cluster: Cluster) -> Result:
-    """The difference between two links excludes the local work. The relay has no TLS, which would add one to the first."""
+    """The difference between two links excludes local work. TLS to the relay would add one to the first save."""
     tab = cluster.open_session(browser)
     tab.run_script(TIME_AUTOSAVES, 2, 0)
     tab.page.close()

@@ -49,7 +49,7 @@ impl FromStr for RecoveryPhrase {
         if words.len() != WORD_COUNT {
             return Err(PhraseError::WordCount { actual: words.len() });
         }
-        // A browser has its own Unicode tables, which would add 35 KB to the module's download.
+        // A browser has its own Unicode tables, which would add over 50 KB to the module's download.
         let result = cfg_select! {
             target_family = "wasm" => {
                 Mnemonic::parse_in_normalized(Language::English, &String::from(js_sys::JsString::from(words.join(" ")).normalize("NFKD")))
