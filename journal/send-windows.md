@@ -47,4 +47,4 @@ Of 100,000 seeds, 45,000 of them with slow links, none failed a safety check. Tw
 - A large write is acknowledged a round trip later. A large proposal that a peer discarded is repeated after up to 6 s instead of 0.4 s.
 - A late client still sends its blobs to the followers, so slow links carry two to three times the necessary bytes, mostly toward the leader.
 - Each link takes one blob whatever its rate, so many peers behind one slow uplink queue 1 MiB each.
-- A receipt can [still lapse](bugs/slow-uplinks-lapse-receipts.md) on overloaded slow links.
+- Receipts [still lapsed](bugs/slow-uplinks-lapse-receipts.md) on overloaded slow links, until [votes overtook blobs](link-framing.md).
