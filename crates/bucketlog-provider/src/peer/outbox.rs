@@ -197,3 +197,119 @@ impl Outbox {
         Ok(is_flushed)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use bucketlog_proof::{BucketId, Digest, NetworkId};
+    use bucketlog_protocol::link_frames::{LinkDecoder, LinkEvent};
+    use bucketlog_rpc::{
+        Admission, AdmissionConfig, ConnectionHandler, LinkStream, Routes, TlsIdentity, bind_listener, serve_callers,
+    };
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    const BUCKET: BucketId = BucketId([0; 32]);
+
+    struct LinkCollector(mpsc::UnboundedSender<LinkStream>);
+
+    impl ConnectionHandler for LinkCollector {
+        fn accept_link(self: Arc<Self>, link: LinkStream) {
+            self.0.send(link).ok();
+        }
+    }
+
+    /// Returns the two ends of a link.
+    async fn create_link() -> [Outbox; 2] {
+        let identity = TlsIdentity::generate(NetworkId([0; 32]));
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, (sender, mut receiver)) = (listener.local_addr().unwrap().to_string(), mpsc::unbounded_channel());
+        let (admission, handler) = (Admission::new(&AdmissionConfig::default(), 1), Arc::new(LinkCollector(sender)));
+        let connect =
+            async { tokio::join!(LinkStream::connect(&identity, &address, identity.public_key()), receiver.recv()) };
+        tokio::select! {
+            (dialed, accepted) = connect => [dialed.ok(), accepted].map(|link| Outbox::new(link.unwrap().into_socket().unwrap())),
+            never = serve_callers(&listener, &identity, Routes::default(), admission, handler) => match never {},
+        }
+    }
+
+    /// Reads `count` messages, and calls `on_empty_socket` between attempts.
+    fn receive_messages(receiver: &Outbox, count: usize, on_empty_socket: impl Fn()) -> Vec<Message> {
+        let (mut decoder, mut messages, deadline) =
+            (LinkDecoder::default(), Vec::new(), Instant::now() + Duration::from_secs(60));
+        while messages.len() < count {
+            assert!(Instant::now() < deadline, "{} of {count} messages have arrived", messages.len());
+            let has_more = receiver.read_plaintext(1 << 20, |mut bytes| {
+                while let Some(LinkEvent::Message(message)) = decoder.decode_next(&mut bytes).unwrap() {
+                    messages.push(message);
+                }
+                Ok(())
+            });
+            if !has_more.unwrap() {
+                on_empty_socket();
+            }
+        }
+        messages
+    }
+
+    #[tokio::test]
+    async fn lazy_message_waits_for_the_next_flush() {
+        let [sender, receiver] = create_link().await;
+        let messages = [1, 2, 3].map(|nonce| Message::Grant { bucket: BUCKET, nonce });
+        for (message, expected) in messages.iter().zip([Some(0), None]) {
+            sender.queue_messages([(message, None)].into_iter());
+            assert_eq!(sender.schedule_lazy_flush(), expected);
+        }
+        sender.resume_flush();
+        assert!(!sender.queue.lock().encoder.is_empty());
+        sender.queue_messages([(&messages[2], None)].into_iter());
+        sender.flush();
+        assert_eq!(receive_messages(&receiver, 3, std::thread::yield_now), messages);
+        assert_eq!(sender.schedule_lazy_flush(), Some(1));
+    }
+
+    #[tokio::test]
+    async fn flush_beside_a_read_is_left_to_the_reader() {
+        let [first, second] = create_link().await;
+        let message = Message::Grant { bucket: BUCKET, nonce: 1 };
+        second.send_frame(Vec::new());
+        let flush_message = |_: &[u8]| {
+            first.queue_messages([(&message, None)].into_iter());
+            first.flush();
+            Ok(())
+        };
+        while first.get_flush_count() == 0 {
+            first.read_plaintext(1000, flush_message).unwrap();
+        }
+        assert_eq!(receive_messages(&second, 1, std::thread::yield_now), [message]);
+    }
+
+    #[tokio::test]
+    async fn threads_that_fill_the_socket_lose_and_reorder_no_message() {
+        const MESSAGE_COUNT: u8 = 30;
+        let [sender, receiver] = create_link().await;
+        let build_message = |thread_index, index| Message::Resolved {
+            bucket: BucketId([thread_index; 32]),
+            ids: vec![Digest([index; 32]); 4096],
+        };
+        std::thread::scope(|scope| {
+            for thread_index in 0..4 {
+                let sender = &sender;
+                scope.spawn(move || {
+                    for index in 0..MESSAGE_COUNT {
+                        assert_eq!(sender.queue_messages([(&build_message(thread_index, index), None)].into_iter()), 0);
+                        sender.flush();
+                    }
+                });
+            }
+        });
+        let mut actual = receive_messages(&receiver, 4 * usize::from(MESSAGE_COUNT), || sender.resume_flush());
+        actual.sort_by_key(Message::bucket);
+        let expected =
+            (0..4).flat_map(|thread_index| (0..MESSAGE_COUNT).map(move |index| build_message(thread_index, index)));
+        assert!(actual.into_iter().eq(expected));
+    }
+}

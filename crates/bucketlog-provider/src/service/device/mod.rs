@@ -117,6 +117,9 @@ impl Connection for DeviceConnection {
     }
 
     fn read_inputs(&mut self, context: &mut ConnectionContext<'_>) -> io::Result<ReadState> {
+        if self.device.eviction.poll_unpin(&mut Context::from_waker(context.waker)).is_ready() {
+            return Err(io::Error::other("another address needs the connection"));
+        }
         self.is_paused = !self.requests.can_read(context.now);
         if self.is_paused {
             return Ok(ReadState::Paused);
@@ -137,9 +140,6 @@ impl Connection for DeviceConnection {
     }
 
     fn write_outputs(&mut self, context: &mut ConnectionContext<'_>) -> io::Result<()> {
-        if self.device.eviction.poll_unpin(&mut Context::from_waker(context.waker)).is_ready() {
-            return Err(io::Error::other("another address needs the connection"));
-        }
         self.send_responses(context)?;
         let can_resume = self.requests.can_read(context.now) && std::mem::take(&mut self.is_paused);
         if can_resume || self.requests.output.is_writable() {
