@@ -66,6 +66,8 @@ The price is latency at moderate load: [syncs 4 ms apart raised p50 from 3.9 to 
 
 ## Sockets and buffers
 
+This is built with three queues per link and without a buffer pool. [connections.md](connections.md) and [link-framing.md](link-framing.md) have the results, which also cover part 8.
+
 A connection is a plain struct with a non-blocking socket and a `rustls::Connection`. It has no task, channel or timer of its own. The runtime hands it over after the handshake.
 
 | Subject | Design |
@@ -130,7 +132,7 @@ One I/O-free `AdmissionController` replaces those six. Limits on memory and each
 The minimum can drift upward during a long overload, so it may rise only after an interval without refusals. A target of 200 ms [once saved 88% of capacity, against 94%](overload.md#reads-and-a-clients-backlog), and 85% is required, so sweep the 100 ms.
 A message that tells a device to keep waiting is left out, because a withholding leader could send it too.
 
-The receipt rule alone [failed before](bugs/slow-uplinks-lapse-receipts.md). It is expected to close that bug only together with the links' control queue.
+The receipt rule alone [failed before](bugs/slow-uplinks-lapse-receipts.md). It was expected to close that bug together with the links' control queue, and [needed more](link-framing.md#receipts).
 
 ## Parts
 

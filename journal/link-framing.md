@@ -39,7 +39,7 @@ These are runs of [the bug's script](../tests/known-bugs/fixed/slow-uplinks-laps
 | Three queues, and no early receipt if a backlog takes over 5 s | 2 of 15 | 480 to 511 |
 | Also: large proposals of finished rounds leave the queue | 3 of 4 | 515 to 572 |
 | Instead: no receipt while one more MiB takes over 5 s on both links, or for a candidate that has lost | 0 of 4 | 502 to 545 |
-| **Both** | RESULT | 533 to 550 |
+| **Both** | 0 of 20 | 533 to 550 |
 
 The plan expected the second row to close the bug. A trace showed why it does not. A receipt promises inclusion, but its round can be lost even after the first vote. The entry then waits for the winner's blobs, and
 its next proposal waits behind proposals of rounds that ended 16 s earlier. One receipt was even sent after the ledger had decided another value. No rule on the backlog at the time of the receipt covers that, so
