@@ -35,7 +35,7 @@ pub mod transcript;
 pub use cluster::Cluster;
 pub use deletion::FIRST_DELETION_SEED;
 pub use progress::PROGRESS_TIMEOUT_US;
-pub use real_store::with_real_stores;
+pub use real_store::{count_moved_bytes, with_real_stores};
 pub use scenario::{
     FIRST_WRITER_ATTACK_SEED, Summary, run_collapse_seed, run_migration_seed, run_seed, run_slow_link_seed,
 };

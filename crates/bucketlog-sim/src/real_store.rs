@@ -3,7 +3,7 @@
 //! Every write goes to both, and every read must give the same answer in both. At a power loss the real store decides which
 //! unsynced records survive, and must then hold exactly that prefix.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +22,12 @@ const DISK_NAMES: [&str; 2] = ["first", "second"];
 thread_local! {
     /// Gives each new disk its seed, while [`with_real_stores`] runs.
     static SEEDS: RefCell<Option<Random>> = const { RefCell::new(None) };
+    static MOVED_BYTES: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Returns the bytes that this thread's real stores have moved to their bulk disks between power losses.
+pub fn count_moved_bytes() -> u64 {
+    MOVED_BYTES.get()
 }
 
 /// Calls `run_simulation`, and gives each provider that it creates a real store.
@@ -62,7 +68,9 @@ impl RealStore {
             self.store.seal_anchor().expect(STORE_ERROR);
         }
         if self.random.draw_bool(0.3) {
+            let previous_bytes = self.store.get_statistics().moved_bytes;
             self.store.run_task(self.random.draw_value(&BackgroundTask::ALL)).expect(STORE_ERROR);
+            MOVED_BYTES.set(MOVED_BYTES.get() + self.store.get_statistics().moved_bytes - previous_bytes);
         }
     }
 

@@ -1,6 +1,8 @@
 //! Random scenarios in which every provider also runs the real store.
 
-use bucketlog_sim::{Summary, run_collapse_seed, run_migration_seed, run_seed, with_real_stores};
+use bucketlog_sim::{
+    Summary, count_moved_bytes, run_collapse_seed, run_migration_seed, run_seed, run_slow_link_seed, with_real_stores,
+};
 
 #[test]
 fn real_store_gives_the_answers_of_the_in_memory_one() {
@@ -13,6 +15,16 @@ fn real_store_gives_the_answers_of_the_in_memory_one() {
     }
     assert!(total.disk_loss_run_count > 20 && total.activated_epoch_count > 80, "{total:?}");
     assert!(total.collapse_count > 50 && total.copied_run_count > 10, "{total:?}");
+}
+
+/// Only these scenarios have blobs that are long enough to move.
+#[test]
+fn real_store_gives_the_same_answers_from_its_bulk_disk() {
+    for seed in 0..20 {
+        println!("seed {seed}");
+        with_real_stores(seed, || run_slow_link_seed(seed, seed % 2 == 1, false));
+    }
+    assert!(count_moved_bytes() > 1 << 20, "{} bytes have moved", count_moved_bytes());
 }
 
 #[test]
