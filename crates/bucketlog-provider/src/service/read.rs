@@ -273,8 +273,9 @@ impl ReadCall {
             let _rate_guard = OptionFuture::from(rate_wait).await;
             let (queue, read) = (self.get_queue(access), read.clone());
             let read_inline = |verifier: &CachingVerifier| self.read_store(access, verifier, read.clone());
-            // A bulk read would hold up the other work of this thread.
-            let result = match (!access.is_bulk).then(|| queue.run_from_memory(access.grant, read_inline)).flatten() {
+            // A bulk read would hold up the other work of this thread. A test's hook stands for the disk.
+            let may_run_inline = !access.is_bulk && self.session.node.config.blob_hook.is_none();
+            let result = match may_run_inline.then(|| queue.run_from_memory(access.grant, read_inline)).flatten() {
                 Some(result) => {
                     self.session.counters.memory_reads.add(matches!(result, Ok(Some(_))).into());
                     result
