@@ -44,6 +44,8 @@ virtual CPU. Part 3 must compare one worker with a fixed `threads` workers there
 
 ## A step
 
+[The workers as built](workers.md) have a different step interval, because the rule below lost.
+
 One step covers all of a worker's partitions, so with one worker it is the provider's group commit.
 
 1. Read the ready links and the inboxes, and then the devices that [admission](#admission) allows. Route each input to its partition.

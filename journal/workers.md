@@ -57,3 +57,40 @@ Spacing the steps of saturated workers did not pay either. These are two runs ea
 | Steps 1 ms apart | 36,200; 36,100 | 278; 277 | 2,350; 1,370; 430 |
 | 2 ms apart, and each waits for its sync | 32,800; 35,400 | 282; 252 | 1,490; 1,270; 450 |
 | No interval, and no spacing of syncs | 36,300; 39,500 | 290; 271 | 3,630; 2,000; 1,030 |
+
+## The interval for devices
+
+The remaining tables are with [writer authenticators](writer-authenticators.md). The chosen rule trades latency for CPU time, and applies to any number of workers:
+
+| Load | Longest interval | p50; p99 in ms | µs per write | One provider's steps; signatures; syncs per second |
+|---|---|--:|--:|--:|
+| `d500` | None, and without authenticators | 5.2; 12 | 1,220 | 3,170; 1,800; 1,730 |
+| | 2 ms | 10.5; 20 | 758 | 470; 455; 464 |
+| | **4 ms** | 15.3; 27 and 15.1; 27 | 631 and 619 | 242; 242; 245 |
+| `d2000` | None, with 3 workers | 10.7; 19 | 799 | 9,650; 2,170; 462 |
+| | **4 ms**, with 2 workers | 25.4; 46 | 492 | 466; 470; 434 |
+
+A device's p99 may be 100 ms, and its own round trip is usually longer than the 10 ms that this adds. `max_step_interval` lowers the limit.
+
+## What did not raise the rate at saturation
+
+These are runs of `c1024` on two machines, whose default settings gave 42,700 to 45,800 writes/s at 224 to 237 µs.
+
+| Variant | Writes/s | µs per write |
+|---|--:|--:|
+| A shard holds appends for 1.5 ms or until it has 16, so that their checks share a batch | 44,400; 43,600 | 229; 230 |
+| Syncs 1 ms apart instead of 2 | 44,800; 45,800 | 235; 228 |
+| No spacing of syncs | 45,000; 44,100 | 232; 237 |
+| The allocator never returns memory | 46,100 | 220 |
+| 16 cached buckets instead of 256 | 46,000 | 222 |
+| 3 threads; 6 threads | 41,400; 43,300 | 203; 239 |
+| 4,096 writes in flight | 52,800 | 205 |
+
+The servers use 10.2 of their 12 cores, so shorter rounds can gain at most a sixth. The rest must come from the CPU time, whose [profile](write-roofline.md#with-workers-and-authenticators) is flat.
+Three threads cost a tenth less than four, which suggests contention for the journal's and the links' locks, or larger steps. That was not separated.
+
+## Not measured
+
+- The tail on separate machines, where [fewer threads lost before](shard-threads.md#separate-machines). Compare the default with `min_threads = threads` there.
+- The thresholds of 70% and 40%. Small steps fill a thread, so `c16` already gets four workers.
+- Devices that join the partition of their bucket.
