@@ -74,7 +74,7 @@ A device's p99 may be 100 ms, and its own round trip is usually longer than the 
 
 ## What did not raise the rate at saturation
 
-These are runs of `c1024` on two machines, whose default settings gave 42,700 to 45,800 writes/s at 224 to 237 µs.
+These are runs of `c1024` on two machines, whose default settings gave 42,700 to 45,800 writes/s at 224 to 237 µs. The switches for these variants were not kept.
 
 | Variant | Writes/s | µs per write |
 |---|--:|--:|
