@@ -68,7 +68,11 @@ fn run_action(replicas: &mut Replicas<SharedDisk>, action: Action) -> Result<(),
     let (recipient, payload) = match action {
         Action::Append { shard, id, is_takeover } => return replicas.append_entry((shard % 3).into(), id, is_takeover),
         Action::AppendEdited { shard, edits } => {
-            let input = edit_value(&sign_entry(7), &edits).map(|entry| Input::Append { token, entry, authenticators: Default::default() });
+            let input = edit_value(&sign_entry(7), &edits).map(|entry| Input::Append {
+                token,
+                entry,
+                authenticators: Default::default(),
+            });
             return replicas.step_shard((shard % 3).into(), input.into_iter().collect());
         }
         Action::AwaitRound { shard, min_round, is_fresh } => {

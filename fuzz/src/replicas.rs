@@ -67,9 +67,16 @@ impl<S: Storage> Replicas<S> {
 
     pub fn append_entry(&mut self, index: usize, id: u8, is_takeover: bool) -> Result<(), StorageError> {
         let token = RequestToken { connection_id: 0, request_id: id.into() };
-        let message = Message::Forward { bucket: RECORD.bucket, entries: vec![sign_entry(id)], authenticators: Vec::new() };
+        let message =
+            Message::Forward { bucket: RECORD.bucket, entries: vec![sign_entry(id)], authenticators: Vec::new() };
         let delegation = is_takeover.then_some(Input::Message { sender: RECORD.primaries.0[(index + 1) % 3], message });
-        self.step_shard(index, delegation.into_iter().chain([Input::Append { token, entry: sign_entry(id), authenticators: Default::default() }]).collect())
+        self.step_shard(
+            index,
+            delegation
+                .into_iter()
+                .chain([Input::Append { token, entry: sign_entry(id), authenticators: Default::default() }])
+                .collect(),
+        )
     }
 
     pub fn deliver_packet(&mut self, Packet { sender, recipient, payload }: Packet) -> Result<(), StorageError> {
