@@ -1,6 +1,6 @@
 //! The frames of a link between providers, which let votes and small proposals overtake a blob in transit.
 //!
-//! A frame is a kind (1 byte), a payload length (2 bytes, little-endian) and the payload. Each [`MessageClass`] keeps
+//! A frame is a kind (1 byte), a payload length (2 bytes, little-endian) and the payload. Each `MessageClass` keeps
 //! its order. `journal/link-framing.md` has the alternatives.
 
 mod decoder;
