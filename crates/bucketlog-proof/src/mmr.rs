@@ -95,6 +95,13 @@ impl Frontier {
         Self { size, peaks: self.peaks.iter().copied().take(size.count_ones() as usize).collect() }
     }
 
+    /// Like `clone`, with capacity for one further peak.
+    pub(crate) fn clone_for_append(&self) -> Self {
+        let mut peaks = Vec::with_capacity(self.peaks.len() + 1);
+        peaks.extend_from_slice(&self.peaks);
+        Self { size: self.size, peaks }
+    }
+
     pub fn root(&self) -> Digest {
         fold_peaks(&self.peaks)
     }

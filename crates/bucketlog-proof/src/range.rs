@@ -25,6 +25,11 @@ pub struct LogPosition {
 }
 
 impl LogPosition {
+    /// Like `clone`, but appending one entry to the result does not allocate.
+    pub fn clone_for_append(&self) -> Self {
+        Self { frontier: self.frontier.clone_for_append(), byte_count: self.byte_count }
+    }
+
     /// Returns true if `checkpoint` describes the log that ends here.
     pub fn is_end_of(&self, checkpoint: &Checkpoint) -> bool {
         (checkpoint.size, checkpoint.byte_count) == (self.frontier.size(), self.byte_count)

@@ -22,7 +22,9 @@ use crate::round::Round;
 use crate::send_window::{SendWindows, Transmission, TransmissionStatus};
 use crate::storage::JournalSequence;
 use crate::timing::{OUT_OF_SPACE_US, Timeouts};
-use crate::{Identity, Message, Now, Output, RequestToken, ShardConfig, ShardStatistics, Storage, StorageError};
+use crate::{
+    Identity, Message, Now, Output, Pending, RequestToken, ShardConfig, ShardStatistics, Storage, StorageError,
+};
 
 /// Why a handler stopped.
 #[derive(Debug, thiserror::Error)]
@@ -78,6 +80,8 @@ pub(crate) struct Context<S> {
     pub receipt_clock: ReceiptClock,
     /// Each has no candidate.
     pub spare_rounds: Pool<Box<Round>>,
+    /// Equals the default. Each update of a bucket reuses its lists.
+    pub spare_pending: Pending,
     pub outputs: Vec<Output>,
     /// The lowest `max_previous_incarnation` among each recovering bucket's accepted claims. The ledger's answer may
     /// come after the attempt has ended and the bucket has left memory.
@@ -123,6 +127,7 @@ impl<S: Storage> Context<S> {
             now: Now { monotonic_us: 0, unix_ms: 0 },
             receipt_clock: ReceiptClock::default(),
             spare_rounds: Pool::default(),
+            spare_pending: Pending::default(),
             outputs: Vec::new(),
             accepted_claims: HashMap::default(),
             equivocations: Equivocations::default(),

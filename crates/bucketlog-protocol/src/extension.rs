@@ -14,7 +14,7 @@ pub(crate) struct LogExtension {
 impl LogExtension {
     /// `entries` yields each entry's ID and blob length.
     pub fn new(bucket: BucketId, start: &LogPosition, entries: impl Iterator<Item = (Digest, u32)>) -> Self {
-        let (mut end, mut hashes) = (start.clone(), SmallVec::with_capacity(3 * entries.size_hint().0));
+        let (mut end, mut hashes) = (start.clone_for_append(), SmallVec::with_capacity(3 * entries.size_hint().0));
         for (id, blob_length) in entries {
             hashes.push(id);
             end.append_entry(bucket, id, blob_length, |_, hash| hashes.push(hash));

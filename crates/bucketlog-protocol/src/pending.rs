@@ -2,8 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{Digest, Proposal, RoundValue, SignedCheckpoint, StatementSignature, SupportKind};
+use smallvec::SmallVec;
 
 use crate::ballot::Ballot;
+use crate::inline_list;
 use crate::storage::StagedId;
 
 /// Votes and unfinished work. Storage treats it as opaque, apart from [`Pending::list_staged`].
@@ -32,13 +34,22 @@ pub(crate) struct StoredCandidate {
     pub own_kind: Option<SupportKind>,
     /// The peers' votes that a follower needs in order to complete the round by itself. Without the proposer's,
     /// nobody would accept a blob that was taken on an authenticator.
-    pub votes: Vec<StatementSignature>,
+    #[borsh(serialize_with = "inline_list::write_list", deserialize_with = "inline_list::read_list")]
+    pub votes: SmallVec<[StatementSignature; 2]>,
 }
 
 impl Pending {
     /// Returns a value that refers to `staged` and carries no vote, for tests of [`crate::Storage`].
     pub fn from_staged(staged: Vec<StagedId>) -> Self {
         Self { staged, ..Self::default() }
+    }
+
+    /// Returns the default value, with the capacity of this one's lists.
+    pub(crate) fn into_empty(self) -> Self {
+        let Self { mut candidates, mut staged, .. } = self;
+        candidates.clear();
+        staged.clear();
+        Self { candidates, staged, ..Self::default() }
     }
 
     /// Returns true if the primary abstains from the round because it may have forgotten its vote.

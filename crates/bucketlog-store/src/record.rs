@@ -10,9 +10,10 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{BucketId, Deletion, Digest, Entry, EntryHeader, Horizon, SignedCheckpoint};
-use bucketlog_protocol::Pending;
 use bucketlog_protocol::storage::{BucketInfo, StagedId};
+use bucketlog_protocol::{Pending, inline_list};
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use crate::index::{BlobState, varint};
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
@@ -35,7 +36,8 @@ pub(crate) struct UpdateRecord<'a> {
     pub is_near_quota: bool,
     /// `None` if unchanged.
     pub info: Option<Cow<'a, BucketInfo>>,
-    pub entries: Vec<EntrySummary>,
+    #[borsh(serialize_with = "inline_list::write_list", deserialize_with = "inline_list::read_list")]
+    pub entries: SmallVec<[EntrySummary; 1]>,
     /// The highest time in the write IDs of `entries`, or 0.
     #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub max_write_time_us: u64,

@@ -357,7 +357,7 @@ fn build_update(bucket: BucketId, previous_size: u64, previous_round: u64) -> Up
         is_log_deleted: false,
         is_near_quota: false,
         info: None,
-        entries: Vec::new(),
+        entries: Default::default(),
         max_write_time_us: 0,
         deletions: Vec::new(),
         checkpoint: None,

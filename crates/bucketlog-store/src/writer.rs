@@ -7,6 +7,7 @@ use bucketlog_proof::limits::MAX_BLOB_BYTES;
 use bucketlog_proof::{BucketId, CollapsedRun, Digest, Entry, EntryKind, LogPosition, SignedEntry};
 use bucketlog_protocol::storage::{BucketInfo, BucketUpdate, JournalSequence, NewEntries, StagedId};
 use bucketlog_protocol::{LogReader, Storage, StorageError};
+use smallvec::SmallVec;
 
 use crate::Store;
 use crate::directory::Marker;
@@ -192,7 +193,7 @@ impl Store {
         let head = Head {
             prefix: stored_prefix.unwrap_or_default(),
             info: Cow::Borrowed(update.info),
-            end: update.previous_end.clone(),
+            end: update.previous_end.clone_for_append(),
             checkpoint: *update.previous_checkpoint,
         };
         let mut update =
@@ -227,7 +228,7 @@ impl Store {
         &self,
         entries: NewEntries<'_>,
         mut known_ids: impl Iterator<Item = Digest>,
-    ) -> Result<Vec<EntrySummary>, StorageError> {
+    ) -> Result<SmallVec<[EntrySummary; 1]>, StorageError> {
         let mut summarize_entry = |entry: &Entry, deleted_by, location| EntrySummary {
             id: known_ids.next().unwrap_or_else(|| entry.header.id()),
             blob: BlobState {
@@ -238,7 +239,7 @@ impl Store {
             location,
         };
         match entries {
-            NewEntries::None => Ok(Vec::new()),
+            NewEntries::None => Ok(SmallVec::new()),
             NewEntries::Copied { entries, deleted_by, .. } => {
                 check_write_size(entries.iter())?;
                 let records = EncodedRecords::from_entries(entries.iter().map(|entry| (entry, ())));
@@ -252,7 +253,7 @@ impl Store {
                 Ok(entries.iter().zip(deleted_by).map(summarize_copy).collect())
             }
             NewEntries::Staged(staged, entries) => {
-                let mut summaries = Vec::with_capacity(entries.len());
+                let mut summaries = SmallVec::with_capacity(entries.len());
                 let mut position = staged.position;
                 for signed in entries {
                     let length = (HEADER_BYTES + borsh::object_length(&(&signed.entry, &signed.signature))?) as u32;

@@ -156,7 +156,8 @@ impl Bucket {
         context: &mut Context<impl Storage>,
         change: Change<'_>,
     ) -> Result<JournalSequence, StorageError> {
-        let pending = self.to_pending(change.checkpoint.map_or(&self.checkpoint, |signed| &signed.checkpoint));
+        let checkpoint = change.checkpoint.map_or(&self.checkpoint, |signed| &signed.checkpoint);
+        let pending = self.build_pending(context, checkpoint);
         self.write_update(context, change, pending)
     }
 
@@ -167,7 +168,7 @@ impl Bucket {
         signed: &SignedCheckpoint,
     ) -> Result<(), StorageError> {
         let target = Some(Box::new(signed.clone()));
-        let pending = self.to_pending(&self.checkpoint).map(|pending| Pending { target, ..pending });
+        let pending = Pending { target, ..self.build_pending(context, &self.checkpoint) };
         self.write_update(context, Change::PENDING_ONLY, pending).map(drop)
     }
 
@@ -175,9 +176,9 @@ impl Bucket {
         &self,
         context: &mut Context<impl Storage>,
         change: Change<'_>,
-        pending: Option<Pending>,
+        pending: Pending,
     ) -> Result<JournalSequence, StorageError> {
-        context.storage.write_update(BucketUpdate {
+        let result = context.storage.write_update(BucketUpdate {
             info: &self.info,
             is_info_changed: change.is_info_changed,
             previous_end: &self.end,
@@ -185,11 +186,13 @@ impl Bucket {
             entries: change.entries,
             staged_hashes: change.staged_hashes,
             checkpoint: change.checkpoint,
-            pending: pending.as_ref(),
-        })
+            pending: (pending != Pending::default()).then_some(&pending),
+        });
+        context.spare_pending = pending.into_empty();
+        result
     }
 
-    fn to_pending(&self, checkpoint: &Checkpoint) -> Option<Pending> {
+    fn build_pending(&self, context: &mut Context<impl Storage>, checkpoint: &Checkpoint) -> Pending {
         let is_sealed = checkpoint.is_sealed && self.is_active();
         let is_migrating = is_sealed
             || self.is_released
@@ -200,11 +203,10 @@ impl Bucket {
             decision: self.decision,
             target: self.phase.target().cloned().map(Box::new),
             unproven_deletion_count: self.unproven_deletion_count,
-            ..Pending::default()
+            ..std::mem::take(&mut context.spare_pending)
         };
         if let Some(round) = self.phase.round() {
             pending.ballot = round.ballot.clone();
-            pending.candidates.reserve_exact(round.candidates.len());
             for candidate in &round.candidates {
                 // A proposer collects its votes again after a restart.
                 let voters = self.list_peer_indexes().into_iter().filter(|_| candidate.sender_index != self.own_index);
@@ -219,7 +221,7 @@ impl Bucket {
         }
         // They follow the candidates' entries, and have no candidates of their own.
         pending.staged.extend(self.retention.list_proposals());
-        (pending != Pending::default()).then_some(pending)
+        pending
     }
 }
 
