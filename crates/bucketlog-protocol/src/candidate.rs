@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use bucketlog_proof::entry::build_entry_tree;
+use bucketlog_proof::mmr::hash_leaf;
 use bucketlog_proof::{
-    Checkpoint, Digest, LogPosition, MerkleTree, Proposal, Receipt, RoundValue, SignedEntry, StatementSignature,
-    Support, SupportKind,
+    Checkpoint, Digest, InclusionPath, LogPosition, MerkleTree, Proposal, Receipt, RoundValue, SignedEntry,
+    StatementSignature, Support, SupportKind,
 };
 use smallvec::SmallVec;
 
@@ -19,7 +20,9 @@ pub(crate) struct EntryList {
     pub entries: Arc<[SignedEntry]>,
     /// Most rounds have one entry.
     pub ids: SmallVec<[Digest; 1]>,
-    pub tree: MerkleTree,
+    pub root: Digest,
+    /// `None` for one entry, whose leaf is the root.
+    tree: Option<Box<MerkleTree>>,
 }
 
 impl EntryList {
@@ -29,7 +32,18 @@ impl EntryList {
     }
 
     pub fn with_ids(entries: Arc<[SignedEntry]>, ids: SmallVec<[Digest; 1]>) -> Self {
-        Self { tree: build_entry_tree(ids.iter().copied()), entries, ids }
+        if let [id] = ids[..] {
+            return Self { entries, ids, root: hash_leaf(&id.0), tree: None };
+        }
+        let tree = Box::new(build_entry_tree(ids.iter().copied()));
+        Self { entries, ids, root: tree.root(), tree: Some(tree) }
+    }
+
+    fn prove_inclusion(&self, index: usize) -> InclusionPath {
+        match &self.tree {
+            Some(tree) => tree.prove_inclusion(index),
+            None => InclusionPath { index: 0, size: 1, path: Arc::default() },
+        }
     }
 
     pub fn count_blob_bytes(&self) -> usize {
@@ -153,6 +167,6 @@ impl Candidate {
     /// Returns the receipt for entry `entry_index`, if the proposer's vote is at hand.
     pub fn create_receipt(&self, entry_index: usize) -> Option<Receipt> {
         let signature = self.supports.votes[self.proposer_index].clone()?;
-        Some(Receipt { proposal: self.proposal, signature, inclusion: self.list.tree.prove_inclusion(entry_index) })
+        Some(Receipt { proposal: self.proposal, signature, inclusion: self.list.prove_inclusion(entry_index) })
     }
 }

@@ -17,6 +17,7 @@ use crate::catch_up::RetryTime;
 use crate::fetch_window::UnsyncedCopies;
 use crate::peers::PeerTable;
 use crate::pool::Pool;
+use crate::queue::EntryQueue;
 use crate::receipt_clock::ReceiptClock;
 use crate::round::Round;
 use crate::send_window::{SendWindows, Transmission, TransmissionStatus};
@@ -80,6 +81,8 @@ pub(crate) struct Context<S> {
     pub receipt_clock: ReceiptClock,
     /// Each has no candidate.
     pub spare_rounds: Pool<Box<Round>>,
+    /// Each is empty.
+    pub spare_queues: Pool<EntryQueue>,
     /// Equals the default. Each update of a bucket reuses its lists.
     pub spare_pending: Pending,
     pub outputs: Vec<Output>,
@@ -127,6 +130,7 @@ impl<S: Storage> Context<S> {
             now: Now { monotonic_us: 0, unix_ms: 0 },
             receipt_clock: ReceiptClock::default(),
             spare_rounds: Pool::default(),
+            spare_queues: Pool::default(),
             spare_pending: Pending::default(),
             outputs: Vec::new(),
             accepted_claims: HashMap::default(),

@@ -1,10 +1,13 @@
 //! A bucket's entries that are verified and not yet saved, in order of arrival.
 
+use std::sync::Arc;
+
 use bucketlog_proof::{Authenticators, Digest, SignedEntry};
 use indexmap::IndexMap;
 use smallvec::SmallVec;
 
 use crate::RequestToken;
+use crate::pool::Pool;
 
 pub(crate) struct QueuedEntry {
     /// Its signature is valid, so every honest primary accepts it from this one.
@@ -59,6 +62,12 @@ impl EntryQueue {
         self.entries.values().next()
     }
 
+    /// Requires `count <= self.len()`.
+    pub fn clone_oldest_entries(&self, count: usize) -> Arc<[SignedEntry]> {
+        // Unlike the map's iterator, a range lets `Arc` allocate only once.
+        (0..count).map(|index| self.entries[index].entry.clone()).collect()
+    }
+
     pub fn get(&self, id: &Digest) -> Option<&QueuedEntry> {
         self.entries.get(id)
     }
@@ -105,8 +114,24 @@ impl EntryQueue {
             }
             is_kept
         });
-        if self.entries.is_empty() {
-            self.entries.shrink_to_fit();
+    }
+
+    /// Takes the allocations of one of `spares`, unless the queue has its own.
+    pub fn acquire_capacity(&mut self, spares: &mut Pool<Self>) {
+        if self.entries.capacity() == 0
+            && let Some(spare) = spares.take_spare()
+        {
+            *self = spare;
+        }
+    }
+
+    /// Leaves an empty queue without allocations. Those for a single entry go to `spares`.
+    pub fn release_capacity(&mut self, spares: &mut Pool<Self>) {
+        match self.entries.capacity() {
+            _ if !self.entries.is_empty() => {}
+            0 => {}
+            1 => spares.add_spare(std::mem::take(self)),
+            _ => *self = Self::default(),
         }
     }
 }

@@ -140,6 +140,7 @@ impl Bucket {
                 return Ok(Admission::Refused(Refusal::Unauthorized));
             }
         }
+        self.queue.acquire_capacity(&mut context.spare_queues);
         let queued = self.queue.insert(id, entry, context.now_us(), self.checkpoint.round);
         queued.is_delegated |= is_delegated;
         if !queued.has_authenticators() {

@@ -151,35 +151,35 @@ impl Bucket {
         let mut allowance = self.get_round_allowance(context.get_ledger_time_ms());
         let mut is_admitted =
             |signed: &SignedEntry| budget.try_add(signed) && allowance.add_entry(&signed.entry.header).is_ok();
-        let mut entries = Vec::with_capacity(self.queue.len().min(MAX_ROUND_ENTRIES));
+        let mut entry_count = 0;
         let mut capacity = self.get_round_capacity(context);
         let mut promised_count = self.queue.iter().filter(|(_, queued)| queued.is_promised).count();
         for queued in self.queue.values_mut().take_while(|queued| !is_seal && is_admitted(&queued.entry)) {
             // This proposal replaces a lost one on disk, so it must repeat all of its entries.
             if !capacity.try_add(&queued.entry) && promised_count == 0 {
-                self.leadership.is_window_full = entries.is_empty();
+                self.leadership.is_window_full = entry_count == 0;
                 break;
             }
             promised_count -= usize::from(queued.is_promised);
             queued.is_promised = true;
-            entries.push(queued.entry.clone());
+            entry_count += 1;
             if queued.entry.entry.header.kind.ends_round() {
                 break;
             }
         }
-        if entries.is_empty() && !is_seal {
+        if entry_count == 0 && !is_seal {
             return Ok(());
         }
-        let ids = self.queue.iter().take(entries.len()).map(|(id, _)| *id).collect();
-        let list = EntryList::with_ids(entries.into(), ids);
+        let ids = self.queue.iter().take(entry_count).map(|(id, _)| *id).collect();
+        let list = EntryList::with_ids(self.queue.clone_oldest_entries(entry_count), ids);
         let proposal = Proposal {
             bucket: self.id(),
             epoch: self.info.record.epoch,
             round: self.get_next_round(),
             proposer: self.get_primary(self.own_index),
             parent: self.checkpoint.digest(),
-            entry_count: list.tree.size(),
-            entries_root: list.tree.root(),
+            entry_count: entry_count as u32,
+            entries_root: list.root,
             time_ms: context.get_ledger_time_ms(),
         };
         let staged = context.storage.stage_entries(&self.id(), &list.entries)?;

@@ -146,7 +146,7 @@ impl Bucket {
         check_limit("round bytes", list.count_blob_bytes(), MAX_ROUND_BYTES)?;
         let deleted_count = list.entries.iter().map(|signed| count_deleted_sequences(&signed.entry)).sum();
         check_limit("deleted sequence count", deleted_count, MAX_ROUND_DELETION_SEQUENCES)?;
-        check_root(&proposal.entries_root, list.tree.root())?;
+        check_root(&proposal.entries_root, list.root)?;
         let Some((_, leading_entries)) = list.entries.split_last() else {
             let may_seal = matches!(self.info.role, Role::Active { may_seal: true, .. });
             return if may_seal { Ok(()) } else { Err(reject_proposal("it seals an epoch that has no migration")) };
