@@ -122,8 +122,10 @@ pub(crate) struct Candidate {
 
 impl Candidate {
     /// Creates a candidate without support that extends the log at `start`, and leaves `live_byte_count` bytes.
+    ///
+    /// `value` is `proposal.to_value()`, which a follower has already computed.
     pub fn new(
-        proposal: Proposal,
+        (proposal, value): (Proposal, RoundValue),
         proposer_index: usize,
         sender_index: usize,
         list: EntryList,
@@ -144,7 +146,6 @@ impl Candidate {
             root: end.frontier.root(),
             is_sealed: proposal.is_seal(),
         };
-        let (value, supports) = (proposal.to_value(), Supports::default());
         Self {
             proposal,
             value,
@@ -155,7 +156,7 @@ impl Candidate {
             checkpoint,
             extension,
             own_kind: None,
-            supports,
+            supports: Supports::default(),
             transmissions: Default::default(),
         }
     }

@@ -103,7 +103,7 @@ impl Bucket {
             let proposer_index = primaries.get_index(&stored.proposal.proposer).map_err(to_damage)?;
             let live_byte_count = self.count_live_bytes_after(context, &list)?;
             let mut candidate = Candidate::new(
-                stored.proposal,
+                (stored.proposal, stored.proposal.to_value()),
                 proposer_index,
                 stored.sender_index.into(),
                 list,

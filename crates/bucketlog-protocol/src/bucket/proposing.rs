@@ -184,10 +184,10 @@ impl Bucket {
         };
         let staged = context.storage.stage_entries(&self.id(), &list.entries)?;
         let live_byte_count = self.count_live_bytes_after(context, &list)?;
+        let value = proposal.to_value();
         let mut candidate =
-            Candidate::new(proposal, self.own_index, self.own_index, list, staged, &self.end, live_byte_count);
+            Candidate::new((proposal, value), self.own_index, self.own_index, list, staged, &self.end, live_byte_count);
         candidate.own_kind = Some(SupportKind::Vote);
-        let value = candidate.value;
         let byte_count = count_entry_bytes(&candidate.list.entries);
         let reserved_transmissions = std::array::from_fn(|index| {
             let has_capacity = index != self.own_index && self.get_link_capacity(context, index).total_bytes > 0;

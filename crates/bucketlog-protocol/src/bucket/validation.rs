@@ -168,7 +168,8 @@ impl Bucket {
                 self.verify_entry(context, signed, *check, evidence)?;
             }
             // One of two primaries that have supported a value is honest, and has checked the time.
-            let is_time_checked = matches!(evidence, BlobEvidence::None) || self.decision == Some(proposal.to_value());
+            let is_time_checked = matches!(evidence, BlobEvidence::None)
+                || self.decision.is_some_and(|value| value == proposal.to_value());
             if !is_time_checked && Self::has_premature_horizon(context, &signed.entry.header) {
                 return Err(reject_proposal("the horizon of a collapse entry is too recent"));
             }
