@@ -16,6 +16,11 @@ impl<T> Pool<T> {
         self.0.pop()
     }
 
+    /// Returns the value that [`Self::take_spare`] would.
+    pub fn get_next(&self) -> Option<&T> {
+        self.0.last()
+    }
+
     pub fn add_spare(&mut self, value: T) {
         if self.0.len() < MAX_SPARE_COUNT {
             self.0.push(value);

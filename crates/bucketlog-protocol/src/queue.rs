@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use crate::RequestToken;
 use crate::pool::Pool;
+use crate::prefetch::prefetch_value;
 
 pub(crate) struct QueuedEntry {
     /// Its signature is valid, so every honest primary accepts it from this one.
@@ -66,6 +67,10 @@ impl EntryQueue {
     pub fn clone_oldest_entries(&self, count: usize) -> Arc<[SignedEntry]> {
         // Unlike the map's iterator, a range lets `Arc` allocate only once.
         (0..count).map(|index| self.entries[index].entry.clone()).collect()
+    }
+
+    pub fn prefetch_oldest(&self) {
+        self.get_oldest().into_iter().for_each(prefetch_value);
     }
 
     pub fn get(&self, id: &Digest) -> Option<&QueuedEntry> {

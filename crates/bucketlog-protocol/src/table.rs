@@ -7,9 +7,10 @@ use bucketlog_proof::BucketId;
 use foldhash::{HashMap, HashSet};
 
 use crate::attempts::AttemptClass;
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, prefetch_rounds};
 use crate::context::{Context, Usage};
 use crate::pool::Pool;
+use crate::prefetch::{PREFETCH_GROUP_LENGTH, prefetch_value};
 use crate::{Storage, StorageError};
 
 struct Slot {
@@ -55,6 +56,7 @@ impl BucketTable {
                 let slot = Slot { bucket, usage, timer_us: None, is_in_eviction_order: false, is_queue_changed: false };
                 entry.insert(match self.spare_slots.take_spare() {
                     Some(mut spare) => {
+                        self.spare_slots.get_next().into_iter().for_each(|next| prefetch_value::<Slot>(next));
                         *spare = slot;
                         spare
                     }
@@ -92,6 +94,15 @@ impl BucketTable {
             self.schedule_catch_up(id, context.now_us() + context.get_vote_timeout_us());
         }
         Ok(true)
+    }
+
+    /// Prepares the CPU's cache for visits to the first [`PREFETCH_GROUP_LENGTH`] of `ids`.
+    pub fn prefetch_buckets(&self, ids: impl Iterator<Item = BucketId>) {
+        let mut slots = [None; PREFETCH_GROUP_LENGTH];
+        for (slot, id) in slots.iter_mut().zip(ids) {
+            *slot = self.slots.get(&id).map(Box::as_ref).inspect(|slot| prefetch_value::<Slot>(slot));
+        }
+        prefetch_rounds(slots.iter().flatten().map(|slot| &slot.bucket));
     }
 
     pub fn schedule_catch_up(&mut self, id: BucketId, start_us: u64) {
@@ -138,10 +149,13 @@ impl BucketTable {
     }
 
     pub fn advance_queues(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
-        for id in std::mem::take(&mut self.changed_queues) {
-            self.visit(context, id, Bucket::advance_queue)?;
-            if let Some(slot) = self.slots.get_mut(&id) {
-                slot.is_queue_changed = false;
+        for ids in std::mem::take(&mut self.changed_queues).chunks(PREFETCH_GROUP_LENGTH) {
+            self.prefetch_buckets(ids.iter().copied());
+            for id in ids {
+                self.visit(context, *id, Bucket::advance_queue)?;
+                if let Some(slot) = self.slots.get_mut(id) {
+                    slot.is_queue_changed = false;
+                }
             }
         }
         Ok(())
@@ -171,7 +185,13 @@ impl BucketTable {
     }
 
     fn evict_idle_buckets(&mut self, cached_count: usize) {
-        while self.eviction_order.len() > cached_count {
+        if self.eviction_order.len() <= cached_count {
+            return;
+        }
+        // A large cache evicts a group at a time, whose cache misses overlap.
+        let kept_count = cached_count - (cached_count / 16).min(PREFETCH_GROUP_LENGTH - 1);
+        self.prefetch_buckets(self.eviction_order.iter().copied().take(self.eviction_order.len() - kept_count));
+        while self.eviction_order.len() > kept_count {
             let Some(Entry::Occupied(mut entry)) = self.eviction_order.pop_front().map(|id| self.slots.entry(id))
             else {
                 continue;
