@@ -218,9 +218,9 @@ fn measure_writes(bucket_count: usize, write_count: usize) -> f64 {
 
 #[test]
 fn uncontested_write_makes_few_allocations() {
-    const MAX_ALLOCATION_COUNT: f64 = 53.0;
+    const MAX_ALLOCATION_COUNT: f64 = 35.0;
     // More buckets than a shard keeps in memory.
-    let allocation_count = measure_writes(6_000, 6_000);
+    let allocation_count = measure_writes(4_000, 4_000);
     assert!(allocation_count <= MAX_ALLOCATION_COUNT, "a write made {allocation_count} allocations");
 }
 
