@@ -62,3 +62,12 @@ These are shares of a profile of real sizes with four workers, on the loaded mac
 | A device in its bucket's partition | Nothing with one worker | Not measured with several. |
 
 The kernel's TCP takes 14.5% of that profile, and the copy of a blob into the journal's buffer 1.2%.
+
+## Slow device links
+
+`cli_links.py` ran once each with CUBIC, before and after. Each cell is the time against plain TLS.
+
+| Link and size | `put` | `get` | p50 of a note during the `put` |
+|---|--:|--:|--:|
+| 5 Mbit/s, 100 ms, 3 MB | 1.13x; 1.11x | 1.01x; 0.99x | 0.57 s; 0.57 s |
+| 20 Mbit/s, 50 ms, 24 MB | 1.04x; 1.03x | 1.01x; 1.01x | 0.37 s; 0.36 s |
