@@ -48,10 +48,11 @@ fn disk_that_stalls_and_is_then_replaced_costs_no_stake() {
 fn declared_disk_damage_costs_no_stake_and_excuses_no_later_challenge() {
     let mut audits = AuditHarness::new();
     audits.open_challenge(SIGNER);
-    for _ in 0..2 {
+    let [first, second] = [(); 2].map(|()| {
         audits.execute_audit(SIGNER, AuditOperation::DeclareDiskDamage).unwrap();
-    }
-    assert_eq!(audits.get_status(SIGNER).recovery.map(|recovery| recovery.kind), Some(RecoveryKind::DiskLoss));
+        audits.get_status(SIGNER).recovery.unwrap()
+    });
+    assert!(second.kind == RecoveryKind::DiskLoss && second.record_index > first.record_index);
     // This one waits for the repair.
     audits.open_challenge(SIGNER);
     audits.run_seconds(400);

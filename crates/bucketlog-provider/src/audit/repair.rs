@@ -10,7 +10,7 @@ use bucketlog_protocol::backoff::Backoff;
 use bucketlog_protocol::storage::Role;
 use bucketlog_protocol::{LogReader, Storage, StorageError};
 use bucketlog_store::Store;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -27,7 +27,7 @@ const CONCURRENT_FETCH_COUNT: usize = 16;
 /// Each declaration costs a fee or a part of the allowance, so one that did not help is repeated ever more rarely.
 const DECLARATION_BACKOFF: Backoff = Backoff::new(Duration::from_secs(15), Duration::from_hours(7 * 24));
 const DECLARATION_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_REMEMBERED_DECLARATIONS: usize = 4096;
+const MAX_REMEMBERED_COUNT: usize = 4096;
 const FETCH_TIMEOUT: Duration = Duration::from_mins(5);
 const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -40,7 +40,7 @@ struct Declarations(HashMap<Option<(BucketId, u64)>, (Instant, Backoff)>);
 impl Declarations {
     fn take_permit(&mut self, subject: Option<(BucketId, u64)>) -> bool {
         let now = Instant::now();
-        if self.0.len() >= MAX_REMEMBERED_DECLARATIONS && subject.is_some() && !self.0.contains_key(&subject) {
+        if self.0.len() >= MAX_REMEMBERED_COUNT && subject.is_some() && !self.0.contains_key(&subject) {
             return false;
         }
         let (time, backoff) = self.0.entry(subject).or_insert((now, DECLARATION_BACKOFF));
@@ -50,11 +50,13 @@ impl Declarations {
 
 pub(super) async fn repair_damage(session: Arc<Session>) -> Result<(), SessionError> {
     let (hook, mut declarations) = (session.node.config.blob_hook.as_ref(), Declarations::default());
+    // The first entry of each range that no peer has supplied during a recovery period.
+    let mut failures = HashSet::default();
     loop {
         let step = run_disk_step(&session, Store::check_damage).await?;
         let Some(step) = step.filter(|_| hook.is_none_or(|hook| hook.get_repair_mode() != RepairMode::None)) else {
             if session.store.get_repair_progress().incomplete_range_count == 0 {
-                declarations = Declarations::default();
+                (declarations, failures) = Default::default();
             }
             sleep(TICK_INTERVAL).await;
             continue;
@@ -69,12 +71,25 @@ pub(super) async fn repair_damage(session: Arc<Session>) -> Result<(), SessionEr
             declare_disk_damage(&session).await;
         }
         let remaining = copy_entries(&session, step.damaged).await?;
-        if session.audits.recovery.has_lost_disk() || session.peers.count_connected() == 0 {
+        if session.peers.count_connected() == 0 {
             continue;
         }
-        let entries =
-            remaining.into_iter().flat_map(|(bucket, sequences)| sequences.map(move |sequence| (bucket, sequence)));
-        for (bucket, sequence) in entries.take(MAX_DECLARED_ENTRY_COUNT) {
+        if session.audits.recovery.has_lost_disk() {
+            // Peers refuse a copy that was confirmed after the period began, until there is a new period.
+            let is_repeated =
+                remaining.iter().any(|(bucket, sequences)| failures.contains(&(*bucket, sequences.start)));
+            if is_repeated && declarations.take_permit(None) {
+                declare_disk_damage(&session).await;
+                copy_entries(&session, list_entries(remaining).collect()).await?;
+                continue;
+            }
+            if failures.len() >= MAX_REMEMBERED_COUNT {
+                failures.clear();
+            }
+            failures.extend(remaining.iter().map(|(bucket, sequences)| (*bucket, sequences.start)));
+            continue;
+        }
+        for (bucket, sequence) in list_entries(remaining).take(MAX_DECLARED_ENTRY_COUNT) {
             if declarations.take_permit(Some((bucket, sequence)))
                 && !matches!(session.reader.background_threads.repair_entry(&session, bucket, sequence).await, Ok(true))
             {
@@ -82,6 +97,10 @@ pub(super) async fn repair_damage(session: Arc<Session>) -> Result<(), SessionEr
             }
         }
     }
+}
+
+fn list_entries(ranges: Vec<EntryRange>) -> impl Iterator<Item = (BucketId, u64)> {
+    ranges.into_iter().flat_map(|(bucket, sequences)| sequences.map(move |sequence| (bucket, sequence)))
 }
 
 async fn declare_disk_damage(session: &Session) {

@@ -121,6 +121,12 @@ impl Declarations {
         }
     }
 
+    fn finish_disk_recovery(&mut self, clock: &Clock) {
+        if let Some(period) = self.period.filter(|period| period.kind == RecoveryKind::DiskLoss) {
+            self.finish_recovery(period.record_index, clock);
+        }
+    }
+
     fn add_loss(&mut self, loss: Loss, is_paid: bool, clock: &Clock) {
         let repair_time_ms =
             (MIN_REPAIR_TIME_MS + loss.bytes.get_length() / REPAIR_BYTES_PER_MS).min(MAX_REPAIR_TIME_MS);
@@ -358,9 +364,7 @@ impl<S: Store> Ledger<S> {
         let full_allowance_ms = self.get_full_allowance_ms(provider)?;
         self.update_audits(provider, |ledger, audits| {
             let (clock, declarations) = (ledger.summary.clock, &mut audits.row.declarations);
-            if let Some(period) = declarations.period.filter(|period| period.kind == RecoveryKind::DiskLoss) {
-                declarations.finish_recovery(period.record_index, &clock);
-            }
+            declarations.finish_disk_recovery(&clock);
             let allowance_ms = declarations.take_allowance_ms(full_allowance_ms, &clock);
             // Peers that withhold one bucket from a recovery use up the whole allowance.
             if allowance_ms.is_none() && clock.uptime_ms < declarations.next_excuse_uptime_ms {
@@ -381,11 +385,14 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Starts the period of a disk loss, but excuses no signature, so every challenge after it is liable again.
+    ///
+    /// It replaces a period that is open, which does not cover the copies that were confirmed since its start.
     pub(super) fn declare_disk_damage(&mut self, audits: &mut ProviderAudits) -> Result<(), StoreError> {
         let (provider, clock) = (audits.provider, self.summary.clock);
-        if audits.row.declarations.has_lost_disk(&clock) || self.custody.get_counts(&provider).is_empty() {
+        if self.custody.get_counts(&provider).is_empty() {
             return Ok(());
         }
+        audits.row.declarations.finish_disk_recovery(&clock);
         let full_allowance_ms = self.get_full_allowance_ms(&provider)?;
         let Some(allowance_ms) = audits.row.declarations.take_allowance_ms(full_allowance_ms, &clock) else {
             return Ok(());
