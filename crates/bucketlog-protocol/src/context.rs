@@ -14,6 +14,7 @@ use crate::api::{AppendReply, Refusal};
 use crate::attempts::{AttemptClass, AttemptCounts};
 use crate::bucket::Equivocations;
 use crate::catch_up::RetryTime;
+use crate::delayed_checkpoints::DelayedCheckpoints;
 use crate::fetch_window::UnsyncedCopies;
 use crate::peers::PeerTable;
 use crate::pool::Pool;
@@ -94,6 +95,7 @@ pub(crate) struct Context<S> {
     pub unsigned: Vec<(JournalSequence, Statement)>,
     /// Like `unsigned`, for a vote and its locked co-signature, which are signed as sibling leaves.
     pub unsigned_pairs: Vec<(JournalSequence, [Statement; 2])>,
+    pub delayed_checkpoints: DelayedCheckpoints,
     /// Migration steps to post, each once the journal is durable up to its sequence number.
     pub unsent_steps: Vec<(JournalSequence, MigrationStep)>,
     /// The latest time at which storage had capacity.
@@ -137,6 +139,7 @@ impl<S: Storage> Context<S> {
             equivocations: Equivocations::default(),
             unsigned: Vec::new(),
             unsigned_pairs: Vec::new(),
+            delayed_checkpoints: DelayedCheckpoints::default(),
             unsent_steps: Vec::new(),
             capacity_us: 0,
             last_nonce: 0,
@@ -208,6 +211,12 @@ impl<S: Storage> Context<S> {
         signature.verify(statement, &self.identity.network, self)
     }
 
+    /// Returns true if [`Self::verify_statement`] would succeed without a signature check.
+    pub fn is_cached(&self, statement: &Statement, signature: &StatementSignature) -> bool {
+        let signed = self.hash_statement(statement, signature, &self.identity.network);
+        signed.is_ok_and(|signed| self.verifier.is_cached(&signed))
+    }
+
     pub fn is_support_valid(&self, value: RoundValue, support: &Support) -> bool {
         self.verify_statement(&support.kind.to_statement(value), &support.signature).is_ok()
     }
@@ -225,9 +234,9 @@ impl<S: Storage> Context<S> {
         }
     }
 
-    pub fn send_message(&mut self, peer: ProviderId, message: Message, is_urgent: bool) {
+    pub fn send_message(&mut self, peer: ProviderId, message: Message) {
         if self.peers.get(&peer).is_connected {
-            self.outputs.push(Output::Send { peer, message, is_urgent, transmission: None });
+            self.outputs.push(Output::Send { peer, message, transmission: None });
         }
     }
 
@@ -245,7 +254,7 @@ impl<S: Storage> Context<S> {
         let mut transmission =
             reserved.unwrap_or_else(|| self.peers.get_window(key).reserve_bytes(message.count_entry_bytes()));
         let status = transmission.record_start(self.now_us());
-        self.outputs.push(Output::Send { peer, message, is_urgent: true, transmission: Some(transmission) });
+        self.outputs.push(Output::Send { peer, message, transmission: Some(transmission) });
         status
     }
 

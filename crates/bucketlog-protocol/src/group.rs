@@ -1,7 +1,10 @@
 //! The shards that one thread drives. They share each step's signature checks, its sync and its signature.
 
+use std::sync::Arc;
+
 use bucketlog_proof::equivocation::Equivocation;
 use bucketlog_proof::{BatchPosition, StatementBatch};
+use foldhash::HashSet;
 
 use crate::leader::get_shard_index;
 use crate::shard::LeafIndexes;
@@ -76,6 +79,7 @@ impl<S: Storage> ShardGroup<S> {
     pub fn finish_step(&mut self, now: Now) -> Result<(), StorageError> {
         self.step_indexes.iter().for_each(|index| self.shards[*index].context.now = now);
         while self.sign_durable_statements()? {}
+        self.send_delayed_checkpoints(now);
         self.step_indexes.iter().for_each(|index| self.shards[*index].release_migration_steps());
         Ok(())
     }
@@ -113,6 +117,26 @@ impl<S: Storage> ShardGroup<S> {
         self.shards.iter().map(Shard::get_statistics).sum()
     }
 
+    /// Sends each follower its delayed checkpoints if one is due, or if the step has another message for it.
+    fn send_delayed_checkpoints(&mut self, now: Now) {
+        let contexts = self.shards.iter().map(|shard| &shard.context);
+        if contexts.clone().all(|context| context.delayed_checkpoints.get_deadline_us().is_none()) {
+            return;
+        }
+        let mut followers = HashSet::default();
+        for context in contexts {
+            followers.extend(context.delayed_checkpoints.list_due_followers(now.monotonic_us));
+            for output in &context.outputs {
+                if let Output::Send { peer, .. } = output {
+                    followers.insert(*peer);
+                }
+            }
+        }
+        for Shard { context, .. } in &mut self.shards {
+            context.delayed_checkpoints.send_checkpoints(&followers, &mut context.outputs);
+        }
+    }
+
     /// Signs, as one batch, the statements of all shards whose records are durable. Returns false if there are none.
     ///
     /// This is the only place where a provider signs a statement.
@@ -130,9 +154,16 @@ impl<S: Storage> ShardGroup<S> {
         // All pairs come first, so that each has sibling leaves.
         let lists = self.step_indexes.iter().map(|index| &self.shards[*index].durable);
         let statements = lists.clone().flat_map(|list| &list.paired).chain(lists.flat_map(|list| &list.single));
+        let delayed =
+            Vec::from_iter(self.shards.iter().flat_map(|shard| shard.context.delayed_checkpoints.list_statements()));
         let identity = &self.shards[first_index].context.identity;
         let position = BatchPosition { incarnation: identity.incarnation, boot_id: identity.boot_id, journal_sequence };
-        let batch = StatementBatch::sign(statements, &identity.key, &identity.network, position);
+        let batch =
+            Arc::new(StatementBatch::sign(statements.chain(&delayed), &identity.key, &identity.network, position));
+        let mut next_index = paired_count + single_count;
+        self.shards
+            .iter_mut()
+            .for_each(|shard| shard.context.delayed_checkpoints.record_batch(&batch, &mut next_index));
         let context = &mut self.shards[first_index].context;
         context.statistics.signed_batch_count += 1;
         // Peers return this signature in checkpoints.

@@ -112,11 +112,9 @@ pub enum Output {
         result: Result<(), Refusal>,
     },
     Relay(RelayOutput),
-    /// Sends a message. One that is not urgent may wait 25 ms for other traffic to `peer`, keeping its order.
     Send {
         peer: ProviderId,
         message: Message,
-        is_urgent: bool,
         /// Present if the message has entries. The driver records its end, or drops it with the message.
         transmission: Option<crate::Transmission>,
     },

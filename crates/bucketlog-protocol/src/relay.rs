@@ -239,7 +239,7 @@ impl Relay {
                 RELAY_CONNECTION_ID,
             );
         } else if context.peers.get(&primary).is_connected {
-            context.send_message(primary, Message::Relay(RelayMessage::Ask { read_id, query, min_round }), true);
+            context.send_message(primary, Message::Relay(RelayMessage::Ask { read_id, query, min_round }));
         } else {
             return Answer::Failed;
         }
@@ -424,7 +424,7 @@ fn get_own_id(context: &Context<impl Storage>) -> ProviderId {
 fn send_answer(context: &mut Context<impl Storage>, wait: &Wait, signed: Option<SignedFreshStatement>) {
     let answer =
         RelayMessage::Answer { read_id: wait.read_id, bucket: wait.query.bucket, signed: signed.map(Box::new) };
-    context.send_message(wait.relay, Message::Relay(answer), true);
+    context.send_message(wait.relay, Message::Relay(answer));
 }
 
 fn send_result(context: &mut Context<impl Storage>, token: RequestToken, result: Result<Box<FreshnessProof>, Refusal>) {

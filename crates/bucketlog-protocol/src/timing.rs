@@ -56,6 +56,9 @@ pub(crate) const LEADER_MEMORY_US: u64 = 1_000_000;
 pub(crate) const MAX_HANDOFF_MS: u64 = 500;
 /// An entry without a receipt leaves the queue after this time.
 pub(crate) const QUEUE_EXPIRY_US: u64 = RECEIPT_DEADLINE_US / 2;
+/// The longest that a checkpoint waits for other traffic to a follower at which no write or read waits.
+pub(crate) const CHECKPOINT_DELAY_US: u64 = 25_000;
+pub(crate) const CHECKPOINT_SLACK_US: u64 = 5_000;
 /// A round that has been repeated this often counts as stalled.
 pub(crate) const STALLED_RETRY_COUNT: u32 = 3;
 /// The shortest time for which one full send window holds back a proposal that the other peer could take.

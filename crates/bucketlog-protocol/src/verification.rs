@@ -5,10 +5,10 @@
 use bucketlog_proof::authenticator::WriterSecret;
 use bucketlog_proof::limits::MAX_ROUND_ENTRIES;
 use bucketlog_proof::{
-    Authenticator, CachingVerifier, Digest, EntryKind, NetworkId, Signature, SignatureVerifier, SignedCheckpoint,
-    SignedDigest, SignedEntry, Statement, StatementSignature,
+    Authenticator, CachingVerifier, Digest, EntryKind, NetworkId, RoundValue, Signature, SignatureVerifier,
+    SignedCheckpoint, SignedDigest, SignedEntry, Statement, StatementSignature,
 };
-use foldhash::{HashSet, HashSetExt};
+use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
 
 use crate::bucket::Bucket;
 use crate::context::Context;
@@ -65,6 +65,14 @@ pub(crate) struct CheckBatch<'a, S> {
     signatures: Vec<SignedDigest>,
     /// One signature covers many statements, and the path of the first is enough to find its digest.
     seen: HashSet<&'a Signature>,
+    locked_votes: Vec<LockedVote<'a>>,
+}
+
+/// A follower's vote for this primary's proposal. The round needs one of its two followers' signatures verified.
+struct LockedVote<'a> {
+    bucket: &'a Bucket,
+    value: &'a RoundValue,
+    signature: &'a StatementSignature,
 }
 
 struct EntryTask<'a> {
@@ -78,7 +86,7 @@ struct EntryTask<'a> {
 
 impl<'a, S: Storage> CheckBatch<'a, S> {
     pub fn new(context: &'a Context<S>) -> Self {
-        Self { context, entries: Vec::new(), signatures: Vec::new(), seen: HashSet::new() }
+        Self { context, entries: Vec::new(), signatures: Vec::new(), seen: HashSet::new(), locked_votes: Vec::new() }
     }
 
     /// Adds a prefix of one shard's `inputs` until the batch is full, and returns the prefix's length.
@@ -107,10 +115,28 @@ impl<'a, S: Storage> CheckBatch<'a, S> {
     }
 
     /// Caches the valid statement signatures, and returns the results for [`get_entries`] of each input in turn.
-    pub fn verify_checks(self) -> Vec<EntryCheck> {
+    pub fn verify_checks(mut self) -> Vec<EntryCheck> {
+        self.add_locked_votes();
         let Context { verifier, identity, writer_secret, .. } = self.context;
         let verifier = Verifier { cache: verifier, network: &identity.network, writer_secret };
         verifier.verify_in_parallel(&self.entries, self.signatures, self.context.config.verifier_thread_count)
+    }
+
+    /// Adds the second vote of each round, unless one of its two is verified anyway, as beside a proposal of its signer.
+    fn add_locked_votes(&mut self) {
+        let votes = std::mem::take(&mut self.locked_votes);
+        if votes.iter().all(|vote| self.seen.contains(&vote.signature.signature)) {
+            return;
+        }
+        let mut first_votes = HashMap::with_capacity(votes.len());
+        for LockedVote { bucket, value, signature } in votes {
+            let stored = bucket.get_other_vote(value, &signature.signer);
+            let Some(first) = first_votes.insert(&value.proposal, signature).or(stored) else { continue };
+            let is_seen = |vote: &StatementSignature| self.seen.contains(&vote.signature);
+            if !is_seen(signature) && !is_seen(first) && !self.context.is_cached(&Statement::Vote(*value), first) {
+                self.add_statement(|| Statement::Vote(*value), signature);
+            }
+        }
     }
 
     fn add_message(&mut self, message: &'a Message, table: &'a BucketTable) {
@@ -140,10 +166,13 @@ impl<'a, S: Storage> CheckBatch<'a, S> {
                 self.add_statement(|| Statement::Fresh(signed.statement), &signed.signature);
             }
             // The locked co-signature has the batch signature of the vote.
-            Message::Support { value, support, lock: Some(lock), .. }
-                if lock.is_preferred && is_current(value.round) =>
-            {
-                self.add_statement(|| Statement::Vote(*value), &support.signature);
+            Message::Support { value, support, lock: Some(_), .. } => {
+                let bucket = table.get_bucket(&value.bucket);
+                self.locked_votes.extend(bucket.map(|bucket| LockedVote {
+                    bucket,
+                    value,
+                    signature: &support.signature,
+                }));
             }
             // A proposer does not verify its votes unless it passes them on.
             Message::Support { .. } => {}

@@ -22,8 +22,6 @@ use crate::read_service::ReadService;
 use crate::topology::derive_link_secret;
 
 const FETCH_TIMEOUT_US: u64 = 2_000_000;
-/// The longest that a message that is not urgent waits for other traffic.
-const MAX_HOLD_US: u64 = 25_000;
 const STORAGE_ERROR: &str = "the simulated disk returns no error";
 
 struct Fetch {
@@ -326,9 +324,8 @@ impl Process {
                 self.ledger_calls.insert((query.bucket, read_id), query);
                 Some((Node::Ledger, Packet::GetProgress { read_id, query }, 0))
             }
-            Output::Send { peer, message, is_urgent, .. } => {
-                let hold_us = if is_urgent { 0 } else { env.random.draw_below(MAX_HOLD_US) };
-                Some((Node::Provider(env.topology.get_provider_index(&peer)), Packet::Peer(message), hold_us))
+            Output::Send { peer, message, .. } => {
+                Some((Node::Provider(env.topology.get_provider_index(&peer)), Packet::Peer(message), 0))
             }
             Output::CancelFetch { peer, request } => {
                 self.downlink.as_mut()?.get_queue(peer).cancel_fetch(&request);

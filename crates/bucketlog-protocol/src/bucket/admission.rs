@@ -76,7 +76,7 @@ impl Bucket {
         }
         // A primary sees the outcome in its own log.
         if !resolved_ids.is_empty() && !self.info.record.primaries.0.contains(sender) {
-            context.send_message(*sender, Message::Resolved { bucket: self.id(), ids: resolved_ids }, false);
+            context.send_message(*sender, Message::Resolved { bucket: self.id(), ids: resolved_ids });
         }
         Ok(())
     }

@@ -62,7 +62,7 @@ impl Bucket {
         peer_index: usize,
     ) -> Result<(), StorageError> {
         if let Some(signed) = self.get_highest_checkpoint(context)? {
-            context.send_message(self.get_primary(peer_index), Message::Checkpoint(signed), true);
+            context.send_message(self.get_primary(peer_index), Message::Checkpoint(signed));
         }
         Ok(())
     }

@@ -41,7 +41,7 @@ impl Bucket {
             vote: ballot.and_then(Ballot::get_first_vote).map(|proposal| RoundValue { bucket, epoch, round, proposal }),
             is_recovering: self.is_recovering(context) || ballot.is_some_and(Ballot::is_uncertain),
         };
-        context.send_message(self.get_primary(sender_index), Message::Report(report), true);
+        context.send_message(self.get_primary(sender_index), Message::Report(report));
         Ok(())
     }
 

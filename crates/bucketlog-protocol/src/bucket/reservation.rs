@@ -63,7 +63,7 @@ impl Bucket {
         };
         self.phase = Phase::Reserving(Reservation { nonce, sent_us: now_us, is_granted });
         for index in self.list_peer_indexes().into_iter().filter(|index| !is_granted[*index]) {
-            context.send_message(self.get_primary(index), Message::Reserve { bucket, round, nonce }, true);
+            context.send_message(self.get_primary(index), Message::Reserve { bucket, round, nonce });
         }
     }
 
@@ -94,7 +94,7 @@ impl Bucket {
         if !context.is_ledger_live() {
             self.leadership.record_winner(sender_index, context.now_us());
         }
-        context.send_message(self.get_primary(sender_index), Message::Grant { bucket: self.id(), nonce }, true);
+        context.send_message(self.get_primary(sender_index), Message::Grant { bucket: self.id(), nonce });
         Ok(())
     }
 

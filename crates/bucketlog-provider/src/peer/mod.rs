@@ -37,7 +37,7 @@ use self::link::Link;
 pub(crate) use self::link::accept_link;
 use self::outbox::Outbox;
 pub(crate) use self::reachability::describe_unreachability;
-pub(crate) use self::sender::MessageSender;
+pub(crate) use self::sender::send_messages;
 pub(crate) use self::server::create_server;
 pub(crate) use self::tunnels::accept_tunnel;
 use self::votes::{MAX_SAMPLED_VOTES, VoteSample};

@@ -36,7 +36,6 @@ struct Queue {
     encoder: LinkEncoder,
     /// True from a flush until the socket has accepted every frame.
     is_sending: bool,
-    has_lazy_flush: bool,
     flush_count: u64,
 }
 
@@ -67,12 +66,6 @@ impl Outbox {
         messages.map(push).filter(|is_queued| !is_queued).count()
     }
 
-    /// Returns the flush count, unless another flush is already due. The caller flushes later if the count is the same then.
-    pub fn schedule_lazy_flush(&self) -> Option<u64> {
-        let queue = &mut *self.queue.lock();
-        (!queue.is_sending && !std::mem::replace(&mut queue.has_lazy_flush, true)).then_some(queue.flush_count)
-    }
-
     /// Sends `notice`, which has at most 64 KiB, ahead of all entries. It is dropped if the link's queue is full.
     pub fn send_frame(&self, notice: Vec<u8>) {
         self.queue.lock().encoder.push_notice(&notice);
@@ -81,7 +74,7 @@ impl Outbox {
 
     pub fn flush(&self) {
         let mut queue = self.queue.lock();
-        (queue.is_sending, queue.has_lazy_flush, queue.flush_count) = (true, false, queue.flush_count + 1);
+        (queue.is_sending, queue.flush_count) = (true, queue.flush_count + 1);
         drop(queue);
         self.needs_write.store(true, Ordering::Relaxed);
         self.write_batches();

@@ -40,7 +40,7 @@ use self::router::InputBuffer;
 pub(crate) use self::router::ShardRouter;
 use crate::RunError;
 use crate::error::SessionError;
-use crate::peer::MessageSender;
+use crate::peer::send_messages;
 use crate::session::Session;
 
 /// No connection is read while this many bytes of their input wait for all shards.
@@ -67,7 +67,6 @@ struct Worker {
     partitions: Vec<Partition>,
     group: ShardGroup<Store>,
     inputs: InputBuffer,
-    sender: MessageSender,
     pacer: Pacer,
     durable_sequence: watch::Receiver<JournalSequence>,
     claim: PositionClaim,
@@ -103,7 +102,6 @@ impl Worker {
             partitions: Vec::new(),
             group: ShardGroup::new(Vec::new()),
             inputs: InputBuffer::new(session.shards.inboxes.len()),
-            sender: MessageSender::new(session.clone()),
             pacer: Pacer::new(session.node.config.max_step_interval, session.node.config.threads),
             durable_sequence: session.store.subscribe_durable(),
             claim: PositionClaim::NotNeeded,
@@ -256,7 +254,7 @@ impl Worker {
                 hook.intercept_outputs(shard.outputs_mut(), &session.store);
             }
         }
-        self.sender.send_messages(group.shards.iter_mut().flat_map(|shard| shard.outputs_mut()), now);
+        send_messages(session, group.shards.iter_mut().flat_map(|shard| shard.outputs_mut()));
         for (partition, shard) in partitions.iter_mut().zip(&mut group.shards) {
             dispatch::dispatch_outputs(session, shard.outputs_mut(), &mut partition.replies, now);
             *partition.inbox.statistics.lock() = shard.get_statistics();
@@ -314,7 +312,7 @@ impl Worker {
         let shard_deadline =
             self.group.get_deadline_us().map(|deadline_us| origin + Duration::from_micros(deadline_us));
         let reply_deadlines = self.partitions.iter().filter_map(|partition| partition.replies.get_deadline());
-        let step_deadline = reply_deadlines.chain(shard_deadline).chain(self.sender.get_deadline()).min();
+        let step_deadline = reply_deadlines.chain(shard_deadline).min();
         let deadlines = self.partitions.iter().filter_map(|partition| partition.connections.get_deadline());
         let deadline = deadlines.chain(step_deadline.filter(|_| is_stepping)).min();
         let retry_delay = has_unread_connections.then_some(FULL_QUEUE_RETRY_DELAY);

@@ -31,11 +31,11 @@ impl Bucket {
         for &peer in &sources {
             if self.is_recovering(context) {
                 let message = Message::Recover { bucket: self.id(), incarnation: context.identity.incarnation };
-                context.send_message(peer, message, true);
+                context.send_message(peer, message);
             }
             // A peer may hold the data of this checkpoint and lack only its signatures.
             if let Some(target) = self.phase.target() {
-                context.send_message(peer, Message::Checkpoint(target.clone()), true);
+                context.send_message(peer, Message::Checkpoint(target.clone()));
             }
         }
         // A report counts only during an attempt, and a background attempt that ends is not repeated soon.
@@ -81,7 +81,7 @@ impl Bucket {
                 self.decision.filter(|_| (needs_checkpoint || self.can_join_round(context)) && self.is_lagging(context))
         {
             for index in self.list_peer_indexes() {
-                context.send_message(self.get_primary(index), Message::Request(value), true);
+                context.send_message(self.get_primary(index), Message::Request(value));
             }
         }
     }
