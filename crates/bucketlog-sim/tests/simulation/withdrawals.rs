@@ -1,7 +1,7 @@
 //! A withdrawn entry is never saved in a later round.
 
 use bucketlog_proof::{SignedEntry, Statement, SupportKind};
-use bucketlog_protocol::Message;
+use bucketlog_protocol::{Input, Message};
 use bucketlog_sim::client::{Outcome, WriteOptions};
 use bucketlog_sim::packet::{Node, Packet};
 
@@ -52,4 +52,30 @@ fn proposer_drops_a_promised_entry_that_is_withdrawn() {
         let candidates = &script.env.transcript.get_traffic(&bucket).candidates;
         assert_eq!(candidates.iter().filter(|other| other.entries.contains(&candidate.entries[0])).count(), 1);
     }
+}
+
+/// The lost proposal stays on disk for its other entry.
+#[test]
+fn restart_does_not_restore_the_withdrawn_entry_of_a_lost_proposal() {
+    let mut script = Script::start_honest();
+    script.save_entry_at(A);
+    script.drop_packets(|envelope| {
+        envelope.sender == Node::Provider(A)
+            && matches!(envelope.packet, Packet::Peer(Message::Propose(_) | Message::Forward { .. }))
+    });
+    let (bucket, entries) = (script.bucket, vec![script.create_entry(), script.create_entry()]);
+    let message = Message::Forward { bucket, entries: entries.clone(), authenticators: Vec::new() };
+    let sender = script.env.topology.get_provider_id(B);
+    script.send_input(A, Input::Message { sender, message });
+    script.run_for(EXCHANGE_US);
+    withdraw_entry(&mut script, &entries[0], B);
+    script.run_for(2 * SECOND_US);
+    script.cut_power(A);
+    script.power_on(A);
+    script.check_progress();
+    script.check_quiescence();
+    let is_saved = |signed: &SignedEntry| script.get_history().find_entry(&signed.entry).is_some();
+    assert!(!is_saved(&entries[0]) && is_saved(&entries[1]));
+    let candidates = &script.env.transcript.get_traffic(&bucket).candidates;
+    assert_eq!(candidates.iter().filter(|candidate| candidate.entries.contains(&entries[0])).count(), 1);
 }
