@@ -143,12 +143,12 @@ Each gain is an estimate in µs per write without AVX-512, given the parts above
 | Part | 4 KiB | Full size | Devices | Real sizes | Its own evidence |
 |---|--:|--:|--:|--:|---|
 | Today, measured | 275 | 528 | About 1,600 | 846 | |
-| 1. Authenticators | 45 | 47 | 85 | 55 | Verifications per write; the same binary with and without keys |
+| 1. Authenticators | [Measured: 54](writer-authenticators.md#result) | Measured: 30 | 85 | 55 | Verifications per write; the same binary with and without keys |
 | 2. The round's state | 25 | 35 | 40 | 25 | Allocations and visits per write; one `ShardGroup` without I/O |
 | 3. Group commit and workers | 5 | 10 | 700 | 10 | Steps, syncs and signatures per write; a histogram of batch sizes |
 | 4. Links and blob buffers | 15 | 50 | 60 | 150 | Copied bytes and page faults per write |
 | 5. Device connections and reads | 5 | 20 | 100 | 50 | Wake-ups per write; the share of reads from memory |
-| 6. Shared provider signatures | 0 | 32 | 0 | 0 | Verifications per write |
+| 6. Shared provider signatures | 0 | [Measured: 6](shared-signatures.md) | 0 | 0 | Verifications per write |
 | 7. Admission | 0 | 0 | 0 | 0 | Saved rate and lapsed receipts at three times the capacity |
 | The store's `ShardWriter` | 20 | 20 | 20 | 20 | The store's `write_path` benchmark |
 | 8. Frames that share signatures | 5 | 0 | 0 | 0 | Peer and disk bytes per write |

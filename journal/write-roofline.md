@@ -138,30 +138,7 @@ is of 24 providers at 12,000 writes/s, beside the roofline of the full size.
 | State machine | 31 | 69 | 86 | 29 |
 | **All** | **221; 71** | **628; 131** | **1,073; 559** | **478; 260** |
 
-Verification takes 1.8 to 3.4 times its roofline. The cause is not established. A mean batch size hides the batches under 5, which cost 20 µs or more per signature,
-and the verifier's tables leave the cache between steps. A histogram of batch sizes would separate the two.
-
-## With workers and authenticators
-
-Measured on Zen 3, in one profile of 2 s each, with the [workers](workers.md) and before any change to the round's state or the store. The second profile is of 60 providers with
-200,000 buckets. Each cell has the measured µs, and then the planned roofline. Only the 24 largest modules were attributed.
-
-| Cause | 4 KiB | 60 providers at 40,000 writes/s |
-|---|--:|--:|
-| Curve arithmetic, nearly all for signature checks | 49; 45 | 134; 120 |
-| The kernel: sockets, wake-ups, syncs and new pages | 33; 11 | 134; 49 |
-| Copies and zero fill | 25; 9 | 25; 2 |
-| SHA-256, BLAKE3 and checksums | 19; 15 | 21; 15 |
-| The state machine and its proofs | 29 | 34 |
-| Allocation and hash tables | 21 | 30 |
-| The store and its index | 13 | 15 |
-| TLS | 10; 11 | 11; 9 |
-| Not attributed | 44 | 89 |
-| **All** | **243; 92** | **493; 195** |
-
-Without the profiler, the first load costs 224 µs. The cryptography is now near its roofline. At full size the kernel exceeds its own by most, and the packets are the likely cause.
-
-Devices cost 625 µs with a step every 4 ms, against a planned roofline of 202. They have 0.36 signatures, 0.37 syncs and 0.36 steps per write, as planned. With 4 KiB there are 0.11 signatures, 0.03 syncs and 0.3 steps.
+Verification takes 1.8 to 3.4 times its roofline. The [causes](shared-signatures.md#why-a-check-exceeds-its-unit-cost) are batches that are smaller than assumed, and the slow start of a core after a sleep.
 
 ## Budgets
 

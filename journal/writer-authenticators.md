@@ -15,6 +15,19 @@ guarantee must stay, against one Byzantine primary that colludes with any writer
 
 The last column is estimated. An unsafe build, whose followers only computed a MAC, took 177 and 166 µs per write against 219 and 211, with 3 providers and AVX-512.
 
+## Result
+
+One binary ran with `--keyless-fraction 1` and with the default of 0.1, on an idle 32-vCPU machine without AVX-512, three times in turn. Each cell is the median and the range, per write.
+
+| Load | Keys | Checks | µs in checks | µs of server CPU | Writes/s |
+|---|---|--:|--:|--:|--:|
+| 3 providers, 4 KiB, 1,024 in flight, 5 s | None | 3.23 | 107 (105 to 112) | 299 (290 to 318) | 33,700 (31,300 to 35,500) |
+| | 90% | 1.42 | 53 (52 to 54) | 245 (244 to 254) | 40,300 (38,600 to 41,300) |
+| 60 providers, 200,000 buckets, 6 s | None | | | 522 (500 to 526) | 40,000 offered |
+| | 90% | | | 492 (471 to 500) | 40,000 offered |
+
+The estimates were 45 and 47 µs, and the gains are 54 and 30. Real devices and real sizes were not measured with and without keys.
+
 ## The first design, and why it fails
 
 The writer sends a MAC for each primary beside its signature. The proposer verifies the signature. A follower accepts a valid MAC or a valid signature, and
@@ -153,7 +166,7 @@ The idea was to authenticate a statement by its link, and verify its signature l
 | The co-signature in a checkpoint, at a follower | No fork, since the lock key shows both followers' votes. But X can give the device a valid checkpoint and both followers false ones. They end the round and drop their votes, and no honest node can prove a saved write. Argued. |
 | The lock, at the proposer | Safe only if both locks open and both are stored, since one is honest. The device, each read and each dispute answer must then find the valid one. That is a new stored format for at most one check. Argued, and rejected. |
 
-Three changes lower the cost without touching a rule. Each is argued, and needs the simulator.
+Three changes lower the cost without touching a rule. These were the estimates; [the first two are built and measured](shared-signatures.md).
 
 - **Sign a checkpoint again when it is sent.** A checkpoint waits up to 25 ms for other traffic to its follower. If that traffic is signed, the proposer adds the checkpoint's statement to the same batch,
   and sends that signature instead of the first. The follower then verifies one signature for both. It is the same statement, in the same start of the process, for a checkpoint that the proposer has committed, and the lock

@@ -9,3 +9,5 @@ No limit, timeout or seed changed.
 | `append_updates_the_store_at_most_twice_and_an_unchanged_head_never` | The first append writes to the store once or twice. | The first append through a primary has one more write, which the test requires to be the cached [writer key](../writer-authenticators.md). The second append has the old bound. |
 | The round model's tests | They had no entry rule. | They name `EntryRule::Signature`, which is the same model. A new test has the rule with authenticators. |
 | Every simulator seed | Devices sent no authenticators. | Devices have three quarters of the keys. That draws no random number. The new attacks and withdrawals have their own range of seeds. |
+| The outbox's `lazy_message_waits_for_the_next_flush`, now `queued_message_waits_for_the_next_flush` | It also asserted the results of `schedule_lazy_flush`. | That method is [deleted](../shared-signatures.md). `delayed_checkpoint_has_the_batch_signature_of_the_message_that_it_precedes` covers the delay and the order. |
+| Every simulator seed | The simulator held a checkpoint for a random time of up to 25 ms. | The protocol delays it, so that draw is gone, and a seed has another schedule than before. |

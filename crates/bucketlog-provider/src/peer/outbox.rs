@@ -249,19 +249,15 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn lazy_message_waits_for_the_next_flush() {
+    async fn queued_message_waits_for_the_next_flush() {
         let [sender, receiver] = create_link().await;
         let messages = [1, 2, 3].map(|nonce| Message::Grant { bucket: BUCKET, nonce });
-        for (message, expected) in messages.iter().zip([Some(0), None]) {
-            sender.queue_messages([(message, None)].into_iter());
-            assert_eq!(sender.schedule_lazy_flush(), expected);
-        }
+        sender.queue_messages(messages[..2].iter().map(|message| (message, None)));
         sender.resume_flush();
         assert!(!sender.queue.lock().encoder.is_empty());
         sender.queue_messages([(&messages[2], None)].into_iter());
         sender.flush();
         assert_eq!(receive_messages(&receiver, 3, std::thread::yield_now), messages);
-        assert_eq!(sender.schedule_lazy_flush(), Some(1));
     }
 
     #[tokio::test]
