@@ -13,6 +13,7 @@ Status: open. Rank 4. Promises: D7.
 under 7 days old is collapsed (D3). So those bytes grow with the rate of deletions, whatever the live bytes are. Counting them toward the quota breaks
 D1.
 
-**Failed attempts.** None was built.
+**Failed attempts.** None was built. [Bulk disks](../bulk-disks.md) do not help, since those bytes stay in the journal. With them and with footers in the code, the script ended at 3.05 at a load average of about 55: 155 MB of
+compacted files, 67 MB of new segments and 17 MB of index. Without compaction's budget it ended at 3.24, so the budget is not the cause. Each figure is from one run, and the rise from 2.5 was not traced.
 
 **Test.** [An expected failure](../../tests/known-bugs/4-rules/deleted-entries-exceed-disk-bound.py).
