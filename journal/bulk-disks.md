@@ -31,6 +31,9 @@ Compaction stopped at a fifth of garbage and had freed half of the released byte
 
 Extrapolated to 2,000 writes and as many deletions a second, 1% of the buckets moving daily, and the prototype's scrub, that is 28% of each of 12 disks. No run on real or rate-limited hard disks confirms it yet.
 
+One run of three real providers had a bulk directory each, a window of 30 MB, and 400 operations a second for 55 s, with reads and deletions. Two providers were killed and one lost power. All 15,572 writes were saved, no read failed, and the
+history had no violation. All directories were on one disk.
+
 ## Crash safety
 
 | Option | Outcome |
