@@ -7,7 +7,7 @@
 | `each_shard_gets_its_messages_in_order`, `header_of_another_bucket_ends_the_link` | Deleted. A message has no bucket header any more. It is decoded first, and routed by its own bucket. |
 | `truncated_or_overlong_frame_is_refused` | `frames_beyond_the_limits_are_errors` and `malformed_frame_or_notice_closes_the_link`. A frame has one message. |
 | `frame_that_a_handshake_has_overtaken_is_dropped` | `handshake_that_has_not_shown_the_latest_signature_of_an_earlier_run_opens_no_link`, on a real provider. No frame waits between its arrival and the record of its signatures. |
-| The outbox's `long_list_is_divided_into_frames_in_order`, `lazy_message_travels_in_order_with_next_urgent_one`, `separate_frame_takes_no_message` | `messages_survive_any_batch_and_read_length` checks the order and the bounds of messages and notices. `lazy_message_waits_for_the_next_flush` checks the delay. |
+| The outbox's `long_list_is_divided_into_frames_in_order`, `lazy_message_travels_in_order_with_next_urgent_one`, `separate_frame_takes_no_message` | `messages_survive_any_batch_and_read_length` checks the order and the bounds of messages and notices. The delay has since [moved into the protocol](protocol.md). |
 | `full_outbox_drops_messages_until_it_drains` | `full_queue_drops_only_its_own_class_until_it_drains` |
 | `frames_keep_their_bounds_across_records_and_reads` | `socket_keeps_the_bytes_after_the_greeting_and_those_before_the_end`, with 20 MiB instead of 5. The framing has its own test. |
 | `https_proxy_is_used_only_with_a_trusted_certificate` | It echoes the same lengths through the non-blocking socket. |
