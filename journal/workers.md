@@ -89,6 +89,23 @@ These are runs of `c1024` on two machines, whose default settings gave 42,700 to
 The servers use 10.2 of their 12 cores, so shorter rounds can gain at most a sixth. The rest must come from the CPU time, whose [profile](write-roofline.md#with-workers-and-authenticators) is flat.
 Three threads cost a tenth less than four, which suggests contention for the journal's and the links' locks, or larger steps. That was not separated.
 
+## All changes together
+
+Three alternating runs on one machine. `c30379b6` also has the authenticators and the first changes to the round's state. Each cell is the median and the range.
+
+| Load | Measurement | Tasks, `4b972656` | `c30379b6` |
+|---|---|--:|--:|
+| `c1` | p50, ms | 2.20 (2.18 to 2.21) | 2.15 (2.05 to 2.42) |
+| | p99, ms | 3.3 (3.1 to 3.4) | 4.0 (3.5 to 4.0) |
+| `c16` | p50, ms | 3.81 (3.77 to 3.90) | 3.66 (3.65 to 3.89) |
+| `c64` | p50, ms | 7.44 (7.38 to 7.54) | 7.28 (7.26 to 7.51) |
+| `c1024` | Writes/s | 40,200 (39,700 to 43,800) | 47,100 (47,000 to 48,100) |
+| | µs per write | 270 (247 to 280) | 211 (210 to 213) |
+| `s40000` | p99, ms | 76 (70 to 94) | 52 (52 to 56) |
+| | µs per write | 524 (515 to 525) | 485 (484 to 491) |
+
+The targets of 65,000 writes/s and 290 µs are **missed**. A single client's p99 is higher, for a reason that is not known. Its provider still had two workers after the buckets' creation.
+
 ## Not measured
 
 - The tail on separate machines, where [fewer threads lost before](shard-threads.md#separate-machines). Compare the default with `min_threads = threads` there.
