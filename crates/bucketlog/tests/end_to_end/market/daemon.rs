@@ -159,6 +159,22 @@ fn daemon_keeps_a_receipt_through_a_restart_and_pays_nothing_for_an_honored_one(
 }
 
 #[test]
+fn renewals_leave_enough_of_the_budget_to_resolve_a_receipt() {
+    let market = start_market(3);
+    let [user] = sign_up_users(&market);
+    user.get_stdout(&["append", "-", "--receipt", "receipt.json"], b"note");
+    let renewal_cost = parse_credits(&run_as_company(&market, &["renew", "--term", "90d", "--dry-run"])["cost"]);
+    // The renewal would leave half of a dispute's deposit.
+    let budget = get_net_payment(&market, "storage") + renewal_cost + Credits::from_millis(5);
+    let daemon = Daemon::start(&market, &["--daily-budget", &budget.to_string(), "--term", "90d", "--samples", "0"]);
+    wait_until("the daemon has attempted the renewal", || {
+        (daemon.get_counter("renewals") > 0 || daemon.send_request("GET /health", "", b"").0 == 503).then_some(())
+    });
+    assert_eq!(daemon.post_body("/receipts", &std::fs::read(user.get_path("receipt.json")).unwrap()).0, 202);
+    wait_until("the receipt is resolved", || (daemon.get_counter("resolved_receipts") == 1).then_some(()));
+}
+
+#[test]
 fn payer_lowers_a_plan_to_its_live_bytes_while_a_primary_is_down() {
     let market = start_market(3);
     let [user] = sign_up_users(&market);

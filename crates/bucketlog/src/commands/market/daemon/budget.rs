@@ -2,10 +2,15 @@
 
 use anyhow::{Result, ensure};
 use bucketlog_proof::Credits;
+use bucketlog_proof::dispute::DISPUTE_DEPOSIT;
 use bucketlog_proof::market::PaymentKind;
 use parking_lot::Mutex;
 
 use super::Daemon;
+
+/// Other work leaves the budget divided by this for disputes, which cannot wait for another day. A dispute that is won
+/// returns its deposit, so one share serves any number of them.
+const DISPUTE_SHARE_DIVISOR: u64 = 100;
 
 pub struct Budget {
     daily_limit: Credits,
@@ -43,11 +48,27 @@ impl Drop for Reservation<'_> {
 impl Daemon {
     /// Reserves as much of `max_amount` as the budget has, and fails with [`BudgetExhausted`] if that is below `min_amount`.
     pub(super) async fn reserve_budget(&self, min_amount: Credits, max_amount: Credits) -> Result<Reservation<'_>> {
+        let daily_limit = self.budget.daily_limit;
+        let dispute_share = (daily_limit / DISPUTE_SHARE_DIVISOR).max(DISPUTE_DEPOSIT);
+        self.reserve_within_limit(daily_limit.saturating_sub(dispute_share), min_amount, max_amount).await
+    }
+
+    /// Like [`Self::reserve_budget`], but may use the share that is kept for disputes.
+    pub(super) async fn reserve_dispute_deposit(&self) -> Result<Reservation<'_>> {
+        self.reserve_within_limit(self.budget.daily_limit, DISPUTE_DEPOSIT, DISPUTE_DEPOSIT).await
+    }
+
+    async fn reserve_within_limit(
+        &self,
+        limit: Credits,
+        min_amount: Credits,
+        max_amount: Credits,
+    ) -> Result<Reservation<'_>> {
         let budget = &self.budget;
         let _turn = budget.turn.lock().await;
         // It is read first, so a payment that ends during the query counts twice instead of not at all.
         let reserved = *budget.reserved.lock();
-        let remaining = budget.daily_limit.saturating_sub(self.fetch_daily_spending().await? + reserved);
+        let remaining = limit.saturating_sub(self.fetch_daily_spending().await? + reserved);
         ensure!(remaining >= min_amount, BudgetExhausted { required: min_amount, remaining });
         let amount = max_amount.min(remaining);
         *budget.reserved.lock() += amount;

@@ -9,7 +9,6 @@ use std::sync::atomic::Ordering;
 
 use anyhow::{Context as _, Result};
 use bucketlog_client::{KeptReceipt, ReceiptOutcome};
-use bucketlog_proof::dispute::DISPUTE_DEPOSIT;
 use bucketlog_proof::file::ReceiptFile;
 use bucketlog_vault::atomic_file::{PRIVATE_MODE, replace_file};
 use futures::StreamExt;
@@ -85,7 +84,7 @@ impl Daemon {
         // A receipt's time may be ahead of this clock, which the SDK must be able to notice.
         let mut kept = KeptReceipt::new(entry, receipt);
         kept.received_ms = kept.received_ms.min(kept.receipt.proposal.time_ms);
-        let _reservation = self.reserve_budget(DISPUTE_DEPOSIT, DISPUTE_DEPOSIT).await?;
+        let _reservation = self.reserve_dispute_deposit().await?;
         if let ReceiptOutcome::Lapsed(file) = bucket.resolve_receipt(&kept).await? {
             let (_, summary) = write_evidence(&bucket, &file, &self.options.state_dir.join("evidence"))?;
             self.statistics.lapsed_receipts.fetch_add(1, Ordering::Relaxed);
