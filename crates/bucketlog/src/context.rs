@@ -1,6 +1,6 @@
 //! The global options, and the network, profile and bucket that they select.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -117,11 +117,19 @@ impl Context {
     }
 
     pub fn create_client(&self, genesis: Genesis, store: Arc<dyn StateStore>) -> Result<Client> {
-        // Commands without the profile's state store share this file too.
-        let file = self
-            .get_profile()
-            .ok()
-            .map(|profile| profile.directory().join(format!("ledger-{:.16}", genesis.network_id())));
+        // Commands without the profile's state store share the file of the ledger's nodes too.
+        let directory = self.get_profile().ok().map(|profile| profile.directory().to_owned());
+        self.create_client_in(directory.as_deref(), genesis, store)
+    }
+
+    /// The client keeps the ledger's latest nodes in `directory`, if that exists.
+    pub fn create_client_in(
+        &self,
+        directory: Option<&Path>,
+        genesis: Genesis,
+        store: Arc<dyn StateStore>,
+    ) -> Result<Client> {
+        let file = directory.map(|directory| directory.join(format!("ledger-{:.16}", genesis.network_id())));
         let ledger_directory =
             file.map(|path| LedgerDirectory::new(&genesis).with_store(Arc::new(MembershipFile(path))).into());
         let mut config = ClientConfig { ledger_directory, ..ClientConfig::default() };

@@ -29,6 +29,9 @@ def run_test(network):
         network.run_json("ledger", "replace", old.id, identity, "--config", second.config_file, "--wait")
 
     replace_node()
+    # The profile stores the new nodes.
+    network.run_json("key")
+    network.run_json("ledger", "members")
     for node in network.ledger_nodes:
         node.stop_process(signal.SIGKILL)
     for node in network.ledger_nodes:
@@ -41,7 +44,7 @@ def run_test(network):
     if IS_CONTROL:
         replace_node()
     is_new_node_healthy = wait_until(new.is_healthy, 20)
-    is_listed = new.id in [node["key"] for node in network.run_json("ledger", "members")["nodes"]]
+    is_listed = identity.split("@")[0] in [node["key"] for node in network.run_json("ledger", "members")["nodes"]]
     first.stop_process()
     is_available = wait_until(lambda: network.run_command("account").returncode == 0, 20)
     description = (

@@ -20,6 +20,7 @@ use tokio::task::JoinHandle;
 
 use crate::audits::create_client;
 use crate::harness::{LONG_TIMEOUT, Owner, TestCluster, User, block_on, list_files, wait_until};
+use crate::market::daemon::Daemon;
 use crate::migration::list_other_providers;
 use crate::stored_formats::{DATA_DIRECTORY, RunningCluster, create_user, run_tar};
 
@@ -558,6 +559,21 @@ fn node_changes_its_key_in_place_and_another_its_address() {
     device.assert_failure(&["providers", "--timeout", "1s"], b"", 4, "unavailable");
     operators.processes[2].start();
     assert_eq!(cluster.recover_user(&phrase).read_blob(0), b"before");
+}
+
+#[test]
+fn daemon_without_a_profile_keeps_the_new_nodes_through_a_restart() {
+    let options = ClusterOptions { provider_count: 3, ledger_node_count: 1, ..ClusterOptions::default() };
+    let (cluster, mut operators) = Operators::start_cluster(options);
+    let (company, new_index) = (cluster.create_user(), operators.create_node(None));
+    company.get_json(&["account", "--key-file", "payer.key"]);
+    operators.processes[new_index].start();
+    operators.make_change(&[0], &operators.describe_replacement(0, new_index));
+    operators.processes[0].wait_for_log("this node has left the ledger");
+    let start_daemon = || Daemon::start_as(&company, &["--daily-budget", "1", "--samples", "0"]);
+    start_daemon().wait_for_ledger();
+    operators.processes[0].kill();
+    start_daemon().wait_for_ledger();
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A network without test credits, on which every step is paid for.
 
 mod company;
-mod daemon;
+pub mod daemon;
 
 use std::fs;
 use std::io::{Read, Write};

@@ -11,7 +11,7 @@ use super::company::{build_arguments, run_as_company, sign_up_users, start_marke
 use super::{Market, parse_credits};
 use crate::harness::{User, generate_bytes, wait_until};
 
-struct Daemon {
+pub struct Daemon {
     child: Child,
     address: String,
     token: String,
@@ -19,13 +19,17 @@ struct Daemon {
 
 impl Daemon {
     fn start(market: &Market, options: &[&str]) -> Self {
+        Self::start_as(&market.treasury, options)
+    }
+
+    pub fn start_as(user: &User, options: &[&str]) -> Self {
         let arguments = [&["--json", "run", "--listen", "127.0.0.1:0", "--interval", "200ms"], options].concat();
-        let mut command = market.treasury.build_command(&build_arguments(&arguments));
+        let mut command = user.build_command(&build_arguments(&arguments));
         let mut child = command.stderr(Stdio::inherit()).spawn().unwrap();
         let mut line = String::new();
         BufReader::new(child.stdout.take().unwrap()).read_line(&mut line).unwrap();
         let started: Value = serde_json::from_str(&line).unwrap();
-        let token = std::fs::read_to_string(market.treasury.get_path(started["token_file"].as_str().unwrap())).unwrap();
+        let token = std::fs::read_to_string(user.get_path(started["token_file"].as_str().unwrap())).unwrap();
         Self { child, address: started["url"].as_str().unwrap().replace("http://", ""), token: token.trim().into() }
     }
 
@@ -42,6 +46,12 @@ impl Daemon {
     fn post_body(&self, path: &str, body: &[u8]) -> (u16, Value) {
         let (status, body) = self.send_request(&format!("POST {path}"), &self.token, body);
         (status, serde_json::from_str(&body).unwrap())
+    }
+
+    pub fn wait_for_ledger(&self) {
+        wait_until("the daemon has read its balance", || {
+            self.send_request("GET /metrics", "", b"").1.contains("bucketlog_account_balance").then_some(())
+        });
     }
 
     fn get_counter(&self, name: &str) -> u64 {

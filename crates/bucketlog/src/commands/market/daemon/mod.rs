@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use bucketlog_client::Client;
+use bucketlog_client::{Client, MemoryStore};
 use bucketlog_proof::SigningKey;
 use bucketlog_rpc::{serve_monitoring, wait_for_termination};
 use serde_json::json;
@@ -62,7 +62,10 @@ pub async fn run_daemon(context: &Context, key: SigningKey, options: DaemonOptio
     let token = AccessToken::load_or_create(&token_file)?;
     let listener = TcpListener::bind(options.listen).await;
     let listener = listener.with_context(|| format!("cannot listen on {}; see --listen", options.listen))?;
-    let (client, budget) = (context.create_transient_client()?, Budget::new(options.daily_budget));
+    // A machine that has only a key file has no profile directory.
+    let store = Arc::new(MemoryStore::default());
+    let client = context.create_client_in(Some(&options.state_dir), context.load_genesis()?, store)?;
+    let budget = Budget::new(options.daily_budget);
     let (statistics, receipt_arrivals) = Default::default();
     let daemon = Arc::new(Daemon { client, key, options, token, budget, statistics, receipt_arrivals });
     let url = format!("http://{}", listener.local_addr()?);
