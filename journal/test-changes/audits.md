@@ -44,10 +44,20 @@ A second model, which did not write the replacement, checked it by reading and d
 
 ## Changes for supply reports
 
-[supply-leases.md](../supply-leases.md) has the design. These changes await their independent check.
+[supply-leases.md](../supply-leases.md) has the design.
 
 | Test | Before | Now, and why |
 |---|---|---|
 | The ledger tests' helper `pass_challenges` | It sends the answers. | It also sends the reports of the providers that are online, as real ones do. `answer_challenges` is the old helper. |
 | `release_challenge_that_overlaps_an_outage_is_repeated`, now `release_challenge_that_overlaps_a_supply_in_an_outage_is_repeated_once` | Any outage of the ledger repeats the challenge. | The peers' reports decide, so an outage without a supply repeats nothing. `answer_that_was_fetched_in_a_ledger_outage_does_not_release_the_former_primary` covers an outage with one, on real providers. |
 | The ledger tests' helper `exit_during_challenges` | It opens the challenges, and then starts the exit. | It uses the opposite order, because [earlier challenges postpone the exit](../bugs/exit-cancels-unliable-challenge.md) and its tests need an ended epoch. They keep their assertions. `exit_waits_for_the_verdict_of_an_earlier_challenge_without_liability` has the old order. |
+
+## Independent check of the changes for supply reports
+
+A model that wrote none of these changes compared each with its predecessor by reading. It ran no mutations.
+
+| Test | Verdict |
+|---|---|
+| `pass_challenges` | As strict. It only adds input, and `only_a_report_that_a_peer_made_after_the_answer_releases` checks that an answer alone releases nothing. |
+| The release challenge in an outage | As strict where a supply is possible, and it adds a peer that is down and real providers. |
+| `exit_during_challenges` | The assertions are unchanged. The named test with the old order has an exonerated challenge, so none of these tests opens a liable challenge before the exit any more. |

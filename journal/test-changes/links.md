@@ -13,3 +13,16 @@
 | `https_proxy_is_used_only_with_a_trusted_certificate` | It echoes the same lengths through the non-blocking socket. |
 | `link_stays_open_while_a_frame_arrives` | It sends the frame byte by byte instead of through a throttle, and also requires that a silent link closes. |
 | The script `slow-uplinks-lapse-receipts` | It must pass, and fails on any verdict. It had ignored `withheld_entry`. |
+
+## Independent check
+
+A model that wrote none of these changes compared each with its predecessor by reading. It ran no mutations.
+
+| Test | Verdict |
+|---|---|
+| The two deleted tests | The header that they tested is gone. The order within a link is still asserted. |
+| Malformed frames, and the overtaken frame | As strict, and now also on a real provider. |
+| Order, bounds and the proxy | As strict, with the same or larger lengths. |
+| The full queue | Slightly weaker: it checks the limit to within 1 MiB, where it checked the exact number of messages. It adds each class. |
+| The link while a frame arrives | Stricter: it needs 8 notices, and allows a silent link at most 7. |
+| The script | Stricter: any verdict fails it. |

@@ -1,7 +1,5 @@
 # Changed tests of the marketplace
 
-These changes have not been checked independently yet.
-
 | Test | Change | Reason |
 |---|---|---|
 | `full_replacement_blocks_neither_a_more_expensive_one_nor_the_owner` | Without an owner's request, it expects the expensive provider after 30 minutes of refusals, instead of after one. The owner's case is unchanged. | Taking it after one refusal was the bug `brief-full-disk-shortens-term`. |
@@ -9,3 +7,15 @@ These changes have not been checked independently yet.
 | `credits_are_conserved` and its variant | They also draw reductions and deletions without reports, which changes each seed's steps, and they check every statement. | The operations are new. |
 | The script `second-payer-restarts-grace-period` | Replaced by two ledger tests, one with a full bucket and one with a bucket that fits the payer's plan. | Its bucket was empty, so its plan is now lowered and the whole grace period is paid for. |
 | `import_that_would_shorten_a_prepaid_term_is_refused_and_names_the_option` | The old bucket is extended after the request is paid, and not before. | A paid request now buys the prepaid term, which a new test checks. |
+
+## Independent check
+
+A model that wrote none of these changes compared each with its predecessor by reading. It ran no mutations.
+
+| Test | Verdict |
+|---|---|
+| The full replacement | As strict. `repair_retries_a_cheap_destination_for_the_repair_delay_before_it_takes_an_expensive_one` bounds the delay from both sides. |
+| `Harness::delete_bucket` | As strict. The seeded runs cover a deletion without reports. |
+| `credits_are_conserved` | Its assertions are stricter. The earlier operations are 6% fewer of the steps. |
+| The script | Stricter: exact days replace a bound of a third of the price. The case no longer runs on real processes. |
+| The refused import | As strict: the same refusal, message and override. |

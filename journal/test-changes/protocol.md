@@ -11,3 +11,15 @@ No limit, timeout or seed changed.
 | Every simulator seed | Devices sent no authenticators. | Devices have three quarters of the keys. That draws no random number. The new attacks and withdrawals have their own range of seeds. |
 | The outbox's `lazy_message_waits_for_the_next_flush`, now `queued_message_waits_for_the_next_flush` | It also asserted the results of `schedule_lazy_flush`. | That method is [deleted](../shared-signatures.md). `delayed_checkpoint_has_the_batch_signature_of_the_message_that_it_precedes` covers the delay and the order. |
 | Every simulator seed | The simulator held a checkpoint for a random time of up to 25 ms. | The protocol delays it, so that draw is gone, and a seed has another schedule than before. |
+
+## Independent check
+
+A model that wrote none of these changes compared each with its predecessor by reading. It ran no mutations.
+
+| Test | Verdict |
+|---|---|
+| The repetitions after a revocation | As strict on confidentiality, and stricter for the write without members. A new test requires that the entry is saved once. |
+| The store's updates | The first append may have one more write, which the test identifies. The old bound applies to the second. |
+| The round model | Identical for the old rule. |
+| The outbox's flush | As strict, together with the named test. |
+| Every simulator seed | **Not as strict for pinned seeds.** Ranges of seeds keep their assertions on coverage. But a seed that is pinned because it once found a bug, such as 2422, 14945 or 18726, now has another schedule, and nobody has shown that it still reaches that bug. |

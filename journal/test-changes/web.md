@@ -18,3 +18,13 @@ The notes web app replaces the terminal example `notes.rs`, which repeated the l
 | `test_notes_sync_live_in_both_directions`, `test_notes_save_the_line_after_a_title` | `check_live_edits`, `check_import` for the removal, and `edits_reach_other_devices_with_history_and_proofs` |
 | `test_notes_continue_in_an_imported_bucket`, `notes_keep_their_bases_when_the_app_selects_the_successor` | `check_import`, and `open_document_continues_after_an_import` |
 | `test_notes_start_offline_and_keep_an_edit_through_a_kill` | `check_offline_restart`, and `offline_edit_is_unsaved_until_the_network_returns` |
+
+## Independent check
+
+A model that wrote none of these changes compared each with its predecessor by reading. It ran no mutations.
+
+| Test | Verdict |
+|---|---|
+| The five former checks | As strict or stricter. `check_full_quota` asserts the error's kind in place of its message. The comparison of the history still detects a lost or repeated offline edit. |
+| Live edits, and the import | As strict. The sign-in after an import has moved to `open_document_continues_after_an_import`. |
+| The offline start | Stricter for queued edits. The former test also read an already saved note after an offline start, which neither named replacement does. |
