@@ -29,6 +29,23 @@ fn disk_loss_before_the_migration_does_not_delay_the_release() {
 }
 
 #[test]
+fn disk_damage_before_the_migration_permits_the_repair_unless_a_release_challenge_is_due() {
+    let mut harness = Harness::with_bucket();
+    declare_disk_loss(&mut harness, 3);
+    harness.execute_audit(get_provider(2), AuditAction::DeclareDiskDamage);
+    harness.migrate_blobs();
+    harness.report_step(get_provider(3), MigrationStep::Confirm { bucket: get_bucket_id(0), epoch: 1 });
+    let list_confirmed_bytes = |harness: &Harness| {
+        let get_status = |index| harness.view().get_audit_status(&get_provider(index), Some(get_bucket_id(0)));
+        [2, 3, 4].map(|index| get_status(index).unwrap().confirmed_byte_count)
+    };
+    // Provider 2 has stayed, and the others have joined.
+    assert_eq!(list_confirmed_bytes(&harness), [0, 100, 100]);
+    assert_eq!((harness.pass_challenges(4), harness.pass_challenges(3)), (1, 1));
+    assert_eq!(list_confirmed_bytes(&harness), [0, 0, 100]);
+}
+
+#[test]
 fn disk_loss_after_a_passed_challenge_delays_the_release_until_the_recovery_ends() {
     let mut harness = Harness::with_bucket();
     harness.migrate_blobs();

@@ -22,7 +22,7 @@ pub struct AuditStatus {
     /// True unless the provider has too many claims to list. A lease requires it.
     pub has_all_claims: bool,
     /// The bytes that precede the requested bucket's active epoch, if the provider has confirmed its copy of them and
-    /// is not recovering from a later disk loss.
+    /// is not recovering from a disk loss. Until it has passed its release challenge, only a later loss counts.
     pub confirmed_byte_count: u64,
     /// The ledger time of this status.
     pub time_ms: u64,

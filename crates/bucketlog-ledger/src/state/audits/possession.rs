@@ -124,11 +124,12 @@ impl<S: Store> View<'_, S> {
     /// Returns [`bucketlog_rpc::ledger::AuditStatus::confirmed_byte_count`].
     pub(super) fn get_confirmed_byte_count(&self, provider: &ProviderId, bucket: &BucketId) -> Result<u64, StoreError> {
         let Some((record, index)) = self.find_active_epoch(bucket)? else { return Ok(0) };
-        if record.epoch == 0
-            || !record.primaries.0.contains(provider)
-            || self.is_unconfirmed(bucket, provider)?
-            || self.is_recovering_since(provider, index)?
-        {
+        if record.epoch == 0 || !record.primaries.0.contains(provider) || self.is_unconfirmed(bucket, provider)? {
+            return Ok(0);
+        }
+        // A release challenge runs during a recovery that began before the activation, so it must not be supplied.
+        let since_index = if self.is_unproven(bucket, record.epoch, provider)? { index } else { 0 };
+        if self.is_recovering_since(provider, since_index)? {
             return Ok(0);
         }
         Ok(match self.find_record(index + 1)?.map(|item| item.record) {
