@@ -208,14 +208,23 @@ impl DiskList {
     }
 }
 
-/// Writes the list of a restored data directory, which is the first of `disks`. The others hold only blobs and footers.
-pub(crate) fn restore_list(disks: &[Disk], identity: &DiskIdentity) -> io::Result<()> {
-    let mut lines = Vec::new();
-    for disk in &disks[1..] {
+/// Returns the IDs of `bulk_disks`. Refuses one that the store with `identity` has not used, which may be a mount point.
+pub(crate) fn read_own_ids(bulk_disks: &[Disk], identity: &DiskIdentity) -> Result<Vec<String>, OpenError> {
+    let read_id = |disk: &Disk| {
         let id = read_text(&*disk.root, ID_FILE_NAME)?.filter(|id| id.starts_with(&identity.get_disk_id_prefix()));
-        lines.extend(id.map(|id| format!("{id}{BULK_ONLY_SUFFIX}")));
-    }
-    write_text(&*disks[0].root, LIST_FILE_NAME, &lines.join("\n")).map(drop)
+        id.ok_or_else(|| OpenError::ExtraDirectory {
+            directory: disk.root.path().to_owned(),
+            reason: "has no disk-id of this provider; mount its disk, or if that is lost or new, remove the directory \
+                     from extra_data_directories until the journal is restored",
+        })
+    };
+    bulk_disks.iter().map(read_id).collect()
+}
+
+/// Writes the list of the restored data directory `root`. The disks with `ids` hold only blobs and footers.
+pub(crate) fn restore_list(root: &(dyn Directory + 'static), ids: &[String]) -> io::Result<()> {
+    let lines = Vec::from_iter(ids.iter().map(|id| format!("{id}{BULK_ONLY_SUFFIX}")));
+    write_text(root, LIST_FILE_NAME, &lines.join("\n")).map(drop)
 }
 
 /// Records in the data directory `root` that the disk with `id` has no journal segment. The caller excludes other writers.

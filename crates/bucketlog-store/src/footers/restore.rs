@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::summary::expand_summary;
 use super::{DIRECTORY_NAME, Footer, FooterName, Footers};
 use crate::directory::{DataDirectory, Marker};
-use crate::disks::{Disk, JOURNAL_NAME, restore_list};
+use crate::disks::{Disk, JOURNAL_NAME, read_own_ids, restore_list};
 use crate::identity::{DiskIdentity, EncodedIdentity};
 use crate::journal::compacted::CompactedWriter;
 use crate::journal::frame::{HEADER_BYTES, Header};
@@ -55,6 +55,7 @@ pub fn restore_journal(config: &StoreConfig) -> Result<RestoredJournal, OpenErro
     let identity = find_identity(&roots[1..])?
         .ok_or_else(|| refuse("extra_data_directories have no footer; mount their disks"))?;
     identity.check_owner(config)?;
+    let disk_ids = read_own_ids(&disks[1..], &identity)?;
     ignore_missing(directory.root.remove_entry(TEMPORARY_NAME))?;
     let journal = directory.root.open_or_create_directory(TEMPORARY_NAME)?;
     let footers = Footers::list(&roots, identity.get_frame_seed());
@@ -72,7 +73,7 @@ pub fn restore_journal(config: &StoreConfig) -> Result<RestoredJournal, OpenErro
         .into_iter()
         .try_for_each(|marker| directory.set_marker(marker))?;
     directory.enable_writes()?;
-    restore_list(&disks, &identity)?;
+    restore_list(&*directory.root, &disk_ids)?;
     identity.save_file(&*directory.root)?;
     ignore_missing(directory.root.remove_entry(JOURNAL_NAME))?;
     directory.root.rename(TEMPORARY_NAME, JOURNAL_NAME)?;

@@ -179,6 +179,22 @@ fn lost_data_directory_is_restored_from_a_small_share_of_the_bulk_disks() {
 }
 
 #[test]
+fn journal_is_not_restored_while_a_bulk_disk_is_not_mounted() {
+    let (provider, store) = FullProvider::new(400);
+    drop(store);
+    let config = StoreConfig { directory: "/disk-0/new".into(), ..provider.config };
+    let mount_point = Path::new("/disk-0");
+    let mut unmounted_config = config.clone();
+    unmounted_config.extra_directories[0] = mount_point.into();
+    let result = restore_journal(&unmounted_config);
+    assert!(
+        matches!(&result, Err(OpenError::ExtraDirectory { directory, .. }) if directory == mount_point),
+        "{result:?}"
+    );
+    assert_eq!(restore_journal(&config).unwrap().lost_bytes, 0);
+}
+
+#[test]
 fn restored_journal_has_every_log_after_a_power_loss_at_any_step() {
     let original = Provider::new(7, 3);
     original.remove_entry("/first/data");
