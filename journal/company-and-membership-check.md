@@ -2,7 +2,8 @@
 
 A model that wrote none of this code listed what the company guide, marketplace.md, ledger.md and the runbook promise, and ran the commands on real processes of a
 development build. Each network had its own network namespace. The load was one or two command-line clients at a few requests a second, so it says nothing about scale.
-Each scenario ran once. The build had the daemon and the membership, but not yet the [shared signatures](shared-signatures.md).
+The tables show the first run of each scenario. After the two fixes, all but the failed audit and the lost replacement ran again on a build with the
+[shared signatures](shared-signatures.md). They held, and no confirmed write or transfer was lost.
 
 ## The company's tools
 

@@ -16,6 +16,6 @@ If the log predates the replacement of two of the three nodes, `resume` exits 1,
 A current genesis file hides the bug only if the log has no change at all.
 
 **Fix.** None yet. A leader that knows a later chain than its state would have to adopt each signed link as a change, without consent, and refuse other changes until then.
-That needs a new command and a case in the rejoin model. Repeating the lost change repaired each run in which it was tried. The case without a majority was not tried with current genesis files or with only empty disks.
+That needs a new command and a case in the rejoin model. Repeating the lost change repaired each run in which it was tried. The case without a majority resumed once every node had the current genesis file, but that log had no change at all.
 
 **Test.** [An expected failure](../../tests/known-bugs/3-protocol/resume-undoes-change-of-nodes.py). Its control repeats the change.
