@@ -92,7 +92,7 @@ A write takes 12 visits to its bucket and 82 allocations. Each visit runs nine c
 - A round holds its first candidate, entry and request inline. Further ones, yields and plain co-signatures are in a box that an uncontested round never allocates.
 - In memory, a statement's signature is a shared batch and an index. Its path is built when it is encoded.
 
-The targets are at most 25 allocations per write, and 20 µs for the state machine. A test counts the allocations.
+The targets are at most 25 allocations per write, and 20 µs for the state machine. A test counts the allocations. [The measurements](round-cost.md) led to prefetching instead of the last three items.
 
 ## Messages and records that cover many buckets
 
