@@ -39,6 +39,10 @@ impl RaftService for Node {
         if !is_open_request(&request) && !self.is_ledger_node(&caller) {
             return Err(Status::permission_denied(format!("key {caller} is not a ledger node")));
         }
+        // On this status, a caller asks for the current configuration.
+        if !is_open_request(&request) && matches!(*self.phase.read(), Phase::Retired) {
+            return Err(Status::permission_denied("the node has left the ledger"));
+        }
         let Some(request) = request.strip_prefix(&[PROTOCOL_VERSION]) else {
             return Err(Status::invalid_argument(
                 "the nodes run releases with different ledger rules; upgrade all of them",

@@ -220,14 +220,10 @@ impl Operators {
 fn start_providers(cluster: &TestCluster) {
     let names = || cluster.cluster.get_nodes(Role::Provider).map(|node| &node.name);
     names().for_each(|name| cluster.cluster.spawn_node(name).unwrap());
-    names().for_each(|name| block_on(cluster.cluster.start_node(name)).unwrap());
-    let user = cluster.create_user();
-    wait_until("the providers have offers", || {
-        let output = user.run_command(&["providers", "--json", "--timeout", "1s"], b"");
-        // After all of its nodes have left, the genesis file no longer leads a new device to the ledger.
-        let providers = serde_json::from_slice::<Value>(&output.stdout).map(|mut value| value["providers"].take());
-        providers.map_or(true, |providers| providers.as_array().unwrap().len() == names().count()).then_some(())
-    });
+    // `start_node` does not wait for a ledger whose nodes the cluster has not started. A provider serves once it has registered.
+    for node in cluster.cluster.get_nodes(Role::Provider) {
+        wait_until("the provider serves", || (block_on(node.check_health()) >= Health::Degraded).then_some(()));
+    }
 }
 
 /// Saves blobs and reads them back, and creates buckets, until it is stopped. No operation may fail.
@@ -477,6 +473,8 @@ fn change_needs_a_majoritys_consent_and_a_node_that_answers() {
     }
     let network_file = operators.update_network_file();
     assert_eq!(operators.list_member_indexes(), [3]);
+    // Each node's own file still lists only the retired nodes, which must name their successors.
+    operators.processes[..3].iter().for_each(|process| process.wait_for_log("this node has left the ledger"));
     operators.assert_refused(3, &build_change(&["remove", &keys[3]]), "would have 0 nodes");
     operators.assert_refused(3, &build_change(&["add", &identities[0]]), "is retired");
     operators.assert_refused(0, &build_change(&["add", &identities[0]]), "is not one of the ledger's nodes");
