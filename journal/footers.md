@@ -59,6 +59,7 @@ Each run saved all 22,662 writes and its checker found no violation. Only the la
 | A position without an extent was compacted away. | Also true of a missing next segment, so its footer was not asked. | The table's length decides. |
 | The scrub may postpone the next check. | With a short interval it did so forever, and nothing was repaired. | Only the repair's own checks back off. |
 | A step of the scrub shows the size of the damage. | 100 lost entries were declared one by one, each with its fee. | The count is cumulative. |
+| Only the repair declares many losses. | The test of damage on two primaries once counted 50 or more. The probable cause, not reproduced: reads declare them too, faster than the scrub finds the damage. | The 33rd loss within 10 minutes declares the disk. |
 | A recovery period permits every fetch. | On real processes, one migrated bucket stayed unrepaired: its copy was confirmed just after the declaration. | The provider renews the period. |
 | Small files do not matter. | A zeroed `disks` or `disk-id` refused the start. | Both are restored. |
 

@@ -22,7 +22,7 @@ use crate::peer;
 use crate::session::Session;
 
 /// Up to this many missing entries are declared one by one, for a fee. More start a recovery period.
-const MAX_DECLARED_ENTRY_COUNT: usize = 32;
+pub(super) const MAX_DECLARED_ENTRY_COUNT: usize = 32;
 const CONCURRENT_FETCH_COUNT: usize = 16;
 /// Each declaration costs a fee or a part of the allowance, so one that did not help is repeated ever more rarely.
 const DECLARATION_BACKOFF: Backoff = Backoff::new(Duration::from_secs(15), Duration::from_hours(7 * 24));
@@ -103,7 +103,7 @@ fn list_entries(ranges: Vec<EntryRange>) -> impl Iterator<Item = (BucketId, u64)
     ranges.into_iter().flat_map(|(bucket, sequences)| sequences.map(move |sequence| (bucket, sequence)))
 }
 
-async fn declare_disk_damage(session: &Session) {
+pub(super) async fn declare_disk_damage(session: &Session) {
     let result = timeout(DECLARATION_TIMEOUT, submit_audit(session, AuditOperation::DeclareDiskDamage)).await;
     tracing::warn!(?result, "declared a damaged disk on the ledger");
     if let Ok(Ok(_)) = result {
