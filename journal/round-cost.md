@@ -33,6 +33,9 @@ The allocations are those of the shorter run, before it was cut to 4,000 writes.
 the providers' samples. The samples were in whichever function first read a bucket, its round or its candidate. The likely cause is that a step's blobs evict those from the CPU's cache,
 and the pointers between them make the misses serial. The machine has no hardware counters to confirm that, but prefetching a group of buckets, one level of pointers at a time, gained more than the rest together.
 
+**No gain has been measured in a release build or in whole providers.** One attempt on an idle machine built too many variants, and timed out before its first run.
+Before the changes, the release build took 117 and 127 µs in the steps on the busy machine. The group length of 8 is a guess.
+
 ## What remains
 
 The target of 25 allocations is missed. These are sampled counts per write, from before the changes, at the sites that did not change.
