@@ -425,3 +425,63 @@ of providers or ledger nodes, and 15 restored and 2 emptied provider disks. Ther
 The first three runs barely reached the change: only one provider started while a majority of the ledger was killed or paused, and the clock faults of one run had no effect, because it used the executable without fault injection.
 So the last two had a fault that kills the whole ledger and restarts a provider. After 7 s, all six providers with a correct clock served, and all six with a clock that was an hour off still waited.
 The receipts' times were not compared with ledger time in these runs.
+
+## The fifth check
+
+A model-run check, by a tester that wrote none of the changes, covered the [workers](workers.md), the links, [writer authenticators](writer-authenticators.md) and withdrawals,
+[supply leases](supply-leases.md), [bulk disks](bulk-disks.md) and [online repair](footers.md). It used the previous check's checker without a change, on one loaded machine, with five ledger nodes and
+five or six providers of 2 or 4 threads. The data was on tmpfs. Bulk disks had a window of 1 MiB, and the scrub an interval of 8 s. The record and the scripts are outside the repository.
+
+### The record
+
+| Commit | Build | Runs of 70 to 130 s | Seeds | SDK calls | Log entries | Completed migrations |
+|---|---|--:|---|--:|--:|--:|
+| `6ef59586` | 2 `dev`; 6 `release` without LTO | 8 | 801 to 806 | 97,420 | 119,858 | 138 |
+| `93f1fc39`, with both fixes below and the shared signatures | `dev` | 3 | 811 to 813 | 38,715 | 35,008 | 49 |
+| `6675dca1`, the round's last code | `dev` | 3 | 821 to 823 | 23,508 | 23,576 | 49 |
+
+The 216 buckets met 333 kills, 49 pauses, 99 partitions, 109 power losses, 39 Byzantine periods, 15 emptied and 9 restored providers, 19 lost bulk disks, 26 lost data directories, 13 removed or truncated bulk segments,
+6 drainings, and 5 sets of zeroed sectors. Each can hit several nodes. One run collapsed 9,944 entries.
+
+| Promise | Comparisons | Violations |
+|---|--:|--:|
+| A saved write has two primaries' signatures | 70,972 | 0 |
+| No saved write is lost, and each checkpoint has the log's root and live bytes | 328,054 | 0 |
+| One entry per sequence number, and no duplicate | 1,455,480 | 0 |
+| Damaged data is never served | 626,968 | 0 |
+| A read includes the device's writes; a fresh read, everyone's | 34,361; 18,320 | 0 |
+| A subscription delivers each entry once, in order | 210,175 | 0 |
+| A migration continues the exact root | 223 | 0 |
+| Only granted keys write; read | 178,268; 34,677 | 0 |
+| A timely receipt yields no evidence | 57,706 | 0 |
+| An honest primary passes an audit | 252 | **1** |
+| Every bucket saves and reads back from each primary after the faults | 216 | **3** |
+
+All four come from one run. In it and one other, the script destroyed a data directory 2 and 4 s after the start, before the provider had any footer. `restore-journal` refused, as it should,
+and the script did not continue with the runbook's next section, so that provider stayed down. Both runs count as failed. They were repeated with the same seeds and that step, and passed.
+
+There were six verdicts. Each evicted a provider that had been made to equivocate. Two receipts lapsed, both of a revoked guest.
+
+### Targeted faults
+
+30 further runs with the same checker had 47,400 calls and no violation. 27 were at `6ef59586`. They end by reading each bucket from each primary while all other providers are paused, so that no read can repair an entry.
+That step failed for every provider in the first nine, because its new device needed a quorum for its first head. Those cases ran again with that corrected. The runs with the command line had one ledger node.
+
+| Fault | Result |
+|---|---|
+| Two primaries lose a bulk disk while the third is down, and half of the buckets migrate | [The repair stalled](bugs/migration-stalls-disk-repair.md); fixed. It passed at both later commits. |
+| A bulk disk is lost in a ledger outage, or after the provider has missed deletions, revocations and a migration; both are lost; one is emptied while in use, returns, or is an old copy | Repaired |
+| `restore-journal` twice, on each primary in turn, on two at once, in a ledger outage, after a draining, after the loss of a bulk disk, and after missed deletions and migrations | Repaired. [Some bulk segments are never deleted](bugs/restore-leaks-bulk-segments.md); open. |
+| `restore-journal` while a bulk disk is not mounted | [It was accepted](bugs/restore-accepts-unmounted-disk.md); fixed. |
+| Zeroed sectors in the journals and bulk segments of two primaries, or a missing journal segment on both; then deletions and a migration | Repaired |
+| A primary misses 20 entries in each of 1,500 buckets, and restarts in a ledger outage | Every bucket had saved a further write 11.4 s later. |
+| With the command line: stores of 0.3 are upgraded with two extra disks, with 50 kills, with zeroed sectors on two primaries, or with disks that are added. Then `restore-journal`, a migration and an import follow. | In each of 4 runs, the restored provider alone returned all 144 blobs. |
+| With the command line: a bucket is deleted and another imported while a primary loses its bulk disks or its data directory | Repaired, and a full audit passed. |
+| With the command line, at `93f1fc39`: a paused primary holds an append that is then withdrawn, followed by a migration, an import, an emptied disk or a ledger outage | One copy, one withdrawal and no evidence in each of 4 runs. Four earlier runs withdrew nothing, because the device had used its private key. |
+
+### Limits of the check
+
+- No disk returned `EIO`, hung or was slow, and no store exceeded about 100 MB. A power loss reverted file contents, but no rename or removal.
+- No device sent a false authenticator, and no ledger node a false head. Those features ran only as a part of every write and fresh read.
+- The load was a few hundred calls a second, so `min_threads` set the number of workers, and their growth was not checked. No link was throttled, and the record does not show whether messages overtook each other.
+- No provider tried to pass an audit with fetched blobs, so the leases were checked only for progress.
