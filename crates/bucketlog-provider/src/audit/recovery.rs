@@ -37,7 +37,7 @@ const LOSS_WINDOW: Duration = Duration::from_mins(10);
 #[derive(Default)]
 pub(super) struct RecoveryState {
     /// When each entry within the last [`LOSS_WINDOW`] was declared lost.
-    loss_times: Mutex<Vec<Instant>>,
+    loss_times: Mutex<HashMap<(BucketId, u64), Instant>>,
     pub period_change: Notify,
     period: Mutex<Option<Recovery>>,
     refusals: Mutex<HashMap<FetchRequest, RefusedFetch>>,
@@ -56,11 +56,11 @@ impl RecoveryState {
         self.period.lock().is_some_and(|period| period.kind == RecoveryKind::DiskLoss)
     }
 
-    /// Counts a lost entry. Returns true, and restarts the count, if it exceeds [`MAX_DECLARED_ENTRY_COUNT`].
-    fn count_loss(&self) -> bool {
+    /// Counts a lost entry once. Returns true, and restarts the count, if it exceeds [`MAX_DECLARED_ENTRY_COUNT`].
+    fn count_loss(&self, bucket: BucketId, sequence: u64) -> bool {
         let mut times = self.loss_times.lock();
-        times.retain(|time| time.elapsed() < LOSS_WINDOW);
-        times.push(Instant::now());
+        times.retain(|_, time| time.elapsed() < LOSS_WINDOW);
+        times.insert((bucket, sequence), Instant::now());
         (times.len() > MAX_DECLARED_ENTRY_COUNT).then(|| times.clear()).is_some()
     }
 
@@ -186,7 +186,7 @@ pub(crate) async fn declare_entry_loss(session: &Arc<Session>, bucket: BucketId,
     let Some(bytes) = result.ok().flatten().filter(|bytes| bytes.get_length() > 0) else { return };
     // Reads find a large damage entry by entry, and can be faster than the scrub.
     let state = &session.audits.recovery;
-    if !state.has_lost_disk() && state.count_loss() {
+    if !state.has_lost_disk() && state.count_loss(bucket, sequence) {
         declare_disk_damage(session).await;
         if state.has_lost_disk() {
             return;

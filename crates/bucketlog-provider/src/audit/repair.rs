@@ -70,7 +70,14 @@ pub(super) async fn repair_damage(session: Arc<Session>) -> Result<(), SessionEr
         if is_large && !session.audits.recovery.has_lost_disk() && declarations.take_permit(None) {
             declare_disk_damage(&session).await;
         }
-        let remaining = copy_entries(&session, step.damaged).await?;
+        // A second transfer would share a slow link with the first. A later check finds the entry if that one fails.
+        let mut damaged = step.damaged;
+        damaged.retain(|&(bucket, sequence)| !session.reader.is_repairing(bucket, sequence));
+        if damaged.is_empty() {
+            sleep(TICK_INTERVAL).await;
+            continue;
+        }
+        let remaining = copy_entries(&session, damaged).await?;
         if session.peers.count_connected() == 0 {
             continue;
         }

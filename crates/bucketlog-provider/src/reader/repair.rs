@@ -45,6 +45,13 @@ struct Source {
     fetch_lock: tokio::sync::Mutex<()>,
 }
 
+impl super::Reader {
+    /// Returns true while a read's repair of the entry is running.
+    pub fn is_repairing(&self, bucket: BucketId, sequence: u64) -> bool {
+        self.repairs.running.lock().contains_key(&(bucket, sequence))
+    }
+}
+
 impl ReadThreads {
     /// Copies an entry from a peer. Unless it is recent, peers supply it only after its loss is declared.
     pub async fn repair_entry(
