@@ -31,7 +31,7 @@ The protocol already allowed any order, and the simulator reorders packets. Thes
 
 ## Receipts
 
-These are runs of [the bug's script](../tests/known-bugs/fixed/slow-uplinks-lapse-receipts.py) on a loaded machine. A run fails if any provider gets a verdict.
+These are runs of [the bug's script](../tests/known-bugs/3-protocol/slow-uplinks-lapse-receipts.py) on a loaded machine. A run fails if any provider gets a verdict.
 
 | Variant | Failed runs | Rounds finished, counted at each primary |
 |---|--:|--:|

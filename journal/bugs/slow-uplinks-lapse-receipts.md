@@ -1,6 +1,6 @@
 # A burst of uploads over slow provider uplinks lapses receipts
 
-Status: fixed. Rank 3. Promises: W6, B18, E7.
+Status: open. Rank 3. Promises: W6, B18, E7.
 
 **Found by** an independent model-run test of the providers.
 
@@ -15,4 +15,8 @@ and some a `withheld_entry` verdict.
 of the first 1.5 s still lapsed, before any link was measured. But `sudden_loss_of_bandwidth_lapses_no_receipt` then failed with a repeated proposal,
 also with a threshold of 10 s. Not repeating a decided proposal fixed that, and stalled `follower_that_lost_power_pairs_with_a_lagging_primary_without_a_fork`.
 
-**Test.** `votes_overtake_the_blobs_of_other_buckets` and the tests after it in the simulator's `slow_rounds`, and [the script](../../tests/known-bugs/fixed/slow-uplinks-lapse-receipts.py).
+**Test.** `votes_overtake_the_blobs_of_other_buckets` and the tests after it in the simulator's `slow_rounds`, and [the script](../../tests/known-bugs/3-protocol/slow-uplinks-lapse-receipts.py).
+
+**Reopened.** With the link frames and the receipt rule, the script passed 20 of 20 runs, and then two more in CI. At `62ac228a`, a third run beside the other tests gave one
+`lapsed_receipt` verdict. So the rules make the bug rare, and do not remove it. The cause of that lapse was not examined. A receipt can still lapse if both links
+become slow just after it is issued. The script is unchanged, and is an expected failure again.
