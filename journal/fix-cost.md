@@ -17,7 +17,23 @@ found no violation. The last two loads have three providers and one ledger node.
 
 Only the ranges of the first row do not overlap: a write at full size takes 4% more CPU.
 
-[The later measurement](../docs/performance.md#against-d96856e) did not repeat that difference.
+The next measurement did not repeat that difference.
+
+### Against `d96856e`
+
+Three alternating runs of `d96856e` and `ab39f2e` on one idle 32-vCPU machine. Each cell is the median and the range. No write was unsaved, and the checker
+found no violation.
+
+| Load | Measurement | `d96856e` | `ab39f2e` |
+|---|---|--:|--:|
+| P1 | Server CPU per write, µs | 452 (418 to 466) | 451 (445 to 468) |
+| | Ledger CPU per write, µs | 14.4 (12.8 to 15.1) | 17.1 (16.9 to 17.2) |
+| | p50, ms | 75 (54 to 129) | 67 (58 to 79) |
+| | p99, ms | 1,329 (1,092 to 4,447) | 1,567 (1,447 to 1,969) |
+| P3 | Writes/s | 39,800 (37,200 to 41,600) | 39,700 (37,900 to 39,800) |
+| | p99, ms | 43 (41 to 50) | 45 (44 to 45) |
+
+Only the ranges of the ledger's CPU time do not overlap: it is 19% higher. On this machine, both commits **missed** P1's p99 of 60 ms in every run.
 
 ## 0.4, up to `82497398`
 
@@ -147,4 +163,4 @@ bucketlog-bench run --providers 3 --ledger-nodes 1 --buckets 25000 --rate 1000 -
 | Commit records with their padding | 41,006 | 106,292,978 | 40,926 | 98,211,395 |
 
 The copies are the only new records: 1.46 KB per write. P1 had 1.8 KB, which fits the longer signature paths of its votes, but was not counted there. At this low rate half of the copies' bytes only replace padding.
-The copy is removed. Whether it also caused P1's latency is not known until P1 runs again.
+The copy is removed. [The next run of P1](data-plane-against-0.3.md) did not repeat the worse p99, but the data plane had changed too.
