@@ -97,6 +97,14 @@ impl Session {
         Ok(convert_report(self.get_vault().write_file(&path.parse()?, contents, base).await?))
     }
 
+    /// Gives the file or directory `source` the path `destination`, which must not exist, and returns once that is saved.
+    /// Its history continues there, and so do the later edits of a [`Document`] that is open.
+    pub async fn rename_tree(&self, source: &str, destination: &str) -> Result<()> {
+        let result = self.get_vault().rename_tree(&source.parse()?, &destination.parse()?).await;
+        self.synchronizer.report_queue_change();
+        Ok(result.map(drop)?)
+    }
+
     /// Removes `path` and everything below it, and keeps their history.
     pub async fn remove_tree(&self, path: &str) -> Result<()> {
         Ok(self.get_vault().remove_tree(&path.parse()?).await.map(drop)?)
@@ -107,7 +115,7 @@ impl Session {
         Ok(self.get_vault().delete_tree(&path.parse()?).await.map(drop)?)
     }
 
-    /// Lists the saved versions of `path` and of everything that was ever below it, oldest first.
+    /// Lists the saved versions of `path` and of everything that was ever below it, also under earlier names, oldest first.
     pub async fn list_history(&self, path: &str) -> Result<Vec<VersionInfo>> {
         let history = self.get_vault().list_history(&path.parse()?).await?;
         Ok(history.iter().filter_map(|(path, version)| describe_version(path, version)).collect())

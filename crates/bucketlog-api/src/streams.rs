@@ -21,7 +21,7 @@ pub struct ByteReader {
 pub struct OpenFile {
     /// The base for a write that replaces it.
     pub version: FileVersion,
-    /// Its length.
+    /// The length of the whole file.
     pub byte_count: u64,
     /// Its contents.
     pub reader: ByteReader,
@@ -37,7 +37,20 @@ pub struct FileWriter {
 impl Session {
     /// Like [`Self::read_file`], but returns the contents in pieces.
     pub async fn open_file(&self, path: &str, version: Option<u64>) -> Result<OpenFile> {
-        let file = self.get_vault().read_stream(&path.parse()?, version).await?;
+        self.open_range(path, version, 0, None).await
+    }
+
+    /// Like [`Self::open_file`], but downloads only the chunks of the `length` bytes from `offset`, or of all from there.
+    /// The range ends with the file. Pass the first result's version number to read more of the same contents.
+    pub async fn open_range(
+        &self,
+        path: &str,
+        version: Option<u64>,
+        offset: u64,
+        length: Option<u64>,
+    ) -> Result<OpenFile> {
+        let range = offset..offset.saturating_add(length.unwrap_or(u64::MAX));
+        let file = self.get_vault().read_range(&path.parse()?, version, range).await?;
         let reader = ByteReader { chunks: Mutex::new(Ok(file.chunks.err_into().boxed())) };
         Ok(OpenFile { version: convert_version(file.version), byte_count: file.byte_count, reader })
     }

@@ -74,9 +74,16 @@ def check_large_file(browser: Browser, cluster: Cluster) -> None:
     tab.run_script("""
       const transform = (chunk, output) => output.enqueue(chunk.map((byte) => ~byte));
       const inverter = new TransformStream({ transform });
-      await session.writeFile("copy", (await session.openFile("large")).stream.pipeThrough(inverter));
-      await session.deleteTree("large");
+      await session.writeFile("inverted", (await session.openFile("large")).stream.pipeThrough(inverter));
+      await session.renameTree("inverted", "copy");
     """)
+    byte_range = tab.run_script("""
+      const { stream } = await session.openFile("large", undefined, 1044000, 1000);
+      const bytes = new Uint8Array(await new Response(stream).arrayBuffer());
+      await session.deleteTree("large");
+      return bytes.toBase64();
+    """)
+    assert base64.b64decode(byte_range) == contents[1044000:1045000]
     assert cluster.read_file("copy") == contents.translate(bytes(range(255, -1, -1)))
 
     # Neither a failed source nor an abort leaves a part of the file.

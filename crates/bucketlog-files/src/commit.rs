@@ -132,6 +132,21 @@ impl Vault {
         Ok(commit)
     }
 
+    /// Appends `extra` operations and all `changes` in one record, or nothing if a write lacks its contents.
+    pub(super) async fn commit_whole(&self, extra: Vec<Operation>, changes: Vec<Change>, id: EditId) -> Result<Commit> {
+        let uploaded = locate_uploaded_chunks(&extra);
+        self.check_reused_packs(&uploaded, &changes).await;
+        let mut commit = Commit { outcomes: vec![Outcome::ContentMissing; changes.len()], ..Commit::default() };
+        let batch: Option<Vec<_>> = {
+            let catalog = &self.0.state.read().catalog;
+            changes.into_iter().map(|change| change.into_operation(catalog, &uploaded, None)).collect()
+        };
+        if let Some(batch) = batch {
+            self.commit_batch(extra, batch.into_iter().enumerate().collect(), Some(id), &mut commit).await?;
+        }
+        Ok(commit)
+    }
+
     /// Sets the outcomes of `batch`, whose items have an index into them.
     async fn commit_batch(
         &self,

@@ -70,9 +70,19 @@ impl Vault {
         contents: impl Into<Bytes>,
         base: Option<FileVersion>,
     ) -> Result<WriteReport> {
-        let (contents, id) = (contents.into(), self.lock_next_edit(path).await);
+        self.write_bytes(path, contents.into(), base, Timestamp::now()).await
+    }
+
+    pub(super) async fn write_bytes(
+        &self,
+        path: &VaultPath,
+        contents: Bytes,
+        base: Option<FileVersion>,
+        modified: Timestamp,
+    ) -> Result<WriteReport> {
+        let id = self.lock_next_edit(path).await;
         let base = self.resolve_base(path, base).await?;
-        let write = FileWrite { path, base, id: *id, is_document: false, modified: Timestamp::now() };
+        let write = FileWrite { path, base, id: *id, is_document: false, modified };
         let report = retry_after_collection(|| self.write_contents(write, &contents)).await?;
         self.cache_saved_write().await;
         Ok(report)

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
 
 use bucketlog_client::ErrorKind;
 use bucketlog_proof::random::generate_u64;
@@ -17,10 +16,7 @@ use super::error::{FileError, Result, retry_after_collection};
 use super::queue::{Queue, QueuedEdit};
 use super::vault::Shared;
 use super::window::run_transfers;
-use super::{
-    Conflict, Content, ContentId, EditId, Item, Node, Timestamp, Vault, VaultPath, Version, VersionState,
-    VersionSummary,
-};
+use super::{Conflict, Content, ContentId, EditId, Timestamp, Vault, VaultPath, Version, VersionState, VersionSummary};
 
 /// The most files whose edits are saved at once.
 const FLUSH_CONCURRENCY: usize = 8;
@@ -164,7 +160,7 @@ impl Vault {
             documents.extend(node.map(|node| (path.clone(), (Some(node.content.compute_id()), SaveState::Saved))));
         }
         let queued = queued.into_iter().collect::<Result<Vec<_>>>()?;
-        for edit in queued.into_iter().filter(|edit| edit.path.list_ancestors().any(|path| path == *root)) {
+        for edit in queued.into_iter().filter(|edit| edit.path.is_within(root)) {
             let content_id = edit.get_content_id();
             let is_acknowledged = flushed_edits.get(&edit.id) == Some(&true);
             let state = if is_acknowledged { SaveState::Acknowledged } else { SaveState::Unsaved };
@@ -230,17 +226,12 @@ impl Vault {
 
     async fn read_cached_file(&self, path: &VaultPath) -> Result<Option<Bytes>> {
         self.update_catalog().await?;
-        let to_item = |(version, node): (&Version, &Arc<Node>)| Item {
-            path: path.clone(),
-            version: version.number,
-            node: node.clone(),
-        };
-        let Some(item) = self.0.state.read().catalog.get_current(path).map(to_item) else {
+        let Some(item) = self.get_item(path) else {
             return if path.is_root() { Err(super::contents::reject_type(path)) } else { Ok(None) };
         };
         let mut contents = Vec::new();
         let result = self.copy_contents(&item, &mut contents).await;
-        let is_replaced = self.0.state.read().catalog.get_current(path).map(to_item) != Some(item);
+        let is_replaced = self.get_item(path) != Some(item);
         match result {
             Err(FileError::ContentDeleted { .. }) if is_replaced => Err(FileError::ConcurrentCollection),
             result => result.map(|()| Some(contents.into())),
@@ -278,9 +269,42 @@ impl Vault {
         if self.is_in_history(edit).await? {
             return Ok(Vec::new());
         }
-        let QueuedEdit { ref path, id, modified, .. } = *edit;
-        let write = FileWrite { path, base: self.0.find_base(edit), id, is_document: true, modified };
+        let (path, base) = match self.find_renamed_path(edit).await? {
+            Some(path) => {
+                let edit = QueuedEdit { path, ..edit.clone() };
+                if self.is_in_history(&edit).await? {
+                    return Ok(Vec::new());
+                }
+                let base = self.0.find_base(&edit).or_else(|| self.0.find_renamed_base(&edit));
+                (edit.path, base)
+            }
+            None => (edit.path.clone(), self.0.find_base(edit)),
+        };
+        let write = FileWrite { path: &path, base, id: edit.id, is_document: true, modified: edit.modified };
         Ok(self.write_contents(write, contents).await?.conflicts)
+    }
+
+    /// Returns the latest path of the editor's file, if a rename has left nothing at the path of `edit`.
+    async fn find_renamed_path(&self, edit: &QueuedEdit) -> Result<Option<VaultPath>> {
+        if self.get_item(&edit.path).is_some() || edit.base.is_none() && self.0.find_last_edit(edit.id).is_none() {
+            return Ok(None);
+        }
+        self.refresh_history().await?;
+        let catalog = &self.0.state.read().catalog;
+        let [.., previous, Version { state: VersionState::Removed, .. }] = catalog.get_versions(&edit.path) else {
+            return Ok(None);
+        };
+        let path = catalog.follow_renames(&edit.path, previous.number, false);
+        Ok((path != edit.path && !catalog.is_directory(&path)).then_some(path))
+    }
+
+    /// Saves the queued edits if one is in the tree `root`, and fails if that one stays.
+    pub(super) async fn flush_tree(&self, root: &VaultPath) -> Result<()> {
+        if self.0.load_edits(None).await?.iter().flatten().any(|edit| edit.path.is_within(root)) {
+            let mut flushed = self.flush_queue().await?.into_iter().filter(|edit| edit.path.is_within(root));
+            flushed.try_for_each(|edit| edit.result.map(drop))?;
+        }
+        Ok(())
     }
 
     async fn apply_removal(&self, edit: &QueuedEdit) -> Result<()> {
@@ -391,6 +415,17 @@ impl Shared {
             None => content_id == edit.base && !self.may_have_untracked_edit(catalog, edit),
         };
         (is_base || content_id == edit.removed).then_some(version.number).or(earlier_edit)
+    }
+
+    /// Returns the current version's number, if it has the contents that the editor saved last, under any path.
+    fn find_renamed_base(&self, edit: &QueuedEdit) -> Option<u64> {
+        let last_edit = self.find_last_edit(edit.id)?;
+        let catalog = &self.state.read().catalog;
+        let (current, node) = catalog.get_current(&edit.path)?;
+        let is_last_edit = |(_, version): &(_, &Version)| {
+            version.number == last_edit.sequence && version.node().is_some_and(|saved| saved.content == node.content)
+        };
+        catalog.list_history(&edit.path).iter().any(is_last_edit).then_some(current.number)
     }
 
     /// Returns the current version's number, if it is an earlier edit of the editor.

@@ -100,8 +100,10 @@ impl Vault {
         self.check_lost_entries()?;
         if let Some(keep_count) = options.keep_count {
             self.list_history(&options.path).await?;
-            let operations = list_discards(&self.0.state.read().catalog, &options.path, log_size, keep_count);
-            self.append_freeing_record(operations).await?;
+            let operations = list_discards(&self.0.state.read().catalog, &options.path, log_size, keep_count, false);
+            if !operations.is_empty() {
+                self.append_freeing_record(operations).await?;
+            }
         }
         let mut report = GarbageReport::default();
         let range = self.select_unindexed_range(options);
@@ -170,7 +172,12 @@ impl Vault {
         if discards_versions {
             self.list_history(path).await?;
             self.check_lost_entries()?;
-            operations.extend(list_discards(&self.0.state.read().catalog, path, log_size, 0));
+            let catalog = &self.0.state.read().catalog;
+            operations.extend(list_discards(catalog, path, log_size, 0, true));
+            // Its versions, if any, belong to a renamed file.
+            if operations.len() == 1 {
+                return Err(FileError::NotFound { path: path.clone() });
+            }
         } else {
             self.0.state.read().catalog.list_tree(path, None)?;
         }
@@ -265,7 +272,7 @@ impl Vault {
     }
 
     /// A malformed pack stays as it is, and stops nothing else.
-    async fn copy_chunks(self, chunks: Vec<(Digest, ChunkLocation)>) -> Result<((), PackBuilder, usize)> {
+    pub(super) async fn copy_chunks(self, chunks: Vec<(Digest, ChunkLocation)>) -> Result<((), PackBuilder, usize)> {
         let runs: Vec<Vec<_>> = chunks.chunk_by(|left, right| left.1.pack == right.1.pack).map(<[_]>::to_vec).collect();
         let read_run = |run: Vec<(Digest, ChunkLocation)>| {
             let sequence = run[0].1.pack;
@@ -358,10 +365,25 @@ fn group_whole_packs(
 }
 
 /// Returns the operations that discard the old versions of `path`, and their contents in its removed conflict copies.
-fn list_discards(catalog: &Catalog, path: &VaultPath, log_size: u64, keep_count: u32) -> Vec<Operation> {
+fn list_discards(
+    catalog: &Catalog,
+    path: &VaultPath,
+    log_size: u64,
+    keep_count: u32,
+    is_removed: bool,
+) -> Vec<Operation> {
+    let mut operations = catalog.list_discards(path, log_size, keep_count, is_removed);
+    let last_node = catalog.get_versions(path).iter().rev().find_map(|version| Some((version.number, version.node()?)));
+    let has_left = last_node.is_some_and(|(number, _)| catalog.follow_renames(path, number, true) != *path);
+    let paths = catalog.list_former_paths(path).into_iter().chain((!has_left).then(|| path.clone()));
+    operations.extend(paths.flat_map(|path| list_copy_discards(catalog, &path, keep_count)));
+    operations
+}
+
+fn list_copy_discards(catalog: &Catalog, path: &VaultPath, keep_count: u32) -> Vec<Operation> {
     let nodes = catalog.list_summaries(path).into_iter().filter_map(|summary| summary.node);
     let own_ids: BTreeSet<ContentId> = nodes.map(|node| node.content_id).collect();
-    let mut operations = vec![Operation::DiscardVersions { path: path.clone(), log_size, keep_count }];
+    let mut operations = Vec::new();
     let siblings = catalog.walk_tree(&path.parent().unwrap_or_default());
     for (copy, versions) in siblings.filter(|(copy, _)| catalog.get_current(copy).is_none()) {
         let is_copied = |version: &&Version| {

@@ -1,5 +1,7 @@
 //! Reads and writes one file as a stream of pieces, in bounded memory.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
 
@@ -8,7 +10,7 @@ use super::envelope::PACK_BYTES;
 use super::error::{FileError, Result};
 use super::packs::{ClaimedChunks, add_pack_overhead, fetch_free_bytes};
 use super::window::run_transfers;
-use super::{Content, FileVersion, Timestamp, Vault, VaultPath, WriteReport};
+use super::{Content, FileVersion, Item, Timestamp, Vault, VaultPath, WriteReport};
 
 /// One version of a regular file.
 pub struct FileStream {
@@ -16,18 +18,53 @@ pub struct FileStream {
     pub version: FileVersion,
     /// The file's length.
     pub byte_count: u64,
-    /// The verified contents. It downloads ahead of its consumer by a bounded amount.
+    /// The verified contents of the requested range. It downloads ahead of its consumer by a bounded amount.
     pub chunks: BoxStream<'static, Result<Vec<u8>>>,
 }
 
 impl Vault {
     /// Opens the regular file `path`, as of the version number `version` or now.
     pub async fn read_stream(&self, path: &VaultPath, version: Option<u64>) -> Result<FileStream> {
-        let (vault, item) = (self.clone(), self.find_file(path, version).await?);
-        let Content::File { size: byte_count, chunks } = &item.node.content else { return Err(reject_type(path)) };
-        let (version, byte_count, indexes) = (FileVersion::from(&item), *byte_count, 0..chunks.len());
-        let chunks = run_transfers(indexes.map(move |index| vault.clone().read_chunk(item.clone(), index))).boxed();
-        Ok(FileStream { version, byte_count, chunks })
+        self.read_range(path, version, 0..u64::MAX).await
+    }
+
+    /// Like [`Self::read_stream`], but downloads only the chunks that hold the bytes `range`, which ends with the file.
+    pub async fn read_range(&self, path: &VaultPath, version: Option<u64>, range: Range<u64>) -> Result<FileStream> {
+        self.read_item_range(self.find_file(path, version).await?, range)
+    }
+
+    /// Like [`Self::read_range`], for a result of [`Self::list_tree`]. It needs no fresh checkpoint.
+    pub fn read_item_range(&self, item: Item, range: Range<u64>) -> Result<FileStream> {
+        let Content::File { size: byte_count, chunks } = &item.node.content else {
+            return Err(reject_type(&item.path));
+        };
+        let (mut slices, mut offset) = (Vec::new(), 0);
+        for (index, hash) in chunks.iter().enumerate() {
+            if offset >= range.end {
+                break;
+            }
+            let location = self.0.state.read().catalog.chunks.get_location(hash);
+            let to_error = || FileError::ContentDeleted { path: item.path.clone(), version: item.version };
+            let length = u64::from(location.ok_or_else(to_error)?.length);
+            let [start, end] = [range.start, range.end].map(|bound| bound.saturating_sub(offset).min(length) as usize);
+            slices.extend((start < end).then_some((index, start..end)));
+            offset += length;
+        }
+        let (vault, version, byte_count) = (self.clone(), FileVersion::from(&item), *byte_count);
+        let read_slice = move |(index, slice): (usize, Range<usize>)| {
+            let (vault, item) = (vault.clone(), item.clone());
+            async move {
+                let sequence = item.version;
+                let mut chunk = vault.read_chunk(item, index).await?;
+                if chunk.len() < slice.end {
+                    return Err(FileError::Malformed { sequence, reason: format!("its chunk {index} is too short") });
+                }
+                chunk.truncate(slice.end);
+                chunk.drain(..slice.start);
+                Ok(chunk)
+            }
+        };
+        Ok(FileStream { version, byte_count, chunks: run_transfers(slices.into_iter().map(read_slice)).boxed() })
     }
 
     /// Like [`Self::write_file`], for the concatenation of `pieces`. After an error of `pieces`, the file is unchanged.
@@ -41,10 +78,22 @@ impl Vault {
         expected_bytes: Option<u64>,
         base: Option<FileVersion>,
     ) -> Result<WriteReport> {
+        self.write_dated_stream(path, pieces, expected_bytes, base, None).await
+    }
+
+    /// Like [`Self::write_stream`], with the file's modification time. The default is the end of the upload.
+    pub async fn write_dated_stream(
+        &self,
+        path: &VaultPath,
+        pieces: impl Stream<Item = Result<Bytes>> + Send,
+        expected_bytes: Option<u64>,
+        base: Option<FileVersion>,
+        modified: Option<Timestamp>,
+    ) -> Result<WriteReport> {
         let mut chunks = cut_chunks(pieces).boxed().fuse();
         let first_chunk = chunks.try_next().await?.unwrap_or_default();
         if first_chunk.len() < PACK_BYTES {
-            return self.write_file(path, first_chunk, base).await;
+            return self.write_bytes(path, first_chunk, base, modified.unwrap_or_else(Timestamp::now)).await;
         }
         self.refresh_if_stale().await?;
         self.select_file_mode(path)?;
@@ -63,7 +112,8 @@ impl Vault {
         let upload = self.upload_pack_stream(jobs.boxed(), true).await?;
         let base = self.resolve_base(path, base).await?;
         let (mode, id) = (self.select_file_mode(path)?, self.lock_next_edit(path).await);
-        let write = FileWrite { path, base, id: *id, is_document: false, modified: Timestamp::now() };
+        let write =
+            FileWrite { path, base, id: *id, is_document: false, modified: modified.unwrap_or_else(Timestamp::now) };
         let report = self.commit_contents(write, mode, size, upload).await?;
         self.cache_saved_write().await;
         Ok(report)

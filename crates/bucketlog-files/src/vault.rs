@@ -182,24 +182,39 @@ impl Vault {
         Ok(state.list_tree(path, version)?)
     }
 
-    /// Lists the versions of `path` and of everything that was ever below it, oldest first.
+    /// Returns `path` as of the last [`Self::refresh`] or write. It sends no request, and the root is no item.
+    pub fn get_item(&self, path: &VaultPath) -> Option<Item> {
+        let state = self.0.state.read();
+        let (version, node) = state.catalog.get_current(path)?;
+        Some(Item { path: path.clone(), version: version.number, node: node.clone() })
+    }
+
+    /// Like [`Self::get_item`], for each child of `directory`.
+    pub fn list_children(&self, directory: &VaultPath) -> Vec<Item> {
+        let state = self.0.state.read();
+        let children = state.catalog.walk_tree(directory).filter(|(path, _)| path.parent().as_ref() == Some(directory));
+        let to_item = |(path, versions): (&VaultPath, &Vec<Version>)| {
+            let version = versions.last()?;
+            Some(Item { path: path.clone(), version: version.number, node: version.node()?.clone() })
+        };
+        children.filter_map(to_item).collect()
+    }
+
+    /// Lists the versions of `path` and of everything that was ever below it, also under earlier names, oldest first.
     pub async fn list_history(&self, path: &VaultPath) -> Result<Vec<(VaultPath, Version)>> {
         self.refresh_history().await?;
         let mut history = Vec::new();
         let catalog = &self.0.state.read().catalog;
-        for (path, versions) in catalog.walk_tree(path) {
-            for (index, mut version) in versions.iter().cloned().enumerate() {
-                // A delete entry is valid even if the record that discarded these versions is not.
-                if index + 1 < versions.len() && version.node().is_some_and(|node| !catalog.chunks.has_content(node)) {
-                    version.state = VersionState::Discarded;
-                }
-                history.push((path.clone(), version));
-            }
+        for (path, version) in catalog.list_history(path) {
+            // A delete entry is valid even if the record that discarded these versions is not.
+            let is_deleted = version.node().is_some_and(|node| !catalog.chunks.has_content(node))
+                && catalog.get_versions(path).last() != Some(version);
+            let state = if is_deleted { VersionState::Discarded } else { version.state.clone() };
+            history.push((path.clone(), Version { state, ..version.clone() }));
         }
         if history.is_empty() && !path.is_root() {
             return Err(FileError::NotFound { path: path.clone() });
         }
-        history.sort_by_key(|(_, version)| version.number);
         Ok(history)
     }
 

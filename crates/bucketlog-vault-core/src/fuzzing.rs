@@ -11,11 +11,13 @@ use crate::record::{Operation, Record};
 use crate::replica::{Author, MetadataEntry, Replica, StoredEntry, decode_outline_page, decode_pack};
 use crate::{Content, EditId, Keys, Node, Timestamp, VaultPath};
 
-/// Returns a valid encoded record with one operation, which the bytes of `choices` select.
+/// Returns a valid encoded record with one operation or a rename, which the bytes of `choices` select.
 pub fn encode_record([kind, path_index, number, chunk]: [u8; 4]) -> Vec<u8> {
-    let path = ["a", "a/a", "a/b", "a/a/a", "b", "a (conflict 9)"][usize::from(path_index) % 6];
-    let (path, number, chunk) =
-        (path.parse().expect("the path is valid"), u64::from(number % 32), Digest([chunk % 4; 32]));
+    let select_path = |index: u8| -> VaultPath {
+        ["a", "a/a", "a/b", "a/a/a", "b", "a (conflict 9)"][usize::from(index) % 6].parse().expect("the path is valid")
+    };
+    let (path, number, chunk) = (select_path(path_index), u64::from(number % 32), Digest([chunk % 4; 32]));
+    let (source, destination) = (select_path(path_index / 6), path.clone());
     let content = match kind % 8 {
         0 => Content::Directory,
         1 => Content::Symlink { target: b"/".to_vec() },
@@ -36,7 +38,12 @@ pub fn encode_record([kind, path_index, number, chunk]: [u8; 4]) -> Vec<u8> {
         6 => Operation::DiscardVersions { path, log_size: number, keep_count: 0 },
         _ => Operation::RetirePack { sequence: number },
     };
-    encode(&Record { device: 1, time: Timestamp::default(), operations: vec![operation] })
+    let removal = Operation::RemoveTree { path: source.clone(), log_size: u64::MAX };
+    let operations = match (64..128).contains(&kind) {
+        true => vec![removal, operation, Operation::Rename { source, destination }],
+        false => vec![operation],
+    };
+    encode(&Record { device: 1, time: Timestamp::default(), operations })
 }
 
 /// Replays the records that decode, the first third as version 1. Panics unless the result is a tree of relative paths,
@@ -69,8 +76,29 @@ pub fn replay_records(records: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
     assert_eq!(list_valid_tree(&catalog), list_valid_tree(&compacted));
     for (path, _) in catalog.walk_tree(&VaultPath::default()) {
         assert_eq!(catalog.list_summaries(path), compacted.list_summaries(path));
+        catalog.list_renamed_tree(path, third).ok();
+        check_discards(&pages, path);
     }
     pages
+}
+
+/// Panics unless a deletion of `root` in the catalog of `pages` leaves exactly the versions of the other files.
+fn check_discards(pages: &[u8], root: &VaultPath) {
+    let (mut catalog, sequence) = (Catalog::decode_pages(pages).expect("the pages are valid"), 1 << 40);
+    let list_files = |catalog: &Catalog, root: Option<&VaultPath>| {
+        let is_kept =
+            |path, number| root.is_none_or(|root| !catalog.follow_renames(path, number, true).is_within(root));
+        let versions = catalog.list_history(&VaultPath::default()).into_iter();
+        let files = versions.filter(|(path, version)| version.node().is_some() && is_kept(path, version.number));
+        Vec::from_iter(files.map(|(path, version)| (path.clone(), version.number)))
+    };
+    let mut operations = vec![Operation::RemoveTree { path: root.clone(), log_size: sequence }];
+    operations.extend(catalog.list_discards(root, sequence, 0, true));
+    let expected = list_files(&catalog, Some(root));
+    let origin =
+        RecordOrigin { sequence, is_version_1: false, is_privileged: true, is_trusted: true, inline_chunk: None };
+    catalog.apply_record(origin, Record { device: 1, time: Timestamp::default(), operations });
+    assert_eq!(list_files(&catalog, None), expected, "{root}");
 }
 
 /// Replays entries that a granted writer has encrypted correctly. Each has a choice of its type, and any link and body.

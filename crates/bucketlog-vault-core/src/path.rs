@@ -73,6 +73,17 @@ impl VaultPath {
         std::iter::successors(Some(self.clone()), Self::parent)
     }
 
+    /// Returns true if this path is `root` or one of its descendants.
+    pub fn is_within(&self, root: &Self) -> bool {
+        root.is_root() || matches!(self.0.strip_prefix(&root.0[..]), Some([] | [b'/', ..]))
+    }
+
+    /// Replaces `old_root`, which must be this path or one of its ancestors, by `new_root`. Fails if that is too long.
+    pub fn rebase(&self, old_root: &Self, new_root: &Self) -> Result<Self> {
+        let mut names = self.0[old_root.0.len()..].split(|byte| *byte == b'/').filter(|name| !name.is_empty());
+        names.try_fold(new_root.clone(), |path, name| path.join(name))
+    }
+
     /// Returns the part after `ancestor`, which must be this path or one of its ancestors.
     #[cfg(unix)]
     pub fn strip_ancestor(&self, ancestor: &Self) -> &Path {

@@ -164,6 +164,9 @@ pub enum Operation {
     Sign { signer: PublicKey, signature: Signature },
     /// Privileged: releases the old version `number` of `path`.
     DiscardVersion { path: VaultPath, number: u64 },
+    /// Continues the history of `source` at `destination`, if this record has removed the former and written its
+    /// contents to the latter. A deletion of `destination` follows it only if it is privileged.
+    Rename { source: VaultPath, destination: VaultPath },
 }
 
 /// The catalog after the entries below `log_size`.
@@ -225,12 +228,12 @@ pub struct PageReference {
 impl Record {
     /// Adds a signature if an operation needs one.
     pub fn sign_if_privileged(&mut self, key: &SigningKey) {
-        use Operation::{CloseEntries, DiscardVersion, DiscardVersions, IndexPack, Snapshot};
+        use Operation::{CloseEntries, DiscardVersion, DiscardVersions, IndexPack, Rename, Snapshot};
         let is_privileged = |operation: &Operation| match operation {
             Snapshot(snapshot) => snapshot.compaction.is_some(),
             operation => matches!(
                 operation,
-                IndexPack { .. } | DiscardVersion { .. } | DiscardVersions { .. } | CloseEntries { .. }
+                IndexPack { .. } | DiscardVersion { .. } | DiscardVersions { .. } | CloseEntries { .. } | Rename { .. }
             ),
         };
         if self.operations.iter().any(is_privileged) {

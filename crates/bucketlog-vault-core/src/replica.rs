@@ -337,11 +337,12 @@ impl Replica {
     }
 
     pub fn list_tree(&self, path: &VaultPath, version: Option<u64>) -> Result<Vec<Item>> {
-        match version.filter(|version| *version >= self.log_size) {
+        match version {
+            Some(version) if version < self.log_size => self.catalog.list_renamed_tree(path, version),
             Some(version) => Err(VaultError::InvalidInput(format!(
                 "version {version} does not exist yet; `bucketlog history` lists the versions"
             ))),
-            None => self.catalog.list_tree(path, version),
+            None => self.catalog.list_tree(path, None),
         }
     }
 

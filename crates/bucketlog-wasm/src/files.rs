@@ -15,6 +15,7 @@ const OPEN_FILE: &str = "
 export interface OpenFile {
     /** The base for a write that replaces it. */
     version: FileVersion;
+    /** The length of the whole file. */
     byteCount: number;
     /** The verified contents. Cancel the stream if you do not read it to its end. */
     stream: ReadableStream<Uint8Array<ArrayBuffer>>;
@@ -29,10 +30,19 @@ struct FileInfo {
 
 #[wasm_bindgen]
 impl Session {
-    /// Opens the regular file `path` in the bucket, as of the version number `version` or now.
+    /// Opens the regular file `path` in the bucket, as of the version number `version` or now. With `offset` or
+    /// `length`, it downloads only that range, which ends with the file.
     #[wasm_bindgen(js_name = openFile, unchecked_return_type = "OpenFile")]
-    pub async fn open_file(&self, path: Text, version: Option<Integer>) -> Result<JsValue> {
-        let file = self.0.open_file(&parse_text("path", path)?, parse_argument("version", version)?).await?;
+    pub async fn open_file(
+        &self,
+        path: Text,
+        version: Option<Integer>,
+        offset: Option<Integer>,
+        length: Option<Integer>,
+    ) -> Result<JsValue> {
+        let (path, version) = (parse_text("path", path)?, parse_argument("version", version)?);
+        let (offset, length): (Option<u64>, _) = (parse_argument("offset", offset)?, parse_argument("length", length)?);
+        let file = self.0.open_range(&path, version, offset.unwrap_or(0), length).await?;
         let result = to_value(&FileInfo { version: file.version, byte_count: file.byte_count })?;
         Reflect::set(&result, &"stream".into(), &create_byte_stream(file.reader))?;
         Ok(result)

@@ -79,6 +79,12 @@ impl Session {
         Ok(self.0.prepare_write().await?)
     }
 
+    /// Gives the file or directory `source` the path `destination`, which must not exist. Its history continues there.
+    #[wasm_bindgen(js_name = renameTree)]
+    pub async fn rename_tree(&self, source: Text, destination: Text) -> Result<()> {
+        Ok(self.0.rename_tree(&parse_text("source", source)?, &parse_text("destination", destination)?).await?)
+    }
+
     /// Removes `path` and everything below it, and keeps their history.
     #[wasm_bindgen(js_name = removeTree)]
     pub async fn remove_tree(&self, path: Text) -> Result<()> {

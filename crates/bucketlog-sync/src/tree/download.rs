@@ -1,18 +1,20 @@
-//! Reads packs, and writes their chunks into staged files. Each pack is downloaded once per pass.
+//! Writes chunks into staged files, from local files or else from packs. Each pack is downloaded once per pass.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bucketlog_files::FileError;
-use bucketlog_files::internal::{IoContext, MAX_ATTEMPTS, Pack, Result, run_transfers};
+use bucketlog_files::internal::{IoContext, MAX_ATTEMPTS, Pack, Result, group_chunks, run_transfers};
 use bucketlog_proof::Digest;
 use bucketlog_vault_core::catalog::ChunkLocation;
 use bucketlog_vault_core::envelope::PACK_BYTES;
 use futures::StreamExt;
+use itertools::{Either, Itertools};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::plan::PlannedDownload;
+use super::reuse::LocalChunk;
 use crate::Vault;
 use crate::local::StagedFile;
 use crate::vault::Shared;
@@ -31,6 +33,23 @@ struct ChunkWrite {
     file_offset: u64,
     hash: Digest,
     location: ChunkLocation,
+}
+
+impl ChunkWrite {
+    fn write_chunk(
+        &self,
+        chunk: Result<&[u8]>,
+        completed_bytes: &AtomicU64,
+        results: &UnboundedSender<DownloadResult>,
+    ) {
+        let Download { plan, file, .. } = &*self.download;
+        match chunk.and_then(|chunk| file.write_chunk(&plan.item.node, self.file_offset, chunk).with_path(&file.path)) {
+            Ok(true) => drop(results.send((self.download.clone(), Ok(())))),
+            Ok(false) => {}
+            Err(error) => self.download.fail(results, error),
+        }
+        completed_bytes.fetch_add(self.location.length.into(), Ordering::Relaxed);
+    }
 }
 
 impl Download {
@@ -53,10 +72,12 @@ impl Vault {
     pub(super) async fn download_files(
         &self,
         downloads: Vec<Arc<Download>>,
+        local_chunks: HashMap<Digest, LocalChunk>,
         results: UnboundedSender<DownloadResult>,
     ) -> Result<()> {
         let sender = results.clone();
-        let mut writes = self.run_blocking(move |shared| list_writes(shared, &downloads, &sender)).await;
+        let writes = self.run_blocking(move |shared| list_writes(shared, &downloads, &sender)).await;
+        let mut writes = self.copy_local_chunks(writes, local_chunks, &results).await;
         for attempt in 1..=MAX_ATTEMPTS {
             let write_pack = |writes| self.clone().write_pack(writes, results.clone());
             let mut failures = run_transfers(group_writes(std::mem::take(&mut writes)).into_iter().map(write_pack));
@@ -78,6 +99,36 @@ impl Vault {
         Ok(())
     }
 
+    /// Returns the `writes` whose chunks no local file has.
+    async fn copy_local_chunks(
+        &self,
+        writes: Vec<ChunkWrite>,
+        local_chunks: HashMap<Digest, LocalChunk>,
+        results: &UnboundedSender<DownloadResult>,
+    ) -> Vec<ChunkWrite> {
+        let (copies, mut remaining): (Vec<_>, Vec<_>) =
+            writes.into_iter().partition_map(|write| match local_chunks.get(&write.hash) {
+                Some(source) => Either::Left((write, source.clone())),
+                None => Either::Right(write),
+            });
+        drop(local_chunks);
+        let copy_group = |group: Vec<(ChunkWrite, LocalChunk)>| {
+            let (vault, results) = (self.clone(), results.clone());
+            let copy_chunks = move |shared: &Shared| {
+                let copy_chunk = |(write, source): (ChunkWrite, LocalChunk)| {
+                    let Some(chunk) = source.read_chunk(&write.hash, write.location.length) else { return Some(write) };
+                    write.write_chunk(Ok(&chunk), &shared.completed_bytes, &results);
+                    None
+                };
+                Vec::from_iter(group.into_iter().filter_map(copy_chunk))
+            };
+            async move { vault.run_blocking(copy_chunks).await }
+        };
+        let groups = group_chunks(copies.into_iter(), |(write, _)| write.location.length as usize);
+        remaining.extend(run_transfers(groups.map(copy_group)).concat().await);
+        remaining
+    }
+
     /// Returns `writes` with the error if their pack cannot be read.
     async fn write_pack(
         self,
@@ -91,17 +142,9 @@ impl Vault {
         let write_chunks = move |shared: &bucketlog_files::internal::Shared, pack: Pack| {
             for equal_writes in pack_writes.chunk_by(|left, right| left.hash == right.hash) {
                 let chunk = pack.get_chunk(&equal_writes[0].hash, equal_writes[0].location);
-                for ChunkWrite { download, file_offset, location, .. } in equal_writes {
-                    let Download { plan, file, .. } = &**download;
-                    let write_chunk =
-                        |chunk| file.write_chunk(&plan.item.node, *file_offset, chunk).with_path(&file.path);
-                    match chunk.clone().and_then(write_chunk) {
-                        Ok(true) => drop(results.send((download.clone(), Ok(())))),
-                        Ok(false) => {}
-                        Err(error) => download.fail(&results, error),
-                    }
-                    shared.completed_bytes.fetch_add(location.length.into(), Ordering::Relaxed);
-                }
+                equal_writes
+                    .iter()
+                    .for_each(|write| write.write_chunk(chunk.clone(), &shared.completed_bytes, &results));
             }
             Ok(())
         };

@@ -22,6 +22,7 @@ mod put;
 mod read;
 mod removal;
 mod renames;
+mod reuse;
 mod rules;
 #[cfg(test)]
 pub(super) mod simulation;

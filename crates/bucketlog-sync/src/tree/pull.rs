@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bucketlog_files::internal::{IoContext, Result};
-use bucketlog_files::{Conflict, Content, Item, VaultPath};
+use bucketlog_files::{Conflict, Content, FileError, Item, VaultPath};
 use bucketlog_vault_core::record::MODE_MASK;
 use rayon::prelude::*;
 
@@ -44,10 +44,12 @@ impl Pass {
             trees.find_unrestorable_paths(&shared.state.read().catalog, &downloads, &local_removals);
             trees.widen_directories(&downloads, &local_removals)?;
             let local_removals = trees.defer_removals(&downloads, local_removals);
+            let local_chunks = trees.locate_local_chunks(&downloads, &local_removals);
             trees.remove_local_items(local_removals)?;
-            trees.stage_downloads(downloads)
+            trees.stage_downloads(downloads).map(|files| (files, local_chunks))
         };
-        let files = self.run_step(prepare_files).await?;
+        let (files, local_chunks) = self.run_step(prepare_files).await?;
+        let has_links = local_chunks.values().any(|chunk| chunk.is_linked());
         let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
         let install_files = async {
             let mut results = Vec::new();
@@ -57,9 +59,12 @@ impl Pass {
             }
             Ok(())
         };
-        futures::try_join!(self.vault.download_files(files, sender), install_files)?;
-        self.run_step(|trees, shared| {
+        futures::try_join!(self.vault.download_files(files, local_chunks, sender), install_files)?;
+        self.run_step(move |trees, shared| {
             trees.staging_directories.clear();
+            // The linked files no longer take space.
+            trees.needs_next_pass |= has_links
+                && matches!(&trees.error, Some(FileError::Io { source, .. }) if source.kind() == io::ErrorKind::StorageFull);
             trees.check_disks()?;
             trees.state.restore_modes()?;
             trees.set_local_attributes(shared, local_attributes)
@@ -256,7 +261,7 @@ impl Trees {
     }
 
     /// Returns an unused path in the staging directory for `path`.
-    fn allocate_staged_path(&mut self, path: &VaultPath) -> io::Result<PathBuf> {
+    pub(super) fn allocate_staged_path(&mut self, path: &VaultPath) -> io::Result<PathBuf> {
         let parent = self.get_staging_root(path);
         match self.staging_directories.entry(parent.clone()) {
             Entry::Occupied(entry) => entry.into_mut().allocate_path(),
@@ -489,7 +494,7 @@ impl Trees {
     }
 
     fn fail_local_path(&mut self, path: &VaultPath, source: io::Error) {
-        self.fail_path(path, bucketlog_files::FileError::Io { path: self.local.mapping.to_local(path), source });
+        self.fail_path(path, FileError::Io { path: self.local.mapping.to_local(path), source });
     }
 }
 

@@ -177,8 +177,18 @@ impl Pass {
     }
 
     /// Appends the `index` of an upload and the changes of `plan`. Their commit is pending until its outcome is known.
-    async fn commit_plan(&self, index: Vec<Operation>, plan: Plan, is_atomic: bool) -> Result<(Vec<Change>, Commit)> {
-        let changes = self.run_step(|trees, shared| trees.set_intents(shared, plan)).await;
+    async fn commit_plan(
+        &self,
+        mut index: Vec<Operation>,
+        plan: Plan,
+        is_atomic: bool,
+    ) -> Result<(Vec<Change>, Commit)> {
+        let list_changes = |trees: &mut Trees, shared: &Shared| {
+            let changes = trees.set_intents(shared, plan);
+            (trees.list_renames(&changes), changes)
+        };
+        let (renames, changes) = self.run_step(list_changes).await;
+        index.extend(renames);
         let root = self.trees.lock().state.tree.compared_root.clone();
         let mut id = self.vault.lock_next_edit(&root).await;
         let options = CommitOptions { id: Some(*id), version_edit: None, is_atomic };

@@ -1,4 +1,4 @@
-//! Keeps a rename from being stored as a removal, if the new contents of the renamed file cannot be stored.
+//! Finds renamed files, and keeps a rename from being stored as a removal if the file's new contents cannot be stored.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -6,6 +6,7 @@ use bucketlog_files::VaultPath;
 use bucketlog_files::internal::{Change, locate_uploaded_chunks};
 use bucketlog_vault_core::catalog::Catalog;
 use bucketlog_vault_core::record::Operation;
+use itertools::Itertools;
 
 use super::pass::Trees;
 use super::plan::Plan;
@@ -15,6 +16,47 @@ use crate::SkipReason;
 const MAX_SIZE_RATIO: u64 = 2;
 
 impl Trees {
+    /// Pairs each removed file of `changes` with the new one that has its contents and time, and their parents likewise.
+    /// Among several candidates only the same name decides, because `rm` of a wrong pair would delete a file's history.
+    pub fn list_renames(&self, changes: &[Change]) -> Vec<Operation> {
+        let removals = changes.iter().filter(|change| matches!(change, Change::Remove { .. }));
+        let removed: BTreeSet<_> = removals.map(Change::path).collect();
+        let (mut added, mut candidates) = (BTreeSet::new(), BTreeMap::<_, [Vec<&VaultPath>; 2]>::new());
+        for change in changes.iter().filter(|_| !removed.is_empty()) {
+            let Change::Write { path, base, node } = change else { continue };
+            added.extend(base.is_none().then_some(path));
+            if !node.is_directory() {
+                candidates.entry((node.content.compute_id(), node.modified)).or_default()[1].push(path);
+            }
+        }
+        for (path, base) in removed.iter().filter_map(|path| Some((*path, self.state.tree.get_base(path)?))) {
+            candidates.entry((base.content_id, base.local_modified)).and_modify(|[sources, _]| sources.push(path));
+        }
+        let (mut renames, mut parents) = (BTreeMap::new(), BTreeMap::<_, BTreeSet<_>>::new());
+        for paths in candidates.into_values() {
+            let is_ambiguous = paths.iter().any(|paths| paths.len() > 1);
+            let [sources, destinations] =
+                paths.map(|paths| paths.into_iter().into_group_map_by(|path| is_ambiguous.then(|| path.name())));
+            for (name, sources) in sources {
+                if let ([source], Some([destination])) = (&sources[..], destinations.get(&name).map(Vec::as_slice)) {
+                    renames.insert((*source).clone(), (*destination).clone());
+                }
+            }
+        }
+        for (source, destination) in &renames {
+            let pairs = source.list_ancestors().zip(destination.list_ancestors()).tuple_windows();
+            for (_, (source, destination)) in pairs.take_while(|(child, parent): &(_, (_, _))| {
+                child.0.name() == child.1.name() && removed.contains(&parent.0) && added.contains(&parent.1)
+            }) {
+                parents.entry(source).or_default().insert(destination);
+            }
+        }
+        renames.extend(
+            parents.into_iter().filter_map(|(source, all)| Some((source, all.into_iter().exactly_one().ok()?))),
+        );
+        renames.into_iter().map(|(source, destination)| Operation::Rename { source, destination }).collect()
+    }
+
     /// Lists the path and length of each regular file with contents that `plan` uploads.
     pub fn list_upload_sizes(&self, plan: &Plan) -> Vec<(VaultPath, u64)> {
         let items = plan.uploads.iter().filter_map(|upload| self.local.items.get_key_value(&upload.path));

@@ -3,6 +3,7 @@
 mod chunks;
 mod edits;
 mod recovery;
+mod renames;
 mod replay;
 mod snapshot;
 mod summary;
@@ -15,6 +16,7 @@ use bucketlog_proof::Digest;
 
 pub use self::chunks::{ChunkIndex, ChunkLocation, PackUsage};
 pub use self::edits::{AppliedEdit, EditTable};
+use self::renames::Rename;
 pub use self::replay::{RecordOrigin, RecordOutcome};
 pub use self::summary::{ContentId, NodeSummary, VersionSummary};
 use self::summary::{PathHash, hash_path};
@@ -83,6 +85,8 @@ pub struct Catalog {
     versions: BTreeMap<VaultPath, Vec<Version>>,
     /// What remains of discarded versions, and of the removals of paths whose names are deleted.
     summaries: BTreeMap<PathHash, Vec<VersionSummary>>,
+    /// By source, oldest first. They are complete only with the history.
+    renames: BTreeMap<VaultPath, Vec<Rename>>,
     pub chunks: ChunkIndex,
     pub edits: EditTable,
     /// If true, later records of version 1 have no effect.

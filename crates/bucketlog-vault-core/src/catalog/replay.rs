@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bucketlog_proof::Digest;
 
 use super::chunks::Placement;
-use super::{AppliedEdit, Catalog, ChunkLocation, Conflict, Version, VersionState};
+use super::{AppliedEdit, Catalog, ChunkLocation, Conflict, Rename, Version, VersionState};
 use crate::VaultPath;
 use crate::record::{Content, Node, OWN_RECORD, Operation, Record, clip_ranges};
 
@@ -129,6 +129,10 @@ impl Catalog {
                         .map(|bound| old_versions.partition_point(|version| version.number < bound));
                     let indexes = Vec::from_iter((start..end).filter(|index| old_versions[*index].node().is_some()));
                     indexes.into_iter().for_each(|index| self.discard_version(&path, index));
+                }
+                Operation::Rename { source, destination } if !origin.is_version_1 => {
+                    let is_privileged = origin.is_privileged;
+                    self.add_rename(source, Rename { number: sequence, destination, is_privileged });
                 }
                 Operation::CloseEntries { ranges } if origin.is_privileged => {
                     clip_ranges(&ranges, sequence).for_each(|range| self.chunks.close_entries(range));

@@ -10,7 +10,7 @@ use bucketlog_proof::{Digest, encode};
 
 use super::chunks::{PackInfo, PackUsage, Placement};
 use super::summary::{PathHash, hash_path};
-use super::{Catalog, ChunkLocation, EditTable, Version, VersionState, VersionSummary};
+use super::{Catalog, ChunkLocation, EditTable, Rename, Version, VersionState, VersionSummary};
 use crate::VaultPath;
 use crate::envelope::PACK_BYTES;
 
@@ -40,6 +40,8 @@ pub(super) enum Row {
     CollectedSize(u64),
     /// A [`Catalog::lost_history_size`] other than 0.
     LostHistorySize(u64),
+    /// The path is the source.
+    Rename(VaultPath, Rename),
 }
 
 impl Catalog {
@@ -76,7 +78,10 @@ impl Catalog {
         let summary_rows =
             summaries.iter().flat_map(|(hash, list)| list.iter().map(|summary| Row::Summary(*hash, *summary)));
         let packs = self.chunks.list_pack_usage().filter(|pack| pack.uncommitted_chunks.is_empty());
-        let rows = rows.into_iter().chain(summary_rows).chain(packs.map(to_pack_row));
+        let is_kept = |path| self.versions.contains_key(path) && dropped_paths.binary_search(&path).is_err();
+        let renames = self.list_renames().filter(|(source, rename)| is_kept(*source) && is_kept(&rename.destination));
+        let rename_rows = renames.map(|(source, rename)| Row::Rename(source.clone(), rename.clone()));
+        let rows = rows.into_iter().chain(rename_rows).chain(summary_rows).chain(packs.map(to_pack_row));
         let rows = rows.chain([Row::CollectedSize(self.collected_size)]);
         let rows = rows.chain((self.lost_history_size > 0).then_some(Row::LostHistorySize(self.lost_history_size)));
         split_pages(rows.chain(self.chunks.authenticated.iter().cloned().map(Row::Authenticated)))
@@ -128,6 +133,7 @@ impl Catalog {
             Row::Closed(range) | Row::Deleted(range) | Row::Authenticated(range) if range.is_empty() => {
                 return Err(io::Error::other(format!("the range {range:?} is empty")));
             }
+            Row::Rename(source, rename) => self.insert_rename(source, rename),
             Row::CollectedSize(_) => {}
             Row::LostHistorySize(log_size) => self.lost_history_size = self.lost_history_size.max(log_size),
             Row::Reserve(sequence) => drop(chunks.reserves.insert(sequence)),

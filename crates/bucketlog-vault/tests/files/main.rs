@@ -13,6 +13,8 @@ mod losses;
 mod model;
 mod overlap;
 mod queue;
+mod ranges;
+mod renames;
 mod snapshots;
 mod sources;
 mod stores;

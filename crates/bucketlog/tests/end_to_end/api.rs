@@ -312,7 +312,10 @@ fn streamed_files_equal_whole_ones_and_a_dropped_writer_changes_nothing() {
             let file = session.open_file("file", None).await.unwrap();
             assert_eq!((&file.version, file.byte_count), (&written.version, length as u64));
             assert!(read_to_end(file.reader).await.unwrap() == contents, "{length}");
-            let copy = session.write_file(&format!("copy-{length}"), contents, None).await.unwrap();
+            let range = session.open_range("file", None, length as u64 / 2, Some(9)).await.unwrap();
+            assert_eq!(read_to_end(range.reader).await.unwrap(), contents[length / 2..length.min(length / 2 + 9)]);
+            let copy = session.write_file("copy", contents, None).await.unwrap();
+            session.rename_tree("copy", &format!("copy-{length}")).await.unwrap();
             assert_eq!(copy.version.content_id, written.version.content_id);
             base = Some(written.version);
         }

@@ -245,3 +245,24 @@ fn file_goes_into_a_new_directory_whose_name_ends_with_a_slash() {
     }
     assert_eq!(user.get_stdout(&["get", "inbox/first", "-"], b""), b"first");
 }
+
+#[test]
+fn streamed_file_is_renamed_and_read_by_range() {
+    let cluster = TestCluster::start_minimal();
+    let (user, contents) = (cluster.create_owner().user, generate_bytes(3 << 20));
+    let first: Value = serde_json::from_slice(&user.get_stdout(&["--json", "put", "-", "d/a"], b"first")).unwrap();
+    let second: Value = serde_json::from_slice(&user.get_stdout(&["--json", "put", "-", "d/a"], &contents)).unwrap();
+    assert_eq!((&second["byte_count"], &second["conflicts"]), (&contents.len().into(), &Value::Array(Vec::new())));
+    assert_eq!(user.get_json(&["mv", "d/a", "b"])["moved_count"], 1);
+    assert_eq!(user.get_json(&["mv", "b", "d"])["path"], "d/b");
+    assert_eq!(list_paths(&user.get_json(&["ls"])), ["d", "d/b"]);
+    assert_eq!(user.get_json(&["history", "d/b"])["versions"].as_array().unwrap().len(), 4);
+    assert_eq!(user.get_stdout(&["get", "d/b", "-", "--version", &first["version"].to_string()], b""), b"first");
+    let range = user.get_stdout(&["get", "d/b", "-", "--offset", "1000000", "--length", "100000"], b"");
+    assert!(range == contents[1_000_000..1_100_000]);
+    assert!(user.get_stdout(&["get", "d/b", "-", "--offset", "3000000"], b"") == contents[3_000_000..]);
+    user.assert_failure(&["get", "d/b", "local", "--length", "1"], b"", 1, "pass `-` as LOCAL");
+    user.assert_failure(&["put", "-"], b"text", 1, "pass REMOTE");
+    user.assert_failure(&["put", "-", "d"], b"text", 1, "is a directory");
+    user.assert_failure(&["mv", "d/b", "d/"], b"", 1, "inside it");
+}

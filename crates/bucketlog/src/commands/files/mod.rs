@@ -1,14 +1,15 @@
-//! `put`, `get`, `ls`, `history`, `rm`, `gc` and `sync`.
+//! `put`, `get`, `ls`, `history`, `mv`, `rm`, `gc` and `sync`.
 
 mod listing;
+mod streams;
 mod sync;
 mod transfer;
 
 use std::ffi::OsString;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use bucketlog_client::{Source, UnavailableCause};
 use bucketlog_vault::Keys;
 use bucketlog_vault::files::{Conflict, FileError, LocalCopy, Skipped, Vault, VaultOptions, VaultPath};
@@ -31,7 +32,7 @@ const CLEANUP_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum FileCommand {
     /// Store a file or directory tree; repeat it to resume or to store changes
     Put {
-        /// The file or directory to store
+        /// The file or directory to store; `-` is stdin
         local: PathBuf,
         /// Its path in the bucket [default: the name of LOCAL]
         #[arg(value_parser = OsStringValueParser::new().try_map(parse_put_target))]
@@ -47,6 +48,21 @@ pub enum FileCommand {
         /// Restore the state as of this version, from `history`
         #[arg(long, value_name = "N")]
         version: Option<u64>,
+        /// Start at this byte of the file; LOCAL must be `-`
+        #[arg(long, value_name = "N")]
+        offset: Option<u64>,
+        /// Print at most this many bytes; LOCAL must be `-`
+        #[arg(long, value_name = "N")]
+        length: Option<u64>,
+    },
+    /// Rename or move a file or directory in the bucket, and keep its history
+    Mv {
+        /// The path in the bucket
+        #[arg(value_parser = create_path_parser())]
+        source: VaultPath,
+        /// Its new path, or the directory to move it into
+        #[arg(value_parser = OsStringValueParser::new().try_map(parse_put_target))]
+        destination: PutTarget,
     },
     /// List files and directories, without downloading their contents
     Ls {
@@ -172,6 +188,10 @@ async fn dispatch_command(context: &Context, vault: &Vault, command: FileCommand
         vault.allow_lost_entries();
     }
     match command {
+        FileCommand::Put { local, remote } if local == Path::new("-") => {
+            let remote = remote.filter(|remote| !remote.is_directory);
+            streams::put_stdin(context, vault, &remote.context("pass REMOTE, the file to store stdin as")?.path).await
+        }
         FileCommand::Put { local, remote } => {
             let to_path = |PutTarget { path, is_directory }| match local.file_name() {
                 Some(name) if is_directory && local.is_file() => path.join(name.as_encoded_bytes()),
@@ -179,9 +199,16 @@ async fn dispatch_command(context: &Context, vault: &Vault, command: FileCommand
             };
             transfer::put_tree(context, vault, &local, remote.map(to_path).transpose()?).await
         }
-        FileCommand::Get { remote, local, version } => {
+        FileCommand::Get { remote, local, version, offset, length } => {
+            let start = offset.unwrap_or(0);
+            let range = offset.or(length).map(|_| start..start.saturating_add(length.unwrap_or(u64::MAX)));
+            if local == Path::new("-") {
+                return streams::print_file(vault, &remote, version, range).await;
+            }
+            ensure!(range.is_none(), "--offset and --length print to stdout; pass `-` as LOCAL");
             transfer::get_tree(context, vault, &remote, &local, version).await
         }
+        FileCommand::Mv { source, destination } => transfer::rename_tree(context, vault, &source, destination).await,
         FileCommand::Ls { remote, depth, version } => listing::list_tree(context, vault, &remote, depth, version).await,
         FileCommand::History { remote } => listing::list_history(context, vault, &remote).await,
         FileCommand::Rm { remote, keep_history, .. } => {

@@ -1,23 +1,19 @@
-//! `put`, `get`, `rm` and `gc`.
+//! `put`, `get`, `mv`, `rm` and `gc`.
 
 use std::path::Path;
 
 use anyhow::{Context as _, Result};
 use bucketlog_client::{Error as ClientError, Refusal};
-use bucketlog_vault::files::{
-    FileError, GarbageOptions, GarbageReport, LocalCopy, PutReport, Transfer, Vault, VaultPath,
-};
+use bucketlog_vault::files::{GarbageOptions, GarbageReport, LocalCopy, PutReport, Transfer, Vault, VaultPath};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
 use super::{
-    check_skipped, convert_error, describe_conflicts, format_path, report_kept, report_skipped, show_progress,
+    PutTarget, check_skipped, convert_error, describe_conflicts, format_path, report_kept, report_skipped,
+    show_progress,
 };
 use crate::context::Context;
-use crate::output::{format_count, write_data};
-
-/// The most bytes of a file that `get` shows on a terminal.
-const MAX_TERMINAL_BYTES: u64 = 16 << 20;
+use crate::output::format_count;
 
 pub async fn put_tree(context: &Context, vault: &Vault, local: &Path, remote: Option<VaultPath>) -> Result<()> {
     let remote = match remote {
@@ -90,9 +86,6 @@ pub async fn get_tree(
     local: &Path,
     version: Option<u64>,
 ) -> Result<()> {
-    if local == Path::new("-") {
-        return print_file(vault, remote, version).await;
-    }
     let Transfer { report, error } = show_progress(vault, "Restoring", vault.run_get(remote, local, version)).await?;
     let mut text = format!("Restored {}, {}.", format_count(report.file_count, "file"), HumanBytes(report.byte_count));
     let mut copies = Vec::new();
@@ -111,6 +104,30 @@ pub async fn get_tree(
         context.print_result(json, &text)?;
     }
     check_skipped(&report.skipped, error)
+}
+
+pub async fn rename_tree(context: &Context, vault: &Vault, source: &VaultPath, target: PutTarget) -> Result<()> {
+    vault.refresh().await.map_err(convert_error)?;
+    let is_directory = target.is_directory || vault.get_item(&target.path).is_some_and(|item| item.node.is_directory());
+    let destination = match is_directory && !source.is_root() {
+        true => target.path.join(source.name_bytes())?,
+        false => target.path,
+    };
+    let report = vault.rename_tree(source, &destination).await.map_err(convert_error)?;
+    let (conflicts, conflict_text) = describe_conflicts(&report.conflicts);
+    let mut text =
+        format!("Renamed {} to {} as version {}.", format_path(source), format_path(&destination), report.version);
+    for path in &report.kept {
+        text += &format!("\n{} also stays, because another device has just changed it.", format_path(path));
+    }
+    let json = json!({
+        "path": destination.to_string(),
+        "version": report.version,
+        "moved_count": report.path_count,
+        "kept": Vec::from_iter(report.kept.iter().map(VaultPath::to_string)),
+        "conflicts": conflicts,
+    });
+    context.print_result(json, &(text + &conflict_text))
 }
 
 pub async fn remove_tree(context: &Context, vault: &Vault, remote: &VaultPath, keeps_history: bool) -> Result<()> {
@@ -172,22 +189,4 @@ fn describe_garbage(report: &GarbageReport) -> (Value, String) {
         "lacks_quota": lacks_quota,
     });
     (json, text)
-}
-
-async fn print_file(vault: &Vault, remote: &VaultPath, version: Option<u64>) -> Result<()> {
-    if std::io::IsTerminal::is_terminal(&std::io::stdout()) {
-        let items = vault.list_tree(remote, version).await.map_err(convert_error)?;
-        let size = items.first().map_or(0, |item| item.node.size());
-        anyhow::ensure!(size <= MAX_TERMINAL_BYTES, "{remote} has {size} bytes; redirect stdout, or name a local file");
-        return write_data(&vault.read_file(remote, version).await.map_err(convert_error)?);
-    }
-    let mut stdout = tokio::io::stdout();
-    match show_progress(vault, "Restoring", vault.stream_file(remote, version, &mut stdout)).await {
-        Err(error) if error.downcast_ref().is_some_and(is_broken_pipe) => Ok(()),
-        result => result,
-    }
-}
-
-fn is_broken_pipe(error: &FileError) -> bool {
-    matches!(error, FileError::Io { source, .. } if source.kind() == std::io::ErrorKind::BrokenPipe)
 }
