@@ -3,6 +3,7 @@
 //! Verification follows ZIP-215, under which batch and single verification accept the same signatures. It also
 //! rejects small-order public keys, for which anyone can sign. `journal/signatures.md` compares the libraries.
 
+mod batch;
 mod signer;
 #[cfg(feature = "simd-verifier")]
 mod simd;
@@ -11,12 +12,13 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
+use ed25519_zebra::VerificationKey;
 use hex_literal::hex;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, UnitWeighter};
 
-use crate::random::{create_generator, generate_bytes};
+use self::batch::{KeyDecompressor, decompress_key, is_equation_valid};
+use crate::random::generate_bytes;
 use crate::{Digest, NetworkId, PublicKey, Signature, Statement, StatementSignature, VerifyError};
 
 /// The SIMD verifier needs 10 KB of tables per signature, so a larger batch evicts the CPU's cache and is no cheaper.
@@ -137,9 +139,9 @@ impl SignatureVerifier for DirectVerifier {
 }
 
 /// Remembers recent valid signatures, because one batch signature covers many statements.
-#[derive(Debug)]
 pub struct CachingVerifier {
     valid: Cache<SignedDigest, ()>,
+    decompress_key: Box<KeyDecompressor>,
     signature_count: AtomicU64,
     batch_count: AtomicU64,
 }
@@ -158,7 +160,16 @@ impl CachingVerifier {
             .build()
             .expect("the capacity is set");
         let valid = Cache::with_options(options, UnitWeighter, Default::default(), Default::default());
-        Self { valid, signature_count: 0.into(), batch_count: 0.into() }
+        Self { valid, decompress_key: Box::new(decompress_key), signature_count: 0.into(), batch_count: 0.into() }
+    }
+
+    /// Also keeps up to `capacity` decompressed keys, of about 230 bytes each. Batches without AVX-512 use them.
+    pub fn with_key_cache(self, capacity: usize) -> Self {
+        let points = Cache::new(capacity);
+        let get_point = move |key: &PublicKey| {
+            points.get(key).or_else(|| decompress_key(key).inspect(|point| points.insert(*key, *point)))
+        };
+        Self { decompress_key: Box::new(get_point), ..self }
     }
 
     /// Returns the number of signatures that were not in the cache, and the number of batches that verified them.
@@ -169,7 +180,7 @@ impl CachingVerifier {
     fn verify_batch(&self, signatures: &[SignedDigest]) -> bool {
         self.signature_count.fetch_add(signatures.len() as u64, Ordering::Relaxed);
         self.batch_count.fetch_add(1, Ordering::Relaxed);
-        is_batch_valid(signatures)
+        is_batch_valid_with(signatures, &self.decompress_key)
     }
 
     /// Verifies `signatures` in batches, caches each batch that is entirely valid, and clears the list.
@@ -208,6 +219,12 @@ impl CachingVerifier {
     }
 }
 
+impl fmt::Debug for CachingVerifier {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("CachingVerifier").finish_non_exhaustive()
+    }
+}
+
 impl SignatureVerifier for CachingVerifier {
     fn verify_signature(&self, signed: &SignedDigest) -> Result<(), VerifyError> {
         if !self.valid.contains_key(signed) {
@@ -230,6 +247,10 @@ fn get_max_batch_length() -> usize {
 
 /// Returns true if all of `signatures` are valid. With AVX-512, a batch of 32 costs a quarter of checking each one.
 pub fn is_batch_valid(signatures: &[SignedDigest]) -> bool {
+    is_batch_valid_with(signatures, &decompress_key)
+}
+
+fn is_batch_valid_with(signatures: &[SignedDigest], decompress_key: &KeyDecompressor) -> bool {
     if signatures.len() < 2 {
         return signatures.iter().all(|signed| DirectVerifier.verify_signature(signed).is_ok());
     }
@@ -240,12 +261,7 @@ pub fn is_batch_valid(signatures: &[SignedDigest]) -> bool {
     if simd::is_simd_faster(signatures.len()) {
         return simd::is_simd_batch_valid(signatures);
     }
-    let mut verifier = batch::Verifier::new();
-    for signed in signatures {
-        let signature = ed25519_zebra::Signature::from(signed.signature.0);
-        verifier.queue((VerificationKeyBytes::from(signed.signer.0), signature, &encode_message(&signed.digest)));
-    }
-    verifier.verify(create_generator()).is_ok()
+    is_equation_valid(signatures, decompress_key)
 }
 
 #[cfg(test)]
@@ -266,6 +282,28 @@ mod tests {
         assert!(simd::is_simd_batch_valid(&signatures));
         signatures[8].digest.0[0] ^= 1;
         assert!(!simd::is_simd_batch_valid(&signatures));
+    }
+
+    /// With AVX-512, `is_batch_valid` passes only small batches to the equation.
+    #[test]
+    fn equation_with_cached_keys_agrees_with_single_checks() {
+        let sign_digest = |index: usize| {
+            let (key, digest) = (SigningKey::from_seed(&[index as u8 % 37; 32]), Digest([index as u8; 32]));
+            SignedDigest { signer: key.public_key(), digest, signature: key.sign_digest(&digest) }
+        };
+        let verifier = CachingVerifier::new(16).with_key_cache(32);
+        for length in [2, 19, MAX_BATCH_SIGNATURES] {
+            let valid = Vec::from_iter((0..length).map(sign_digest));
+            for bit in (0..128 * 8).step_by(length / 2) {
+                let mut batch = valid.clone();
+                let SignedDigest { signer, digest, signature } = &mut batch[bit % length];
+                *signer.0.iter_mut().chain(&mut digest.0).chain(&mut signature.0).nth(bit / 8).unwrap() ^=
+                    1 << (bit % 8);
+                assert!(DirectVerifier.verify_signature(&batch[bit % length]).is_err());
+                assert!(!is_equation_valid(&batch, &verifier.decompress_key), "bit {bit} of {length} signatures");
+            }
+            assert!(is_equation_valid(&valid, &verifier.decompress_key), "{length} signatures");
+        }
     }
 
     #[test]

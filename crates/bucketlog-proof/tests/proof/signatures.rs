@@ -64,7 +64,7 @@ fn assert_validity(signed: SignedDigest, is_valid: bool) {
         let mut batch: Vec<SignedDigest> = (0..other_count).map(sign_valid).collect();
         batch.insert(other_count / 2, signed);
         assert_eq!(is_batch_valid(&batch), is_valid, "{signed:#?} with {other_count} others");
-        let verifier = CachingVerifier::new(1024);
+        let verifier = CachingVerifier::new(1024).with_key_cache(16);
         verifier.preload_signatures(&mut batch.clone());
         for member in batch.iter().chain([&signed]) {
             assert_eq!(verifier.verify_signature(member).is_ok(), is_valid || *member != signed, "{member:#?}");

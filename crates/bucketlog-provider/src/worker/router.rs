@@ -20,8 +20,10 @@ use super::writers::WriterCounter;
 const MAX_TASK_BYTES: usize = 48 << 20;
 /// What each input counts in addition to its payload, which bounds their number and so the duration of a step.
 const INPUT_OVERHEAD_BYTES: usize = 4 << 10;
-/// The signature cache grows with the number of shards, up to this many.
+/// The caches of signatures and keys grow with the number of shards, up to this many.
 const MAX_CACHE_FACTOR: usize = 8;
+/// One shard saves at most about this many writes a second, and an editing session about one.
+const CACHED_KEY_COUNT: usize = 16 << 10;
 
 pub(crate) struct ShardRouter {
     pub(super) inboxes: Vec<Arc<Inbox>>,
@@ -38,9 +40,11 @@ pub(crate) struct ShardRouter {
 
 impl ShardRouter {
     pub fn new(shard_count: usize) -> Self {
+        let cache_factor = shard_count.min(MAX_CACHE_FACTOR);
+        let verifier = CachingVerifier::new(CACHED_SIGNATURE_COUNT * cache_factor);
         Self {
             inboxes: (0..shard_count).map(|_| Arc::default()).collect(),
-            verifier: Arc::new(CachingVerifier::new(CACHED_SIGNATURE_COUNT * shard_count.min(MAX_CACHE_FACTOR))),
+            verifier: Arc::new(verifier.with_key_cache(CACHED_KEY_COUNT * cache_factor)),
             task_capacity: Arc::new(Semaphore::new(MAX_TASK_BYTES)),
             connection_bytes: AtomicUsize::new(0),
             added_connection_count: AtomicUsize::new(0),
