@@ -43,6 +43,11 @@ pub(crate) static CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let mut provider = rustls::crypto::aws_lc_rs::default_provider();
     // This suite is as strong as the identity keys, and common processors have instructions for its hash.
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    // AWS-LC uses the vector AES instructions only with AVX-512, and ring only with AVX2.
+    #[cfg(all(feature = "vaes-cipher", target_arch = "x86_64"))]
+    if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512vl") {
+        provider.cipher_suites[0] = rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
+    }
     Arc::new(provider)
 });
 
