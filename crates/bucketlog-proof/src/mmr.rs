@@ -166,11 +166,20 @@ impl InclusionPath {
 /// Decodes a path with one allocation. A tree of at most `u32::MAX` leaves has no path of more than 32 hashes.
 fn decode_path(reader: &mut impl io::Read) -> io::Result<Arc<[Digest]>> {
     let length = u32::deserialize_reader(reader)? as usize;
-    let mut buffer = [[0; 32]; u32::BITS as usize];
-    let hashes =
-        buffer.get_mut(..length).ok_or_else(|| io::Error::other(VerifyError::PathLength { actual: length }))?;
-    reader.read_exact(hashes.as_flattened_mut())?;
-    Ok(if length == 0 { Arc::default() } else { hashes.iter().copied().map(Digest).collect() })
+    if length > u32::BITS as usize {
+        return Err(io::Error::other(VerifyError::PathLength { actual: length }));
+    }
+    let mut result = Ok(());
+    let read_hash = |_| {
+        let mut hash = Digest([0; 32]);
+        if let Err(error) = reader.read_exact(&mut hash.0) {
+            result = Err(error);
+        }
+        hash
+    };
+    // An empty path is allocated too, because all threads would contend for the count of `Arc::default`.
+    let path = (0..length).map(read_hash).collect();
+    result.map(|()| path)
 }
 
 /// A tree held in memory, such as one signature batch or one round's entry list.
@@ -213,11 +222,10 @@ impl MerkleTree {
     }
 
     pub fn prove_inclusion(&self, index: usize) -> InclusionPath {
-        let siblings = self.list_levels().enumerate().filter_map(|(level, nodes)| nodes.get((index >> level) ^ 1));
-        let mut buffer = [Digest([0; 32]); u32::BITS as usize];
-        let length = buffer.iter_mut().zip(siblings).map(|(slot, sibling)| *slot = *sibling).count();
-        let path = if length == 0 { Arc::default() } else { buffer[..length].into() };
-
+        let mut siblings = self.list_levels().enumerate().filter_map(|(level, nodes)| nodes.get((index >> level) ^ 1));
+        // A range lets `Arc` allocate only once.
+        let length = count_siblings(0, index as u64, self.size as u64);
+        let path = (0..length).map(|_| *siblings.next().expect("the tree has each sibling")).collect();
         InclusionPath { index: index as u32, size: self.size(), path }
     }
 
@@ -331,7 +339,7 @@ fn fold_path(
     mut hash_children: impl FnMut(&Digest, &Digest) -> Digest,
     mut visit_left_sibling: impl FnMut(&Digest),
 ) -> Result<Digest, VerifyError> {
-    if list_siblings(level, index, size).count() != path.len() {
+    if count_siblings(level, index, size) != path.len() {
         return Err(VerifyError::PathLength { actual: path.len() });
     }
     let mut root = start;
@@ -353,6 +361,14 @@ fn list_siblings(first_level: u32, index: u64, size: u64) -> impl Iterator<Item 
         let start = ((index >> level) ^ 1) << level;
         (start < size).then(|| start..start.saturating_add(1 << level).min(size))
     })
+}
+
+/// Returns the length of [`list_siblings`]. Requires `index < size`.
+fn count_siblings(first_level: u32, index: u64, size: u64) -> usize {
+    let (index, last_index) = (index.unbounded_shr(first_level), (size - 1).unbounded_shr(first_level));
+    // Above the level at which the path joins that of the last leaf, it has only left siblings.
+    let full_level_count = u64::BITS - (index ^ last_index).leading_zeros();
+    (full_level_count + index.unbounded_shr(full_level_count).count_ones()) as usize
 }
 
 /// Lists the largest perfect subtrees that cover `range`, from left to right.

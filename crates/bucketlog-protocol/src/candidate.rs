@@ -42,7 +42,7 @@ impl EntryList {
     fn prove_inclusion(&self, index: usize) -> InclusionPath {
         match &self.tree {
             Some(tree) => tree.prove_inclusion(index),
-            None => InclusionPath { index: 0, size: 1, path: Arc::default() },
+            None => InclusionPath { index: 0, size: 1, path: [].into() },
         }
     }
 

@@ -28,6 +28,8 @@ use crate::{
     Identity, Message, Now, Output, Pending, RequestToken, ShardConfig, ShardStatistics, Storage, StorageError,
 };
 
+const RECENT_SIGNATURE_COUNT: usize = 64;
+
 /// Why a handler stopped.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum HandlerError {
@@ -70,6 +72,8 @@ pub(crate) struct Context<S> {
     pub storage: S,
     pub verifier: Arc<CachingVerifier>,
     path_cache: RefCell<PathCache>,
+    /// Some of the valid statement signatures, indexed by their first byte. A hit takes no lock of `verifier`.
+    recent_signatures: RefCell<Box<[Option<SignedDigest>; RECENT_SIGNATURE_COUNT]>>,
     pub peers: PeerTable,
     pub is_ledger_connected: bool,
     pub is_ledger_late: bool,
@@ -118,6 +122,7 @@ impl<S: Storage> Context<S> {
         Self {
             timeouts: Timeouts::new(&config),
             path_cache: RefCell::default(),
+            recent_signatures: Box::new([None; _]).into(),
             writer_secret: WriterSecret::derive(&identity.key, &identity.network),
             config,
             identity,
@@ -214,7 +219,7 @@ impl<S: Storage> Context<S> {
     /// Returns true if [`Self::verify_statement`] would succeed without a signature check.
     pub fn is_cached(&self, statement: &Statement, signature: &StatementSignature) -> bool {
         let signed = self.hash_statement(statement, signature, &self.identity.network);
-        signed.is_ok_and(|signed| self.verifier.is_cached(&signed))
+        signed.is_ok_and(|signed| self.check_unless_recent(&signed, || self.verifier.is_cached(&signed)))
     }
 
     pub fn is_support_valid(&self, value: RoundValue, support: &Support) -> bool {
@@ -268,9 +273,25 @@ impl<S: Storage> Context<S> {
     }
 }
 
+impl<S> Context<S> {
+    /// Returns true if `signed` is a recent valid signature, or if `is_valid` accepts it.
+    fn check_unless_recent(&self, signed: &SignedDigest, is_valid: impl FnOnce() -> bool) -> bool {
+        let slot =
+            &mut self.recent_signatures.borrow_mut()[usize::from(signed.signature.0[0]) % RECENT_SIGNATURE_COUNT];
+        if slot.as_ref() != Some(signed) {
+            if !is_valid() {
+                return false;
+            }
+            *slot = Some(*signed);
+        }
+        true
+    }
+}
+
 impl<S> SignatureVerifier for Context<S> {
     fn verify_signature(&self, signed: &SignedDigest) -> Result<(), VerifyError> {
-        self.verifier.verify_signature(signed)
+        let is_valid = self.check_unless_recent(signed, || self.verifier.verify_signature(signed).is_ok());
+        if is_valid { Ok(()) } else { Err(VerifyError::InvalidSignature { signer: signed.signer }) }
     }
 
     fn hash_statement(

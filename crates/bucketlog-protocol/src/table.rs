@@ -1,7 +1,7 @@
 //! The buckets that a shard holds in memory, and the schedule of their work. An idle bucket has no timer.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use bucketlog_proof::BucketId;
 use foldhash::{HashMap, HashSet};
@@ -13,12 +13,15 @@ use crate::pool::Pool;
 use crate::prefetch::{PREFETCH_GROUP_LENGTH, prefetch_value};
 use crate::{Storage, StorageError};
 
+/// A deadline and a serial number. Timers with equal deadlines are then appended, and no bucket IDs are compared.
+type TimerKey = (u64, u64);
+
 struct Slot {
     bucket: Bucket,
     /// The bucket's share of [`Context::usage`].
     usage: Usage,
     /// The bucket's key in [`BucketTable::timers`]. It may be earlier than the bucket's deadline.
-    timer_us: Option<u64>,
+    timer: Option<TimerKey>,
     is_in_eviction_order: bool,
     is_queue_changed: bool,
 }
@@ -27,7 +30,8 @@ struct Slot {
 pub(crate) struct BucketTable {
     slots: HashMap<BucketId, Box<Slot>>,
     spare_slots: Pool<Box<Slot>>,
-    timers: BTreeSet<(u64, BucketId)>,
+    timers: BTreeMap<TimerKey, BucketId>,
+    timer_count: u64,
     /// True if a link has changed, on which the deadlines depend.
     are_timers_invalid: bool,
     /// Buckets in the order in which they became idle.
@@ -53,7 +57,7 @@ impl BucketTable {
                 let Some(state) = context.storage.load_bucket(&id)? else { return Ok(false) };
                 let bucket = Bucket::restore(context, state)?;
                 let usage = Usage::default();
-                let slot = Slot { bucket, usage, timer_us: None, is_in_eviction_order: false, is_queue_changed: false };
+                let slot = Slot { bucket, usage, timer: None, is_in_eviction_order: false, is_queue_changed: false };
                 entry.insert(match self.spare_slots.take_spare() {
                     Some(mut spare) => {
                         self.spare_slots.get_next().into_iter().for_each(|next| prefetch_value::<Slot>(next));
@@ -70,11 +74,13 @@ impl BucketTable {
         let usage = slot.bucket.get_usage();
         context.usage.replace_share(std::mem::replace(&mut slot.usage, usage), usage);
         let deadline_us = slot.bucket.get_deadline_us(context);
-        if deadline_us.is_none() || slot.timer_us.is_none() || deadline_us < slot.timer_us {
-            if let Some(timer_us) = std::mem::replace(&mut slot.timer_us, deadline_us) {
-                self.timers.remove(&(timer_us, id));
+        if slot.timer.is_none_or(|(timer_us, _)| deadline_us < Some(timer_us)) {
+            self.timer_count += 1;
+            let timer = deadline_us.map(|deadline_us| (deadline_us, self.timer_count));
+            if let Some(old_timer) = std::mem::replace(&mut slot.timer, timer) {
+                self.timers.remove(&old_timer);
             }
-            self.timers.extend(deadline_us.map(|deadline_us| (deadline_us, id)));
+            self.timers.extend(timer.map(|timer| (timer, id)));
         }
         if slot.bucket.has_unproposed_work()
             && !slot.bucket.is_proposing()
@@ -118,11 +124,11 @@ impl BucketTable {
 
     pub fn fire_timers(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         let end_us = if std::mem::take(&mut self.are_timers_invalid) { u64::MAX } else { context.now_us() };
-        let due_timers = self.timers.iter().take_while(|(timer_us, _)| *timer_us <= end_us);
-        for (timer_us, id) in due_timers.copied().collect::<Vec<_>>() {
-            self.timers.remove(&(timer_us, id));
+        let due_timers = self.timers.iter().take_while(|((timer_us, _), _)| *timer_us <= end_us);
+        for (timer, id) in Vec::from_iter(due_timers.map(|(timer, id)| (*timer, *id))) {
+            self.timers.remove(&timer);
             if let Some(slot) = self.slots.get_mut(&id) {
-                slot.timer_us = None;
+                slot.timer = None;
             }
             self.visit(context, id, Bucket::advance_queue)?;
         }
@@ -162,7 +168,7 @@ impl BucketTable {
     }
 
     pub fn get_deadline_us(&self, context: &Context<impl Storage>) -> Option<u64> {
-        let timer_us = self.timers.first().map(|(timer_us, _)| *timer_us);
+        let timer_us = self.timers.keys().next().map(|(timer_us, _)| *timer_us);
         timer_us.into_iter().chain(self.get_catch_up_start_us(context)).min()
     }
 

@@ -116,7 +116,10 @@ impl LogReader for Store {
 
 impl Store {
     pub fn has_bucket(&self, bucket: &BucketId) -> Result<bool, StorageError> {
-        Ok(self.shared.get_head_prefix(self.shared.hasher.hash_bucket(bucket))?.is_some())
+        let key = self.shared.hasher.hash_bucket(bucket);
+        // Reading the row would move it out of the cache of the shard's core.
+        let is_cached = self.shared.state.get_stripe(key).read().heads.get_row(key).is_some();
+        Ok(is_cached || self.shared.get_head_prefix(key)?.is_some())
     }
 
     pub fn get_latest_checkpoint(&self, bucket: &BucketId) -> Result<Option<StoredCheckpoint>, StorageError> {
