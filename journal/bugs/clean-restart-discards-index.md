@@ -13,4 +13,4 @@ twelfth byte of each manifest held the count, each run added 37 bytes, and the s
 Above three times that number, the provider refuses new entries until a merge fits. Deletions continue while only a later tier is affected, since they free the space. The metrics `index_runs` and
 `deferred_index_merges` show the state.
 
-**Test.** `clean_restart_keeps_an_index_of_over_255_runs`, which fails on 0.3, and `tier_that_does_not_fit_merges_pairs_and_then_stops_new_entries`.
+**Test.** `clean_restart_keeps_an_index_of_over_255_runs`, which fails on 0.3, and `tier_that_does_not_fit_waits_and_then_stops_new_entries`.

@@ -28,10 +28,13 @@ impl DiskBudget {
 
     /// Waits for the budget, and charges it with the duration of `operation`.
     pub fn run<T>(&self, operation: impl FnOnce() -> T) -> T {
-        let start_time = self.wait_for_turn();
-        let result = operation();
-        self.charge_since(start_time);
-        result
+        let _timer = self.start_timer();
+        operation()
+    }
+
+    /// Waits for the budget.
+    pub fn start_timer(&self) -> BudgetTimer<'_> {
+        BudgetTimer { budget: self, start_time: self.wait_for_turn() }
     }
 
     /// Returns the time at which the wait has ended.
@@ -46,6 +49,26 @@ impl DiskBudget {
     pub fn charge_since(&self, start_time: Instant) {
         let (now, mut resume_time) = (self.platform.get_monotonic_time(), self.resume_time.lock());
         *resume_time = (start_time.max(*resume_time) + (now - start_time) * 100 / self.percent).min(now + MAX_PAUSE);
+    }
+}
+
+/// Charges a budget with the time until it is dropped, except for its pauses.
+pub(crate) struct BudgetTimer<'a> {
+    budget: &'a DiskBudget,
+    start_time: Instant,
+}
+
+impl BudgetTimer<'_> {
+    /// Charges the time so far, and waits for the budget.
+    pub fn pause(&mut self) {
+        self.budget.charge_since(self.start_time);
+        self.start_time = self.budget.wait_for_turn();
+    }
+}
+
+impl Drop for BudgetTimer<'_> {
+    fn drop(&mut self) {
+        self.budget.charge_since(self.start_time);
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bucketlog_protocol::StorageError;
-use parking_lot::{Mutex, RwLockWriteGuard};
+use parking_lot::Mutex;
 
 use crate::budget::DiskBudget;
 use crate::journal::compacted::{CompactedWriter, MIN_FILE_BYTES};
@@ -19,8 +19,8 @@ use crate::loss::MAX_EXAMINED_BYTES;
 use crate::maintenance::{RETRY_INTERVAL, Signal};
 use crate::progress::{is_data_unreadable, is_disk_full};
 use crate::retention::Retention;
+use crate::selection::Selection;
 use crate::store::Shared;
-use crate::usage::{JournalUsage, SegmentSize};
 use crate::{Store, StoreConfig};
 
 /// Lets a burst of deletions finish before compaction starts.
@@ -30,8 +30,6 @@ const FAILURE_DELAY: Duration = Duration::from_secs(30);
 /// A compacted file up to this length is merged when a neighbor is compacted, so that its tables take little space.
 const MAX_MERGED_FILE_BYTES: u64 = 8 * MIN_FILE_BYTES;
 
-/// The most segments of a moved window that become one file.
-const MAX_MERGED_SEGMENT_COUNT: usize = 16;
 /// Compaction charges the disk's budget after reading this many bytes.
 const BUDGET_STEP_BYTES: u64 = 4 << 20;
 
@@ -51,16 +49,6 @@ impl JournalCompactor {
         let (signal, lock, written_bytes, failure_times) = Default::default();
         Self { budget: DiskBudget::new(config), signal, lock, written_bytes, failure_times }
     }
-}
-
-/// What one compaction does.
-struct Selection {
-    /// Those of one or more segments.
-    positions: Range<u64>,
-    /// The disk of the new file.
-    disk_index: usize,
-    /// True if the garbage must go faster than the disk's budget allows.
-    is_urgent: bool,
 }
 
 impl Store {
@@ -104,12 +92,11 @@ impl Shared {
             // Removing rows faster than they are flushed would stop writes. The flush signals its end.
             return if self.is_flush_due() { Ok(false) } else { self.remove_deleted_rows(log_end, log).map(|()| true) };
         }
-        let mut sizes = journal.segments.list_sizes(journal.get_end());
         let mut failure_times = self.journal_compactor.failure_times.lock();
         failure_times.retain(|_, time| platform.get_monotonic_time() - *time < FAILURE_DELAY);
-        sizes.retain(|(positions, _)| !failure_times.contains_key(&positions.start));
+        let failed_starts = Vec::from_iter(failure_times.keys().copied());
         drop(failure_times);
-        let selection = self.select_segments(&sizes, &mut is_running);
+        let selection = self.select_segments(&failed_starts, &mut is_running);
         let Some(Selection { positions, disk_index, is_urgent }) = selection else {
             self.flush_obsolete_rows();
             return Ok(false);
@@ -149,72 +136,6 @@ impl Shared {
         };
         self.state.global.write().summary.usage.record_compaction(positions, earlier_usage, file_bytes);
         Ok(true)
-    }
-
-    fn select_segments(&self, sizes: &[SegmentSize], is_running: &mut bool) -> Option<Selection> {
-        let (config, segments, usage) = (&self.config, &self.journal.segments, self.copy_usage());
-        let available_bytes = self.journal.read_available_bytes(0);
-        let is_full = available_bytes < config.min_free_bytes;
-        let (needed_bytes, file_bytes) =
-            sizes.iter().fold((0, 0), |sums, size| (sums.0 + usage.count_needed_bytes(size), sums.1 + size.1));
-        let is_urgent = is_full || 3 * needed_bytes < 2 * file_bytes;
-        // The index needs space to grow and to be merged.
-        let spare_bytes =
-            available_bytes.saturating_sub(config.min_free_bytes.saturating_add(self.tree.get_disk_bytes()));
-        let get_target_index = |size: &SegmentSize| match segments.get_disk_index(size.0.start) {
-            Some(disk_index) if usage.count_needed_bytes(size) > spare_bytes / 2 => disk_index,
-            _ => 0,
-        };
-        if let Some(size) = self.find_repaired_segment(sizes) {
-            return Some(Selection { positions: size.0.clone(), disk_index: get_target_index(size), is_urgent });
-        }
-        let moved_ranges = self.load_moved_ranges();
-        let is_freeable = |size: &SegmentSize| {
-            let is_moved = moved_ranges
-                .get(moved_ranges.partition_point(|range| range.end < size.0.end))
-                .is_some_and(|range| range.start <= size.0.start);
-            is_moved
-                && segments.get_segment(size.0.start).is_some_and(|segment| match segment.disk_index {
-                    0 if segment.compacted_bytes.is_none() => 5 * usage.count_needed_bytes(size) <= 4 * size.1,
-                    0 => usage.has_deleted_share(size) && size.1 >= config.min_deleted_bytes,
-                    _ => get_target_index(size) == 0,
-                })
-        };
-        if let Some(first_index) = sizes.iter().position(is_freeable).filter(|_| !is_full) {
-            let (mut positions, mut byte_count) =
-                (sizes[first_index].0.clone(), usage.count_needed_bytes(&sizes[first_index]));
-            for size in sizes[first_index + 1..].iter().take(MAX_MERGED_SEGMENT_COUNT - 1) {
-                byte_count += usage.count_needed_bytes(size);
-                if size.0.start != positions.end
-                    || byte_count > (config.segment_bytes / 4).min(spare_bytes / 2)
-                    || !is_freeable(size)
-                {
-                    break;
-                }
-                positions.end = size.0.end;
-            }
-            return Some(Selection { positions, disk_index: 0, is_urgent });
-        }
-        let positions = match is_full {
-            true => usage.select_segment_of_full_disk(config, sizes, available_bytes),
-            false => usage.select_segment(config, sizes, *is_running),
-        };
-        *is_running = positions.is_some();
-        let positions = positions?;
-        // A segment that an earlier release has put on a bulk disk stays there until its blobs have moved.
-        Some(Selection { disk_index: segments.get_disk_index(positions.start).unwrap_or(0), positions, is_urgent })
-    }
-
-    /// Holds the writers' lock only for a few segments at a time.
-    fn copy_usage(&self) -> JournalUsage {
-        let (mut copy, mut next_start, expired_seconds) =
-            (JournalUsage::default(), Some(0), self.get_expired_unix_seconds());
-        while let Some(start) = next_start {
-            let mut state = self.state.global.write();
-            next_start = state.summary.usage.copy_segments(start, expired_seconds, &mut copy);
-            RwLockWriteGuard::unlock_fair(state);
-        }
-        copy
     }
 
     /// Replaces the segments at `positions` with a file on disk `disk_index`, and returns its length.

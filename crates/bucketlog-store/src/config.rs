@@ -7,6 +7,7 @@ use std::time::Duration;
 use bucketlog_proof::dispute::DISPUTE_WINDOW_MS;
 use bucketlog_proof::{NetworkId, ProviderId};
 
+use crate::index::MergeLimits;
 use crate::platform::{NativePlatform, Platform};
 
 #[derive(Clone, Debug)]
@@ -30,7 +31,7 @@ pub struct StoreConfig {
     /// Blobs move once the journal has this many unmoved bytes, or earlier if `directory` lacks the space. A bucket's blobs
     /// of one window become adjacent.
     pub move_window_bytes: u64,
-    /// The share of each disk's time that compaction and the scrub take together, from 1 to 100.
+    /// The share of each disk's time that compaction, merges of the index and the scrub take together, from 1 to 100.
     pub background_disk_percent: u32,
     /// The journal is compacted while deleted blobs and logs take a fifth of it, and at least this many bytes.
     pub min_deleted_bytes: u64,
@@ -74,9 +75,10 @@ impl StoreConfig {
         }
     }
 
-    /// Returns the space that a merge of the index may take. It leaves the reserve for the entries that are already accepted.
-    pub(crate) fn get_max_merge_bytes(&self, available_bytes: u64) -> u64 {
-        available_bytes.saturating_sub(self.min_free_bytes / 2)
+    /// A merge of the index leaves the reserve for the entries that are already accepted.
+    pub(crate) fn get_merge_limits(&self, available_bytes: u64) -> MergeLimits {
+        let free_bytes = available_bytes.saturating_sub(self.min_free_bytes / 2);
+        MergeLimits { free_bytes, min_table_bytes: self.memtable_bytes as u64 }
     }
 
     pub(crate) fn get_block_cache_bytes(&self) -> u64 {

@@ -25,7 +25,7 @@ impl Shared {
     pub fn list_log_starts(&self, bucket: &BucketId) -> Result<Vec<u64>, StorageError> {
         let Some(log_start) = self.get_prefix(bucket)?.log_start else { return Ok(vec![0]) };
         let logs = &self.state.global.read().summary.deleted_logs;
-        Ok(std::iter::successors(Some(log_start), |log_start| Some(logs.get(log_start)?.log_start)).collect())
+        Ok(std::iter::successors(Some(log_start), |log_start| Some(logs.get(*log_start)?.log_start)).collect())
     }
 
     /// Returns the log of `bucket` to which the record at `position` belongs, unless that log is freed.
@@ -52,7 +52,7 @@ impl Shared {
     /// Returns a deleted log that no dispute can need any more, and the position of its deletion.
     pub fn find_expired_log(&self) -> Option<(u64, DeletedLog)> {
         let summary = &self.state.global.read().summary;
-        summary.deleted_logs.range(..summary.get_expired_position()).next().map(|(&end, &log)| (end, log))
+        summary.deleted_logs.range(..summary.get_expired_position()).next().map(|(end, &log)| (end, log))
     }
 
     /// Removes some rows of an expired log. Only the holder of the compaction lock
@@ -81,9 +81,9 @@ impl Shared {
         }
         summary.usage.release_updates(&self.journal.segments, &entries);
         match skip_run(remaining_size, &runs) {
-            0 => summary.deleted_logs.remove(&log_end),
-            size => summary.deleted_logs.insert(log_end, DeletedLog { size, ..log }),
-        };
+            0 => summary.deleted_logs.remove_range(log_end..=log_end),
+            size => summary.deleted_logs.get_or_insert(log_end, log).size = size,
+        }
         self.schedule_flush(memtable.get_byte_count() - previous_byte_count);
         Ok(())
     }

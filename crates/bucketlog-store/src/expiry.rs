@@ -80,7 +80,8 @@ impl Shared {
         let TimeMarks { mut expired_position, mut marks } = previous.clone();
         let (last_time_ms, last_position) = marks.last().copied().unwrap_or((0, expired_position));
         // Only anchors and deleted logs expire, so an idle store writes no marks.
-        let deletion_position = state.summary.deleted_logs.keys().next_back().map_or(0, |position| position + 1);
+        let deletion_position =
+            state.summary.deleted_logs.range(..).next_back().map_or(0, |(position, _)| position + 1);
         if state.summary.anchors.last_position.max(deletion_position) > last_position
             && now_ms.abs_diff(last_time_ms) >= retention_ms / u64::from(MARKS_PER_RETENTION)
         {

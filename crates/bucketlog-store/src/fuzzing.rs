@@ -46,6 +46,9 @@ pub fn read_compacted(file: &File, offset: u64, length: usize) {
     let file = &NativeFile::from(file.try_clone().expect("a descriptor is available"));
     for table in [ExtentTable::load::<u32>(file), ExtentTable::load::<u64>(file)].into_iter().flatten() {
         let read_records = |bytes: &mut [u8], offset| file.read_exact_at(bytes, offset);
-        let _ = (table.list_extents(file), table.read_exact_at(file, &mut vec![0; length], offset, read_records));
+        let _ = (
+            table.list_extents(file, offset).count(),
+            table.read_exact_at(file, &mut vec![0; length], offset, read_records),
+        );
     }
 }

@@ -35,6 +35,7 @@ mod runs;
 mod salvage;
 mod salvage_replay;
 mod sampling;
+mod selection;
 mod startup;
 mod state;
 mod store;

@@ -7,7 +7,7 @@ use bucketlog_protocol::StorageError;
 use parking_lot::{Condvar, Mutex};
 
 use crate::StoreConfig;
-use crate::index::Tree;
+use crate::index::{MergeLimits, MergeScope};
 use crate::journal::frame::RecordKind;
 use crate::progress::{clone_error, is_disk_full};
 use crate::state::SnapshotId;
@@ -103,12 +103,12 @@ impl Shared {
 
     /// Returns false if no merge was due.
     pub fn merge_first_tier(&self) -> Result<bool, StorageError> {
-        self.merge_runs(Tree::compact_first_tier)
+        self.merge_runs(MergeScope::FirstTier)
     }
 
     /// Returns false if no merge was due.
     pub fn merge_later_tiers(&self) -> Result<bool, StorageError> {
-        self.merge_runs(Tree::compact_later_tiers)
+        self.merge_runs(MergeScope::LaterTiers)
     }
 
     /// Starts a flush if that would free much of the index, which an idle store would otherwise keep.
@@ -118,6 +118,11 @@ impl Shared {
             self.flush_percent.store(0, Ordering::Relaxed);
             self.flush_signal.request_work();
         }
+    }
+
+    /// Returns the free space of `data_directory` that moves and compaction leave to new entries and to the index's merges.
+    pub fn count_reserved_bytes(&self) -> u64 {
+        self.config.min_free_bytes.saturating_add(self.tree.get_disk_bytes() / 16)
     }
 
     pub fn is_flush_due(&self) -> bool {
@@ -133,8 +138,10 @@ impl Shared {
         while signal.wait_for_work_or(RETRY_INTERVAL) && self.retry_while_full(signal, merge_runs) {}
     }
 
-    fn merge_runs(&self, compact_tree: fn(&Tree, u64) -> Result<bool, StorageError>) -> Result<bool, StorageError> {
-        let result = compact_tree(&self.tree, self.get_max_merge_bytes());
+    fn merge_runs(&self, scope: MergeScope) -> Result<bool, StorageError> {
+        // The first tier must keep up with the writes.
+        let budget = (scope == MergeScope::LaterTiers).then_some(&self.journal_compactor.budget);
+        let result = self.tree.run_merge_step(scope, self.get_merge_limits(), budget);
         self.update_merge_backlog();
         if let Ok(true) = result {
             self.compaction_signals.iter().for_each(Signal::request_work);
@@ -142,21 +149,20 @@ impl Shared {
         result.inspect_err(|error| self.stop_after_index_error(error))
     }
 
-    fn get_max_merge_bytes(&self) -> u64 {
-        self.config.get_max_merge_bytes(self.directory.root.get_available_bytes().unwrap_or(0))
+    fn get_merge_limits(&self) -> MergeLimits {
+        self.config.get_merge_limits(self.directory.root.get_available_bytes().unwrap_or(0))
     }
 
     fn update_merge_backlog(&self) {
         // The lock keeps one thread from overwriting another's later result.
         let mut backlog = self.merge_backlog.lock();
-        let previous = std::mem::replace(&mut *backlog, self.tree.get_backlog(self.get_max_merge_bytes()));
+        let previous = std::mem::replace(&mut *backlog, self.tree.get_backlog(self.get_merge_limits()));
         if backlog.deferred_count > previous.deferred_count {
             let index_bytes = self.tree.get_disk_bytes();
             tracing::warn!(index_bytes, "a merge of the index waits for free space in data_directory");
         }
-        self.is_compaction_behind.store(self.tree.is_compaction_behind(), Ordering::Relaxed);
-        self.lacks_merge_space
-            .store(backlog.deferred_count > 0 && self.tree.has_overfull_later_tier(), Ordering::Relaxed);
+        self.is_compaction_behind.store(backlog.is_first_tier_overfull, Ordering::Relaxed);
+        self.lacks_merge_space.store(backlog.deferred_count > 0 && backlog.is_later_tier_overfull, Ordering::Relaxed);
     }
 
     /// Returns false if no flush was due. After a full disk, the next call continues the same flush.
@@ -178,8 +184,9 @@ impl Shared {
             }
         };
         // The index on disk must never refer to a record that a power loss can still remove.
-        self.journal.block_until_durable(self.state.snapshot_position.load(Ordering::Relaxed))?;
-        self.tree.ingest_rows(memtables)?;
+        let end_position = self.state.snapshot_position.load(Ordering::Relaxed);
+        self.journal.block_until_durable(end_position)?;
+        self.tree.ingest_rows(memtables, end_position)?;
         self.flush_percent.store(draw_flush_percent(&self.config), Ordering::Relaxed);
         self.state.finish_flush();
         // This frees the rows, so it follows the release of the stripes' locks.

@@ -15,7 +15,7 @@ use crate::damage::check::contains_gap;
 use crate::directory::{DataDirectory, Marker};
 use crate::footers::summary::{get_copied_body, has_signatures};
 use crate::identity::DiskIdentity;
-use crate::index::{Head, HeadPrefix, IndexedEntry, Key, KeyHasher, Tree, decode_row, is_old_index};
+use crate::index::{Head, HeadPrefix, IndexedEntry, Key, KeyHasher, MergeScope, Tree, decode_row, is_old_index};
 use crate::journal::frame::{Location, RecordKind};
 use crate::journal::restoration::{decode_or_restore, scan_history};
 use crate::journal::scan::{ScanItem, sync_tail};
@@ -136,6 +136,7 @@ fn replay_journal<'a>(
         segments,
         config,
     };
+    recovery.state.global.get_mut().summary.load_rows(&recovery.tree)?;
     recovery.state.load_bulk_segments(&recovery.tree)?;
     truncations.iter().for_each(|&(bucket, position, size)| recovery.outline.truncate_log(bucket, position, size));
     recovery.end = scan_history(
@@ -344,12 +345,13 @@ impl Recovery<'_> {
     }
 
     pub fn flush_rows(&mut self, id: SnapshotId) -> Result<(), StorageError> {
-        self.tree.ingest_rows(&self.state.start_flush(|| Ok(id))?)?;
+        self.tree.ingest_rows(&self.state.start_flush(|| Ok(id))?, id.location.get_end())?;
         self.state.finish_flush();
-        if self.tree.is_compaction_behind() {
-            let root = &self.segments.disks()[0].root;
-            let get_max_bytes = || root.get_available_bytes().map(|bytes| self.config.get_max_merge_bytes(bytes));
-            while self.tree.compact_first_tier(get_max_bytes()?)? || self.tree.compact_later_tiers(get_max_bytes()?)? {}
+        let root = &self.segments.disks()[0].root;
+        let get_limits = || root.get_available_bytes().map(|bytes| self.config.get_merge_limits(bytes));
+        if self.tree.get_backlog(get_limits()?).is_first_tier_overfull {
+            let run_step = |scope| self.tree.run_merge_step(scope, get_limits()?, None);
+            while run_step(MergeScope::FirstTier)? || run_step(MergeScope::LaterTiers)? {}
         }
         Ok(())
     }

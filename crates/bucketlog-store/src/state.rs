@@ -18,7 +18,9 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use crate::anchor::AnchorState;
 use crate::bulk::BulkTables;
 use crate::deleted_logs::DeletedLog;
-use crate::index::{BucketKey, Head, HeadPrefix, Key, KeyHasher, Memtable, Memtables, STRIPE_COUNT, Tree};
+use crate::index::{
+    BucketKey, Head, HeadPrefix, Key, KeyHasher, Memtable, Memtables, RowMap, STRIPE_COUNT, Table, Tree,
+};
 use crate::journal::frame::Location;
 use crate::record::{BootRecord, MetadataRecord};
 use crate::stripe::{Stripe, StripeSummary};
@@ -47,7 +49,7 @@ pub(crate) struct GlobalState {
     pub memtables: Memtables,
 }
 
-/// The part of the global state that is not in index rows.
+/// The part of the global state that stays in memory.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct GlobalSummary {
     pub metadata: BTreeMap<String, Vec<u8>>,
@@ -60,7 +62,7 @@ pub(crate) struct GlobalSummary {
     pub has_gaps: bool,
     pub usage: JournalUsage,
     /// Deleted logs whose index rows still exist, by the position of the update that deleted them.
-    pub deleted_logs: BTreeMap<u64, DeletedLog>,
+    pub deleted_logs: RowMap<DeletedLog>,
     /// Deleted logs whose entry records `usage` still counts as needed.
     pub unreleased_logs: VecDeque<DeletedLog>,
 }
@@ -200,6 +202,8 @@ impl State {
         let stripe_summaries: [_; STRIPE_COUNT] = std::array::from_fn(|index| &stripes[index].summary);
         global.memtables.active.insert_row(Key::for_snapshot(), &(id, &global.summary, stripe_summaries));
         global.memtables.active.insert_row(Key::for_blob_releases(), &global.summary.usage.blob_releases);
+        global.summary.usage.segments.write_changes(&mut global.memtables.active, Table::JournalSegments);
+        global.summary.deleted_logs.write_changes(&mut global.memtables.active, Table::DeletedLogs);
         self.snapshot_position.store(id.location.get_end(), Ordering::Relaxed);
         self.unflushed_bytes.store(0, Ordering::Relaxed);
         self.is_flushing.store(true, Ordering::Relaxed);
@@ -215,6 +219,14 @@ impl State {
         self.bulk.write().memtables.drop_frozen();
         self.flushed_position.store(self.snapshot_position.load(Ordering::Relaxed), Ordering::Relaxed);
         self.is_flushing.store(false, Ordering::Relaxed);
+    }
+}
+
+impl GlobalSummary {
+    /// Loads the parts that the snapshot row lacks.
+    pub fn load_rows(&mut self, tree: &Tree) -> Result<(), StorageError> {
+        self.usage.segments.load_rows(tree, Table::JournalSegments)?;
+        self.deleted_logs.load_rows(tree, Table::DeletedLogs)
     }
 }
 

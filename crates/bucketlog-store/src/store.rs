@@ -68,6 +68,8 @@ pub struct StoreStatistics {
     /// The bytes that compaction has written since the store was opened.
     pub compacted_bytes: u64,
     pub unsynced_bytes: u64,
+    /// The bytes that were appended to the journal since the index's last flush began.
+    pub unflushed_journal_bytes: u64,
     pub index_bytes: u64,
     /// Each run costs a lookup one probe.
     pub index_run_count: u64,
@@ -213,6 +215,7 @@ impl Store {
             bulk_file_bytes: state.bulk.read().get_file_bytes(),
             moved_bytes: self.shared.bulk.moved_bytes.load(Ordering::Relaxed),
             unsynced_bytes: journal.get_unsynced_bytes(),
+            unflushed_journal_bytes: journal.get_end().saturating_sub(state.snapshot_position.load(Ordering::Relaxed)),
             index_bytes: tree.get_disk_bytes(),
             index_run_count: backlog.run_count as u64,
             deferred_merge_count: backlog.deferred_count as u64,

@@ -64,7 +64,7 @@ impl GlobalState {
         if update.record.is_log_deleted {
             let log_key = update.head.prefix.get_log_key(update.bucket_key);
             let (log_start, size) = (update.head.prefix.log_start.unwrap_or(0), update.head.end.frontier.size());
-            summary.deleted_logs.insert(location.position, DeletedLog { log_key, log_start, size });
+            summary.deleted_logs.get_or_insert(location.position, DeletedLog { log_key, log_start, size });
             summary.unreleased_logs.push_back(DeletedLog { log_key, log_start, size });
         }
     }

@@ -148,7 +148,8 @@ impl<'a> ExtentCursor<'a> {
                 values.entry(key.get_sequence()).or_insert_with(|| value.to_vec());
             }
         }
-        for row in self.tree.list_rows(&keys).take(self.batch_length) {
+        // An extent is written after its records.
+        for row in self.tree.list_rows_since(&keys, start).take(self.batch_length) {
             let (key, value) = row?;
             values.entry(key.get_sequence()).or_insert_with(|| value.to_vec());
         }
@@ -251,7 +252,8 @@ impl State {
         tables.version += 1;
         for (key, row) in prepared.extent_rows {
             match row {
-                Some(row) => _ = tables.memtables.active.insert_row(key, &row),
+                Some(row) if prepared.replaced_bytes.is_empty() => _ = tables.memtables.active.insert_row(key, &row),
+                Some(row) => tables.memtables.active.replace_row(key, &row),
                 None => tables.memtables.active.delete_row(key),
             }
         }

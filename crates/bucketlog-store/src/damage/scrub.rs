@@ -14,6 +14,10 @@ const MAX_STEP_BYTES: u64 = 64 << 20;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ScrubCursor {
     journal_position: u64,
+    /// A pass leaves what is written after its start to the next one, so that it ends under any load.
+    journal_end: u64,
+    /// The index tables that remain.
+    table_ids: [u64; 2],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -24,7 +28,10 @@ pub struct ScrubStep {
     pub missing_bytes: u64,
     /// True if they are only a part of what a disk has lost.
     pub is_disk_lost: bool,
+    /// The length of the records that were verified.
     pub byte_count: u64,
+    /// That of the index's tables. A step verifies whole ones.
+    pub index_bytes: u64,
     /// True if the step reached the end. The cursor is then at the start again.
     pub is_pass_complete: bool,
 }
@@ -38,11 +45,15 @@ impl ScrubStep {
 }
 
 impl Store {
-    /// Verifies about `max_bytes` of the journal. A pass ends with the index. [`Self::check_damage`] follows up on what it finds,
+    /// Verifies about `max_bytes` of the journal and then of the index. [`Self::check_damage`] follows up on what it finds,
     /// and [`Self::update_footers`] verifies the footers that it has passed. Blocks.
     pub fn scrub_entries(&self, cursor: &mut ScrubCursor, max_bytes: u64) -> Result<ScrubStep, StorageError> {
         let (shared, mut step) = (&*self.shared, ScrubStep::default());
-        let (footers, end) = (&shared.journal.segments.footers, shared.journal.progress.get_durable_sequence());
+        let (footers, durable_end) = (&shared.journal.segments.footers, shared.journal.progress.get_durable_sequence());
+        if *cursor == ScrubCursor::default() {
+            (cursor.journal_end, cursor.table_ids) = (durable_end, [0, shared.tree.get_next_table_id()]);
+        }
+        let end = cursor.journal_end.min(durable_end);
         while cursor.journal_position < end {
             if step.byte_count >= max_bytes.max(1) {
                 return Ok(step);
@@ -54,13 +65,19 @@ impl Store {
             // Each footer is requested once, by the step that reaches its end.
             let passed = start..footers.find_file(check.end).map_or(check.end, |file| file.name.start);
             if !passed.is_empty() {
-                shared.footer_writer.request_shrink(passed, end);
+                shared.footer_writer.request_shrink(passed, durable_end);
             }
             if !footers.covers_range(&(start..check.end)) {
                 shared.footer_writer.request_footers(start..0);
             }
         }
-        shared.tree.scrub_files();
+        while let Some((id, file_bytes)) = shared.tree.find_table(cursor.table_ids[0]..cursor.table_ids[1]) {
+            if step.byte_count + step.index_bytes >= max_bytes.max(1) {
+                return Ok(step);
+            }
+            shared.journal_compactor.budget.run(|| shared.tree.scrub_table(id));
+            (cursor.table_ids[0], step.index_bytes) = (id + 1, step.index_bytes + file_bytes);
+        }
         *cursor = ScrubCursor::default();
         Ok(ScrubStep { is_pass_complete: true, ..step })
     }
@@ -91,6 +108,6 @@ impl Store {
 
     /// Returns an upper bound of the bytes that [`Self::scrub_entries`] counts in one pass.
     pub fn count_scrub_bytes(&self) -> u64 {
-        self.get_statistics().journal_file_bytes
+        self.shared.journal.segments.count_bytes(self.shared.journal.get_end()) + self.shared.tree.get_disk_bytes()
     }
 }

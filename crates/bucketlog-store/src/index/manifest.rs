@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::encode;
 use bucketlog_protocol::StorageError;
 
@@ -18,19 +18,50 @@ const TEMPORARY_NAME: &str = "manifest.temporary";
 /// An index of another version is rebuilt.
 const FORMAT_VERSION: u32 = 4;
 
-/// The tier and the tables of each run.
-type Manifest = Vec<(u8, Vec<TableInfo>)>;
+type Manifest = Vec<Run<TableInfo>>;
 
 /// Tables with ascending, disjoint key ranges.
-pub(super) struct Run {
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Run<Table = Arc<SortedTable>> {
     pub tier: usize,
-    pub tables: Vec<Arc<SortedTable>>,
+    /// The rows before this key have moved to the output of a merge, although the first table may still hold them.
+    pub start_key: Key,
+    /// The number of preceding runs that are being merged into this one.
+    pub input_count: usize,
+    /// The journal's end at the latest flush among the rows.
+    pub end_position: u64,
+    /// An estimate of the rows in this and older runs that its rows have replaced.
+    pub obsolete_count: u64,
+    pub tables: Vec<Table>,
+}
+
+impl Default for Run {
+    fn default() -> Self {
+        let (tier, start_key, input_count, end_position, obsolete_count, tables) = Default::default();
+        Self { tier, start_key, input_count, end_position, obsolete_count, tables }
+    }
+}
+
+impl<Table> Run<Table> {
+    fn with_tables<Other>(&self, tables: Vec<Other>) -> Run<Other> {
+        let Self { tier, start_key, input_count, end_position, obsolete_count, .. } = *self;
+        Run { tier, start_key, input_count, end_position, obsolete_count, tables }
+    }
 }
 
 impl Run {
     /// Returns the index of the first table that ends at or after `key`.
     pub fn find_table(&self, key: &Key) -> usize {
         self.tables.partition_point(|table| table.info.last_key < *key)
+    }
+
+    pub fn remove_rows_before(&self, start_key: Key) -> Self {
+        Self { start_key, ..self.with_tables(self.tables[self.find_table(&start_key)..].to_vec()) }
+    }
+
+    /// A tombstone stays obsolete after the row that it has replaced is gone.
+    pub fn count_obsolete_rows(&self) -> u64 {
+        self.obsolete_count.max(self.tables.iter().map(|table| table.info.tombstone_count).sum())
     }
 }
 
@@ -41,9 +72,9 @@ pub(super) fn sum_tables(runs: &[Arc<Run>], get_value: fn(&TableInfo) -> u64) ->
 
 /// Opens the runs, the newest first.
 pub(super) fn read_runs(directory: &dyn Directory, files: &Arc<TableFiles>) -> Result<Vec<Arc<Run>>, StorageError> {
-    let open_run = |(tier, infos): (u8, Vec<TableInfo>)| {
-        let tables = infos.into_iter().map(|info| SortedTable::open(files, info).map(Arc::new));
-        Ok(Arc::new(Run { tier: tier.into(), tables: tables.collect::<Result<_, StorageError>>()? }))
+    let open_run = |run: Run<TableInfo>| {
+        let tables = run.tables.iter().map(|info| SortedTable::open(files, *info).map(Arc::new));
+        Ok(Arc::new(run.with_tables(tables.collect::<Result<_, StorageError>>()?)))
     };
     let manifest = read_manifest(directory).map_err(|error| match is_data_unreadable(&error) {
         true => StorageError::Damaged(format!("index: {FILE_NAME}: {error}")),
@@ -54,7 +85,7 @@ pub(super) fn read_runs(directory: &dyn Directory, files: &Arc<TableFiles>) -> R
 
 /// Durably replaces the list of runs.
 pub(super) fn write_runs(directory: &dyn Directory, runs: &[Arc<Run>]) -> io::Result<()> {
-    let describe_run = |run: &Arc<Run>| (run.tier as u8, run.tables.iter().map(|table| table.info).collect());
+    let describe_run = |run: &Arc<Run>| run.with_tables(run.tables.iter().map(|table| table.info).collect());
     let mut bytes = encode(&(FORMAT_VERSION, runs.iter().map(describe_run).collect::<Manifest>()));
     bytes.resize((bytes.len() + size_of::<u32>()).next_multiple_of(BLOCK_BYTES) - size_of::<u32>(), 0);
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
@@ -67,6 +98,13 @@ pub(super) fn write_runs(directory: &dyn Directory, runs: &[Arc<Run>]) -> io::Re
     directory.sync()
 }
 
+/// Returns true if the inputs of each merge exist, and belong to no other one.
+fn has_valid_merges(runs: &[Run<TableInfo>]) -> bool {
+    let mut groups = runs.split_inclusive(|run| run.input_count > 0);
+    groups.all(|group| group.last().is_some_and(|run| run.input_count < group.len()))
+        && runs.iter().all(|run| run.tier <= u8::MAX.into())
+}
+
 fn read_manifest(directory: &dyn Directory) -> io::Result<Manifest> {
     let file = directory.open_reader(FILE_NAME, Caching::Buffered)?;
     let copy_length = file.get_length()? / 2;
@@ -76,7 +114,7 @@ fn read_manifest(directory: &dyn Directory) -> io::Result<Manifest> {
         let body =
             bytes.split_last_chunk().filter(|(body, checksum)| crc32fast::hash(body).to_le_bytes() == **checksum);
         match body.map(|(mut body, _)| <(u32, Manifest)>::deserialize(&mut body)) {
-            Some(Ok((FORMAT_VERSION, manifest))) => Ok(manifest),
+            Some(Ok((FORMAT_VERSION, manifest))) if has_valid_merges(&manifest) => Ok(manifest),
             _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the checksum or the version differs")),
         }
     };

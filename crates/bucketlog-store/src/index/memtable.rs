@@ -117,7 +117,7 @@ impl Memtable {
     /// Like `insert_row`, for a key whose earlier value takes space until a merge drops it.
     pub fn replace_row(&mut self, key: Key, value: &impl BorshSerialize) {
         self.insert_row(key, value);
-        self.obsolete_count += 1;
+        self.obsolete_count += u64::from(Table::counts_obsolete_rows(key.get_table_index()));
     }
 
     pub fn delete_row(&mut self, key: Key) {
@@ -135,7 +135,7 @@ impl Memtable {
         row_indexes.into_iter().map(move |row_index| self.get_row(table_index, row_index))
     }
 
-    pub fn list_sorted_rows(&self, table_index: usize) -> impl Iterator<Item = (Key, &[u8])> {
+    pub fn list_sorted_rows(&self, table_index: usize) -> impl ExactSizeIterator<Item = (Key, &[u8])> {
         let mut order: Vec<_> = self.tables[table_index].iter().map(|row| row.key.to_sort_key()).zip(0u32..).collect();
         order.sort_unstable_by_key(|(sort_key, _)| *sort_key);
         order.dedup_by(|removed, kept| {
@@ -146,6 +146,11 @@ impl Memtable {
             is_same_key
         });
         order.into_iter().map(move |(_, row_index)| self.get_row(table_index, row_index))
+    }
+
+    /// Returns the number of rows in the table with `table_index`, including those that a later one replaces.
+    pub fn count_rows(&self, table_index: usize) -> usize {
+        self.tables[table_index].len()
     }
 
     pub fn get_byte_count(&self) -> usize {

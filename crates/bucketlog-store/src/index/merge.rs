@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use bucketlog_protocol::StorageError;
 
-use super::Key;
 use super::block::BlockCursor;
 use super::manifest::Run;
 use super::table::TableCursor;
+use super::{Key, Table};
 
 /// Visits the newest row of each key in a range, deleted ones included.
 pub(super) struct MergeCursor {
@@ -22,6 +22,8 @@ pub(super) struct MergeCursor {
     /// The key of the previous result.
     current_key: Option<Key>,
     is_cached: bool,
+    /// The rows so far that a newer one hides, and that [`Run::obsolete_count`] counts.
+    pub obsolete_count: u64,
 }
 
 struct RunCursor {
@@ -32,17 +34,22 @@ struct RunCursor {
 
 impl MergeCursor {
     /// `runs` has the newest first. Unless `is_cached`, reads bypass the block cache.
-    pub fn new(runs: &[Arc<Run>], keys: &RangeInclusive<Key>, is_cached: bool) -> Result<Self, StorageError> {
+    pub fn new<'a>(
+        runs: impl IntoIterator<Item = &'a Arc<Run>>,
+        keys: &RangeInclusive<Key>,
+        is_cached: bool,
+    ) -> Result<Self, StorageError> {
         let (mut cursors, mut heap) = (Vec::new(), BinaryHeap::new());
-        for run in runs {
-            let table_index = run.find_table(keys.start());
+        for run in runs.into_iter().filter(|run| run.start_key <= *keys.end()) {
+            let first_key = run.start_key.max(*keys.start());
+            let table_index = run.find_table(&first_key);
             if let Some(table) = run.tables.get(table_index).filter(|table| table.info.first_key <= *keys.end()) {
-                let table = TableCursor::seek(table, keys.start(), is_cached)?;
+                let table = TableCursor::seek(table, &first_key, is_cached)?;
                 heap.push(Reverse((table.row.key, cursors.len())));
                 cursors.push(RunCursor { run: Arc::clone(run), table_index, table });
             }
         }
-        Ok(Self { cursors, heap, last_key: *keys.end(), current_key: None, is_cached })
+        Ok(Self { cursors, heap, last_key: *keys.end(), current_key: None, is_cached, obsolete_count: 0 })
     }
 
     #[inline]
@@ -51,12 +58,15 @@ impl MergeCursor {
         if self.current_key == Some(self.last_key) {
             return Ok(None);
         }
+        let mut is_hidden = false;
         while let Some(mut first) = self.heap.peek_mut() {
             let Reverse((key, index)) = *first;
             if Some(key) != self.current_key {
                 self.current_key = Some(key.min(self.last_key));
                 return Ok((key <= self.last_key).then(|| &self.cursors[index].table.row));
             }
+            self.obsolete_count += u64::from(is_hidden && Table::counts_obsolete_rows(key.get_table_index()));
+            is_hidden = true;
             let cursor = &mut self.cursors[index];
             match cursor.advance(self.is_cached)? {
                 true => first.0.0 = cursor.table.row.key,

@@ -6,12 +6,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use bucketlog_protocol::StorageError;
 use lsm_tree::{AbstractTree, Config, Guard, SeqNo, SequenceNumberCounter};
 
-use super::tiers::LAST_TIER;
+use super::manifest::Run;
 use super::{Key, Tree};
 use crate::platform::{Directory, ignore_missing};
 use crate::progress::{is_data_unreadable, is_disk_full};
 
 const CURRENT_NAME: &str = "current";
+/// The last tier of those releases.
+const IMPORTED_TIER: usize = 3;
 
 pub(crate) fn is_old_index(directory: &(dyn Directory + 'static)) -> std::io::Result<bool> {
     directory.contains_name(CURRENT_NAME)
@@ -29,12 +31,14 @@ impl Tree {
             if rows.peek().is_none() {
                 return Ok(());
             }
-            self.write_run(LAST_TIER, &[], |writer| {
+            self.add_run(|writer| {
                 rows.try_for_each(|row| {
                     let (key, value) = row.into_inner().map_err(convert_error)?;
                     let key = Key::from_slice(&key).ok_or_else(|| build_error("a key is too long"))?;
-                    Ok(writer.add_row(key, &value)?)
-                })
+                    Ok::<_, StorageError>(writer.add_row(key, &value)?)
+                })?;
+                // The only rows that are searched by `end_position` are extents, which those releases lack.
+                Ok(Run { tier: IMPORTED_TIER, ..Run::default() })
             })
         };
         match catch_unwind(AssertUnwindSafe(copy_rows)) {

@@ -49,10 +49,19 @@ pub(crate) enum Table {
     Extents,
     /// ID to [`crate::bulk::SegmentRow`].
     BulkSegments,
+    /// The start of a journal segment to its [`crate::usage::SegmentUsage`].
+    JournalSegments,
+    /// The position of a log's deletion to the [`crate::deleted_logs::DeletedLog`].
+    DeletedLogs,
 }
 
 impl Table {
-    pub const COUNT: usize = Self::BulkSegments as usize + 1;
+    pub const COUNT: usize = Self::DeletedLogs as usize + 1;
+
+    /// Returns false for a table that does not grow with the entries. Ordinary merges drop its replaced rows soon enough.
+    pub fn counts_obsolete_rows(table_index: usize) -> bool {
+        (Self::Entries as usize..=Self::Extents as usize).contains(&table_index)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -175,11 +184,20 @@ impl Key {
     }
 
     pub fn for_bulk_segment(id: u64) -> Self {
-        Self::new(Table::BulkSegments, &[], &id.to_be_bytes())
+        Self::for_number(Table::BulkSegments, id)
+    }
+
+    pub fn for_number(table: Table, number: u64) -> Self {
+        Self::new(table, &[], &number.to_be_bytes())
+    }
+
+    /// Returns the number of a key of [`Self::for_number`].
+    pub fn get_number(&self) -> u64 {
+        self.to_sort_key().0
     }
 
     pub fn for_anchor(position: u64) -> Self {
-        Self::new(Table::Anchors, &[], &position.to_be_bytes())
+        Self::for_number(Table::Anchors, position)
     }
 
     pub fn from_slice(bytes: &[u8]) -> Option<Self> {

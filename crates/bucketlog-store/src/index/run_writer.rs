@@ -14,10 +14,11 @@ use super::parity::write_parity;
 use super::table::{
     BLOCK_BYTES, BlockReference, INDEX_ENTRY_BYTES, Partition, SortedTable, TableFile, TableFiles, TableInfo,
 };
+use crate::budget::{BudgetTimer, DiskBudget};
 use crate::platform::{Caching, FileWriter};
 
 /// A repair reads a whole table.
-const MAX_TABLE_BYTES: u64 = 64 << 20;
+pub(super) const MAX_TABLE_BYTES: u64 = 128 << 20;
 /// A table is synced in steps of this size. One sync of all of it would delay the journal's syncs on the same disk.
 const STEP_BYTES: usize = 1 << 20;
 
@@ -25,13 +26,21 @@ pub(super) struct RunWriter<'a> {
     files: &'a Arc<TableFiles>,
     /// Makes the next step fail.
     is_closing: &'a AtomicBool,
+    timer: Option<BudgetTimer<'a>>,
     tables: Vec<Arc<SortedTable>>,
     current: Option<TableWriter>,
 }
 
 impl<'a> RunWriter<'a> {
-    pub fn new(files: &'a Arc<TableFiles>, is_closing: &'a AtomicBool) -> Self {
-        Self { files, is_closing, tables: Vec::new(), current: None }
+    pub fn new(files: &'a Arc<TableFiles>, is_closing: &'a AtomicBool, budget: Option<&'a DiskBudget>) -> Self {
+        Self { files, is_closing, timer: budget.map(DiskBudget::start_timer), tables: Vec::new(), current: None }
+    }
+
+    /// Returns the length of the finished blocks.
+    #[inline]
+    pub fn get_byte_count(&self) -> u64 {
+        self.current.as_ref().map_or(0, |table| table.written_bytes + table.buffer.len() as u64)
+            + self.tables.len() as u64 * MAX_TABLE_BYTES
     }
 
     /// `key` follows the previous one. An empty `value` is a deleted row.
@@ -57,6 +66,7 @@ impl<'a> RunWriter<'a> {
         if self.is_closing.load(Ordering::Relaxed) {
             return Err(io::Error::other("the store is closed"));
         }
+        self.timer.iter_mut().for_each(BudgetTimer::pause);
         let full_table = self.current.take_if(|table| table.written_bytes >= MAX_TABLE_BYTES);
         self.tables.extend(full_table.map(TableWriter::finish).transpose()?);
         self.current.as_mut().map_or(Ok(()), TableWriter::write_buffer)
@@ -103,6 +113,10 @@ impl TableWriter {
     #[inline]
     fn add_row(&mut self, key: Key, value: &[u8]) -> io::Result<()> {
         debug_assert!(self.row_count == 0 || key > self.block.last_key, "{key:?} is out of order");
+        // A scan of a small table of the index then reads only its own rows.
+        if key.get_table_index() != self.block.last_key.get_table_index() {
+            self.finish_partition()?;
+        }
         self.block.add_row(key, value);
         self.hashes.push(KeyHash::new(&key));
         self.row_count += 1;
@@ -127,6 +141,12 @@ impl TableWriter {
     }
 
     fn finish_partition(&mut self) -> io::Result<()> {
+        if !self.block.bytes.is_empty() {
+            self.finish_block()?;
+        }
+        if self.index.is_empty() {
+            return Ok(());
+        }
         let (index, filter) = (mem::take(&mut self.index), KeyHash::build_filter(&self.hashes));
         self.hashes.clear();
         let (index, filter) = (self.append_block(&index)?, self.append_block(&filter)?);
@@ -135,12 +155,7 @@ impl TableWriter {
     }
 
     fn finish(mut self) -> io::Result<Arc<SortedTable>> {
-        if !self.block.bytes.is_empty() {
-            self.finish_block()?;
-        }
-        if !self.index.is_empty() {
-            self.finish_partition()?;
-        }
+        self.finish_partition()?;
         let reference = self.append_block(&encode(&self.partitions))?;
         self.write_buffer()?;
         let Self { file, partitions, first_key, row_count, tombstone_count, .. } = self;

@@ -1,13 +1,17 @@
 //! The tree against a map, with tables of every shape.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::block::BlockCursor;
-use super::{Key, Tree};
+use super::manifest::Run;
+use super::run_writer::RunWriter;
+use super::tiers::Merge;
+use super::{Key, MergeLimits, MergeScope, Tree};
 use crate::platform::{Platform, SimulatedPlatform};
 
 type Rows = BTreeMap<Key, Vec<u8>>;
@@ -30,9 +34,22 @@ fn draw_key(random: &mut StdRng) -> Key {
 }
 
 fn add_run(tree: &Tree, expected: &mut Rows, rows: Rows) {
-    tree.write_run(0, &[], |writer| Ok(rows.iter().try_for_each(|(key, value)| writer.add_row(*key, value))?)).unwrap();
+    let add_rows = |writer: &mut RunWriter<'_>| rows.iter().try_for_each(|(key, value)| writer.add_row(*key, value));
+    tree.add_run(|writer| Ok(add_rows(writer).map(|()| Run::default())?)).unwrap();
     expected.extend(rows);
     expected.retain(|_, value| !value.is_empty());
+}
+
+/// Merges the runs at `inputs` into tables of `table_bytes`, and calls `handle_step` after each step.
+fn merge_runs(tree: &mut Tree, inputs: Range<usize>, table_bytes: u64, mut handle_step: impl FnMut(&mut Tree)) {
+    let mut merge = Merge { inputs, new_tier: Some(1), is_purge: false, scope: MergeScope::LaterTiers };
+    while merge.new_tier.is_some() || tree.get_runs().iter().any(|run| run.input_count > 0) {
+        let runs = tree.start_merge(&tree.manifest_lock.lock(), &merge);
+        tree.continue_merge(&runs, table_bytes, None).unwrap();
+        drop(runs);
+        merge.new_tier = None;
+        handle_step(tree);
+    }
 }
 
 fn check_reads(tree: &Tree, expected: &Rows, random: &mut StdRng) {
@@ -56,30 +73,73 @@ fn reads_match_a_map_after_merges_of_any_adjacent_runs() {
         let row_count = [1, 100, 10_000][random.random_range(0..3)];
         let draw_row = |_| (draw_key(&mut random), vec![step; [0, 0, 1, 127, 128][random.random_range(0..5)]]);
         add_run(&tree, &mut expected, (0..row_count).map(draw_row).collect());
-        let runs = tree.get_runs();
-        let start = random.random_range(0..runs.len());
-        tree.merge_runs(&runs[start..runs.len().min(start + random.random_range(1..3))], 0).unwrap();
+        let run_count = tree.get_runs().len();
+        let start = random.random_range(0..run_count);
+        let inputs = start..run_count.min(start + random.random_range(1..3));
+        merge_runs(&mut tree, inputs, [64 << 10, 1 << 30][random.random_range(0..2)], |tree| {
+            if random.random_ratio(1, 8) {
+                *tree = reopen_tree(&platform);
+                check_reads(tree, &expected, &mut random);
+            }
+        });
         if step % 5 == 4 {
             check_reads(&tree, &expected, &mut random);
             tree = reopen_tree(&platform);
         }
     }
-    tree.merge_runs(&tree.get_runs(), 0).unwrap();
+    let run_count = tree.get_runs().len();
+    merge_runs(&mut tree, 0..run_count, 1 << 30, |_| ());
     assert_eq!(tree.get_runs()[0].tables[0].info.row_count, expected.len() as u64);
 }
 
 #[test]
 fn run_continues_in_a_second_table_and_a_merge_frees_its_inputs() {
     let (platform, mut random) = (SimulatedPlatform::new(0, &["disk"]), StdRng::seed_from_u64(0));
-    let (tree, mut expected) = (create_tree(&platform), Rows::new());
-    for (row_count, value_length) in [(300, 256 << 10), (100, 10)] {
+    let (mut tree, mut expected) = (create_tree(&platform), Rows::new());
+    for (row_count, value_length) in [(700, 256 << 10), (100, 10)] {
         let rows = (0..row_count).map(|index| (draw_key(&mut random), vec![index as u8; value_length])).collect();
         add_run(&tree, &mut expected, rows);
     }
-    tree.merge_runs(&tree.get_runs(), 1).unwrap();
+    assert_eq!(tree.get_runs()[1].tables.len(), 2);
+    merge_runs(&mut tree, 0..2, 100 << 20, |_| ());
     assert_eq!(tree.get_runs()[0].tables.len(), 2);
     assert_eq!(platform.open_directory("/disk/tables".as_ref()).unwrap().list_names().unwrap().len(), 2);
     check_reads(&reopen_tree(&platform), &expected, &mut random);
+}
+
+#[test]
+fn merges_of_all_tiers_interleave_and_fit_into_a_twentieth_of_the_index() {
+    let (platform, mut random) = (SimulatedPlatform::new(0, &["disk"]), StdRng::seed_from_u64(0));
+    let (mut tree, mut expected, mut keys) = (create_tree(&platform), Rows::new(), Vec::new());
+    let (mut has_interleaved, mut has_purged) = (false, false);
+    for flush_index in 0..700 {
+        let mut rows = Rows::new();
+        for _ in 0..100 {
+            match flush_index < 450 {
+                true => rows.insert(*keys.push_mut(Key(random.random())), vec![flush_index as u8; 400]),
+                false => rows.insert(keys.swap_remove(random.random_range(0..keys.len())), Vec::new()),
+            };
+        }
+        add_run(&tree, &mut expected, rows);
+        // The first tier's runs are flushed whole, and have 700 KB together.
+        let limits = MergeLimits { free_bytes: (tree.get_disk_bytes() / 20).max(900_000), min_table_bytes: 32 << 10 };
+        platform.set_free_bytes("disk", limits.free_bytes + 100_000);
+        for scope in [[MergeScope::FirstTier; 4], [MergeScope::LaterTiers; 4]].concat() {
+            tree.run_merge_step(scope, limits, None).unwrap();
+        }
+        platform.set_free_bytes("disk", 1 << 30);
+        let backlog = tree.get_backlog(limits);
+        assert!(!backlog.is_first_tier_overfull && !backlog.is_later_tier_overfull);
+        let input_counts = Vec::from_iter(tree.get_runs().iter().map(|run| run.input_count).filter(|count| *count > 0));
+        has_interleaved |= input_counts.len() > 1;
+        has_purged |= tree.get_runs().last().is_some_and(|run| run.input_count > 0) && flush_index >= 450;
+        if flush_index % 100 == 41 {
+            tree = reopen_tree(&platform);
+            check_reads(&tree, &expected, &mut random);
+        }
+    }
+    assert!(has_interleaved && has_purged);
+    check_reads(&tree, &expected, &mut random);
 }
 
 #[test]

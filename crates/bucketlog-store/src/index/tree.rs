@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 use std::io;
-use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::ops::{Range, RangeInclusive};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bucketlog_protocol::StorageError;
@@ -14,7 +14,7 @@ use super::block::KeyHash;
 use super::manifest::{Run, read_runs, sum_tables, write_runs};
 use super::merge::MergeCursor;
 use super::run_writer::RunWriter;
-use super::table::{PARITY_NAME, TABLES_NAME, TableFiles, TableInfo};
+use super::table::{PARITY_NAME, SortedTable, TABLES_NAME, TableFiles, TableInfo};
 use super::{Key, Memtable, Table};
 use crate::platform::Directory;
 use crate::progress::{is_data_unreadable, is_disk_full};
@@ -31,12 +31,10 @@ pub(crate) struct Tree {
     /// The newest first, so their tiers ascend.
     runs: RwLock<Arc<[Arc<Run>]>>,
     /// Held while the manifest is replaced. Reads do not wait for that.
-    manifest_lock: Mutex<()>,
-    /// Held while the first tier is merged, and while the later tiers are.
+    pub(super) manifest_lock: Mutex<()>,
+    /// Held during a step of a merge, by [`super::MergeScope`].
     pub(super) merge_locks: [Mutex<()>; 2],
-    /// The rows that flushes have deleted or replaced since the whole tree was last merged.
-    pub(super) obsolete_count: AtomicU64,
-    is_closing: AtomicBool,
+    pub(super) is_closing: AtomicBool,
 }
 
 impl Tree {
@@ -58,8 +56,8 @@ impl Tree {
     }
 
     fn from_parts(create_directory: Option<CreateDirectory>, cache_bytes: u64) -> Self {
-        let (files, runs, manifest_lock, merge_locks, obsolete_count, is_closing) = Default::default();
-        Self { files, create_directory, cache_bytes, runs, manifest_lock, merge_locks, obsolete_count, is_closing }
+        let (files, runs, manifest_lock, merge_locks, is_closing) = Default::default();
+        Self { files, create_directory, cache_bytes, runs, manifest_lock, merge_locks, is_closing }
     }
 
     pub fn has_files(&self) -> bool {
@@ -86,7 +84,7 @@ impl Tree {
 
     pub fn get_value(&self, key: &Key) -> Result<Option<Bytes>, StorageError> {
         let hash = KeyHash::new(key);
-        for run in self.get_runs().iter() {
+        for run in self.get_runs().iter().filter(|run| run.start_key <= *key) {
             if let Some(table) = run.tables.get(run.find_table(key)).filter(|table| table.info.first_key <= *key)
                 && let Some(value) = table.get_value(key, hash)?
             {
@@ -101,7 +99,17 @@ impl Tree {
         &self,
         range: &RangeInclusive<Key>,
     ) -> impl Iterator<Item = Result<(Key, Bytes), StorageError>> + use<> {
-        let mut state = Some(MergeCursor::new(&self.get_runs(), range, true));
+        self.list_rows_since(range, 0)
+    }
+
+    /// Like [`Self::list_rows`], if no row in `range` was written before the journal reached `position`. It skips older runs.
+    pub fn list_rows_since(
+        &self,
+        range: &RangeInclusive<Key>,
+        position: u64,
+    ) -> impl Iterator<Item = Result<(Key, Bytes), StorageError>> + use<> {
+        let runs = self.get_runs();
+        let mut state = Some(MergeCursor::new(runs.iter().filter(|run| run.end_position >= position), range, true));
         std::iter::from_fn(move || {
             loop {
                 let mut cursor = match state.take()? {
@@ -121,13 +129,19 @@ impl Tree {
         self.list_rows(&(Key::for_table(table)..=Key::for_table_end(table))).map(|row| Ok(row?.1))
     }
 
-    /// Adds all rows of `memtables`, atomically and durably. Within each table, their key ranges must ascend.
-    pub fn ingest_rows(&self, memtables: &[Arc<Memtable>]) -> Result<(), StorageError> {
-        self.write_run(0, &[], |writer| {
+    /// Adds all rows of `memtables`, which end at the journal's `end_position`, atomically and durably. Within each table, their
+    /// key ranges must ascend.
+    pub fn ingest_rows(&self, memtables: &[Arc<Memtable>], end_position: u64) -> Result<(), StorageError> {
+        let mut obsolete_count: u64 = memtables.iter().map(|memtable| memtable.obsolete_count).sum();
+        self.add_run(|writer| {
             for (table_index, memtable) in
                 (0..Table::COUNT).flat_map(|index| memtables.iter().map(move |memtable| (index, memtable)))
             {
                 let mut rows = memtable.list_sorted_rows(table_index).peekable();
+                if Table::counts_obsolete_rows(table_index) {
+                    obsolete_count =
+                        obsolete_count.saturating_sub((memtable.count_rows(table_index) - rows.len()) as u64);
+                }
                 while rows.peek().is_some() {
                     // Sorted rows are scattered in memory. These short loops let their cache misses overlap.
                     let chunk = Vec::from_iter(rows.by_ref().take(PREFETCHED_ROW_COUNT));
@@ -136,11 +150,8 @@ impl Tree {
                     chunk.into_iter().try_for_each(|(key, value)| writer.add_row(key, value))?;
                 }
             }
-            Ok(())
-        })?;
-        self.obsolete_count
-            .fetch_add(memtables.iter().map(|memtable| memtable.obsolete_count).sum(), Ordering::Relaxed);
-        Ok(())
+            Ok(Run { end_position, obsolete_count, ..Run::default() })
+        })
     }
 
     /// Makes running flushes and merges fail soon.
@@ -152,9 +163,25 @@ impl Tree {
         sum_tables(&self.get_runs(), TableInfo::get_file_bytes)
     }
 
-    /// Repairs the damage that no read has met, before a second damaged page makes that impossible.
-    pub fn scrub_files(&self) {
-        self.get_runs().iter().flat_map(|run| &run.tables).for_each(|table| table.file.repair_pages());
+    /// Returns the lowest of `ids` that a table has, and that table's length.
+    pub fn find_table(&self, ids: Range<u64>) -> Option<(u64, u64)> {
+        self.get_first_table(ids).map(|table| (table.info.id, table.info.get_file_bytes()))
+    }
+
+    /// Repairs the damage that no read has met in table `id`, before a second damaged page makes that impossible.
+    pub fn scrub_table(&self, id: u64) {
+        self.get_first_table(id..id + 1).inspect(|table| table.file.repair_pages());
+    }
+
+    fn get_first_table(&self, ids: Range<u64>) -> Option<Arc<SortedTable>> {
+        let runs = self.get_runs();
+        let tables = runs.iter().flat_map(|run| &run.tables).filter(|table| ids.contains(&table.info.id));
+        tables.min_by_key(|table| table.info.id).cloned()
+    }
+
+    /// Returns an ID that exceeds those of all current tables.
+    pub fn get_next_table_id(&self) -> u64 {
+        self.files.get().map_or(0, |(_, files)| files.next_id.load(Ordering::Relaxed))
     }
 
     pub fn count_repaired_pages(&self) -> u64 {
@@ -165,46 +192,41 @@ impl Tree {
         Arc::clone(&self.runs.read())
     }
 
-    /// Replaces `inputs`, which are adjacent, with one run in `tier`.
-    pub(super) fn merge_runs(&self, inputs: &[Arc<Run>], tier: usize) -> Result<(), StorageError> {
-        // No older row can need a tombstone.
-        let is_oldest = inputs.last().map(Arc::as_ptr) == self.get_runs().last().map(Arc::as_ptr);
-        self.write_run(tier, inputs, |writer| {
-            let mut cursor = MergeCursor::new(inputs, &(Key::default()..=Key::MAX), false)?;
-            while let Some(row) = cursor.read_next_row()? {
-                if !(is_oldest && row.value().is_empty()) {
-                    writer.add_row(row.key, row.value())?;
-                }
-            }
-            Ok(())
-        })
+    /// Call it with the manifest's lock. Returns the previous list.
+    pub(super) fn set_runs(&self, runs: Vec<Arc<Run>>) -> Arc<[Arc<Run>]> {
+        std::mem::replace(&mut *self.runs.write(), runs.into())
     }
 
-    /// Puts the rows that `add_rows` writes in the place of `inputs`, or before all runs if there are none.
-    pub(super) fn write_run(
-        &self,
-        tier: usize,
-        inputs: &[Arc<Run>],
-        add_rows: impl FnOnce(&mut RunWriter<'_>) -> Result<(), StorageError>,
-    ) -> Result<(), StorageError> {
-        let (directory, files) = self.get_or_create_files()?;
-        let mut writer = RunWriter::new(files, &self.is_closing);
-        add_rows(&mut writer)?;
-        let output = Some(Arc::new(Run { tier, tables: writer.finish()? })).filter(|run| !run.tables.is_empty());
+    pub(super) fn get_files(&self) -> io::Result<&Arc<TableFiles>> {
+        Ok(&self.get_or_create_files()?.1)
+    }
 
+    /// Adds the rows that `add_rows` writes as the newest run. It returns that run without its tables.
+    pub(super) fn add_run(
+        &self,
+        add_rows: impl FnOnce(&mut RunWriter<'_>) -> Result<Run, StorageError>,
+    ) -> Result<(), StorageError> {
+        let mut writer = RunWriter::new(self.get_files()?, &self.is_closing, None);
+        let run = add_rows(&mut writer)?;
+        let run = Some(Run { tables: writer.finish()?, ..run });
+        self.replace_runs(&[], Vec::from_iter(run.filter(|run| !run.tables.is_empty())))
+    }
+
+    /// Durably replaces the adjacent `old_runs` with `new_runs`, which precede all others if there are no old ones.
+    pub(super) fn replace_runs(&self, old_runs: &[Arc<Run>], new_runs: Vec<Run>) -> Result<(), StorageError> {
+        let (directory, _) = self.get_or_create_files()?;
+        let kept_ids: HashSet<_> = new_runs.iter().flat_map(|run| &run.tables).map(|table| table.info.id).collect();
         let manifest_lock = self.manifest_lock.lock();
         let mut runs = self.get_runs().to_vec();
-        let start = inputs.first().map_or(Some(0), |input| runs.iter().position(|run| Arc::ptr_eq(run, input)));
+        let start = old_runs.first().map_or(Some(0), |old| runs.iter().position(|run| Arc::ptr_eq(run, old)));
         let start = start.expect("only one merge selects a run");
-        runs.splice(start..start + inputs.len(), output);
+        runs.splice(start..start + old_runs.len(), new_runs.into_iter().map(Arc::new));
         write_runs(&**directory, &runs)?;
         // Dropping the last reference to a table removes its file, so that happens after the locks are released.
-        let _previous_runs = std::mem::replace(&mut *self.runs.write(), runs.into());
+        let _previous_runs = self.set_runs(runs);
         // Another manifest must not be written between the two changes.
-        inputs
-            .iter()
-            .flat_map(|run| &run.tables)
-            .for_each(|table| table.file.is_listed.store(false, Ordering::Relaxed));
+        let old_tables = old_runs.iter().flat_map(|run| &run.tables).filter(|table| !kept_ids.contains(&table.info.id));
+        old_tables.for_each(|table| table.file.is_listed.store(false, Ordering::Relaxed));
         drop(manifest_lock);
         Ok(())
     }

@@ -74,20 +74,18 @@ impl ExtentTable {
         self.summary.length
     }
 
-    /// Lists the segment's offsets that hold records. A page without an intact copy is listed as one extent, whose
-    /// reads fail.
-    pub fn list_extents(&self, file: &dyn FileReader) -> io::Result<Vec<Range<u64>>> {
-        let mut extents = Vec::new();
-        for (page_index, &first_offset) in self.first_offsets.iter().enumerate() {
-            match self.read_page(file, page_index) {
-                Err(error) if is_data_unreadable(&error) => {
-                    let end = self.first_offsets.get(page_index + 1).unwrap_or(&self.summary.length);
-                    extents.push(first_offset..*end);
-                }
-                page => extents.extend(page?.into_iter().map(Extent::to_range)),
+    /// Lists the segment's offsets that hold records, from the page with `start` on. A page without an intact copy is listed as one
+    /// extent, whose reads fail.
+    pub fn list_extents(&self, file: &dyn FileReader, start: u64) -> impl Iterator<Item = io::Result<Range<u64>>> {
+        let first_index = self.first_offsets.partition_point(|&offset| offset <= start).saturating_sub(1);
+        (first_index..self.first_offsets.len()).flat_map(move |page_index| match self.read_page(file, page_index) {
+            Ok(page) => page.into_iter().map(|extent| Ok(extent.to_range())).collect(),
+            Err(error) if is_data_unreadable(&error) => {
+                let end = self.first_offsets.get(page_index + 1).unwrap_or(&self.summary.length);
+                vec![Ok(self.first_offsets[page_index]..*end)]
             }
-        }
-        Ok(extents)
+            Err(error) => vec![Err(error)],
+        })
     }
 
     /// Fills `bytes` as a read of the original segment at `offset` would, with zeros for the records that are gone.

@@ -142,7 +142,11 @@ pub(crate) fn apply_compactions(
             kept_items.extend_from_slice(group);
             continue;
         };
-        let (start, extents, length) = (position - offset, reader.list_extents()?, reader.get_length()?);
+        let (start, length) = (position - offset, reader.get_length()?);
+        let end_offset = group.last().map_or(0, |item| item.positions.end.saturating_sub(start));
+        let extents =
+            reader.list_extents(offset).take_while(|extent| !matches!(extent, Ok(extent) if extent.start > end_offset));
+        let extents = extents.collect::<io::Result<Vec<_>>>()?;
         for item in group {
             let offset = item.positions.start - start;
             let extent = extents.get(extents.partition_point(|extent| extent.end <= offset));

@@ -128,7 +128,11 @@ fn scan_segment(
         window_start: start,
         failed_blocks: BTreeSet::new(),
     };
-    for extent in file.list_extents()? {
+    for extent in file.list_extents(offset) {
+        let extent = extent?;
+        if start.saturating_add(extent.start) >= end {
+            break;
+        }
         let range = position.max(start.saturating_add(extent.start))..end.min(start.saturating_add(extent.end));
         if let Some(torn_position) = scanner.scan_extent(range, may_be_torn, visit_item)? {
             return Ok(torn_position);
@@ -234,7 +238,8 @@ impl Scanner<'_> {
     /// answer stays the same until a compaction removes `range`.
     fn has_only_entries(&mut self, mut range: Range<u64>) -> io::Result<bool> {
         let (mut locations, search_start) = (Vec::new(), range.end);
-        for extent in self.file.list_extents()? {
+        for extent in self.file.list_extents(search_start.saturating_sub(self.start)) {
+            let extent = extent?;
             let mut position = search_start.max(self.start.saturating_add(extent.start));
             let end = self.end.min(self.start.saturating_add(extent.end));
             while let Some((record_position, header)) = self.find_header(position..end)? {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -25,6 +25,8 @@ use crate::progress::is_device_error;
 
 const MAX_OPEN_FILES: usize = 128;
 const MAX_NEIGHBOR_COUNT: usize = 64;
+/// The segments that are listed while their lock is held. A write may wait for it.
+const LIST_STEP_COUNT: usize = 256;
 pub(super) const ORIGINAL_EXTENSION: &str = "segment";
 pub(super) const COMPACTED_EXTENSION: &str = "compacted";
 pub(super) const TEMPORARY_EXTENSION: &str = "temporary";
@@ -38,6 +40,8 @@ pub(crate) struct Segments {
     segments: RwLock<BTreeMap<u64, Segment>>,
     /// The start of the last segment, or `u64::MAX` if it is not known without `segments`.
     last_start: AtomicU64,
+    /// The length of all files but the last. It changes under the lock of `segments`.
+    ended_bytes: AtomicU64,
     open_files: Cache<u64, Arc<SegmentReader>>,
     pub footers: Footers,
 }
@@ -52,6 +56,11 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
+    /// Returns the bytes that the file takes, if the segment has `positions`.
+    pub fn count_bytes(self, positions: &Range<u64>) -> u64 {
+        self.compacted_bytes.unwrap_or(positions.end.saturating_sub(positions.start))
+    }
+
     pub fn get_name(self, start: u64) -> String {
         let extension = if self.compacted_bytes.is_some() { COMPACTED_EXTENSION } else { ORIGINAL_EXTENSION };
         let end = self.end.map_or_else(String::new, |end| format!("-{end:016x}"));
@@ -62,9 +71,11 @@ impl Segment {
 impl Segments {
     /// `files` do not overlap.
     pub fn new(disks: Vec<Disk>, files: &[SegmentFile]) -> Self {
+        let segments = files.iter().map(|file| (file.start, file.segment)).collect();
         Self {
             disks,
-            segments: RwLock::new(files.iter().map(|file| (file.start, file.segment)).collect()),
+            ended_bytes: count_ended_bytes(&segments, 0..=u64::MAX).into(),
+            segments: RwLock::new(segments),
             last_start: u64::MAX.into(),
             open_files: Cache::new(MAX_OPEN_FILES),
             footers: Footers::default(),
@@ -79,10 +90,6 @@ impl Segments {
 
     pub fn disks(&self) -> &[Disk] {
         &self.disks
-    }
-
-    pub fn get_segment(&self, start: u64) -> Option<Segment> {
-        self.segments.read().get(&start).copied()
     }
 
     pub fn get_disk_index(&self, start: u64) -> Option<usize> {
@@ -137,8 +144,26 @@ impl Segments {
 
     /// Lists each segment but the last, with its positions.
     pub fn list_ended_segments(&self) -> Vec<(Range<u64>, Segment)> {
-        let segments = self.segments.read();
-        segments.iter().zip(segments.keys().skip(1)).map(|((&start, &segment), &end)| (start..end, segment)).collect()
+        let mut segments = self.list_segments(0);
+        segments.pop();
+        segments
+    }
+
+    /// Lists each segment with its positions. The last one ends at `end`, or is empty if it has started since the caller read `end`.
+    pub fn list_segments(&self, end: u64) -> Vec<(Range<u64>, Segment)> {
+        let mut list = Vec::<(Range<u64>, Segment)>::new();
+        loop {
+            let (previous_count, next_start) =
+                (list.len(), list.last().map_or(0, |(last, _)| last.start.saturating_add(1)));
+            list.reserve(LIST_STEP_COUNT);
+            for (&start, &segment) in self.segments.read().range(next_start..).take(LIST_STEP_COUNT) {
+                list.last_mut().into_iter().for_each(|(previous, _)| previous.end = start);
+                list.push((start..end.max(start), segment));
+            }
+            if list.len() < previous_count + LIST_STEP_COUNT {
+                return list;
+            }
+        }
     }
 
     pub fn list_starts(&self) -> Vec<u64> {
@@ -170,15 +195,10 @@ impl Segments {
         self.segments.read().values().any(|segment| segment.compacted_bytes.is_some())
     }
 
-    /// Lists each segment's positions and the bytes that its file takes. The last segment ends at `end`, or is
-    /// empty if it has started since the caller read `end`.
+    /// Like [`Self::list_segments`], with the bytes that each file takes.
     pub fn list_sizes(&self, end: u64) -> Vec<(Range<u64>, u64)> {
-        let segments = self.segments.read();
-        let ends = segments.keys().skip(1).copied().chain([end]);
-        let describe = |((&start, segment), end): ((&u64, &Segment), u64)| {
-            (start..end.max(start), segment.compacted_bytes.unwrap_or(end.saturating_sub(start)))
-        };
-        segments.iter().zip(ends).map(describe).collect()
+        let segments = self.list_segments(end).into_iter();
+        segments.map(|(positions, segment)| (positions.clone(), segment.count_bytes(&positions))).collect()
     }
 
     /// Extends `positions`, those of one segment, over the adjacent compacted segments of at most `max_bytes` each.
@@ -195,7 +215,9 @@ impl Segments {
 
     /// Returns the total length of the files, if the last segment ends at `end`.
     pub fn count_bytes(&self, end: u64) -> u64 {
-        self.list_sizes(end).iter().map(|(_, byte_count)| byte_count).sum()
+        let segments = self.segments.read();
+        let last_bytes = segments.last_key_value().map_or(0, |(&start, last)| last.count_bytes(&(start..end)));
+        self.ended_bytes.load(Ordering::Relaxed) + last_bytes
     }
 
     /// Returns the start of the segment that contains `position`.
@@ -214,7 +236,7 @@ impl Segments {
     /// Registers the segment at `start`, on the first disk.
     pub fn add_segment(&self, start: u64) {
         let mut segments = self.segments.write();
-        segments.insert(start, Segment::default());
+        self.change_segments(&mut segments, start..=start, |segments| segments.insert(start, Segment::default()));
         self.open_files.remove(&start);
         self.last_start.store(segments.keys().next_back().copied().unwrap_or(start), Ordering::Relaxed);
     }
@@ -226,8 +248,11 @@ impl Segments {
         let (directory, name) = (self.get_directory(compacted), compacted.get_name(positions.start));
         directory.rename(&get_temporary_name(positions.start), &name)?;
         let mut segments = self.segments.write();
-        let replaced: Vec<_> = segments.extract_if(positions.clone(), |_, _| true).collect();
-        segments.insert(positions.start, compacted);
+        let replaced = self.change_segments(&mut segments, positions.start..=positions.end, |segments| {
+            let replaced = Vec::from_iter(segments.extract_if(positions.clone(), |_, _| true));
+            segments.insert(positions.start, compacted);
+            replaced
+        });
         // Closing the last descriptor of a large file is slow, so it happens after the lock is released.
         let _replaced_readers: Vec<_> = replaced.iter().map(|(start, _)| self.open_files.remove(start)).collect();
         drop(segments);
@@ -248,7 +273,7 @@ impl Segments {
         let (directory, name) = (self.get_directory(segment), segment.get_name(start));
         self.open_files.clear();
         if end <= start {
-            segments.pop_last();
+            self.change_segments(&mut segments, start..=start, BTreeMap::pop_last);
             directory.remove_file(&name)?;
             directory.sync()
         } else if segment.compacted_bytes.is_none() {
@@ -334,9 +359,30 @@ impl Segments {
         Ok((reader, position - start))
     }
 
+    /// Calls `change_map`, which changes only the segments that start at `starts`.
+    fn change_segments<T>(
+        &self,
+        segments: &mut BTreeMap<u64, Segment>,
+        starts: RangeInclusive<u64>,
+        change_map: impl FnOnce(&mut BTreeMap<u64, Segment>) -> T,
+    ) -> T {
+        // The previous segment's end may change.
+        let starts = segments.range(..*starts.start()).next_back().map_or(0, |(&start, _)| start)..=*starts.end();
+        let other_bytes = self.ended_bytes.load(Ordering::Relaxed) - count_ended_bytes(segments, starts.clone());
+        let result = change_map(segments);
+        self.ended_bytes.store(other_bytes + count_ended_bytes(segments, starts), Ordering::Relaxed);
+        result
+    }
+
     fn get_directory(&self, segment: Segment) -> &dyn Directory {
         self.disks[segment.disk_index].get_journal()
     }
+}
+
+/// Returns the length of the files that start at `starts`, except for the journal's last one.
+fn count_ended_bytes(segments: &BTreeMap<u64, Segment>, starts: RangeInclusive<u64>) -> u64 {
+    let ends = segments.range(*starts.start()..).skip(1);
+    segments.range(starts).zip(ends).map(|((&start, segment), (&end, _))| segment.count_bytes(&(start..end))).sum()
 }
 
 fn get_temporary_name(start: u64) -> String {
@@ -368,11 +414,11 @@ impl SegmentReader {
         self.table.as_ref().map_or_else(|| self.file.get_length(), |table| Ok(table.get_length()))
     }
 
-    /// Lists the offsets that hold records.
-    pub fn list_extents(&self) -> io::Result<Vec<Range<u64>>> {
+    /// Lists the offsets that hold records. It may omit those before `start`.
+    pub fn list_extents(&self, start: u64) -> Box<dyn Iterator<Item = io::Result<Range<u64>>> + '_> {
         match &self.table {
-            Some(table) => table.list_extents(&*self.file),
-            None => Ok(std::iter::once(0..self.get_length()?).collect()),
+            Some(table) => Box::new(table.list_extents(&*self.file, start)),
+            None => Box::new(std::iter::once(self.get_length().map(|length| 0..length))),
         }
     }
 
@@ -395,5 +441,16 @@ mod tests {
         let segments = Segments::new(Vec::new(), &[]);
         [0, 4096].into_iter().for_each(|start| segments.add_segment(start));
         assert_eq!(segments.list_sizes(100), [(0..4096, 4096), (4096..4096, 0)]);
+    }
+
+    #[test]
+    fn list_and_total_cover_more_segments_than_one_step() {
+        let (segments, count) = (Segments::new(Vec::new(), &[]), 2 * LIST_STEP_COUNT as u64);
+        (1..=count).for_each(|index| segments.add_segment(10 * index));
+        let expected = Vec::from_iter((1..=count).map(|index| (10 * index..10 * index + 10, 10)));
+        assert_eq!(
+            (segments.list_sizes(10 * count + 10), segments.count_bytes(10 * count + 10)),
+            (expected, 10 * count)
+        );
     }
 }

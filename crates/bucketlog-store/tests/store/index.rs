@@ -30,7 +30,7 @@ fn save_and_flush(store: &mut Store, bucket: &mut ModelBucket, entry_count: usiz
 }
 
 #[test]
-fn tier_that_does_not_fit_merges_pairs_and_then_stops_new_entries() {
+fn tier_that_does_not_fit_waits_and_then_stops_new_entries() {
     let platform = SimulatedPlatform::new(0, &DISK_NAMES);
     let (mut store, mut buckets) = (Store::open(build_flushing_config(&platform)).unwrap(), Vec::new());
     let mut add_second_tier_run = |store: &mut Store, free_bytes: u64| {
@@ -46,23 +46,18 @@ fn tier_that_does_not_fit_merges_pairs_and_then_stops_new_entries() {
         merge_runs(store);
         store.get_statistics()
     };
-    // A run has about 40 KB, so a pair of small runs fits, and the whole tier does not.
-    for index in 1..=20 {
-        let statistics = add_second_tier_run(&mut store, 200_000);
+    for run_count in 1..=25 {
+        assert!(store.has_capacity());
+        let statistics = add_second_tier_run(&mut store, 1000);
         assert_eq!(
             (statistics.index_run_count, statistics.deferred_merge_count),
-            (index.min(15), u64::from(index >= 8))
+            (run_count, u64::from(run_count >= 8))
         );
-        assert!(store.has_capacity());
-    }
-    for run_count in 16..=25 {
-        assert!(store.has_capacity());
-        assert_eq!(add_second_tier_run(&mut store, 1000).index_run_count, run_count);
     }
     assert!(!store.has_capacity() && !store.has_free_space() && store.has_deletion_reserve());
     platform.set_free_bytes("first", 1 << 30);
     merge_runs(&store);
-    assert_eq!((store.get_statistics().index_run_count, store.get_statistics().deferred_merge_count), (1, 0));
+    assert_eq!((store.get_statistics().index_run_count, store.get_statistics().deferred_merge_count), (3 + 1, 0));
     assert!(store.has_capacity());
     verify_buckets(&buckets, &store).unwrap();
 }

@@ -82,7 +82,7 @@ fn index_merge_waits_until_its_output_fits() {
     let tables_path = disk.get_path("index/tables");
     save_until(&mut store, &mut bucket, || count_files(&tables_path) > 50);
     disk.lock_faults().available_bytes = None;
-    wait_until(|| count_files(&tables_path) < 16 && store.has_capacity());
+    wait_until(|| store.get_statistics().index_run_count < 16 && store.has_capacity());
     bucket.verify(&store).unwrap();
 }
 

@@ -1,0 +1,161 @@
+//! Selects the journal segments to compact, from a copy of their usage.
+
+use std::ops::Range;
+
+use parking_lot::RwLockWriteGuard;
+
+use crate::StoreConfig;
+use crate::journal::segments::Segment;
+use crate::store::Shared;
+use crate::usage::SegmentUsage;
+
+/// The most segments of a moved window that become one file.
+const MAX_MERGED_SEGMENT_COUNT: usize = 16;
+
+/// What one compaction does.
+pub(crate) struct Selection {
+    /// Those of one or more segments.
+    pub positions: Range<u64>,
+    /// The disk of the new file.
+    pub disk_index: usize,
+    /// True if the garbage must go faster than the disk's budget allows.
+    pub is_urgent: bool,
+}
+
+struct Candidate {
+    positions: Range<u64>,
+    segment: Segment,
+    file_bytes: u64,
+    /// About the length of the file after its compaction.
+    needed_bytes: u64,
+    /// The part of the garbage that is deleted or moved data.
+    deleted_bytes: u64,
+}
+
+impl Candidate {
+    fn count_garbage(&self) -> u64 {
+        self.file_bytes - self.needed_bytes
+    }
+
+    fn get_garbage_share(&self) -> u64 {
+        1024 * self.count_garbage() / self.file_bytes.max(1)
+    }
+}
+
+impl Shared {
+    /// Ignores the segments at `failed_starts`. `is_running` is true if the last selection by garbage found a segment.
+    pub fn select_segments(&self, failed_starts: &[u64], is_running: &mut bool) -> Option<Selection> {
+        let (config, mut candidates) = (&self.config, self.list_candidates());
+        candidates.retain(|candidate| failed_starts.binary_search(&candidate.positions.start).is_err());
+        let available_bytes = self.journal.read_available_bytes(0);
+        let is_full = available_bytes < config.min_free_bytes;
+        let sum_bytes = |get_bytes: fn(&Candidate) -> u64| candidates.iter().map(get_bytes).sum::<u64>();
+        let is_urgent = is_full || 3 * sum_bytes(Candidate::count_garbage) > sum_bytes(|other| other.file_bytes);
+        let spare_bytes = available_bytes.saturating_sub(self.count_reserved_bytes());
+        let get_target_index = |candidate: &Candidate| match candidate.needed_bytes > spare_bytes / 2 {
+            true => candidate.segment.disk_index,
+            false => 0,
+        };
+        let sizes = Vec::from_iter(candidates.iter().map(|other| (other.positions.clone(), other.file_bytes)));
+        if let Some((positions, _)) = self.find_repaired_segment(&sizes) {
+            let candidate = candidates.iter().find(|candidate| candidate.positions == *positions)?;
+            return Some(Selection {
+                positions: positions.clone(),
+                disk_index: get_target_index(candidate),
+                is_urgent,
+            });
+        }
+        let moved_ranges = self.load_moved_ranges();
+        let is_freeable = |candidate: &Candidate| {
+            let Candidate { ref positions, segment, file_bytes, needed_bytes, deleted_bytes } = *candidate;
+            let moved_range = moved_ranges.get(moved_ranges.partition_point(|range| range.end < positions.end));
+            moved_range.is_some_and(|range| range.start <= positions.start)
+                && match segment.disk_index {
+                    0 if segment.compacted_bytes.is_none() => 5 * needed_bytes <= 4 * file_bytes,
+                    0 => 5 * deleted_bytes >= file_bytes.max(1) && file_bytes >= config.min_deleted_bytes,
+                    _ => get_target_index(candidate) == 0,
+                }
+        };
+        if let Some(first_index) = candidates.iter().position(is_freeable).filter(|_| !is_full) {
+            let Candidate { ref positions, needed_bytes: mut byte_count, .. } = candidates[first_index];
+            let mut positions = positions.clone();
+            for candidate in candidates[first_index + 1..].iter().take(MAX_MERGED_SEGMENT_COUNT - 1) {
+                byte_count += candidate.needed_bytes;
+                if candidate.positions.start != positions.end
+                    || byte_count > (config.segment_bytes / 4).min(spare_bytes / 2)
+                    || !is_freeable(candidate)
+                {
+                    break;
+                }
+                positions.end = candidate.positions.end;
+            }
+            return Some(Selection { positions, disk_index: 0, is_urgent });
+        }
+        let candidate = match is_full {
+            true => select_on_full_disk(config, &candidates, available_bytes),
+            false => select_by_garbage(config, &candidates, *is_running),
+        };
+        *is_running = candidate.is_some();
+        // A segment that an earlier release has put on a bulk disk stays there until its blobs have moved.
+        let Candidate { positions, segment, .. } = candidate?;
+        Some(Selection { positions: positions.clone(), disk_index: segment.disk_index, is_urgent })
+    }
+
+    /// Holds the writers' locks only for a few segments at a time.
+    fn list_candidates(&self) -> Vec<Candidate> {
+        let segments = self.journal.segments.list_segments(self.journal.get_end());
+        let (mut usages, mut next_start) = (Vec::with_capacity(segments.len()), Some(0));
+        let expired_seconds = self.get_expired_unix_seconds();
+        while let Some(start) = next_start {
+            let mut state = self.state.global.write();
+            next_start = state.summary.usage.copy_segments(start, expired_seconds, &mut usages);
+            RwLockWriteGuard::unlock_fair(state);
+        }
+        let mut usages = usages.iter().peekable();
+        let build_candidate = |(positions, segment): (Range<u64>, Segment)| {
+            // A restart can bring back the usage of segments that have been merged.
+            let parts = std::iter::from_fn(|| usages.next_if(|(start, _)| *start < positions.end));
+            let own_parts = parts.filter(|(start, _)| *start >= positions.start);
+            let usage = own_parts.fold(SegmentUsage::default(), |sum, (_, usage)| sum.add_usage(usage));
+            let file_bytes = segment.count_bytes(&positions);
+            let needed_bytes = usage.needed_bytes.min(file_bytes);
+            let deleted_bytes = usage.deleted_bytes.min(file_bytes - needed_bytes);
+            Candidate { positions, segment, file_bytes, needed_bytes, deleted_bytes }
+        };
+        segments.into_iter().map(build_candidate).collect()
+    }
+}
+
+/// Compaction is due while a fifth of the journal is deleted data, or half of it is garbage of any kind. The selected
+/// segment then has at least that share, so compaction writes at most 4 bytes for each byte that it frees.
+/// The configured minimum of deleted bytes only delays the start, so it does not apply if `is_running`.
+fn select_by_garbage<'a>(config: &StoreConfig, candidates: &'a [Candidate], is_running: bool) -> Option<&'a Candidate> {
+    let file_bytes: u64 = candidates.iter().map(|candidate| candidate.file_bytes).sum();
+    let select_by = |count_bytes: fn(&Candidate) -> u64, divisor: u64, min_bytes: u64, is_started: bool| {
+        let byte_count: u64 = candidates.iter().map(count_bytes).sum();
+        if (byte_count < min_bytes && !is_started) || divisor * byte_count < file_bytes {
+            return None;
+        }
+        let has_share = |candidate: &&Candidate| divisor * count_bytes(candidate) >= candidate.file_bytes.max(1);
+        let (current, ended) = candidates.split_last()?;
+        let best = ended.iter().filter(has_share).max_by_key(|candidate| candidate.get_garbage_share());
+        // Ending the current segment early makes a small file, so it is the last choice.
+        best.or(Some(current).filter(|current| has_share(current) && count_bytes(current) >= min_bytes))
+    };
+    select_by(|candidate| candidate.deleted_bytes, 5, config.min_deleted_bytes, is_running)
+        .or_else(|| select_by(Candidate::count_garbage, 2, config.min_garbage_bytes, false))
+}
+
+/// While new entries are refused for lack of space, any segment of which a twentieth is garbage qualifies, if the rest of it
+/// fits into `available_bytes`.
+fn select_on_full_disk<'a>(
+    config: &StoreConfig,
+    candidates: &'a [Candidate],
+    available_bytes: u64,
+) -> Option<&'a Candidate> {
+    let is_selectable = |candidate: &&Candidate| {
+        candidate.count_garbage() >= config.min_deleted_bytes.max(candidate.file_bytes / 20).max(1)
+            && candidate.needed_bytes <= available_bytes / 8 * 7
+    };
+    candidates.iter().filter(is_selectable).max_by_key(|candidate| candidate.get_garbage_share())
+}
