@@ -118,6 +118,8 @@ pub(crate) struct Candidate {
     pub supports: Supports,
     /// The latest transmission of the entries to each primary.
     pub transmissions: [TransmissionStatus; 3],
+    /// False if its receipts are sent with its checkpoint.
+    pub has_early_receipts: bool,
 }
 
 impl Candidate {
@@ -158,6 +160,7 @@ impl Candidate {
             own_kind: None,
             supports: Supports::default(),
             transmissions: Default::default(),
+            has_early_receipts: false,
         }
     }
 

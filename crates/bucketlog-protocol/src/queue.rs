@@ -22,7 +22,7 @@ pub(crate) struct QueuedEntry {
     pub arrival_round: u64,
     /// True if a peer has forwarded the entry, and so takes this primary for the leader.
     pub is_delegated: bool,
-    /// True if this primary issued a receipt for the entry. Such an entry never expires.
+    /// True if this primary has proposed the entry, and so has signed its receipt. Such an entry never expires.
     pub is_promised: bool,
     /// Marks the entry for removal while a round is committed.
     pub is_saved: bool,

@@ -14,23 +14,19 @@ use crate::link_frames::MessageClass;
 use crate::timing::MAX_BACKOFF_US;
 
 /// A window holds the bytes that its link carries in this time.
-const TARGET_DELAY_US: u64 = 1_000_000;
+pub(crate) const TARGET_DELAY_US: u64 = 1_000_000;
 const MIN_WINDOW_BYTES: usize = 64 << 10;
 const INITIAL_WINDOW_BYTES: usize = 1 << 20;
 const MAX_WINDOW_BYTES: usize = 2 * MAX_ROUND_BYTES;
 /// A rate sample spans this many bytes, or `MIN_WINDOW_BYTES` and this much time. Socket buffers distort a shorter one.
 const SAMPLE_BYTES: usize = 512 << 10;
 const SAMPLE_US: u64 = 250_000;
-/// The age at which a rate sample and the growth of a window expire.
+/// The age at which a rate sample, the growth of a window and a slow transfer expire.
 const MEASUREMENT_LIFETIME_US: u64 = 30_000_000;
 /// A proxy's buffer can hide a slow link, so a message is not repeated before it has had this time per byte.
 const MIN_REPEAT_US_PER_BYTE: u64 = 6;
-/// A receipt precedes the first vote only while each link's backlog takes at most this time and has at most these bytes.
-/// The second limit takes 16 s at 256 kbit/s, and covers a link that has become slower since it was measured.
-const MAX_RECEIPT_DELAY_US: u64 = 5_000_000;
-const MAX_RECEIPT_BACKLOG_BYTES: usize = 512 << 10;
-/// The rate that receipts assume of a link that has not been measured.
-const UNMEASURED_BYTES_PER_SECOND: u64 = 16 << 10;
+/// A link with a longer backlog is congested.
+const MAX_UNCONGESTED_BYTES: usize = 64 << 10;
 const LOCK_ERROR: &str = "no holder of the lock panics";
 
 /// One provider's windows, by peer. Clones share them.
@@ -42,6 +38,11 @@ impl SendWindows {
         let create_window = || Arc::new(SendWindow { size_bytes: INITIAL_WINDOW_BYTES.into(), ..Default::default() });
         self.0.lock().expect(LOCK_ERROR).entry(peer).or_insert_with(create_window).clone()
     }
+
+    /// Records that [`crate::link_frames::LinkDecoder::detect_congestion`] has returned true for the link from `peer`.
+    pub fn record_inbound_congestion(&self, peer: ProviderId, now_us: u64) {
+        self.get_window(peer).record_congestion(now_us);
+    }
 }
 
 #[derive(Debug, Default)]
@@ -52,6 +53,8 @@ pub(crate) struct SendWindow {
     size_expiry_us: AtomicU64,
     bytes_per_second: AtomicU64,
     rate_expiry_us: AtomicU64,
+    /// When the latest slow transfer in either direction expires.
+    congestion_expiry_us: AtomicU64,
     /// For small and for bulk messages. A sample needs messages that end in the order of their starts.
     samples: Mutex<[RateSample; 2]>,
 }
@@ -86,18 +89,9 @@ impl SendWindow {
         (total_bytes * 1_000_000).checked_div(self.bytes_per_second.load(Relaxed)).unwrap_or(0)
     }
 
-    /// Returns true if a proposal in the backlog is likely to arrive well before its receipts lapse.
-    pub fn permits_early_receipts(&self, now_us: u64) -> bool {
-        let is_measured = now_us < self.rate_expiry_us.load(Relaxed);
-        let bytes_per_second =
-            if is_measured { self.bytes_per_second.load(Relaxed) } else { UNMEASURED_BYTES_PER_SECOND };
-        let timely_bytes = bytes_per_second.saturating_mul(MAX_RECEIPT_DELAY_US) / 1_000_000;
-        self.get_backlog_bytes() as u64 <= timely_bytes.min(MAX_RECEIPT_BACKLOG_BYTES as u64)
-    }
-
-    /// Returns true if the link is measured, and one further blob could outlast a receipt's share of the deadline.
-    pub fn is_too_slow_for_receipts(&self, now_us: u64) -> bool {
-        self.estimate_delay_us(MAX_BLOB_BYTES, now_us) > MAX_RECEIPT_DELAY_US
+    /// Returns true if the link has a backlog, or if a recent transfer in either direction took over [`TARGET_DELAY_US`].
+    pub fn is_congested(&self, now_us: u64) -> bool {
+        self.get_backlog_bytes() > MAX_UNCONGESTED_BYTES || now_us < self.congestion_expiry_us.load(Relaxed)
     }
 
     /// Adds `byte_count` to the backlog, whatever the capacity.
@@ -111,8 +105,15 @@ impl SendWindow {
         if now_us < self.size_expiry_us.load(Relaxed) { size_bytes } else { INITIAL_WINDOW_BYTES }
     }
 
+    fn record_congestion(&self, now_us: u64) {
+        self.congestion_expiry_us.fetch_max(now_us + MEASUREMENT_LIFETIME_US, Relaxed);
+    }
+
     /// Doubles a window that is in use with each window of timely bytes, up to the measured rate.
     fn record_transmission(&self, byte_count: usize, start_us: u64, end_us: u64) {
+        if end_us - start_us > TARGET_DELAY_US {
+            self.record_congestion(end_us);
+        }
         let is_bulk = MessageClass::from_entry_bytes(byte_count) == MessageClass::Bulk;
         let sample = &mut self.samples.lock().expect(LOCK_ERROR)[usize::from(is_bulk)];
         let old_size_bytes = self.get_size_bytes(end_us);
@@ -250,15 +251,17 @@ mod tests {
     }
 
     #[test]
-    fn early_receipts_need_a_backlog_that_the_link_carries_in_time() {
-        for (bytes_per_second, max_bytes) in [(None, 80 << 10), (Some(8192), 40 << 10), (Some(1 << 30), 512 << 10)] {
-            let (window, mut now_us) = (create_window(), 1);
-            bytes_per_second.map(|bytes_per_second| send_window(&window, bytes_per_second, &mut now_us));
-            let _backlog = window.reserve_bytes(max_bytes);
-            assert!(window.permits_early_receipts(now_us));
-            let _excess = window.reserve_bytes(1);
-            assert!(!window.permits_early_receipts(now_us));
-        }
+    fn link_is_congested_with_a_backlog_and_after_a_slow_transfer() {
+        let (window, mut now_us) = (create_window(), 1);
+        let backlog = window.reserve_bytes(MAX_UNCONGESTED_BYTES);
+        assert!(!window.is_congested(now_us));
+        let excess = window.reserve_bytes(1);
+        assert!(window.is_congested(now_us));
+        drop((backlog, excess));
+        send_window(&window, 1 << 30, &mut now_us);
+        assert!(!window.is_congested(now_us));
+        send_window(&window, 1 << 20, &mut now_us);
+        assert!(window.is_congested(now_us) && !window.is_congested(now_us + MEASUREMENT_LIFETIME_US));
     }
 
     #[test]

@@ -150,6 +150,11 @@ impl Timeouts {
         }
     }
 
+    /// Returns true if load or slow links have raised the timeouts to their maximum.
+    pub fn is_congested(&self) -> bool {
+        LOAD_FACTOR * self.first_vote_us >= MAX_VOTE_TIMEOUT_US
+    }
+
     /// Returns the wait for a last vote after the first. It grows with the load, so overload does not flood the ledger.
     pub fn get_vote_us(&self) -> u64 {
         (LOAD_FACTOR * self.first_vote_us).min(MAX_VOTE_TIMEOUT_US).max(self.min_vote_us)

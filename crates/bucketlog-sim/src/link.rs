@@ -49,6 +49,10 @@ impl Link {
         events.filter_map(|event| if let LinkEvent::Message(message) = event { Some(message) } else { None }).collect()
     }
 
+    pub fn detect_congestion(&mut self, now_us: u64) -> bool {
+        self.decoder.detect_congestion(now_us)
+    }
+
     /// Returns the time at which the queued messages have left.
     pub fn get_idle_time_us(&self) -> u64 {
         self.batch_end_us + self.encoder.count_unsent_bytes() as u64 * 1_000_000 / self.bytes_per_second.max(1)

@@ -36,6 +36,7 @@ pub struct Process {
     /// Without one, each fetch is sent at once and its response needs no bandwidth.
     pub downlink: Option<Downlink>,
     pub(crate) received: Vec<Envelope>,
+    pub(crate) windows: SendWindows,
     pub(crate) is_syncing: bool,
     /// True once the feed has shown a later incarnation of this provider, or a witness a position that the disk lacks.
     pub(crate) has_lost_state: bool,
@@ -92,6 +93,7 @@ impl Process {
             identity,
             downlink: None,
             received: Vec::new(),
+            windows,
             is_syncing: false,
             has_lost_state: false,
             index,

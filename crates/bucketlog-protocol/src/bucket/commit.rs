@@ -127,6 +127,9 @@ impl Bucket {
         let is_policy_changed = list.entries.last().is_some_and(|signed| signed.entry.header.kind.ends_round());
         let start = self.extend_log(context, entries, &candidate.extension.hashes, end, policy, Some(signed))?;
         if !self.queue.is_empty() {
+            if !candidate.has_early_receipts {
+                self.send_receipts(context, candidate);
+            }
             self.answer_committed_entries(context, candidate, &start, signed);
             self.refuse_withdrawn_entries(context, list);
         }

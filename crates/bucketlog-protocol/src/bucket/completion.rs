@@ -45,10 +45,9 @@ impl Bucket {
         let silent_until_us = now_us + (MAX_BACKOFF_FACTOR + 1) * context.get_retry_interval_us();
         for index in self.list_peer_indexes() {
             let peer = context.peers.get_mut(self.get_primary(index));
-            let is_in_transit = round.has_deferred_receipts
-                && round
-                    .get_own_proposal()
-                    .is_some_and(|own| !own.transmissions[index].may_repeat(peer.connected_us, now_us));
+            let is_in_transit = round.get_own_proposal().is_some_and(|own| {
+                !own.has_early_receipts && !own.transmissions[index].may_repeat(peer.connected_us, now_us)
+            });
             if peer.last_support_us < round.attempt_us && !is_in_transit {
                 peer.silent_until_us = silent_until_us;
             }

@@ -66,12 +66,6 @@ impl Bucket {
         }
     }
 
-    /// Returns true if every connected peer's link is too slow for receipts. An entry that loses its round then waits for
-    /// the winner's blobs and for those before it in the links' queues. One peer cannot cause this.
-    pub(super) fn has_only_slow_links(&self, context: &Context<impl Storage>) -> bool {
-        self.list_windows(context).map(|window| window.is_too_slow_for_receipts(context.now_us())).min() == Some(true)
-    }
-
     /// Lists the windows of the connected peers.
     pub(super) fn list_windows<'a>(&self, context: &'a Context<impl Storage>) -> impl Iterator<Item = &'a SendWindow> {
         let keys = self.list_peer_indexes().map(|index| self.peer_keys[index]).into_iter();

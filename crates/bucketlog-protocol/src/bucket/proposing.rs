@@ -154,9 +154,11 @@ impl Bucket {
         let mut entry_count = 0;
         let mut capacity = self.get_round_capacity(context);
         let mut promised_count = self.queue.iter().filter(|(_, queued)| queued.is_promised).count();
+        let is_repetition = promised_count > 0;
         for queued in self.queue.values_mut().take_while(|queued| !is_seal && is_admitted(&queued.entry)) {
-            // This proposal replaces a lost one on disk, so it must repeat all of its entries.
-            if !capacity.try_add(&queued.entry) && promised_count == 0 {
+            // This proposal replaces a lost one on disk, so it must repeat all of its entries. It takes no further ones,
+            // with which those that have early receipts could wait behind other buckets' blobs.
+            if promised_count == 0 && (is_repetition || !capacity.try_add(&queued.entry)) {
                 self.leadership.is_window_full = entry_count == 0;
                 break;
             }

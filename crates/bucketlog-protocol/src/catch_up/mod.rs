@@ -25,6 +25,8 @@ pub(crate) struct CatchUp {
     next_size_proof_us: u64,
     /// When to ask both peers for the decided proposal, if that has not been done.
     request_us: Option<u64>,
+    /// True once they have been asked for a read on a full disk.
+    has_requested_checkpoint: bool,
     /// True if the attempt began after the seal was known.
     is_after_seal: bool,
     /// The peers' answers to `Recover`.
@@ -62,6 +64,7 @@ impl CatchUp {
             deadline_us: now_us + interval_count * interval_us,
             reports: Default::default(),
             has_sent_claim: false,
+            has_requested_checkpoint: false,
             resume_us: None,
             request_us: Some(now_us + if options.is_bulk { interval_us } else { 0 }),
             is_after_seal: options.is_after_seal,
@@ -98,6 +101,11 @@ impl CatchUp {
     /// Returns true if the peers must be asked for the decided proposal now. `is_awaited` skips the delay.
     pub fn take_proposal_request(&mut self, is_awaited: bool, now_us: u64) -> bool {
         self.request_us.take_if(|time_us| is_awaited || *time_us <= now_us).is_some()
+    }
+
+    /// Returns true if the peers may be asked for a checkpoint, which an attempt does once.
+    pub fn take_checkpoint_request(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_requested_checkpoint, true)
     }
 
     /// Returns true if a copy must prove its size to the ledger now, and then schedules the next proof.

@@ -5,6 +5,7 @@ use bucketlog_proof::{VerifyError, decode};
 
 use super::{BulkLayout, FrameKind, HEADER_BYTES, MAX_DETACHED_BLOBS, MAX_MESSAGE_BYTES, get_entries_mut};
 use crate::Message;
+use crate::send_window::TARGET_DELAY_US;
 use crate::value_buffer::ValueBuffer;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -21,6 +22,8 @@ pub struct LinkDecoder {
     header: Option<(FrameKind, u16)>,
     buffer: ValueBuffer,
     bulk_message: Option<IncompleteMessage>,
+    /// The time since which every read has ended within a bulk message.
+    backlog_start_us: Option<u64>,
 }
 
 struct IncompleteMessage {
@@ -33,6 +36,12 @@ struct IncompleteMessage {
 }
 
 impl LinkDecoder {
+    /// Must be called after each read. Returns true once for each second in which blobs have arrived without a pause.
+    pub fn detect_congestion(&mut self, now_us: u64) -> bool {
+        self.backlog_start_us = self.bulk_message.as_ref().map(|_| self.backlog_start_us.unwrap_or(now_us));
+        self.backlog_start_us.take_if(|start_us| now_us > *start_us + TARGET_DELAY_US).is_some()
+    }
+
     /// Consumes `input` up to the next event. Returns `None` once `input` is empty. An error ends the link.
     pub fn decode_next(&mut self, input: &mut &[u8]) -> Result<Option<LinkEvent>, VerifyError> {
         loop {

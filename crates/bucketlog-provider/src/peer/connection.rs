@@ -117,6 +117,10 @@ impl Connection for LinkConnection {
             Ok(())
         });
         drop((last_batch, vote_sample));
+        let now_us = (context.now - session.shards.clock_origin).as_micros() as u64;
+        if decoder.detect_congestion(now_us) {
+            session.shards.windows.record_inbound_congestion(peer.id, now_us);
+        }
         session.counters.received_frames.add(message_count + notices.len());
         session.counters.received_bytes.add(byte_count);
         self.silent_tick_count = 0;

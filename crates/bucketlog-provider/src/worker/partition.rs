@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use bucketlog_protocol::{SendWindows, Shard};
+use bucketlog_protocol::Shard;
 use bucketlog_store::Store;
 
 use super::connection_table::ConnectionTable;
@@ -29,7 +29,7 @@ pub(super) type MovedPartition = Box<(Partition, Shard<Store>)>;
 pub(super) fn create_partitions(session: &Session) -> io::Result<Vec<MovedPartition>> {
     let (node, inboxes) = (&session.node, &session.shards.inboxes);
     let verifier = &session.shards.verifier;
-    let (config, windows) = (node.config.to_shard_config(node.genesis.window), SendWindows::default());
+    let (config, windows) = (node.config.to_shard_config(node.genesis.window), &session.shards.windows);
     let create_partition = |(index, inbox): (usize, &Arc<Inbox>)| {
         let partition = Partition {
             index,

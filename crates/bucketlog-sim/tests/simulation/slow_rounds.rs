@@ -306,40 +306,23 @@ fn uploads_over_shared_uplinks_lapse_no_receipt() {
 }
 
 #[test]
-fn receipts_stop_while_both_links_are_slow_and_one_slow_peer_cannot_stop_them() {
-    for (bytes_per_second, expects_receipt) in [(100_000, false), (1 << 30, true)] {
-        let mut cluster = start_cluster(2, 100_000);
-        cluster.env.network.bytes_per_second.insert((X, A), bytes_per_second);
-        cluster.run_for(SECOND_US);
-        let (bucket, sender) = (cluster.env.topology.buckets[0].id, cluster.env.topology.get_provider_id(X));
-        let message = Message::Forward {
-            bucket,
-            entries: vec![cluster.create_large_entry(bucket, MIB)],
-            authenticators: Vec::new(),
-        };
-        cluster.send_input(X, Input::Message { sender, message });
-        cluster.run_for(25 * SECOND_US);
-        let proposals = record_receipts(&mut cluster);
-        let request_index = start_write_at(&mut cluster, X, 1, 100);
-        cluster.run_for(SECOND_US);
-        assert!(matches!(cluster.get_outcome(request_index), Some(Outcome::Saved { .. })));
-        assert_eq!(!proposals.borrow().is_empty(), expects_receipt, "bytes_per_second {bytes_per_second}");
-    }
-}
-
-#[test]
-fn late_first_vote_yields_no_receipt_once_another_value_is_decided() {
+fn proposal_that_has_lost_before_its_sync_yields_no_receipt() {
     let mut cluster = start_cluster(1, 1 << 30);
     cluster.run_for(SECOND_US);
     let proposals = record_receipts(&mut cluster);
-    let delays_us = [A, B].map(|peer| ((Node::Provider(peer), Node::Provider(X)), 100_000));
+    let delays_us = [A, B].map(|peer| ((Node::Provider(peer), Node::Provider(X)), SECOND_US));
     cluster.env.network.link_delays_us.extend(delays_us);
-    start_write_at(&mut cluster, X, 0, MIB);
-    cluster.run_for(50_000);
+    cluster.providers[X].conditions.max_sync_delay_us = 100_000;
+    start_write_at(&mut cluster, X, 0, 100);
+    let count_queued =
+        |cluster: &Cluster| cluster.providers[X].process.as_ref().unwrap().shard.get_statistics().queued_entry_count;
+    while count_queued(&cluster) == 0 {
+        cluster.run_for(10);
+    }
     let bucket = cluster.env.topology.buckets[0].id;
-    let own_value = cluster.env.transcript.get_traffic(&bucket).candidates[0].proposal.to_value();
-    cluster.send_input(X, Input::Decision(RoundValue { proposal: Digest([1; 32]), ..own_value }));
-    cluster.run_for(100_000);
+    cluster.send_input(X, Input::Decision(RoundValue { bucket, epoch: 0, round: 1, proposal: Digest([1; 32]) }));
+    cluster.run_for(150_000);
+    assert_eq!(cluster.env.transcript.get_traffic(&bucket).candidates.len(), 1);
     assert_eq!(*proposals.borrow(), []);
 }
 

@@ -76,7 +76,8 @@ impl Bucket {
         // A full disk fetches nothing, but a fresh statement needs only the checkpoint with which a peer answers.
         let needs_checkpoint = !self.read_waiters.is_empty() && !context.storage.has_free_space();
         let Some(catch_up) = &mut self.catch_up else { return };
-        if catch_up.take_proposal_request(is_awaited, context.now_us())
+        let is_due = catch_up.take_proposal_request(is_awaited, context.now_us());
+        if ((needs_checkpoint && catch_up.take_checkpoint_request()) || is_due)
             && let Some(value) =
                 self.decision.filter(|_| (needs_checkpoint || self.can_join_round(context)) && self.is_lagging(context))
         {
