@@ -31,7 +31,7 @@ The protocol already allowed any order, and the simulator reorders packets. Thes
 
 ## Receipts
 
-These are runs of [the bug's script](../tests/known-bugs/3-protocol/slow-uplinks-lapse-receipts.py) on a loaded machine. A run fails if any provider gets a verdict.
+These are runs of [the bug's script](../tests/known-bugs/fixed/slow-uplinks-lapse-receipts.py) on a loaded machine. A run fails if any provider gets a verdict.
 
 | Variant | Failed runs | Rounds finished, counted at each primary |
 |---|--:|--:|
@@ -55,5 +55,4 @@ The plan let one fast follower qualify. That follower may have a full disk, so a
 
 ## Limits
 
-- A link's rate is remembered for 30 s. A stall of both links during a transfer can suppress receipts for that long.
-- A link that becomes slow just after a receipt, or that is slow only toward the signer, can still let that receipt lapse.
+Those rules still lapsed a receipt in about one run of 15. [receipt-timing.md](receipt-timing.md) has the cause, and the rule that replaced them.

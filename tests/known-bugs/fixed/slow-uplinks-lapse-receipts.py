@@ -3,8 +3,6 @@
 The script runs in a network namespace of its own, and needs root, tc and nft. CONTROL=1 leaves out the uploads.
 """
 
-# Race: since receipts follow the links' rates, only some runs still lapse one.
-
 import itertools
 import os
 import subprocess
