@@ -1,4 +1,4 @@
-//! Decodes a store's index rows, and a compacted segment's table whose checksums are valid. It must not panic.
+//! Decodes a store's index rows and updates, and a compacted segment's table whose checksums are valid. It must not panic.
 
 #![no_main]
 
@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 
 use bucketlog_fuzz::{Edit, RECORD, apply_edits};
 use bucketlog_proof::encode;
-use bucketlog_store::fuzzing::{decode_edited_head, decode_rows, read_compacted};
+use bucketlog_store::fuzzing::{decode_edited_head, decode_rows, decode_update, read_compacted};
 
 const BLOCK_BYTES: u32 = 4096;
 
@@ -18,6 +18,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     let ([head_edits, summary_edits], extents, [first_offset, read_offset, read_length], row) = input;
     decode_edited_head(*RECORD, |row| apply_edits(row, &head_edits));
     decode_rows(row);
+    decode_update(row);
 
     let mut summary = encode(&(1u64 << 20, 1u32, [BLOCK_BYTES; 2]));
     apply_edits(&mut summary, &summary_edits);

@@ -1,6 +1,7 @@
 //! The order in which a provider applies and stores the records of its ledger feed.
 
 use bucketlog_proof::{BucketId, ProviderRecord, Record};
+use foldhash::HashMap;
 
 use crate::Input;
 
@@ -25,7 +26,8 @@ pub fn plan_steps(records: &[(u64, &Record)]) -> Vec<FeedStep> {
         let providers: Vec<_> = group.iter().filter_map(get_provider).collect();
         let save = FeedStep::Save { next_index: group[group.len() - 1].0 + 1, providers: providers.clone() };
         if providers.is_empty() {
-            let inputs: Vec<_> = group.iter().filter_map(|(_, record)| Some(to_bucket_input(record)?.1)).collect();
+            let mut inputs: Vec<_> = group.iter().filter_map(|(_, record)| Some(to_bucket_input(record)?.1)).collect();
+            add_first_limits(&mut inputs);
             steps.extend((!inputs.is_empty()).then_some(FeedStep::Apply(inputs)));
             steps.push(save);
         } else {
@@ -34,6 +36,20 @@ pub fn plan_steps(records: &[(u64, &Record)]) -> Vec<FeedStep> {
         }
     }
     steps
+}
+
+/// Gives each new bucket among `inputs` the limits of its first agreement there, which then changes nothing.
+fn add_first_limits(inputs: &mut [Input]) {
+    let mut next_limits = HashMap::default();
+    for input in inputs.iter_mut().rev() {
+        match *input {
+            Input::Agreement(record) => _ = next_limits.insert(record.bucket, record.limits),
+            Input::Bucket(record) if let Some(limits) = next_limits.remove(&record.bucket) => {
+                *input = Input::PaidBucket(record, limits);
+            }
+            _ => {}
+        }
+    }
 }
 
 /// Returns the bucket that `record` changes, and the input that does so.

@@ -1,6 +1,6 @@
 //! A shard's inputs and outputs.
 
-use bucketlog_proof::market::AgreementRecord;
+use bucketlog_proof::market::{AgreementRecord, Limits};
 use bucketlog_proof::recovery::BucketClaim;
 use bucketlog_proof::{
     Authenticators, BucketId, BucketRecord, HashedRange, MigrationRecord, MigrationStep, ProviderId, ProviderRecord,
@@ -61,6 +61,8 @@ pub enum Input {
     Provider(ProviderRecord),
     /// A bucket record from the ledger's feed. A repeated record has no effect.
     Bucket(BucketRecord),
+    /// Like [`Self::Bucket`], with the limits of the [`Self::Agreement`] that follows. One journal record then has both.
+    PaidBucket(BucketRecord, Limits),
     /// The answer to [`Output::Locate`]: the active epoch, and the target of the open migration.
     Located(BucketRecord, Option<Box<BucketRecord>>),
     /// A migration record from the ledger's feed. A repeated record has no effect.
@@ -85,7 +87,7 @@ impl Input {
             Self::Checkpoint(signed) => Some(signed.checkpoint.bucket),
             Self::Relay(input) => Some(input.bucket()),
             Self::Fetched { request, .. } => Some(request.bucket),
-            Self::Bucket(record) | Self::Located(record, _) => Some(record.bucket),
+            Self::Bucket(record) | Self::PaidBucket(record, _) | Self::Located(record, _) => Some(record.bucket),
             Self::Migration(record) => Some(record.bucket()),
             Self::Agreement(record) => Some(record.bucket),
             Self::Claimed(claim) => Some(claim.bucket),

@@ -10,8 +10,10 @@ use crate::bulk::{BulkRecord, ExtentRow, SegmentRow};
 use crate::index::{EntryRow, HeadPrefix, IndexedEntry, ProviderTable, decode_row};
 use crate::journal::compacted::ExtentTable;
 use crate::platform::{FileReader, NativeFile};
+use crate::record::UpdateRecord;
 use crate::runs::RunRow;
 use crate::state::Snapshot;
+use crate::update_encoding::decode_pending;
 
 /// Decodes the head row of a new bucket after `edit_row`, and appends to its log.
 pub fn decode_edited_head(record: BucketRecord, edit_row: impl FnOnce(&mut Vec<u8>)) {
@@ -31,6 +33,16 @@ pub fn decode_rows(bytes: &[u8]) {
     crate::index::BlockCursor::new(bytes.to_vec().into()).seek(&crate::index::Key::MAX);
     let _ = crate::index::pages::PageBuilder::from_page(bytes, 0, &(1..2));
     let _ = decode_row::<RunRow>(bytes).map(|row| row.record.find_node(NodeId { level: 0, index: 0 }));
+}
+
+/// Decodes `bytes` as an update with its pending votes, and checks that its own encoding is stable.
+pub fn decode_update(bytes: &[u8]) {
+    let Ok(record) = borsh::from_slice::<UpdateRecord>(bytes) else { return };
+    let _ = record.pending.as_ref().map(|bytes| decode_pending(record.bucket, bytes));
+    if record.checkpoint.as_ref().is_none_or(|signed| signed.checkpoint.bucket == record.bucket) {
+        let bytes = encode(&record);
+        assert_eq!(encode(&borsh::from_slice::<UpdateRecord>(&bytes).expect("an encoded update decodes")), bytes);
+    }
 }
 
 /// Decodes `bytes` as each record and row for bulk disks, and reads the footer of the bulk segment `file`.

@@ -42,6 +42,7 @@ mod store;
 mod stripe;
 mod tasks;
 mod update;
+mod update_encoding;
 mod usage;
 mod writer;
 

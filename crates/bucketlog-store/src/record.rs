@@ -5,30 +5,26 @@
 //! [`crate::pack`] defines its own records.
 
 use std::borrow::Cow;
-use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::{BucketId, Deletion, Digest, Entry, EntryHeader, Horizon, SignedCheckpoint};
+use bucketlog_proof::{BucketId, Deletion, Digest, Entry, EntryHeader, SignedCheckpoint};
 use bucketlog_protocol::storage::{BucketInfo, StagedId};
-use bucketlog_protocol::{Pending, inline_list};
 use bytes::Bytes;
 use smallvec::SmallVec;
 
-use crate::index::{BlobState, varint};
+use crate::index::BlobState;
 use crate::journal::frame::{HEADER_BYTES, Location, RecordKind};
+use crate::update_encoding::decode_pending;
 
 /// The length of an `Entry` record without blob and signature: the frame, an [`EntryHeader`] and the blob's length.
 pub(crate) const EMPTY_ENTRY_RECORD_BYTES: u32 = HEADER_BYTES as u32 + 117 + 4;
 
-/// One atomic change to a bucket.
-#[derive(BorshSerialize, BorshDeserialize)]
+/// One atomic change to a bucket. [`crate::update_encoding`] defines its bytes.
 pub(crate) struct UpdateRecord<'a> {
     pub bucket: BucketId,
     /// With `previous_round`, lets replay skip the updates that follow a lost one.
-    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub previous_size: u64,
-    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub previous_round: u64,
     /// True if the update starts from an empty log, which discards the previous one.
     pub is_log_deleted: bool,
@@ -36,31 +32,34 @@ pub(crate) struct UpdateRecord<'a> {
     pub is_near_quota: bool,
     /// `None` if unchanged.
     pub info: Option<Cow<'a, BucketInfo>>,
-    #[borsh(serialize_with = "inline_list::write_list", deserialize_with = "inline_list::read_list")]
     pub entries: SmallVec<[EntrySummary; 1]>,
     /// The highest time in the write IDs of `entries`, or 0.
-    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
     pub max_write_time_us: u64,
     /// The effect of the delete entries among `entries`, in their order.
     pub deletions: Vec<DeletedRange>,
     pub checkpoint: Option<Cow<'a, SignedCheckpoint>>,
-    /// The encoded [`bucketlog_protocol::Pending`] after the update.
+    /// The [`crate::update_encoding::EncodedPending`] after the update.
     pub pending: Option<Box<[u8]>>,
-    /// The horizon of `info`. It is left out if it is the default, as in version 1.
-    #[borsh(serialize_with = "write_horizon", deserialize_with = "read_horizon")]
-    pub horizon: Horizon,
-}
-
-fn write_horizon(horizon: &Horizon, writer: &mut impl io::Write) -> io::Result<()> {
-    if *horizon == Horizon::default() { Ok(()) } else { horizon.serialize(writer) }
-}
-
-fn read_horizon(reader: &mut impl io::Read) -> io::Result<Horizon> {
-    let mut bytes = Vec::new();
-    if reader.read_to_end(&mut bytes)? == 0 { Ok(Horizon::default()) } else { borsh::from_slice(&bytes) }
 }
 
 impl UpdateRecord<'_> {
+    /// Returns the update of an empty log that only clears the pending votes.
+    pub fn new(bucket: BucketId) -> Self {
+        Self {
+            bucket,
+            previous_size: 0,
+            previous_round: 0,
+            is_log_deleted: false,
+            is_near_quota: false,
+            info: None,
+            entries: SmallVec::new(),
+            max_write_time_us: 0,
+            deletions: Vec::new(),
+            checkpoint: None,
+            pending: None,
+        }
+    }
+
     /// Makes the update follow a log of `size` entries, which is at least `previous_size`.
     pub fn skip_entries_below(&mut self, size: u64) {
         self.entries.drain(..(size - self.previous_size).min(self.entries.len() as u64) as usize);
@@ -119,7 +118,7 @@ pub(crate) fn list_entry_locations(kind: RecordKind, body: &[u8]) -> Option<Vec<
     match kind {
         RecordKind::Update => {
             let record: UpdateRecord = borsh::from_slice(body).ok()?;
-            let pending = record.pending.and_then(|bytes| borsh::from_slice::<Pending>(&bytes).ok());
+            let pending = record.pending.and_then(|bytes| decode_pending(record.bucket, &bytes).ok());
             let staged_ids = pending.iter().flat_map(|pending| pending.list_staged());
             let staged = staged_ids.map(|&StagedId { position, length }| Location { position, length });
             Some(record.entries.iter().map(|entry| entry.location).chain(staged).collect())

@@ -350,20 +350,7 @@ impl BucketReplay<'_> {
 
 /// Returns an update that changes nothing.
 fn build_update(bucket: BucketId, previous_size: u64, previous_round: u64) -> UpdateRecord<'static> {
-    UpdateRecord {
-        bucket,
-        previous_size,
-        previous_round,
-        is_log_deleted: false,
-        is_near_quota: false,
-        info: None,
-        entries: Default::default(),
-        max_write_time_us: 0,
-        deletions: Vec::new(),
-        checkpoint: None,
-        pending: None,
-        horizon: Default::default(),
-    }
+    UpdateRecord { previous_size, previous_round, ..UpdateRecord::new(bucket) }
 }
 
 fn decode_unlisted_entry(mut body: &[u8]) -> Option<Entry> {

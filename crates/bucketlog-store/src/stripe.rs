@@ -7,10 +7,11 @@ use foldhash::HashMap;
 
 use crate::index::pages::{PAGE_LENGTH, PageBuilder, get_paged_sequences};
 use crate::index::{
-    BucketKey, EntryRow, Head, HeadTable, IndexedEntry, Key, KeyHasher, Memtables, ProviderTable, Varint, decode_row,
+    BucketKey, EntryRow, Head, HeadTable, IndexedEntry, Key, KeyHasher, Memtables, ProviderTable, Varint,
 };
 use crate::journal::frame::Location;
 use crate::record::{EntrySummary, UpdateRecord};
+use crate::update_encoding::decode_pending;
 
 /// The alignment keeps two stripes out of one cache line.
 #[repr(align(128))]
@@ -39,7 +40,8 @@ impl Stripe {
     }
 
     pub fn get_pending(&self, bucket: &BucketId) -> Result<Option<Pending>, StorageError> {
-        self.summary.pending.get(bucket).map(|bytes| decode_row(bytes)).transpose()
+        let pending = self.summary.pending.get(bucket).map(|bytes| decode_pending(*bucket, bytes)).transpose();
+        pending.map_err(|error| StorageError::Damaged(format!("pending votes of bucket {bucket}: {error}")))
     }
 
     pub fn apply_pending(&mut self, bucket: BucketId, pending: Option<Box<[u8]>>) {

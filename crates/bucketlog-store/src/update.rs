@@ -103,9 +103,6 @@ impl State {
         if let Some(info) = record.info {
             memtable.insert_row(Key::for_bucket(bucket_key), &(record.bucket, info.incarnation));
             (head.info, head.prefix.info_position) = (info, location.position);
-            if head.info.horizon != record.horizon {
-                head.info.to_mut().horizon = record.horizon;
-            }
         }
         self.store_head(stripe, bucket_key, head);
     }

@@ -17,6 +17,7 @@ use crate::journal::{EncodedRecords, encode_boxed};
 use crate::progress::build_input_error;
 use crate::record::{EMPTY_ENTRY_RECORD_BYTES, EntrySummary, RepairRecord, UpdateRecord, list_deletions};
 use crate::update::PreparedUpdate;
+use crate::update_encoding::EncodedPending;
 
 /// The most entries and blob bytes in one call. Both are far above the limits of a round.
 const MAX_WRITE_ENTRIES: usize = 1 << 20;
@@ -175,8 +176,7 @@ impl Store {
                 .unwrap_or(0),
             deletions: list_deletions(update.entries.iter(), update.previous_end.frontier.size()),
             checkpoint: update.checkpoint.map(Cow::Borrowed),
-            pending: update.pending.map(encode_boxed),
-            horizon: if update.is_info_changed { update.info.horizon } else { Default::default() },
+            pending: update.pending.map(|pending| encode_boxed(&EncodedPending(pending))),
         };
         let bucket_key = shared.hasher.hash_bucket(&record.bucket);
         let encoded = EncodedRecords::from_record(RecordKind::Update, &record);

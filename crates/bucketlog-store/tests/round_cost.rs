@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bucketlog_proof::authenticator::{WriterKey, WriterSecret};
+use bucketlog_proof::market::{AgreementRecord, Limits};
 use bucketlog_proof::*;
 use bucketlog_protocol::api::AppendReply;
+use bucketlog_protocol::feed::{FeedStep, plan_steps};
 use bucketlog_protocol::leader::rank_primaries;
 use bucketlog_protocol::{Identity, Input, Message, Now, Output, RequestToken, Shard, ShardConfig, ShardGroup};
 use bucketlog_store::{Store, StoreConfig};
@@ -116,10 +118,7 @@ impl Cluster {
                     inputs.extend([Input::LinkSecret { peer, secret }, Input::PeerLink { peer, is_connected: true }]);
                 }
             }
-            inputs.extend(writers.iter().map(|(key, _)| {
-                let owner = key.public_key();
-                Input::Bucket(BucketRecord { bucket: BucketId::derive(&owner, 0), owner, epoch: 0, primaries })
-            }));
+            inputs.extend(list_creation_inputs(writers.iter().map(|(key, _)| key.public_key()), primaries));
             Provider { group: shard.into(), inbox: Vec::new() }
         });
         let mut cluster = Self {
@@ -150,6 +149,12 @@ impl Cluster {
         for provider in &self.providers {
             assert_eq!(provider.group.get_statistics().committed_entry_count, self.sent_count as u64);
         }
+    }
+
+    /// Returns the mean of the bytes that were appended to each journal.
+    fn count_journal_bytes(&self) -> usize {
+        let stores = self.providers.iter().map(|provider| provider.group.shards[0].storage());
+        stores.map(|store| store.get_statistics().journal_bytes as usize).sum::<usize>() / self.providers.len()
     }
 
     fn send_write(&mut self) {
@@ -203,6 +208,21 @@ impl Cluster {
     }
 }
 
+/// Returns the inputs for the ledger's records of one new bucket of each of `owners`.
+fn list_creation_inputs(owners: impl Iterator<Item = PublicKey>, primaries: Primaries) -> Vec<Input> {
+    let limits = Limits { quota_bytes: 1 << 30, write_limit_bytes: 1 << 34, paid_until_ms: 2 * START_UNIX_MS };
+    let build_records = |owner| {
+        let bucket = BucketId::derive(&owner, 0);
+        let record = BucketRecord { bucket, owner, epoch: 0, primaries };
+        (Record::Bucket(record), Record::Agreement(AgreementRecord { bucket, limits }))
+    };
+    let (buckets, agreements): (Vec<_>, Vec<_>) = owners.map(build_records).unzip();
+    match plan_steps(&Vec::from_iter((0..).zip(buckets.iter().chain(&agreements)))).remove(0) {
+        FeedStep::Apply(inputs) => inputs,
+        step => panic!("the feed starts with {step:?}"),
+    }
+}
+
 /// Returns the allocations per write in the steps of all three providers, after a first write to each bucket.
 fn measure_writes(bucket_count: usize, write_count: usize) -> f64 {
     let mut cluster = Cluster::new(bucket_count);
@@ -222,6 +242,21 @@ fn uncontested_write_makes_few_allocations() {
     // More buckets than a shard keeps in memory.
     let allocation_count = measure_writes(4_000, 4_000);
     assert!(allocation_count <= MAX_ALLOCATION_COUNT, "a write made {allocation_count} allocations");
+}
+
+/// Release 0.3 wrote 538 bytes for a bucket. A footer repeats them. See `journal/bytes-per-write.md`.
+#[test]
+fn bucket_and_write_take_few_bytes_of_the_journal() {
+    const BUCKET_COUNT: usize = 4_000;
+    const MAX_BUCKET_BYTES: usize = 260;
+    const MAX_WRITE_OVERHEAD_BYTES: usize = 1_800;
+    let mut cluster = Cluster::new(BUCKET_COUNT);
+    let creation_bytes = cluster.count_journal_bytes();
+    cluster.save_writes(BUCKET_COUNT);
+    let write_bytes = (cluster.count_journal_bytes() - creation_bytes) / BUCKET_COUNT;
+    let (bucket_bytes, overhead_bytes) = (creation_bytes / BUCKET_COUNT, write_bytes - BLOB_BYTES);
+    println!("each primary journals {bucket_bytes} bytes per bucket, and {overhead_bytes} beside each blob");
+    assert!(bucket_bytes <= MAX_BUCKET_BYTES && overhead_bytes <= MAX_WRITE_OVERHEAD_BYTES);
 }
 
 #[test]

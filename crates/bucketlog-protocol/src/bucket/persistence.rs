@@ -1,5 +1,6 @@
 //! Loads a bucket from storage and writes its changes.
 
+use bucketlog_proof::market::Limits;
 use bucketlog_proof::{
     BucketRecord, Checkpoint, Digest, LogPosition, SignedCheckpoint, Statement, Support, SupportKind, VerifyError,
 };
@@ -30,8 +31,13 @@ impl Change<'_> {
 
 impl Bucket {
     /// Stores a bucket that the ledger's feed announced.
-    pub fn create(context: &mut Context<impl Storage>, record: BucketRecord, role: Role) -> Result<Self, StorageError> {
-        let mut info = BucketInfo::new(record, 0);
+    pub fn create(
+        context: &mut Context<impl Storage>,
+        record: BucketRecord,
+        role: Role,
+        limits: Option<Limits>,
+    ) -> Result<Self, StorageError> {
+        let mut info = BucketInfo { limits, ..BucketInfo::new(record, 0) };
         info.set_role(record, role, context.get_feed_incarnation());
         let checkpoint = Checkpoint::initial(record.bucket);
         let bucket =

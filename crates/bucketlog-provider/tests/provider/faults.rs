@@ -345,7 +345,7 @@ struct UnknownDecision;
 impl ShardHook for UnknownDecision {
     fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
         let decision = inputs.iter().find_map(|input| match input {
-            Input::Bucket(record) => {
+            Input::Bucket(record) | Input::PaidBucket(record, _) => {
                 Some(RoundValue { bucket: record.bucket, epoch: 0, round: 1, proposal: Digest([1; 32]) })
             }
             _ => None,

@@ -65,7 +65,6 @@ impl State {
             deletions: list_deletions(entries.iter().map(|entry| &entry.0), size),
             checkpoint: checkpoint.map(Cow::Borrowed),
             pending: None,
-            horizon: Default::default(),
         };
         let update = PreparedUpdate::new(self, tree, bucket_key, record, head, false)?;
         let stripe = self.get_stripe(bucket_key);
