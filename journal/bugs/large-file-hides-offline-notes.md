@@ -16,4 +16,4 @@ has no base, so the queue cancelled it.
 
 **Cost.** None. Offline, each such file still delays the list by a request's timeout.
 
-**Test.** `tests/known-bugs/fixed/large-file-hides-offline-notes.py`, which fails without the fix.
+**Test.** A script failed without the fix. The web app has since replaced that example, and `check_offline_large_file` in `check_notes_app.py` has the same case.

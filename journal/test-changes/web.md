@@ -18,6 +18,7 @@ The notes web app replaces the terminal example `notes.rs`, which repeated the l
 | `test_notes_sync_live_in_both_directions`, `test_notes_save_the_line_after_a_title` | `check_live_edits`, `check_import` for the removal, and `edits_reach_other_devices_with_history_and_proofs` |
 | `test_notes_continue_in_an_imported_bucket`, `notes_keep_their_bases_when_the_app_selects_the_successor` | `check_import`, and `open_document_continues_after_an_import` |
 | `test_notes_start_offline_and_keep_an_edit_through_a_kill` | `check_offline_restart`, and `offline_edit_is_unsaved_until_the_network_returns` |
+| The script `large-file-hides-offline-notes` | `check_offline_large_file`. The script was overlooked at first. It kept passing where an old build of the example remained in `target`, and failed in a fresh checkout. |
 
 ## Independent check
 

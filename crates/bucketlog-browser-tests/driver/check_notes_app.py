@@ -276,6 +276,25 @@ def check_eviction(app: App, tab: Tab) -> None:
     expect(text_area).to_have_value(app.texts["Plan"][-1])
 
 
+def check_offline_large_file(app: App, browser: Browser) -> None:
+    """A file that is too large for the cache sorts first, and hides neither a later note nor its removal."""
+    app.put_note("A large file", os.urandom(1_500_000).hex())
+    app.put_note("Todo", "milk")
+    page = open_app(browser).page
+    expect_state(page, "A large file", "Saved")
+    app.expect_text(page, "Todo")
+    page.close()
+    app.cluster.set_online(False)
+    page = open_app(browser).page
+    app.expect_text(page, "Todo")
+    click_button(page, "Remove note")
+    expect_state(page, "Todo", "Unsaved")
+    app.cluster.set_online(True)
+    expect(find_note(page, "Todo")).to_be_hidden()
+    del app.texts["Todo"]
+    assert "notes/Todo.md" not in {file["path"] for file in app.cluster.get_json("ls", "notes")["files"]}
+
+
 def check_import(app: App, pages: list[Page]) -> None:
     """Notes that were opened before an import are edited and removed after it, without a conflict copy."""
     text_area = app.expect_text(pages[0], "Plan")
@@ -329,6 +348,8 @@ def run_scenario(app: App, browser: Browser) -> None:
         check_eviction(app, open_app(browser))
     with run_step(browser, "one version per edit"):
         app.assert_history()
+    with run_step(browser, "a removal offline beside a large file"):
+        check_offline_large_file(app, browser)
     with run_step(browser, "an import"):
         check_import(app, [open_app(browser).page for _ in range(2)])
 
