@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use borsh::BorshDeserialize;
-use bucketlog_proof::{BucketId, ProviderId, ProviderRecord, SignedBatch, decode, encode};
+use bucketlog_proof::{BucketId, ProviderId, ProviderRecord, ProviderStatus, SignedBatch, decode, encode};
 use bucketlog_protocol::storage::JournalSequence;
 use bucketlog_protocol::{Losses, StorageError};
 use bucketlog_store::{ScrubCursor, Store};
@@ -84,7 +84,7 @@ pub(crate) fn load_feed_cursor(store: &Store) -> Result<u64, StorageError> {
     Ok(load_value(store, FEED_CURSOR_KEY)?.unwrap_or(0))
 }
 
-/// Returns each provider's latest record before the feed cursor.
+/// Returns the latest record before the feed cursor of each provider that has not departed.
 pub(crate) fn load_providers(store: &Store) -> Result<Vec<ProviderRecord>, StorageError> {
     store.list_metadata(PROVIDER_PREFIX).iter().map(|(key, value)| decode_value(key, value)).collect()
 }
@@ -95,9 +95,12 @@ pub(crate) fn save_feed_cursor(
     next_index: u64,
     providers: &[ProviderRecord],
 ) -> Result<JournalSequence, StorageError> {
-    let encode_record =
-        |record: &ProviderRecord| (format!("{PROVIDER_PREFIX}{}", record.provider), Some(encode(record)));
-    let mut changes: Vec<_> = providers.iter().map(encode_record).collect();
+    let mut changes = Vec::new();
+    for record @ ProviderRecord { provider, status, .. } in providers {
+        let has_departed = *status == ProviderStatus::Departed;
+        changes.push((format!("{PROVIDER_PREFIX}{provider}"), (!has_departed).then(|| encode(record))));
+        changes.extend(has_departed.then(|| (format!("{LAST_BATCH_PREFIX}{provider}"), None)));
+    }
     changes.push((FEED_CURSOR_KEY.to_owned(), Some(encode(&next_index))));
     write_changes(store, &changes)
 }

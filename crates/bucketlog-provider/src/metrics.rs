@@ -139,6 +139,7 @@ impl Monitor for ProviderMonitor {
                 "Buckets whose unfinished work makes no progress",
                 session.stuck_buckets.lock().len() as u64,
             ),
+            ("known_peers", "Other providers that have not departed", session.peers.count_known() as u64),
             ("connected_peers", "Peers with a link", session.peers.count_connected() as u64),
             (
                 "ledger_feed_current",

@@ -93,7 +93,7 @@ pub(crate) async fn run_session(
         },
         store: store.clone(),
         shards: ShardRouter::new(node.config.threads),
-        peers: PeerTable::default(),
+        peers: PeerTable::new(node.key.public_key()),
         clients: Clients::default(),
         reader: Reader::default(),
         audits: Audits::default(),
@@ -119,9 +119,11 @@ pub(crate) async fn run_session(
     let (startup_check, mut startup_checks) = mpsc::channel(1);
     session.spawn_task("anchors", ledger::post_anchors(session.clone(), startup_check.clone()));
     for record in metadata::load_providers(store)? {
-        peer::register_peer(&session, &record, Some(startup_check.clone()))?;
+        peer::register_peer(&session, &record)?;
         session.shards.broadcast_input(Input::Provider(record));
     }
+    peer::start_partner_passes(&session).await?;
+    peer::update_links(&session, Some(&startup_check));
     drop(startup_check);
     // Not a task, which could still hold the port when the next session binds it.
     let mut server = Box::pin(serve_port(session.clone(), listener));

@@ -81,7 +81,15 @@ impl Client {
         }
     }
 
-    /// Returns every provider's offer, finances and track record.
+    /// Returns the offer, finances and track record of `provider`, even if it has departed.
+    pub async fn get_listing(&self, provider: ProviderId) -> Result<Option<Listing>, Error> {
+        match self.ledger().query_market(&MarketQuery::Listing(provider)).await? {
+            MarketAnswer::Listing(listing) => Ok(listing.map(|listing| *listing)),
+            _ => Err(report_mismatch()),
+        }
+    }
+
+    /// Returns the listing of every provider that has not departed.
     pub async fn list_listings(&self) -> Result<Vec<Listing>, Error> {
         match self.ledger().query_market(&MarketQuery::Listings).await? {
             MarketAnswer::Listings(listings) => Ok(listings),

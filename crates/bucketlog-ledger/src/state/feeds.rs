@@ -65,7 +65,7 @@ impl<S: Store> Ledger<S> {
     /// Returns the feeds that include each of the records at `indexes`.
     pub(super) fn find_feeds(&self, indexes: Range<u64>) -> Result<BTreeMap<u64, Vec<FeedId>>, StoreError> {
         let mut feeds: BTreeMap<u64, Vec<FeedId>> = BTreeMap::new();
-        for feed in self.providers.keys().copied().map(Some).chain([None]) {
+        for feed in self.providers.keys().chain(self.providers.list_departed()).copied().map(Some).chain([None]) {
             let rows = self.list_feed_rows(feed, indexes.start, indexes.end - 1)?;
             for index in rows.into_iter().flat_map(|(_, row)| row).filter(|index| indexes.contains(index)) {
                 feeds.entry(index).or_default().push(feed);

@@ -24,16 +24,16 @@ mod outages;
 mod providers;
 mod pruning;
 mod recovery;
+mod registry;
 mod rejection;
 mod rules;
 mod standing;
 mod store;
 mod verdicts;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bucketlog_proof::{Frontier, LedgerHead, ProviderId, VerifyError};
+use bucketlog_proof::{Frontier, LedgerHead, VerifyError};
 pub use bucketlog_rpc::ledger::{BucketEntry, FeedBatch, FeedRecord, Outcome, ProviderEntry};
 
 pub use self::audits::{AuditAction, AuditCommand, MAX_RUNNING_CHALLENGES, SAMPLE_DEPOSIT, SAMPLES_PER_SECOND};
@@ -51,12 +51,13 @@ pub use self::market::{MarketRejection, MarketSummary, OPERATION_FEE, Supply, US
 pub use self::membership::{MembershipCommand, MembershipRejection, MembershipState};
 use self::migration::{CustodyTable, RepairCandidate};
 pub use self::migration::{
-    EpochCause, MAX_OPEN_REPAIRS, MIN_REPAIR_TIMEOUT_MS, MigrationCommand, MigrationRejection, SEAL_TIMEOUT_MS,
-    VerifiedMigrationRequest,
+    EpochCause, MAX_OPEN_REPAIRS, MIN_REPAIR_TIMEOUT_MS, MigrationCommand, MigrationRejection,
+    OPEN_REPAIRS_PER_PROVIDER, SEAL_TIMEOUT_MS, VerifiedMigrationRequest,
 };
-use self::providers::ProviderRow;
-pub use self::providers::{HEARTBEAT_TIMEOUT_MS, MAX_PROVIDER_COUNT};
+pub use self::providers::HEARTBEAT_TIMEOUT_MS;
 pub use self::pruning::{DEFAULT_RETENTION_MS, MIN_RETENTION_MS, Pruning};
+pub use self::registry::MAX_PROVIDER_COUNT;
+use self::registry::Registry;
 pub use self::rejection::Rejection;
 pub use self::rules::RulesVersion;
 pub use self::standing::{ABSENCE_INTERVAL_MS, MIN_ABSENT_INTERVAL_COUNT, MIN_ABSENT_ROUND_COUNT, SUSPENSION_MS};
@@ -71,8 +72,7 @@ const SUMMARY: Table<(), (u64, Clock, u64, u64)> = Table::new(TableId::Summary);
 pub struct Ledger<S> {
     store: S,
     summary: Summary,
-    /// A copy of the provider table, which nearly every command reads.
-    providers: BTreeMap<ProviderId, ProviderRow>,
+    providers: Registry,
     deadlines: DeadlineQueue,
     custody: CustodyTable,
     /// Loaded at most once per command, unless one of them has run out of capacity.
@@ -158,7 +158,7 @@ impl<S: Store> Ledger<S> {
             max_recovery_ms,
             membership: MembershipState::load(&store)?,
         };
-        let (providers, deadlines) = (providers::load_providers(&store)?, DeadlineQueue::load(&store)?);
+        let (providers, deadlines) = (Registry::load(&store)?, DeadlineQueue::load(&store)?);
         Ok(Self {
             providers,
             deadlines,
@@ -193,6 +193,7 @@ impl<S: Store> Ledger<S> {
         self.handle_due_deadlines()?;
         self.index_memberships();
         self.advance_repairs()?;
+        self.expire_providers();
         self.repair_candidates = None;
         self.index_feeds();
         self.prune_history()?;

@@ -1,14 +1,12 @@
-//! The provider registry, and each provider's status.
-
-use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+//! The registration of providers, and each provider's status.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bucketlog_proof::error::{check_field, check_limit};
-use bucketlog_proof::{BatchPosition, Credits, ProviderId, ProviderRecord, ProviderStatus, PublicKey, Record};
+use bucketlog_proof::error::check_field;
+use bucketlog_proof::{BatchPosition, Credits, ProviderId, ProviderRecord, ProviderStatus, Record};
 use bucketlog_rpc::ledger::Custody;
 
 use super::allowances::Allowance;
+use super::registry::Registry;
 use super::standing::{Demotion, Standing};
 use super::store::{Table, TableId};
 use super::{
@@ -21,9 +19,7 @@ pub const HEARTBEAT_TIMEOUT_MS: u64 = 5_000;
 /// The silence that counts as an outage. A restart of 5 s also has the second since the previous heartbeat, and the
 /// time to commit the next one.
 const MIN_OUTAGE_MS: u64 = HEARTBEAT_TIMEOUT_MS + 1_500;
-/// The most registered providers.
-pub const MAX_PROVIDER_COUNT: usize = 4096;
-/// The registry never shrinks, so each further provider costs its operator a fee.
+/// A provider's row is permanent, so each further provider costs its operator a fee.
 const FREE_PROVIDER_COUNT: usize = 256;
 /// The registration fee is the minimum stake divided by this.
 const REGISTRATION_FEE_DIVISOR: u64 = 10;
@@ -59,8 +55,13 @@ impl ProviderRow {
         }
     }
 
+    pub fn has_departed(&self) -> bool {
+        self.record.status == ProviderStatus::Departed
+    }
+
     fn derive_status(&self) -> ProviderStatus {
         match self {
+            _ if self.is_offline && self.has_departed() => ProviderStatus::Departed,
             _ if self.standing.is_evicted => ProviderStatus::Evicted,
             _ if self.is_offline => ProviderStatus::Offline,
             _ if self.standing.is_demoted(Demotion::Suspension) => ProviderStatus::Suspended,
@@ -103,9 +104,8 @@ impl<S: Store> Ledger<S> {
             if record.incarnation == incarnation && record.address == registration.address {
                 return Ok(Outcome::Applied);
             }
-        } else {
-            check_limit("provider count", self.providers.len() + 1, MAX_PROVIDER_COUNT)?;
         }
+        self.providers.check_room(&provider)?;
         let expected = previous.map(|row| row.record_index);
         if previous_record_index != expected {
             return Err(Rejection::StaleRegistration { expected, actual: previous_record_index }.into());
@@ -142,6 +142,7 @@ impl<S: Store> Ledger<S> {
 
     pub(super) fn record_heartbeat(&mut self, provider: &ProviderId, position: BatchPosition) -> Result<(), Rejection> {
         self.check_incarnation(provider, position.incarnation)?;
+        self.providers.check_room(provider)?;
         let get_order = |position: BatchPosition| (position.incarnation, position.journal_sequence);
         let clock = self.summary.clock;
         // An empty disk claims no position, and must not erase the one that shows whether its predecessor is current.
@@ -163,6 +164,9 @@ impl<S: Store> Ledger<S> {
     ) -> Result<Outcome, ApplyError> {
         let mut row = self.get_provider_row(provider)?.clone();
         check_field("previous record index", row.record_index, previous_record_index)?;
+        if row.has_departed() {
+            return Ok(Outcome::Applied);
+        }
         let previous_status = row.record.status;
         row.record.status = if is_reachable { ProviderStatus::Active } else { ProviderStatus::Unreachable };
         row.record.status = row.derive_status();
@@ -201,6 +205,26 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
+    /// Marks as departed each provider without a bucket that has been offline for the retention period.
+    pub(super) fn expire_providers(&mut self) {
+        let cutoff_ms = self.summary.clock.uptime_ms.checked_sub(self.summary.pruning.retention_ms);
+        let Some(cutoff_ms) = cutoff_ms.filter(|_| self.summary.rules >= RulesVersion::V4) else { return };
+        let expired = self.providers.values().filter(|row| row.is_offline && row.heartbeat_uptime_ms < cutoff_ms);
+        let departed = expired.filter(|row| self.custody.get_counts(&row.record.provider).is_empty());
+        for mut row in Vec::from_iter(departed.cloned()) {
+            row.record.status = ProviderStatus::Departed;
+            row.record_index = self.append_provider_record(&row.record);
+            self.save_provider_row(row);
+        }
+    }
+
+    pub(super) fn cancel_departure(&mut self, provider: &ProviderId) {
+        if self.providers.get(provider).is_some_and(ProviderRow::has_departed) {
+            // The row's status is then derived again, which appends a record.
+            self.update_provider_row(provider, |row| row.record.status = ProviderStatus::Active);
+        }
+    }
+
     /// Returns the silence beyond which a provider's outage is recorded.
     pub(super) fn get_min_outage_ms(&self) -> u64 {
         if self.summary.rules >= RulesVersion::V3 { MIN_OUTAGE_MS } else { HEARTBEAT_TIMEOUT_MS }
@@ -224,7 +248,7 @@ impl<S: Store> Ledger<S> {
 
     fn save_provider_row(&mut self, row: ProviderRow) {
         PROVIDERS.put(&mut self.store, &row.record.provider, &row);
-        self.providers.insert(row.record.provider, row);
+        self.providers.insert(row);
     }
 }
 
@@ -245,17 +269,8 @@ impl<S: Store> View<'_, S> {
         Ok(row.map_or(0, |row| self.summary.clock.uptime_ms.saturating_sub(row.heartbeat_uptime_ms)))
     }
 
-    /// Returns all providers in the order of their IDs.
+    /// Returns the providers that have not departed, in the order of their IDs.
     pub fn list_providers(&self) -> Result<Vec<ProviderRecord>, StoreError> {
-        Ok(load_providers(self.store)?.into_values().map(|row| row.record).collect())
+        Ok(Registry::load(self.store)?.values().map(|row| row.record.clone()).collect())
     }
-}
-
-pub(super) fn load_providers(store: &impl Store) -> Result<BTreeMap<ProviderId, ProviderRow>, StoreError> {
-    let mut providers = BTreeMap::new();
-    PROVIDERS.scan(store, &PublicKey([0; 32]), &PublicKey([u8::MAX; 32]), |row| {
-        providers.insert(row.record.provider, row);
-        ControlFlow::Continue(())
-    })?;
-    Ok(providers)
 }

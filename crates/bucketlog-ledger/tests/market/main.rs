@@ -5,6 +5,7 @@ mod agreements;
 mod cases;
 mod consent;
 mod conservation;
+mod departure;
 mod disputes;
 mod framing;
 mod growth;

@@ -36,7 +36,7 @@ type PendingDecisions = Arc<Mutex<HashMap<Digest, (Instant, u8)>>>;
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "takes about two minutes and 10 GB of disk"]
 async fn measure_full_size() {
-    let mut cluster = start_default_cluster().await;
+    let mut cluster = start_cluster(5).await;
     measure_phase(&cluster, "idle", sleep(Duration::from_secs(10))).await;
     measure_phase(&cluster, "creation of 3,000,000 buckets", create_buckets(&cluster, BUCKET_COUNT)).await;
     let size = cluster.client.get_status().await.unwrap().history_size;
@@ -54,19 +54,48 @@ async fn measure_full_size() {
         measure_phase(&cluster, &name, decide_rounds(&cluster, round, rate, batch_size)).await;
     }
     measure_failovers(&mut cluster).await;
-    let follower = (cluster.find_leader().await + 1) % 5;
+    measure_rebuild(&mut cluster, 5).await;
+}
+
+/// Measures the memory, restart and rebuild of three nodes with `BUCKET_COUNT` buckets. A node needs about 1 KB for each.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes about 15 minutes and 90 GB of disk"]
+async fn measure_large_state() {
+    let bucket_count = std::env::var("BUCKET_COUNT").map_or(10 * BUCKET_COUNT, |count| count.parse().unwrap());
+    let mut cluster = start_cluster(3).await;
+    measure_phase(&cluster, "creation", create_buckets(&cluster, bucket_count)).await;
+    let byte_count: u64 = list_files(&cluster.configs[0].data_directory)
+        .iter()
+        .filter_map(|path| Some(path.metadata().ok()?.len()))
+        .sum();
+    println!("one node's files: {} MB", byte_count / 1_000_000);
+    measure_failovers(&mut cluster).await;
+    measure_phase(&cluster, "20,000 decisions/s", decide_rounds(&cluster, 1, 20_000, 10)).await;
+    measure_rebuild(&mut cluster, 2).await;
+}
+
+/// Empties a follower, and submits 2,000 decisions/s from `first_round` on until it is ready again.
+async fn measure_rebuild(cluster: &mut Cluster, first_round: u64) {
+    let follower = (cluster.find_leader().await + 1) % cluster.configs.len();
     cluster.kill_nodes(&[follower]);
     fs::remove_dir_all(&cluster.configs[follower].data_directory).unwrap();
     cluster.start_nodes(&[follower]);
-    let rebuild = measure_phase(&cluster, "rebuild of an empty node", cluster.wait_until_ready(follower));
-    tokio::join!(rebuild, decide_rounds(&cluster, 5, 2000, 1));
+    let decide_until_ready = async {
+        for round in first_round.. {
+            decide_rounds(cluster, round, 2000, 1).await;
+            if cluster.is_ready(follower).await {
+                break;
+            }
+        }
+    };
+    measure_phase(cluster, "rebuild of an empty node, rounded up", decide_until_ready).await;
 }
 
 /// Measures 10,000 decisions/s beside each kind of client call, of which `FLOOD_CALL_COUNT` are always in progress.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "takes about two minutes"]
 async fn measure_overload() {
-    let cluster = start_default_cluster().await;
+    let cluster = start_cluster(5).await;
     create_buckets(&cluster, KNOWN_BUCKET_COUNT).await;
     for (round, flood) in (1..).zip([None, Some(Flood::Lookups), Some(Flood::Proofs), Some(Flood::Creations)]) {
         let (call_count, start) = (Arc::new(AtomicU32::new(0)), Instant::now());
@@ -85,7 +114,7 @@ async fn measure_overload() {
 async fn measure_decisions() {
     const BATCH_SIZE: u32 = 250;
     let bucket_count = std::env::var("BUCKET_COUNT").map_or(BUCKET_COUNT, |count| count.parse().unwrap());
-    let mut cluster = start_default_cluster().await;
+    let mut cluster = start_cluster(5).await;
     measure_failovers(&mut cluster).await;
     measure_phase(&cluster, "creation", create_buckets(&cluster, bucket_count)).await;
     measure_phase(&cluster, "30,000 lookups", look_up_buckets(&cluster, 30_000)).await;
@@ -202,8 +231,8 @@ fn start_flood(cluster: &Cluster, flood: Flood, call_count: &Arc<AtomicU32>) -> 
     clients.iter().cycle().take(FLOOD_CALL_COUNT).map(start_caller).collect()
 }
 
-async fn start_default_cluster() -> Cluster {
-    let mut cluster = Cluster::new(5, PROVIDER_COUNT as usize);
+async fn start_cluster(node_count: usize) -> Cluster {
+    let mut cluster = Cluster::new(node_count, PROVIDER_COUNT as usize);
     cluster.has_disk_faults = false;
     cluster.parties.third_primary_count = PROVIDER_COUNT - 2;
     for config in &mut cluster.configs {
@@ -220,7 +249,7 @@ async fn measure_phase<T>(cluster: &Cluster, name: &str, phase: impl Future<Outp
     let read_cpu_ticks = |index| -> u64 {
         read_process_file(index, "stat").split(' ').skip(13).take(2).map(|field| field.parse::<u64>().unwrap()).sum()
     };
-    let (start, start_ticks) = (Instant::now(), [0, 1, 2, 3, 4].map(read_cpu_ticks));
+    let (start, start_ticks) = (Instant::now(), Vec::from_iter((0..cluster.configs.len()).map(read_cpu_ticks)));
     let output = phase.await;
     let seconds = start.elapsed().as_secs_f64();
     print!("{name}: {seconds:.1} s;");

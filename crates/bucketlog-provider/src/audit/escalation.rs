@@ -99,7 +99,8 @@ async fn confirm_failure(session: &Arc<Session>, mut failure: AuditFailure) -> O
         failure = prepared.audit_peer(session, peer, answer_timeout).await?;
     }
     let entry = session.node.ledger.get_provider(peer).await.ok()??;
-    (!matches!(entry.record.status, ProviderStatus::Offline | ProviderStatus::Evicted)).then_some(failure)
+    (!matches!(entry.record.status, ProviderStatus::Offline | ProviderStatus::Evicted | ProviderStatus::Departed))
+        .then_some(failure)
 }
 
 /// Returns the status of `peer` after [`RETRY_DELAY`], and later if it is silent: pausing its heartbeats must not end an

@@ -159,6 +159,7 @@ async fn replay_damaged_buckets(
         next_index = batch.next_index;
     }
     session.shards.wait_until_handled().await;
+    session.peers.link_plan.lock().request_pass();
     Ok(metadata::clear_replayed_buckets(&session.store)?)
 }
 
@@ -185,8 +186,11 @@ async fn apply_records(session: &Arc<Session>, mut records: &[FeedRecord]) -> Re
             FeedStep::Apply(inputs) => {
                 for input in &inputs {
                     if let Input::Provider(record) = input {
-                        peer::register_peer(session, record, None)?;
+                        peer::register_peer(session, record)?;
                     }
+                }
+                if matches!(inputs[0], Input::Provider(_)) {
+                    peer::update_links(session, None);
                 }
                 session.shards.send_inputs(inputs, 0).await;
                 session.shards.wait_until_handled().await;
@@ -201,6 +205,7 @@ async fn apply_records(session: &Arc<Session>, mut records: &[FeedRecord]) -> Re
                 }
                 track_disputes(session, applied)?;
                 track_lookups(session, applied);
+                peer::track_partners(session, applied);
                 sequence = metadata::save_feed_cursor(&session.store, next_index, &providers)?;
                 let cursor_time = applied.last().map(|item| encode(&(next_index, item.time_ms)));
                 session.store.write_metadata(&[(CURSOR_TIME_KEY, cursor_time.as_deref())])?;

@@ -4,24 +4,23 @@ use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use bucketlog_proof::BatchPosition;
 use bucketlog_protocol::Input;
 use bucketlog_protocol::link_frames::{LinkDecoder, LinkEvent};
+use bucketlog_protocol::link_liveness::{LinkLiveness, TICK_INTERVAL, TickAction};
 use bucketlog_rpc::TlsSocket;
 use tokio::time::Instant;
 
 use super::audits::{self, AUDIT_FRAME_TAG};
-use super::witness::{POSITION_FRAME_TAG, announce_position};
+use super::witness::{POSITION_FRAME_TAG, build_announcement};
 use super::{Outbox, Peer};
 use crate::session::Session;
 use crate::worker::{Connection, ConnectionContext, ReadState};
 
 const MAX_READ_BYTES: usize = 256 << 10;
-const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(1500);
-/// A link closes after this many intervals without a received byte.
-const MAX_SILENT_TICKS: u32 = 5;
+/// The first byte of a keepalive whose period, in the second byte, exceeds 1. Any other keepalive is empty.
+const PERIOD_FRAME_TAG: u8 = u8::MAX - 2;
 
 /// Dropping it ends the link.
 pub(super) struct LinkConnection {
@@ -31,31 +30,29 @@ pub(super) struct LinkConnection {
     socket: RawFd,
     decoder: LinkDecoder,
     tick_time: Instant,
-    /// The outbox's flush count at the previous tick.
-    flush_count: u64,
-    /// The ticks since bytes last arrived.
-    silent_tick_count: u32,
+    liveness: LinkLiveness,
     announced_position: Option<BatchPosition>,
 }
 
 impl LinkConnection {
     pub fn new(session: Arc<Session>, peer: Arc<Peer>, socket: TlsSocket) -> Self {
+        session.peers.connection_count.fetch_add(1, Ordering::Relaxed);
         Self {
+            tick_time: find_tick_time(&session, Instant::now()),
             session,
             peer,
             socket: socket.get_socket().as_raw_fd(),
             outbox: Arc::new(Outbox::new(socket)),
             decoder: LinkDecoder::default(),
-            tick_time: Instant::now() + KEEPALIVE_INTERVAL,
-            flush_count: 0,
-            silent_tick_count: 0,
+            liveness: LinkLiveness::default(),
             announced_position: None,
         }
     }
 
-    fn handle_notice(&self, notice: &[u8]) -> io::Result<()> {
+    fn handle_notice(&mut self, notice: &[u8]) -> io::Result<()> {
         match notice.split_first() {
             None => {}
+            Some((&PERIOD_FRAME_TAG, &[period])) => self.liveness.record_keepalive(period),
             Some((&AUDIT_FRAME_TAG, bytes)) => audits::handle_frame(&self.session, &self.peer, bytes)?,
             Some((&POSITION_FRAME_TAG, bytes)) => {
                 *self.peer.announced_position.lock() = Some(borsh::from_slice(bytes)?)
@@ -65,20 +62,35 @@ impl LinkConnection {
         Ok(())
     }
 
-    /// Sends a frame unless one was sent since the previous tick.
     fn handle_tick(&mut self, now: Instant) -> io::Result<()> {
-        (self.tick_time, self.silent_tick_count) = (now + KEEPALIVE_INTERVAL, self.silent_tick_count + 1);
-        if self.silent_tick_count > MAX_SILENT_TICKS {
-            return Err(io::ErrorKind::TimedOut.into());
+        self.tick_time = find_tick_time(&self.session, now);
+        let (has_sent_frame, has_sent_message) = self.outbox.take_activity();
+        if has_sent_message {
+            self.liveness.record_message();
         }
-        announce_position(&self.session, &self.outbox, &mut self.announced_position);
-        if self.outbox.get_flush_count() == self.flush_count {
-            self.outbox.send_frame(Vec::new());
+        match self.liveness.handle_tick(self.session.peers.connection_count.load(Ordering::Relaxed)) {
+            TickAction::Close => return Err(io::ErrorKind::TimedOut.into()),
+            TickAction::Wait => return Ok(()),
+            TickAction::SendKeepalive { period } => {
+                let announcement = build_announcement(&self.session, &mut self.announced_position);
+                let keepalive = match period {
+                    1 => (!has_sent_frame && announcement.is_none()).then(Vec::new),
+                    _ => Some(vec![PERIOD_FRAME_TAG, period]),
+                };
+                if announcement.is_some() || keepalive.is_some() {
+                    self.outbox.send_keepalive(announcement.into_iter().chain(keepalive));
+                }
+            }
         }
-        self.flush_count = self.outbox.get_flush_count();
         self.outbox.release_buffers();
         Ok(())
     }
+}
+
+/// Returns the tick that is nearest to one interval after `now`. All links tick together, with one wake-up.
+fn find_tick_time(session: &Session, now: Instant) -> Instant {
+    let origin = session.shards.clock_origin;
+    origin + TICK_INTERVAL * ((now - origin).div_duration_f64(TICK_INTERVAL).round() as u32 + 1)
 }
 
 impl Connection for LinkConnection {
@@ -123,7 +135,11 @@ impl Connection for LinkConnection {
         }
         session.counters.received_frames.add(message_count + notices.len());
         session.counters.received_bytes.add(byte_count);
-        self.silent_tick_count = 0;
+        self.liveness.record_bytes();
+        // This precedes the notices, because a period in the same read may be later than the message.
+        if message_count > 0 {
+            self.liveness.record_message();
+        }
         let result = notices.iter().try_for_each(|notice| self.handle_notice(notice)).and(has_more);
         let has_more =
             result.inspect_err(|error| tracing::debug!(peer = ?self.peer.id, %error, "cannot read a link"))?;
@@ -134,7 +150,7 @@ impl Connection for LinkConnection {
         self.outbox.check_open(context.waker)?;
         // The shards may be too far behind for a read.
         if context.is_readable {
-            self.silent_tick_count = 0;
+            self.liveness.record_bytes();
         }
         if context.now >= self.tick_time {
             self.handle_tick(context.now)?;
@@ -151,6 +167,11 @@ impl Connection for LinkConnection {
 impl Drop for LinkConnection {
     fn drop(&mut self) {
         self.outbox.close_socket();
+        self.session.peers.connection_count.fetch_sub(1, Ordering::Relaxed);
+        // No later announcement is expected, so this provider would be an outdated witness.
+        if self.peer.dialer.lock().is_none() {
+            *self.peer.announced_position.lock() = None;
+        }
         self.peer.link.send_if_modified(|current| {
             let is_removed = current.take_if(|link| Arc::ptr_eq(&link.outbox, &self.outbox)).is_some();
             if is_removed {

@@ -12,6 +12,7 @@ use bucketlog_protocol::Input;
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::LinkStream;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::connection::LinkConnection;
 use super::witness::Hello;
@@ -32,12 +33,21 @@ pub(super) struct Link {
     is_preferred: bool,
 }
 
-/// Dials `peer` whenever no link is up.
+/// Dials `peer` whenever no link is up, until `cancellation`. A peer that still needs the link then dials again.
 pub(super) async fn maintain_link(
     session: Arc<Session>,
     peer: Arc<Peer>,
-    mut startup_check: Option<StartupCheck>,
+    cancellation: CancellationToken,
+    startup_check: Option<StartupCheck>,
 ) -> Result<(), SessionError> {
+    cancellation.run_until_cancelled(dial_repeatedly(&session, &peer, startup_check)).await;
+    if let Some(link) = &*peer.link.borrow() {
+        link.outbox.close();
+    }
+    Ok(())
+}
+
+async fn dial_repeatedly(session: &Arc<Session>, peer: &Arc<Peer>, mut startup_check: Option<StartupCheck>) {
     let (mut link, mut address) = (peer.link.subscribe(), peer.address.subscribe());
     let mut backoff = REDIAL_BACKOFF;
     loop {
@@ -46,7 +56,7 @@ pub(super) async fn maintain_link(
         if peer.link.borrow().is_none() {
             let address = address.borrow().clone();
             let stream = LinkStream::connect(&session.node.tls, &address, peer.id);
-            open_link(&session, &peer, stream, session.id() < peer.id).await;
+            open_link(session, peer, stream, session.id() < peer.id).await;
         }
         drop(startup_check.take());
         let was_connected = peer.link.borrow().is_some();

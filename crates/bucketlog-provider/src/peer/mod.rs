@@ -1,4 +1,4 @@
-//! Other providers: one link to each for protocol messages and audits, and a separate connection for bulk copies.
+//! Other providers: one link to each that is needed, for protocol messages and audits, and a separate connection for bulk copies.
 
 pub(crate) mod audits;
 mod bulk;
@@ -7,6 +7,7 @@ mod fetch;
 pub(crate) mod link;
 mod outbox;
 mod reachability;
+mod selection;
 mod sender;
 mod server;
 mod tunnels;
@@ -18,13 +19,15 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bucketlog_proof::audit::SignedVote;
-use bucketlog_proof::{BatchPosition, ProviderId, ProviderRecord, SignedBatch};
+use bucketlog_proof::{BatchPosition, ProviderId, ProviderRecord, ProviderStatus, SignedBatch};
 use bucketlog_protocol::StorageError;
+use bucketlog_protocol::link_plan::LinkPlan;
 use bucketlog_protocol::rollback::LastBatch;
 use bucketlog_store::Store;
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, watch};
+use tokio_util::sync::DropGuard;
 
 use self::audits::PeerAudits;
 pub(crate) use self::audits::call_audit;
@@ -37,19 +40,20 @@ use self::link::Link;
 pub(crate) use self::link::accept_link;
 use self::outbox::Outbox;
 pub(crate) use self::reachability::describe_unreachability;
+pub(crate) use self::selection::{start_partner_passes, track_partners, update_links};
 pub(crate) use self::sender::send_messages;
 pub(crate) use self::server::create_server;
 pub(crate) use self::tunnels::accept_tunnel;
 use self::votes::{MAX_SAMPLED_VOTES, VoteSample};
 use crate::error::SessionError;
 use crate::metadata;
-use crate::session::{Session, StartupCheck};
+use crate::session::Session;
 
 const LAST_BATCH_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The providers that the ledger's feed has announced.
-#[derive(Default)]
+/// The providers that the ledger's feed has announced, except those that have departed.
 pub(crate) struct PeerTable {
+    pub link_plan: Mutex<LinkPlan>,
     peers: RwLock<HashMap<ProviderId, Arc<Peer>>>,
     /// This provider's incarnation at the feed's position.
     own_incarnation: AtomicU32,
@@ -58,12 +62,16 @@ pub(crate) struct PeerTable {
     tunnel_slots: tunnels::TunnelSlots,
     /// Each peer's share of [`MAX_SAMPLED_VOTES`].
     vote_capacity: AtomicUsize,
+    /// Includes the connections of links that are being replaced.
+    connection_count: AtomicUsize,
 }
 
 struct Peer {
     id: ProviderId,
     address: watch::Sender<String>,
     link: watch::Sender<Option<Link>>,
+    /// Present while this provider needs the link. Dropping it stops the dialer.
+    dialer: Mutex<Option<DropGuard>>,
     /// One permit for each handshake of a link that the peer has dialed.
     handshake_slots: Arc<Semaphore>,
     tunnel_slots: Arc<Semaphore>,
@@ -80,16 +88,17 @@ struct Peer {
     vote_sample: Mutex<VoteSample>,
 }
 
-/// Applies a provider record, and starts keeping a link to a provider that is new.
-pub(crate) fn register_peer(
-    session: &Arc<Session>,
-    record: &ProviderRecord,
-    startup_check: Option<StartupCheck>,
-) -> Result<(), StorageError> {
+/// Applies a provider record. The caller then calls [`update_links`].
+pub(crate) fn register_peer(session: &Arc<Session>, record: &ProviderRecord) -> Result<(), StorageError> {
     let table = &session.peers;
+    table.link_plan.lock().apply_provider(record);
     if record.provider == session.id() {
         table.own_incarnation.fetch_max(record.incarnation, Ordering::Relaxed);
         reachability::apply_own_record(session, record);
+    } else if record.status == ProviderStatus::Departed {
+        if let Some(peer) = table.peers.write().remove(&record.provider) {
+            *peer.dialer.lock() = None;
+        }
     } else if let Some(peer) = table.get_peer(&record.provider) {
         if *peer.address.borrow() != record.address {
             peer.address.send_replace(record.address.clone());
@@ -98,9 +107,8 @@ pub(crate) fn register_peer(
     } else {
         let last_batch = metadata::load_last_batch(&session.store, &record.provider)?;
         let peer = Arc::new(Peer::new(record.provider, record.address.clone(), last_batch));
-        table.peers.write().insert(peer.id, peer.clone());
+        table.peers.write().insert(peer.id, peer);
         table.vote_capacity.store(MAX_SAMPLED_VOTES / table.peers.read().len(), Ordering::Relaxed);
-        session.spawn_task("dialer", link::maintain_link(session.clone(), peer, startup_check));
     }
     Ok(())
 }
@@ -113,6 +121,25 @@ pub(crate) async fn persist_last_batches(session: Arc<Session>) -> Result<(), Se
 }
 
 impl PeerTable {
+    pub fn new(own_id: ProviderId) -> Self {
+        let (peers, own_incarnation, reachability, fetch_slots, tunnel_slots, vote_capacity) = Default::default();
+        let (link_plan, connection_count) = (LinkPlan::new(own_id).into(), AtomicUsize::new(0));
+        Self {
+            link_plan,
+            connection_count,
+            peers,
+            own_incarnation,
+            reachability,
+            fetch_slots,
+            tunnel_slots,
+            vote_capacity,
+        }
+    }
+
+    pub fn count_known(&self) -> usize {
+        self.peers.read().len()
+    }
+
     /// Returns the outbox of the link to `peer`, if one is up.
     pub fn get_outbox(&self, peer: &ProviderId) -> Option<Arc<Outbox>> {
         self.peers.read().get(peer)?.link.borrow().as_ref().map(|link| link.outbox.clone())
@@ -164,6 +191,7 @@ impl Peer {
             id,
             address: watch::Sender::new(address),
             link: watch::Sender::new(None),
+            dialer: Mutex::default(),
             handshake_slots: Arc::new(Semaphore::new(link::MAX_INBOUND_HANDSHAKES)),
             tunnel_slots: Arc::new(Semaphore::new(tunnels::MAX_TUNNELS_PER_PEER)),
             probe_lock: Default::default(),

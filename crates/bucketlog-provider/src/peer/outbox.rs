@@ -10,7 +10,7 @@ use std::task::Waker;
 use bucketlog_protocol::link_frames::{FrameBatch, LinkEncoder};
 use bucketlog_protocol::{Message, Transmission};
 use bucketlog_rpc::TlsSocket;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -36,7 +36,9 @@ struct Queue {
     encoder: LinkEncoder,
     /// True from a flush until the socket has accepted every frame.
     is_sending: bool,
-    flush_count: u64,
+    /// True if a frame was flushed, or a message queued, since the last [`Outbox::take_activity`].
+    has_flushed: bool,
+    has_message: bool,
 }
 
 struct Socket {
@@ -62,6 +64,7 @@ impl Outbox {
     pub fn queue_messages<'a>(&self, messages: impl Iterator<Item = (&'a Message, Option<Transmission>)>) -> usize {
         let (now_us, mut queue) = (self.get_time_us(), self.queue.lock());
         let is_open = !self.is_closed();
+        queue.has_message = true;
         let push = |(message, transmission)| is_open && queue.encoder.push_message(message, transmission, now_us);
         messages.map(push).filter(|is_queued| !is_queued).count()
     }
@@ -72,9 +75,21 @@ impl Outbox {
         self.flush();
     }
 
+    /// Sends the `notices` of a tick, which do not count as activity.
+    pub fn send_keepalive(&self, notices: impl Iterator<Item = Vec<u8>>) {
+        let mut queue = self.queue.lock();
+        notices.for_each(|notice| _ = queue.encoder.push_notice(&notice));
+        self.start_sending(queue);
+    }
+
     pub fn flush(&self) {
         let mut queue = self.queue.lock();
-        (queue.is_sending, queue.flush_count) = (true, queue.flush_count + 1);
+        queue.has_flushed = true;
+        self.start_sending(queue);
+    }
+
+    fn start_sending(&self, mut queue: MutexGuard<'_, Queue>) {
+        queue.is_sending = true;
         drop(queue);
         self.needs_write.store(true, Ordering::Relaxed);
         self.write_batches();
@@ -95,8 +110,10 @@ impl Outbox {
         result.unwrap_or(Ok(false))
     }
 
-    pub fn get_flush_count(&self) -> u64 {
-        self.queue.lock().flush_count
+    /// Returns whether any frame, and whether a protocol message, was sent since the previous call.
+    pub fn take_activity(&self) -> (bool, bool) {
+        let queue = &mut *self.queue.lock();
+        (std::mem::take(&mut queue.has_flushed), std::mem::take(&mut queue.has_message))
     }
 
     pub fn release_buffers(&self) {
@@ -270,7 +287,7 @@ mod tests {
             first.flush();
             Ok(())
         };
-        while first.get_flush_count() == 0 {
+        while !first.take_activity().0 {
             first.read_plaintext(1000, flush_message).unwrap();
         }
         assert_eq!(receive_messages(&second, 1, std::thread::yield_now), [message]);

@@ -10,7 +10,7 @@ use bucketlog_rpc::LinkStream;
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use super::{Outbox, Peer};
+use super::Peer;
 use crate::node::Node;
 use crate::session::Session;
 use crate::startup::get_clock_offset;
@@ -55,12 +55,10 @@ impl Hello {
     }
 }
 
-/// Sends the provider's position, unless it equals `last_position`.
-pub(super) fn announce_position(session: &Session, outbox: &Outbox, last_position: &mut Option<BatchPosition>) {
+/// Returns the notice of the provider's position, unless that equals `last_position`.
+pub(super) fn build_announcement(session: &Session, last_position: &mut Option<BatchPosition>) -> Option<Vec<u8>> {
     let position = session.get_position();
-    if last_position.replace(position) != Some(position) {
-        outbox.send_frame(encode(&(POSITION_FRAME_TAG, position)));
-    }
+    (last_position.replace(position) != Some(position)).then(|| encode(&(POSITION_FRAME_TAG, position)))
 }
 
 /// Reads the [`Hello`] of each of `providers` that answers within `poll_timeout`. It sends none, so no link opens.

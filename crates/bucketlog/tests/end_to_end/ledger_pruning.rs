@@ -5,7 +5,7 @@ use serde_json::Value;
 
 use crate::harness::{TestCluster, block_on, wait_until};
 
-fn read_metric(cluster: &TestCluster, node: &str, name: &str) -> u64 {
+pub fn read_metric(cluster: &TestCluster, node: &str, name: &str) -> u64 {
     let metrics = cluster.fetch_page(node, "/metrics");
     metrics.lines().find_map(|line| line.strip_prefix(&format!("bucketlog_{name} "))?.parse().ok()).unwrap()
 }

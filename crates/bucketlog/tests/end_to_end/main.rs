@@ -23,6 +23,7 @@ mod harness;
 mod ledger_members;
 mod ledger_pruning;
 mod ledger_runbook;
+mod link_selection;
 mod local_cluster;
 mod malformed;
 mod market;

@@ -2,7 +2,7 @@
 
 use bucketlog_proof::equivocation::Equivocation;
 use bucketlog_proof::verdict::{Fault, Sanction};
-use bucketlog_proof::{Credits, Digest, ProviderId, ProviderStatus, Record};
+use bucketlog_proof::{Credits, Digest, ProviderId, Record};
 
 use crate::state::allowances::Allowance;
 use crate::state::faults::FaultContext;
@@ -20,7 +20,7 @@ impl<S: Store> Ledger<S> {
     pub(super) fn convict_equivocation(&mut self, statements: &Equivocation) -> Result<(), ApplyError> {
         let provider = statements.provider();
         let case = Equivocation::get_case_id(&provider);
-        if self.get_provider_row(&provider)?.record.status == ProviderStatus::Evicted
+        if self.get_provider_row(&provider)?.standing.is_evicted
             && (self.summary.rules < RulesVersion::V3 || self.has_eviction_verdict(&case)?)
         {
             return Ok(());

@@ -337,7 +337,7 @@ impl<S: Store> Ledger<S> {
         let reject = |reason| MarketRejection::Ineligible { provider: *provider, reason };
         let provider_row = self.get_provider_row(provider)?;
         let status = if provider_row.is_exiting { ProviderStatus::Exiting } else { provider_row.record.status };
-        if matches!(status, ProviderStatus::Exiting | ProviderStatus::Unreachable) {
+        if matches!(status, ProviderStatus::Exiting | ProviderStatus::Unreachable | ProviderStatus::Departed) {
             return Err(reject(Ineligibility::Status(status)).into());
         }
         let row = batch.load_listing(&self.view(), provider)?;

@@ -12,7 +12,8 @@ use bucketlog_proof::market::{Finances, Listing, MAX_REGION_BYTES, MONTH_MS, Off
 use bucketlog_proof::{Credits, ProviderId, PublicKey, decode};
 
 use super::MarketRejection;
-use crate::state::providers::{PROVIDERS, ProviderRow, load_providers};
+use crate::state::providers::{PROVIDERS, ProviderRow};
+use crate::state::registry::Registry;
 use crate::state::store::{OrderedIndex, Table, TableId};
 use crate::state::{ApplyError, Ledger, Store, StoreError, View, split_error};
 
@@ -285,8 +286,8 @@ impl<S: Store> View<'_, S> {
 
     /// Returns every provider's listing, the cheapest for a new bucket first.
     pub fn list_listings(&self) -> Result<Vec<Listing>, StoreError> {
-        let rows = load_providers(self.store)?.into_values();
-        let mut listings = rows.map(|row| self.get_listing(row)).collect::<Result<Vec<_>, _>>()?;
+        let registry = Registry::load(self.store)?;
+        let mut listings = registry.values().map(|row| self.get_listing(row.clone())).collect::<Result<Vec<_>, _>>()?;
         let plan = &self.summary.market.config.initial_plan;
         listings.sort_by_key(|listing| {
             listing.offer.as_ref().map_or(Credits(u128::MAX), |offer| offer.prices.get_monthly_cost(plan))

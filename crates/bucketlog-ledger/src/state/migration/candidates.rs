@@ -50,7 +50,8 @@ impl<S: Store> Ledger<S> {
 
     fn load_candidates(&self) -> Result<Vec<RepairCandidate>, StoreError> {
         let (view, mut candidates) = (self.view(), Vec::new());
-        for (&provider, _) in self.providers.iter().filter(|(_, row)| row.record.status.accepts_buckets()) {
+        let rows = self.providers.values().filter(|row| row.record.status.accepts_buckets());
+        for provider in rows.map(|row| row.record.provider) {
             if let Some(offer) = view.get_staked_offer(&provider)? {
                 candidates.push(RepairCandidate {
                     provider,

@@ -110,6 +110,8 @@ impl<S: Store> Ledger<S> {
             }
         }
         for (provider, indexes) in memberships {
+            // A restoration may name a departed provider, whose buckets would otherwise never be repaired.
+            self.cancel_departure(&provider);
             MEMBERSHIPS.put(&mut self.store, &(provider, indexes[indexes.len() - 1].to_be_bytes()), &indexes);
             self.custody.update_row(&mut self.store, provider, |row| {
                 // `replace_shares` may already have subtracted an epoch that started in the same command.

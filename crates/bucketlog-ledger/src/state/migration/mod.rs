@@ -27,7 +27,7 @@ pub(super) use self::candidates::RepairCandidate;
 pub use self::causes::EpochCause;
 pub use self::command::{MigrationCommand, VerifiedMigrationRequest};
 pub(super) use self::custody::{CustodyTable, MEMBERSHIPS};
-pub use self::repair::MAX_OPEN_REPAIRS;
+pub use self::repair::{MAX_OPEN_REPAIRS, OPEN_REPAIRS_PER_PROVIDER};
 pub use self::requests::MigrationRejection;
 pub use self::timeouts::{MIN_REPAIR_TIMEOUT_MS, SEAL_TIMEOUT_MS};
 use super::store::{Table, TableId};

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::market::Delegation;
 use bucketlog_proof::migration::AbortReason;
-use bucketlog_proof::{BucketId, Primaries, ProviderId, ProviderStatus, PublicKey, Record};
+use bucketlog_proof::{BucketId, Primaries, ProviderId, PublicKey, Record};
 
 use super::{Cause, Migration};
 use crate::state::history::get_record;
@@ -15,11 +15,13 @@ use crate::state::providers::ProviderRow;
 use crate::state::store::{Table, TableId};
 use crate::state::{Ledger, MarketRejection, Rejection, RulesVersion, Store, StoreError, split_error};
 
-/// The most repairs that are open at once. A slow ledger or slow providers then slow the repair down.
+/// The most repairs that are open at once in a small network. A slow ledger or slow providers then slow the repair down.
 ///
 /// A repair that has timed out before does not count. Its bucket may have a second faulty primary, and then cannot be
 /// sealed; such buckets would otherwise take every slot.
 pub const MAX_OPEN_REPAIRS: u64 = 1024;
+/// A larger network's limit, for each provider that holds a bucket.
+pub const OPEN_REPAIRS_PER_PROVIDER: u64 = 16;
 /// The most buckets that one step examines, which bounds the delay to the next command.
 const MAX_STEP_BUCKETS: usize = 256;
 /// The most repairs that one step opens. With the interval, it keeps the ledger free to decide the degraded rounds.
@@ -86,8 +88,14 @@ impl<S: Store> Ledger<S> {
     }
 
     pub(super) fn can_open_repairs(&self, count: u64) -> bool {
-        let open_count: u64 = self.providers.keys().map(|id| self.custody.get_row(id).limited_repair_count).sum();
-        open_count + count <= MAX_OPEN_REPAIRS
+        let (mut open_count, mut scaled_limit) = (0, 0);
+        for row in self.providers.keys().map(|provider| self.custody.get_row(provider)) {
+            open_count += row.limited_repair_count;
+            if row.counts.primary_count > 0 && self.summary.rules >= RulesVersion::V4 {
+                scaled_limit += OPEN_REPAIRS_PER_PROVIDER;
+            }
+        }
+        open_count + count <= MAX_OPEN_REPAIRS.max(scaled_limit)
     }
 
     /// Returns true if the provider's buckets must move to others.
@@ -98,8 +106,7 @@ impl<S: Store> Ledger<S> {
     /// Returns true if the provider is evicted, or has been offline for too long.
     fn has_failed(&self, row: &ProviderRow) -> bool {
         let silence_ms = self.summary.clock.uptime_ms - row.heartbeat_uptime_ms;
-        row.record.status == ProviderStatus::Evicted
-            || (row.is_offline && silence_ms >= self.summary.market.config.repair_delay_ms)
+        row.standing.is_evicted || (row.is_offline && silence_ms >= self.summary.market.config.repair_delay_ms)
     }
 
     /// Opens a migration away from `provider`, if a replacement has an offer and capacity for the bucket.

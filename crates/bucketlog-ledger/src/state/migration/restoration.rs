@@ -38,7 +38,7 @@ impl<S: Store> Ledger<S> {
         if self.summary.rules < RulesVersion::V3
             || !super::steps::is_seal_of(&migration.active, seal)
             || self.view().is_closed(&bucket)?
-            || !primaries.0.iter().all(|provider| self.providers.contains_key(provider))
+            || !primaries.0.iter().all(|provider| self.providers.get(provider).is_some())
         {
             return Ok(());
         }

@@ -89,8 +89,7 @@ fn connect_to_ledger(context: &Context, selector: &ProviderSelector) -> Result<(
 }
 
 async fn find_listing(client: &Client, provider: ProviderId) -> Result<Listing> {
-    let listing = client.list_listings().await?.into_iter().find(|listing| listing.id() == provider);
-    listing.with_context(|| {
+    client.get_listing(provider).await?.with_context(|| {
         format!("provider {provider} is not registered; it registers when `bucketlog provider run` starts")
     })
 }
@@ -159,7 +158,7 @@ fn get_next_step(listing: &Listing, config: &MarketConfig, provider_balance: Cre
         }
     } else if listing.record.status == ProviderStatus::Evicted {
         "run `bucketlog provider exit` to recover what remains of the stake".to_owned()
-    } else if listing.record.status == ProviderStatus::Offline {
+    } else if matches!(listing.record.status, ProviderStatus::Offline | ProviderStatus::Departed) {
         "start it with `bucketlog provider run`; if it is running, check its log and its connection to the ledger"
             .to_owned()
     } else if listing.record.status == ProviderStatus::Unreachable {
