@@ -231,7 +231,7 @@ fn start_flood(cluster: &Cluster, flood: Flood, call_count: &Arc<AtomicU32>) -> 
     clients.iter().cycle().take(FLOOD_CALL_COUNT).map(start_caller).collect()
 }
 
-async fn start_cluster(node_count: usize) -> Cluster {
+async fn start_cluster(node_count: u16) -> Cluster {
     let mut cluster = Cluster::new(node_count, PROVIDER_COUNT as usize);
     cluster.has_disk_faults = false;
     cluster.parties.third_primary_count = PROVIDER_COUNT - 2;
