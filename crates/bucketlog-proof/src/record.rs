@@ -57,7 +57,7 @@ pub enum ProviderStatus {
     Deprioritized,
     /// The provider runs, and reports that no peer can connect to its address. It does not lead and gets no new bucket.
     Unreachable,
-    /// The provider holds no bucket, and has been offline for the ledger's retention period. Lists omit it, and its peers
+    /// The provider holds no bucket, and has been offline for the ledger's `departure_delay`. Lists omit it, and its peers
     /// forget it. It returns with its next heartbeat.
     Departed,
 }

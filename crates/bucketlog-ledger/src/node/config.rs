@@ -42,6 +42,9 @@ pub struct LedgerConfig {
     /// The ledger uptime for which every record is kept. The leader's value applies to all nodes.
     #[serde(default = "get_default_history_retention", with = "humantime_serde")]
     pub history_retention: Duration,
+    /// The ledger uptime after which an offline provider without a bucket has departed. The leader's value applies.
+    #[serde(default = "get_default_departure_delay", with = "humantime_serde")]
+    pub departure_delay: Duration,
     /// Shortens each provider's lag periods and its allowance for disk losses. Only a test network may set it.
     #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub max_recovery_time: Option<Duration>,
@@ -63,6 +66,7 @@ impl LedgerConfig {
             snapshot_interval_bytes: get_default_snapshot_interval_bytes(),
             archive_bytes: DEFAULT_ARCHIVE_BYTES,
             history_retention: get_default_history_retention(),
+            departure_delay: get_default_departure_delay(),
             max_recovery_time: None,
             admission: AdmissionConfig::default(),
         }
@@ -87,6 +91,10 @@ fn get_default_snapshot_interval_bytes() -> u64 {
 
 fn get_default_archive_bytes() -> u64 {
     DEFAULT_ARCHIVE_BYTES
+}
+
+fn get_default_departure_delay() -> Duration {
+    Duration::from_hours(7 * 24)
 }
 
 fn get_default_history_retention() -> Duration {

@@ -70,7 +70,9 @@ impl Node {
         let to_ms = |duration: Duration| duration.as_millis().try_into().unwrap_or(u64::MAX);
         let (retention_ms, max_recovery_ms) =
             (to_ms(self.config.history_retention), self.config.max_recovery_time.map(to_ms));
+        let delay_ms = to_ms(self.config.departure_delay);
         let settings = [
+            (state.summary.departure_delay_ms != Some(delay_ms)).then_some(Command::SetDepartureDelay { delay_ms }),
             (state.summary.pruning.retention_ms != retention_ms).then_some(Command::SetRetention { retention_ms }),
             (state.summary.max_recovery_ms != max_recovery_ms).then_some(Command::LimitRecovery { max_recovery_ms }),
         ];

@@ -95,6 +95,7 @@ pub struct Summary {
     pub market: MarketSummary,
     pub pruning: Pruning,
     pub max_recovery_ms: Option<u64>,
+    pub departure_delay_ms: Option<u64>,
     /// `None` until an operator first consents to a change of the ledger's nodes.
     pub membership: Option<Arc<MembershipState>>,
 }
@@ -156,6 +157,7 @@ impl<S: Store> Ledger<S> {
             market,
             pruning,
             max_recovery_ms,
+            departure_delay_ms: providers::DEPARTURE_DELAY.get(&store, &())?,
             membership: MembershipState::load(&store)?,
         };
         let (providers, deadlines) = (Registry::load(&store)?, DeadlineQueue::load(&store)?);
@@ -221,6 +223,7 @@ impl<S: Store> Ledger<S> {
             Command::Tick => Ok(Outcome::Applied),
             Command::AdoptRules(version) => Ok(self.adopt_rules(*version)),
             Command::SetRetention { retention_ms } => Ok(self.set_retention(*retention_ms)),
+            Command::SetDepartureDelay { delay_ms } => Ok(self.set_departure_delay(*delay_ms)),
             Command::LimitRecovery { max_recovery_ms } => Ok(self.limit_recovery(*max_recovery_ms)),
             Command::RegisterProvider(registration) => self.register_provider(registration),
             &Command::ReportReachability { provider, is_reachable, previous_record_index } => {

@@ -25,6 +25,7 @@ const FREE_PROVIDER_COUNT: usize = 256;
 const REGISTRATION_FEE_DIVISOR: u64 = 10;
 
 pub(super) const PROVIDERS: Table<ProviderId, ProviderRow> = Table::new(TableId::Providers);
+pub(super) const DEPARTURE_DELAY: Table<(), u64> = Table::new(TableId::DepartureDelay);
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct ProviderRow {
@@ -205,10 +206,16 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
-    /// Marks as departed each provider without a bucket that has been offline for the retention period.
+    pub(super) fn set_departure_delay(&mut self, delay_ms: u64) -> Outcome {
+        self.summary.departure_delay_ms = Some(delay_ms);
+        DEPARTURE_DELAY.put(&mut self.store, &(), &delay_ms);
+        Outcome::Applied
+    }
+
+    /// Marks as departed each provider without a bucket that has been offline for the departure delay.
     pub(super) fn expire_providers(&mut self) {
-        let cutoff_ms = self.summary.clock.uptime_ms.checked_sub(self.summary.pruning.retention_ms);
-        let Some(cutoff_ms) = cutoff_ms.filter(|_| self.summary.rules >= RulesVersion::V4) else { return };
+        let (uptime_ms, delay_ms) = (self.summary.clock.uptime_ms, self.summary.departure_delay_ms);
+        let Some(cutoff_ms) = delay_ms.and_then(|delay_ms| uptime_ms.checked_sub(delay_ms)) else { return };
         let expired = self.providers.values().filter(|row| row.is_offline && row.heartbeat_uptime_ms < cutoff_ms);
         let departed = expired.filter(|row| self.custody.get_counts(&row.record.provider).is_empty());
         for mut row in Vec::from_iter(departed.cloned()) {

@@ -103,6 +103,7 @@ pub(crate) enum TableId {
     ChallengeQueues = 63,
     ChallengeCases = 64,
     RecoveryLimit = 65,
+    DepartureDelay = 170,
     OverdueQueues = 66,
     OverdueCases = 67,
     CountedLosses = 79,

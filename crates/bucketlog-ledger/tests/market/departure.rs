@@ -9,7 +9,7 @@ use bucketlog_proof::{AnchorRecord, BatchPosition, Credits, Digest, Primaries, P
 
 use crate::harness::*;
 
-const RETENTION_MS: u64 = 20_000;
+const DELAY_MS: u64 = 20_000;
 
 fn get_numbered_id(number: usize) -> ProviderId {
     let mut bytes = [200; 32];
@@ -57,8 +57,8 @@ fn create_test_network(provider_count: usize) -> Harness {
 #[test]
 fn silent_provider_departs_only_without_a_bucket_and_returns_with_a_heartbeat() {
     let mut harness = Harness::with_bucket();
-    harness.apply_command(&Command::SetRetention { retention_ms: RETENTION_MS }).unwrap();
-    harness.run_heartbeats(RETENTION_MS - 2_000, &[0, 4, 5]);
+    harness.apply_command(&Command::SetDepartureDelay { delay_ms: DELAY_MS }).unwrap();
+    harness.run_heartbeats(DELAY_MS - 2_000, &[0, 4, 5]);
     assert_eq!([0, 4, 5].map(|index| get_status(&harness, index)), [ProviderStatus::Offline; 3]);
     harness.run_heartbeats(4_000, &[0, 4, 5]);
     harness.ledger = Ledger::open(harness.view().store.clone()).unwrap();
@@ -69,7 +69,7 @@ fn silent_provider_departs_only_without_a_bucket_and_returns_with_a_heartbeat() 
     assert!(harness.request_migration(1, Some([1, 2, 4])).unwrap_err().contains("Departed"));
 
     harness.start_exit(5);
-    harness.run_heartbeats(2 * RETENTION_MS, &[0, 5]);
+    harness.run_heartbeats(2 * DELAY_MS, &[0, 5]);
     assert_eq!([4, 5].map(|index| get_status(&harness, index)), [ProviderStatus::Active, ProviderStatus::Departed]);
     assert_eq!(harness.create_buckets(PAYER, 1..2, [1, 2, 4]), [None]);
     assert_eq!(harness.get_listing(4).finances.stake, MIN_STAKE);
@@ -82,14 +82,14 @@ fn silent_provider_departs_only_without_a_bucket_and_returns_with_a_heartbeat() 
 #[test]
 fn departed_providers_do_not_count_against_the_limit_until_they_return() {
     let mut harness = create_test_network(1);
-    apply_command(&mut harness, Command::SetRetention { retention_ms: RETENTION_MS }).unwrap();
-    pass_time(&mut harness, RETENTION_MS + 1_000);
+    apply_command(&mut harness, Command::SetDepartureDelay { delay_ms: DELAY_MS }).unwrap();
+    pass_time(&mut harness, DELAY_MS + 1_000);
     (1..=MAX_PROVIDER_COUNT).for_each(|number| register_provider(&mut harness, get_numbered_id(number)).unwrap());
     let (departed, new) = (get_numbered_id(0), get_numbered_id(MAX_PROVIDER_COUNT + 1));
     for result in [register_provider(&mut harness, new), send_heartbeat(&mut harness, departed)] {
         assert!(result.unwrap_err().to_string().contains("provider count"));
     }
-    pass_time(&mut harness, RETENTION_MS + 1_000);
+    pass_time(&mut harness, DELAY_MS + 1_000);
     register_provider(&mut harness, new).unwrap();
     send_heartbeat(&mut harness, departed).unwrap();
     assert_eq!(harness.view().list_providers().unwrap().len(), 2);

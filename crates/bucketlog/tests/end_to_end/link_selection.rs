@@ -10,7 +10,7 @@ const PROVIDER_COUNT: usize = 15;
 
 #[test]
 fn links_follow_a_bucket_and_a_departed_provider_is_forgotten_until_it_returns() {
-    let ledger_settings = toml::toml! { history_retention = "2s" };
+    let ledger_settings = toml::toml! { departure_delay = "1s" };
     let options =
         ClusterOptions { provider_count: PROVIDER_COUNT, ledger_node_count: 1, ledger_settings, ..Default::default() };
     let cluster = TestCluster::start_with(options);
