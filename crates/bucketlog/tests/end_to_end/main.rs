@@ -36,3 +36,4 @@ mod salvage;
 mod stored_formats;
 mod trees;
 mod unreadable_archive;
+mod webdav;

@@ -1,9 +1,10 @@
-//! `put`, `get`, `ls`, `history`, `mv`, `rm`, `gc` and `sync`.
+//! `put`, `get`, `ls`, `history`, `mv`, `rm`, `gc`, `sync` and `serve`.
 
 mod listing;
 mod streams;
 mod sync;
 mod transfer;
+mod webdav;
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
@@ -120,6 +121,15 @@ pub enum FileCommand {
         #[arg(long)]
         watch: bool,
     },
+    /// Serve the files to other programs on this machine, until interrupted
+    #[command(subcommand)]
+    Serve(ServeCommand),
+}
+
+#[derive(Clone, Subcommand)]
+pub enum ServeCommand {
+    /// Serve WebDAV, for file managers, rclone and restic
+    Webdav(webdav::WebDavOptions),
 }
 
 #[derive(Clone)]
@@ -144,7 +154,7 @@ fn parse_put_target(text: OsString) -> Result<PutTarget> {
 }
 
 pub async fn run_file_command(context: &Context, command: FileCommand) -> Result<()> {
-    let is_watching = matches!(command, FileCommand::Sync { watch: true, .. });
+    let is_watching = matches!(command, FileCommand::Sync { watch: true, .. } | FileCommand::Serve(_));
     let result =
         run_on_current_bucket(context, async || run_on_vault(context, command.clone(), is_watching).await).await;
     result.or_else(|error| if is_watching && error.is::<super::Interrupted>() { Ok(()) } else { Err(error) })
@@ -217,6 +227,7 @@ async fn dispatch_command(context: &Context, vault: &Vault, command: FileCommand
         FileCommand::Gc { remote, keep, unfinished, .. } => {
             transfer::collect_garbage(context, vault, remote, keep, unfinished).await
         }
+        FileCommand::Serve(ServeCommand::Webdav(options)) => webdav::serve_webdav(context, vault, options).await,
         FileCommand::Sync { directory, remote, watch: false } => {
             sync::sync_once(context, vault, &directory, &remote).await
         }

@@ -1,0 +1,154 @@
+//! `serve webdav`. The library `dav-server` implements the protocol, on a [`VaultFileSystem`] for each request.
+
+mod contents;
+mod file_system;
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context as _, Result, ensure};
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::header::{CONTENT_SECURITY_POLICY, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::{HeaderValue, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use axum::serve::ListenerExt;
+use bucketlog::files::read_text_file;
+use bucketlog_client::{Error as ClientError, ErrorKind, Refusal};
+use bucketlog_vault::files::{FileError, Timestamp, Vault, VaultPath};
+use clap::Args;
+use dav_server::DavHandler;
+use dav_server::davpath::DavPath;
+use dav_server::memls::MemLs;
+use headers::authorization::Basic;
+use headers::{Authorization, HeaderMapExt};
+use serde_json::json;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+
+use self::file_system::{VaultFileSystem, parse_path};
+use super::convert_error;
+use crate::context::Context;
+use crate::output::print_diagnostic;
+
+const USER_NAME: &str = "bucketlog";
+
+#[derive(Args, Clone)]
+pub struct WebDavOptions {
+    /// A loopback address, such as 127.0.0.1:4918
+    #[arg(long, value_name = "IP:PORT", value_parser = parse_loopback_address)]
+    listen: SocketAddr,
+    /// The file with the password of the user `bucketlog`
+    #[arg(long, value_name = "FILE")]
+    password_file: PathBuf,
+}
+
+struct Server {
+    vault: Vault,
+    /// Comparing hashes takes constant time.
+    password_hash: blake3::Hash,
+    locks: Box<MemLs>,
+    /// Ends the server, so that the command starts it again on the bucket that an import has created.
+    replacement: mpsc::Sender<FileError>,
+}
+
+fn parse_loopback_address(text: &str) -> Result<SocketAddr> {
+    let address: SocketAddr = text.parse()?;
+    ensure!(address.ip().is_loopback(), "the server has no TLS, so it needs a loopback address such as 127.0.0.1");
+    Ok(address)
+}
+
+pub async fn serve_webdav(context: &Context, vault: &Vault, options: WebDavOptions) -> Result<()> {
+    let password_hash = blake3::hash(read_password(&options.password_file)?.as_bytes());
+    let listener =
+        TcpListener::bind(options.listen).await.with_context(|| format!("cannot listen on {}", options.listen))?;
+    let url = format!("http://{}/", listener.local_addr()?);
+    let text = format!("Serving the files at {url} for the user {USER_NAME}. Ctrl-C stops the server.");
+    context.print_result(json!({ "url": url }), &text)?;
+    let (replacement, mut replacements) = mpsc::channel(1);
+    let server = Arc::new(Server { vault: vault.clone(), password_hash, locks: MemLs::new(), replacement });
+    let router = axum::Router::new().fallback(handle_request).with_state(server);
+    // Dropping the sender also closes the idle connections.
+    let (_stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
+    let service = axum::serve(listener.tap_io(|stream| drop(stream.set_nodelay(true))), router);
+    tokio::select! {
+        result = service.with_graceful_shutdown(async { drop(stop_receiver.await) }) => Ok(result?),
+        Some(error) = replacements.recv() => Err(convert_error(error)),
+    }
+}
+
+fn read_password(path: &Path) -> Result<String> {
+    let text = read_text_file(path)?;
+    let password = text.trim();
+    ensure!(password.lines().count() == 1, "{} must have one line, with the password", path.display());
+    Ok(password.to_owned())
+}
+
+async fn handle_request(State(server): State<Arc<Server>>, request: Request) -> Response {
+    let is_authorized = request.headers().typed_get::<Authorization<Basic>>().is_some_and(|credentials| {
+        credentials.username() == USER_NAME && blake3::hash(credentials.password().as_bytes()) == server.password_hash
+    });
+    if !is_authorized {
+        let challenge = [(WWW_AUTHENTICATE, r#"Basic realm="bucketlog", charset="UTF-8""#)];
+        return (StatusCode::UNAUTHORIZED, challenge).into_response();
+    }
+    let description = format!("{} {}", request.method(), request.uri());
+    let mut response = run_request(&server, request).await.unwrap_or_else(|error| {
+        let status = select_status(&error);
+        if matches!(error, FileError::BucketReplaced { .. }) {
+            server.replacement.try_send(error.clone()).ok();
+        }
+        let message = format!("{:#}", anyhow::Error::from(error));
+        print_diagnostic(&format!("warning: {description} failed: {message}"));
+        (status, message + "\n").into_response()
+    });
+    // A browser would otherwise run a stored page with the user's password.
+    response.headers_mut().insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static("sandbox"));
+    response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
+}
+
+/// Starts from a fresh checkpoint, so the response reflects every write that any device saw saved.
+async fn run_request(server: &Server, request: Request) -> Result<Response, FileError> {
+    check_destination(&request)?;
+    server.vault.refresh().await?;
+    let seconds = request.headers().get("x-oc-mtime").and_then(|value| value.to_str().ok()?.parse().ok());
+    let modified = seconds.map(|seconds| Timestamp { seconds, nanoseconds: 0 });
+    let file_system = VaultFileSystem::new(server.vault.clone(), request.method().clone(), modified);
+    let config = DavHandler::builder().filesystem(Box::new(file_system.clone())).locksystem(server.locks.clone());
+    // Without a limit, the library asks for each range whole, and so shows where the download should end.
+    let handler = config.read_buf_size(usize::MAX).hide_symlinks(true).autoindex(false).build_handler();
+    let response = handler.handle(request).await;
+    file_system.take_error().map_or(Ok(response.map(Body::new)), Err)
+}
+
+/// Fails if a copy or move is between a tree and a part of it. The library would first remove the destination.
+fn check_destination(request: &Request) -> Result<(), FileError> {
+    let Some(destination) = request.headers().get("destination") else { return Ok(()) };
+    let to_path = |uri: &Uri| -> Option<VaultPath> { parse_path(&DavPath::from_uri(uri).ok()?).ok() };
+    let destination = Uri::try_from(destination.as_bytes()).ok();
+    match to_path(request.uri()).zip(destination.as_ref().and_then(to_path)) {
+        Some((source, destination)) if !source.is_within(&destination) && !destination.is_within(&source) => Ok(()),
+        _ => {
+            Err(FileError::InvalidInput("Destination must be a valid path outside the source and not above it".into()))
+        }
+    }
+}
+
+fn select_status(error: &FileError) -> StatusCode {
+    match error {
+        FileError::NotFound { .. } => StatusCode::NOT_FOUND,
+        FileError::ContentDeleted { .. } => StatusCode::GONE,
+        FileError::ExceedsFreeSpace { .. }
+        | FileError::Client(ClientError::Refused { refusal: Refusal::Limit(_), .. }) => {
+            StatusCode::INSUFFICIENT_STORAGE
+        }
+        FileError::InvalidInput(_) | FileError::MissingKey { .. } | FileError::Client(ClientError::Refused { .. }) => {
+            StatusCode::FORBIDDEN
+        }
+        FileError::BucketReplaced { .. } | FileError::ConcurrentCollection => StatusCode::SERVICE_UNAVAILABLE,
+        FileError::Client(error) if error.kind() == ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        _ => StatusCode::INTERNAL_SERVER_ERROR,
+    }
+}
