@@ -251,6 +251,9 @@ pub struct ClusterShape {
     /// The number of relays for browsers [default: 2]
     #[arg(long, value_name = "N", value_parser = RangedU64ValueParser::<usize>::from(0..=MAX_RELAYS as u64))]
     pub relays: Option<usize>,
+    /// Use consecutive ports from N, two for each node and relay [default: free ones from 12000 to 31999]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub base_port: Option<u16>,
 }
 
 #[derive(Subcommand)]

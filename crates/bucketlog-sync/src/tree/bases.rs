@@ -1,5 +1,6 @@
 //! Corrects the synced tree where it lags behind the other two trees, or describes another log or disk. It performs no
 //! I/O.
+#![doc = include_str!("bases.md")]
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use toml::Table;
 
 use super::Process;
-use super::ports::allocate_addresses;
+use super::ports::select_addresses;
 use crate::files::{format_genesis, load_or_create_key, read_text_file};
 use crate::node::{KEY_FILE_NAME, ProviderIdentity, Role, write_node_config};
 
@@ -38,6 +38,8 @@ const LEDGER_THREADS: usize = 2;
 pub struct ClusterOptions {
     pub provider_count: usize,
     pub ledger_node_count: usize,
+    /// The first of the nodes' consecutive ports, or `None` for any free ones.
+    pub base_port: Option<u16>,
     pub window: WindowConfig,
     pub market: MarketConfig,
     /// Keys that are added to, or replace those of, each provider's configuration file, such as `threads`.
@@ -51,6 +53,7 @@ impl Default for ClusterOptions {
         Self {
             provider_count: 6,
             ledger_node_count: 5,
+            base_port: None,
             window: WindowConfig::default(),
             market: MarketConfig::for_test_network(),
             provider_settings: Table::new(),
@@ -121,7 +124,7 @@ pub(super) fn create_layout(directory: &Path, options: &ClusterOptions) -> Resul
             directory.display()
         );
     }
-    let addresses = allocate_addresses(directory, 2 * (ledger_node_count + provider_count))?;
+    let addresses = select_addresses(directory, options.base_port, 2 * (ledger_node_count + provider_count))?;
     let ledger_names = (0..ledger_node_count).map(|index| (Role::Ledger, index));
     let names = ledger_names.chain((0..provider_count).map(|index| (Role::Provider, index)));
     let nodes = map_in_parallel(names.zip(addresses.chunks(2)), |((role, index), addresses)| {

@@ -75,9 +75,10 @@ impl Cluster {
     }
 
     /// Gives the cluster `relay_count` relays, unless an earlier call has set their number. Starts no process.
-    pub fn create_relays(&mut self, relay_count: usize) -> Result<()> {
+    pub fn create_relays(&mut self, relay_count: usize, base_port: Option<u16>) -> Result<()> {
         let _guard = DirectoryLock::acquire(&self.directory)?;
-        self.relays = load_relays(&self.directory)?.map_or_else(|| create_relays(&self.directory, relay_count), Ok)?;
+        self.relays =
+            load_relays(&self.directory)?.map_or_else(|| create_relays(&self.directory, relay_count, base_port), Ok)?;
         Ok(())
     }
 

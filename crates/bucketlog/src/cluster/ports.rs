@@ -11,7 +11,7 @@ use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
@@ -28,12 +28,33 @@ struct Reservation {
 }
 
 /// Reserves `count` addresses, on which nothing listens, for the cluster in `directory`.
-pub(super) fn allocate_addresses(directory: &Path, count: usize) -> Result<Vec<SocketAddr>> {
-    // Not `TMPDIR`, which differs between processes that share the loopback interface.
-    let registry_path = format!("/tmp/bucketlog-ports-{}.json", rustix::process::geteuid().as_raw());
+fn allocate_addresses(directory: &Path, count: usize) -> Result<Vec<SocketAddr>> {
     let ephemeral_range =
         std::fs::read_to_string(EPHEMERAL_RANGE_PATH).ok().and_then(|text| parse_ephemeral_range(&text));
-    allocate_from_range(registry_path.as_ref(), PORT_RANGE, ephemeral_range, directory, count)
+    allocate_from_range(&get_registry_path(), PORT_RANGE, ephemeral_range, directory, count)
+}
+
+/// Like [`allocate_addresses`], but with a `base_port` it takes the consecutive ones, even those of a stopped cluster.
+pub(super) fn select_addresses(directory: &Path, base_port: Option<u16>, count: usize) -> Result<Vec<SocketAddr>> {
+    let Some(base_port) = base_port else { return allocate_addresses(directory, count) };
+    let ports = Vec::from_iter((base_port..=u16::MAX).take(count));
+    ensure!(ports.len() == count, "{count} ports from {base_port} exceed {}; pass a lower --base-port", u16::MAX);
+    let addresses = Vec::from_iter(ports.iter().map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, *port))));
+    for address in &addresses {
+        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}; pass another --base-port"))?;
+    }
+    if let Ok(registry) = lock_registry(&get_registry_path()) {
+        let mut reservations = read_reservations(&registry).unwrap_or_default();
+        reservations.retain(|reservation| reservation.directory.exists());
+        reservations.push(Reservation { directory: directory.canonicalize()?, ports });
+        write_reservations(&registry, &reservations)?;
+    }
+    Ok(addresses)
+}
+
+fn get_registry_path() -> PathBuf {
+    // Not `TMPDIR`, which differs between processes that share the loopback interface.
+    format!("/tmp/bucketlog-ports-{}.json", rustix::process::geteuid().as_raw()).into()
 }
 
 fn parse_ephemeral_range(text: &str) -> Option<RangeInclusive<u16>> {
@@ -73,10 +94,7 @@ fn allocate_from_range(
     );
     if let Some(registry) = registry {
         reservations.push(Reservation { directory, ports: addresses.iter().map(SocketAddr::port).collect() });
-        let bytes = serde_json::to_vec(&reservations)?;
-        registry.write_all_at(&bytes, 0)?;
-        registry.set_len(bytes.len() as u64)?;
-        registry.unlock()?;
+        write_reservations(&registry, &reservations)?;
     }
     Ok(addresses)
 }
@@ -93,6 +111,14 @@ fn lock_registry(path: &Path) -> io::Result<File> {
 
 fn read_reservations(registry: &File) -> Option<Vec<Reservation>> {
     serde_json::from_slice(&read_bounded(registry, MAX_TEXT_FILE_BYTES).ok()?).ok()
+}
+
+/// Also releases the lock.
+fn write_reservations(registry: &File, reservations: &[Reservation]) -> Result<()> {
+    let bytes = serde_json::to_vec(reservations)?;
+    registry.write_all_at(&bytes, 0)?;
+    registry.set_len(bytes.len() as u64)?;
+    Ok(registry.unlock()?)
 }
 
 #[cfg(test)]

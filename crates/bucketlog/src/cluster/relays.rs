@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use bucketlog_vault::atomic_file::{PUBLIC_MODE, create_file, create_private_directory};
 use serde::{Deserialize, Serialize};
 
-use super::ports::allocate_addresses;
+use super::ports::select_addresses;
 use super::{NETWORK_FILE_NAME, Process};
 use crate::files::read_text_file;
 
@@ -53,12 +53,16 @@ pub(super) fn load_relays(cluster_directory: &Path) -> Result<Option<Vec<Relay>>
     Ok(Some(relays))
 }
 
-pub(super) fn create_relays(cluster_directory: &Path, relay_count: usize) -> Result<Vec<Relay>> {
+pub(super) fn create_relays(
+    cluster_directory: &Path,
+    relay_count: usize,
+    base_port: Option<u16>,
+) -> Result<Vec<Relay>> {
     // A directory has one reservation of ports, and the cluster's own has that of the nodes.
     let directory = cluster_directory.join("relays");
     create_private_directory(&directory)?;
     let mut relays = Vec::new();
-    for (index, addresses) in allocate_addresses(&directory, 2 * relay_count)?.chunks(2).enumerate() {
+    for (index, addresses) in select_addresses(&directory, base_port, 2 * relay_count)?.chunks(2).enumerate() {
         let (name, cluster_directory) = (format!("relay-{index}"), cluster_directory.to_owned());
         create_private_directory(&directory.join(&name))?;
         relays.push(Relay { name, address: addresses[0], http_address: addresses[1], cluster_directory });

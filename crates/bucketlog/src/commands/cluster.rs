@@ -51,8 +51,16 @@ fn open_or_create_cluster(directory: &Path, shape: &ClusterShape) -> Result<Clus
     options.provider_count = shape.providers.unwrap_or(options.provider_count);
     options.ledger_node_count = shape.ledger_nodes.unwrap_or(options.ledger_node_count);
     options.window.length_ms = shape.window.unwrap_or(options.window.length_ms);
+    options.base_port = shape.base_port;
     let mut cluster = Cluster::open_or_create(directory, &options)?;
-    cluster.create_relays(shape.relays.unwrap_or(DEFAULT_RELAY_COUNT))?;
+    let base_port = cluster.nodes()[0].address.port();
+    ensure!(
+        shape.base_port.is_none_or(|port| port == base_port),
+        "{} already holds a cluster with other ports; omit --base-port to resume it, or use another --dir",
+        directory.display()
+    );
+    let relay_port = shape.base_port.map(|port| port.saturating_add(2 * cluster.nodes().len() as u16));
+    cluster.create_relays(shape.relays.unwrap_or(DEFAULT_RELAY_COUNT), relay_port)?;
 
     let provider_count = cluster.get_nodes(Role::Provider).count();
     let ledger_node_count = cluster.get_nodes(Role::Ledger).count();

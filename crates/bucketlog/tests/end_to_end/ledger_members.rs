@@ -118,7 +118,7 @@ impl Operators {
     /// Starts the cluster, with its ledger nodes as this test's processes.
     fn start_cluster(options: ClusterOptions) -> (TestCluster, Self) {
         let mut cluster = TestCluster::create_stopped(options);
-        cluster.cluster.create_relays(1).unwrap();
+        cluster.cluster.create_relays(1, None).unwrap();
         let mut operators = Self::new(cluster.cluster.network_file(), cluster.cluster.get_nodes(Role::Ledger).cloned());
         operators.processes.iter_mut().for_each(LedgerProcess::start);
         start_providers(&cluster);

@@ -67,6 +67,33 @@ fn default_cluster_stops_and_resumes_with_the_same_nodes_and_data() {
 }
 
 #[test]
+fn base_port_gives_consecutive_ports() {
+    let user = User::new(None);
+    // A stopped cluster keeps other tests from these ports.
+    let options = ClusterOptions { provider_count: 40, ..ClusterOptions::default() };
+    let reserved = Cluster::open_or_create(&user.get_path("reserved"), &options).unwrap();
+    let list_ports = |cluster: &Cluster| {
+        let nodes = cluster.nodes().iter().map(|node| [node.address, node.http_address]);
+        let addresses = nodes.chain(cluster.relays().iter().map(|relay| [relay.address, relay.http_address]));
+        Vec::from_iter(addresses.flatten().map(|address| address.port()))
+    };
+    let reserved_ports = list_ports(&reserved);
+    let expected = reserved_ports.windows(10).find(|ports| ports[9].checked_sub(ports[0]) == Some(9)).unwrap();
+    let (_guard, base_port) = (ClusterGuard(user.get_path("cluster")), expected[0].to_string());
+    let build_arguments = |directory, port| {
+        let shape = ["--providers", "3", "--ledger-nodes", "1", "--relays", "1"];
+        [&["cluster", "up", "--dir", directory, "--base-port", port][..], &shape].concat()
+    };
+    for _ in 0..2 {
+        user.get_json(&build_arguments("cluster", &base_port));
+    }
+    assert_eq!(list_ports(&Cluster::open(&user.get_path("cluster")).unwrap()), expected);
+    user.assert_failure(&build_arguments("cluster", "9000"), b"", 1, "other ports");
+    user.assert_failure(&build_arguments("second", &base_port), b"", 1, "pass another --base-port");
+    user.assert_failure(&build_arguments("second", "65530"), b"", 1, "pass a lower --base-port");
+}
+
+#[test]
 fn stale_pid_file_is_not_taken_for_a_running_node() {
     let user = User::new(None);
     let cluster = Cluster::open_or_create(&user.get_path("cluster"), &ClusterOptions::default()).unwrap();

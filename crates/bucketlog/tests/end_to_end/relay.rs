@@ -16,7 +16,7 @@ use crate::harness::{LONG_TIMEOUT, TestCluster, block_on, wait_until};
 fn start_cluster(options: ClusterOptions) -> (TestCluster, Relay, Node) {
     let mut cluster =
         TestCluster::create_stopped(ClusterOptions { provider_count: 3, ledger_node_count: 1, ..options });
-    cluster.cluster.create_relays(1).unwrap();
+    cluster.cluster.create_relays(1, None).unwrap();
     cluster.start_all();
     let (relay, provider) =
         (cluster.cluster.relays()[0].clone(), cluster.cluster.get_node("provider-0").unwrap().clone());

@@ -148,6 +148,11 @@ fn get_next_step(listing: &Listing, config: &MarketConfig, provider_balance: Cre
     Some(if listing.is_exiting {
         match (listing.custody.is_empty(), stake > Credits::ZERO) {
             (false, _) => "keep the provider running until its buckets have moved".to_owned(),
+            (true, true) if listing.finances.earnings > Credits::ZERO => {
+                "stop the provider, run `bucketlog provider withdraw` for the remaining earnings, and run `bucketlog \
+                 provider unstake` after the unbonding period"
+                    .to_owned()
+            }
             (true, true) => {
                 "stop the provider, and run `bucketlog provider unstake` after the unbonding period".to_owned()
             }
