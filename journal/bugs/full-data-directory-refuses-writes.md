@@ -1,6 +1,6 @@
 # A full `data_directory` stops writes although the extra disks have room
 
-Status: open. Rank 3. Promises: W9.
+Status: fixed. Rank 3. Promises: W9.
 
 **Found by** the developer of [the bulk disks](../bulk-disks.md), as a cost of that design. Release 0.3 passes the script.
 
@@ -8,6 +8,8 @@ Status: open. Rank 3. Promises: W9.
 
 **Cause.** The journal used to continue on any disk. It now stays in `data_directory`, so that no save waits for a hard disk. Only live blobs of at least 128 bytes move, so headers, checkpoints and the index keep growing there.
 
-**Fix.** None is built. Moving headers and small blobs too would leave only the index, as in 0.3.
+**Fix.** Compacted segments [spill](../full-data-directory.md) to a bulk disk while `data_directory` is short of space, and writes need only a quarter of `min_free_bytes` while a bulk disk has room.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-store/full-data-directory-refuses-writes.py).
+**Cost.** A read of a spilled record waits for a hard disk. An index that alone outgrows `data_directory` still stops writes, as in 0.3.
+
+**Test.** `spill.rs` in the store's tests.

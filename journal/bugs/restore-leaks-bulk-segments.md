@@ -1,6 +1,6 @@
 # A restored journal leaves bulk segments that are never deleted
 
-Status: open. Rank 4.
+Status: fixed. Rank 4.
 
 **Found by** the [independent check](../promise-check.md#the-fifth-check) of bulk disks and online repair, on real processes.
 
@@ -10,7 +10,9 @@ but not their names, so the operator can free them only by draining and emptying
 
 **Cause.** A start commits a file only if the journal has the boot and the position at which it was written. It leaves any other file alone, because the later journal may return.
 
-**Options.** Delete such files once the provider has recovered all buckets under a new incarnation. That gives up the blobs of [a data volume that returns](../../docs/protocol.md#a-disk-that-returns),
-so it is safe only after `restore-journal`. Or let `provider disks` list the files. Neither is built.
+**Fix.** The provider deletes such files once it has recovered: the ledger is current and shows no recovery period, no bucket is recovering, and no entry is missing. The later journal then has nothing that the current
+one lacks. If it still returns, it counts as an old disk, and peers supply its blobs.
 
-**Script.** [restore-leaks-bulk-segments.py](../../tests/known-bugs/4-store/restore-leaks-bulk-segments.py)
+**Rejected.** Deleting a file once the current journal has each of its entries needs no ledger. But three primaries that all start on old copies have those entries too, and would each delete the blobs of the journal that returns.
+
+**Test.** `old_copy_of_the_data_directory_is_detected_and_deletes_no_later_segment`, and [a script](../../tests/known-bugs/fixed/restore-leaks-bulk-segments.py).

@@ -20,7 +20,8 @@ pub struct StoreConfig {
     pub provider: ProviderId,
     /// The memory for cached bucket states and index blocks. The default holds 150,000 small buckets.
     pub cache_bytes: u64,
-    /// `has_capacity` is false while `directory` has less free space than this. Moves leave as much on each other disk.
+    /// `has_capacity` is false while `directory` has less free space than this, or than a quarter of it if a bulk disk has
+    /// room. Moves leave as much on each bulk disk.
     pub min_free_bytes: u64,
     /// `has_capacity` is false while more journal bytes than this wait for a sync.
     pub max_unsynced_bytes: u64,
@@ -75,9 +76,14 @@ impl StoreConfig {
         }
     }
 
+    /// Returns the free space of `directory` below which new entries are always refused.
+    pub(crate) fn get_reserved_bytes(&self) -> u64 {
+        if self.extra_directories.is_empty() { self.min_free_bytes } else { self.min_free_bytes / 4 }
+    }
+
     /// A merge of the index leaves the reserve for the entries that are already accepted.
     pub(crate) fn get_merge_limits(&self, available_bytes: u64) -> MergeLimits {
-        let free_bytes = available_bytes.saturating_sub(self.min_free_bytes / 2);
+        let free_bytes = available_bytes.saturating_sub(self.get_reserved_bytes() / 2);
         MergeLimits { free_bytes, min_table_bytes: self.memtable_bytes as u64 }
     }
 

@@ -1,8 +1,8 @@
 //! The data directory and the extra ones, each on its own disk.
 //!
 //! Each extra directory holds a random ID, and the data directory lists the IDs in use. So a start notices a disk that
-//! was replaced or removed. The list also says which disks hold only [blobs](crate::bulk). Releases up to 0.3 put journal
-//! segments on them, whose removal is lost state.
+//! was replaced or removed. The list also says which disks are only [bulk disks](crate::bulk). Releases up to 0.3 put any
+//! journal segment on them, the last one included, so their removal is lost state.
 
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, OnceLock};
@@ -19,14 +19,14 @@ pub(crate) const ID_FILE_NAME: &str = "disk-id";
 pub(crate) const JOURNAL_NAME: &str = "journal";
 pub(crate) const BULK_NAME: &str = "bulk";
 const LIST_FILE_NAME: &str = "disks";
-/// Follows the listed ID of a disk without journal segments.
+/// Follows the listed ID of a disk whose only journal segments are spilled ones.
 const BULK_ONLY_SUFFIX: &str = " bulk";
 
 /// The data directory or an extra one.
 #[derive(Clone)]
 pub(crate) struct Disk {
     pub root: Arc<dyn Directory>,
-    /// A new data directory has none until the store is activated, and a new extra one never has.
+    /// A new data directory has none until the store is activated, and a new extra one until a segment spills to it.
     journal: OnceLock<Arc<dyn Directory>>,
 }
 
@@ -199,7 +199,7 @@ impl DiskList {
                 disk.create_subdirectory(&*config.platform, BULK_NAME)?;
             }
             let is_bulk_only = listed_disk.is_none_or(|(_, is_bulk_only)| is_bulk_only)
-                && files.iter().all(|file| file.segment.disk_index != disk_index);
+                && files.iter().all(|file| file.segment.disk_index != disk_index || file.segment.end.is_some());
             lines.push(format!("{id}{}", if is_bulk_only { BULK_ONLY_SUFFIX } else { "" }));
             ids.push(Some(id));
         }

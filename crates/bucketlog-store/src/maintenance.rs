@@ -120,11 +120,6 @@ impl Shared {
         }
     }
 
-    /// Returns the free space of `data_directory` that moves and compaction leave to new entries and to the index's merges.
-    pub fn count_reserved_bytes(&self) -> u64 {
-        self.config.min_free_bytes.saturating_add(self.tree.get_disk_bytes() / 16)
-    }
-
     pub fn is_flush_due(&self) -> bool {
         let tail_bytes = self.journal.get_end().saturating_sub(self.state.snapshot_position.load(Ordering::Relaxed));
         let percent = self.flush_percent.load(Ordering::Relaxed);
@@ -207,7 +202,7 @@ impl Shared {
                 }
                 result => return result.is_ok(),
             }
-            let lacks_space = |bytes| bytes < self.config.min_free_bytes / 4;
+            let lacks_space = |bytes| bytes < self.config.get_reserved_bytes() / 4;
             loop {
                 if !signal.wait_for(RETRY_INTERVAL) {
                     return false;

@@ -51,29 +51,29 @@ impl Shared {
         let is_full = available_bytes < config.min_free_bytes;
         let sum_bytes = |get_bytes: fn(&Candidate) -> u64| candidates.iter().map(get_bytes).sum::<u64>();
         let is_urgent = is_full || 3 * sum_bytes(Candidate::count_garbage) > sum_bytes(|other| other.file_bytes);
-        let spare_bytes = available_bytes.saturating_sub(self.count_reserved_bytes());
-        let get_target_index = |candidate: &Candidate| match candidate.needed_bytes > spare_bytes / 2 {
-            true => candidate.segment.disk_index,
-            false => 0,
-        };
         let sizes = Vec::from_iter(candidates.iter().map(|other| (other.positions.clone(), other.file_bytes)));
-        if let Some((positions, _)) = self.find_repaired_segment(&sizes) {
-            let candidate = candidates.iter().find(|candidate| candidate.positions == *positions)?;
-            return Some(Selection {
-                positions: positions.clone(),
-                disk_index: get_target_index(candidate),
-                is_urgent,
-            });
+        let spare_bytes = self.get_spare_bytes(available_bytes);
+        let returnable_bytes = self.get_returnable_bytes(&sizes, spare_bytes);
+        if let Some(size) = self.find_repaired_segment(&sizes) {
+            let candidate = candidates.iter().find(|candidate| candidate.positions == size.0)?;
+            let disk_index = match candidate.needed_bytes < returnable_bytes {
+                true => 0,
+                false => self.select_spill_disk(size).unwrap_or(candidate.segment.disk_index),
+            };
+            return Some(Selection { positions: size.0.clone(), disk_index, is_urgent });
         }
         let moved_ranges = self.load_moved_ranges();
-        let is_freeable = |candidate: &Candidate| {
-            let Candidate { ref positions, segment, file_bytes, needed_bytes, deleted_bytes } = *candidate;
+        let is_moved = |positions: &Range<u64>| {
             let moved_range = moved_ranges.get(moved_ranges.partition_point(|range| range.end < positions.end));
             moved_range.is_some_and(|range| range.start <= positions.start)
+        };
+        let is_freeable = |candidate: &Candidate| {
+            let Candidate { ref positions, segment, file_bytes, needed_bytes, deleted_bytes } = *candidate;
+            is_moved(positions)
                 && match segment.disk_index {
                     0 if segment.compacted_bytes.is_none() => 5 * needed_bytes <= 4 * file_bytes,
                     0 => 5 * deleted_bytes >= file_bytes.max(1) && file_bytes >= config.min_deleted_bytes,
-                    _ => get_target_index(candidate) == 0,
+                    _ => needed_bytes < returnable_bytes,
                 }
         };
         if let Some(first_index) = candidates.iter().position(is_freeable).filter(|_| !is_full) {
@@ -96,8 +96,11 @@ impl Shared {
             false => select_by_garbage(config, &candidates, *is_running),
         };
         *is_running = candidate.is_some();
-        // A segment that an earlier release has put on a bulk disk stays there until its blobs have moved.
-        let Candidate { positions, segment, .. } = candidate?;
+        let Some(Candidate { positions, segment, .. }) = candidate else {
+            let ((positions, _), disk_index) = self.select_spill(&sizes, spare_bytes, |size| is_moved(&size.0))?;
+            return Some(Selection { positions: positions.clone(), disk_index, is_urgent });
+        };
+        // A segment on a bulk disk stays there until its blobs have moved and the data directory has room.
         Some(Selection { positions: positions.clone(), disk_index: segment.disk_index, is_urgent })
     }
 

@@ -10,6 +10,7 @@ use bucketlog_protocol::StorageError;
 use crate::directory::{DataDirectory, Marker};
 use crate::disks::DiskList;
 use crate::footers::Footers;
+use crate::footers::writer::MAX_FOOTER_BYTES;
 use crate::identity::DiskIdentity;
 use crate::journal::Journal;
 use crate::journal::frame::RecordKind;
@@ -97,10 +98,9 @@ impl Store {
         // The later segments make `covers_position` true, so no other check would reveal an old copy of one disk.
         let may_have_old_disk = segments.disks().len() > 1 && !disk_list.has_removed_disk;
         let missing_end = segments.find_missing_end(&global.summary.unreported_gaps).filter(|_| may_have_old_disk);
-        if segments.find_start(0).is_none() && damaged_ranges.iter().any(|range| range.start == 0) {
-            // Any other missing segment is rewritten together with the one before it.
-            segments.add_segment(0);
-        }
+        segments
+            .add_missing_segments(&damaged_ranges, (config.segment_bytes / 4 / MAX_FOOTER_BYTES).max(1) as usize)?;
+
         let journal = Journal::new(segments, identity, end);
         let is_unused = |boot_id: &u32| global.summary.boots.iter().all(|boot| boot.boot_id != *boot_id);
         let boot_id = std::iter::repeat_with(|| config.platform.generate_u64() as u32)

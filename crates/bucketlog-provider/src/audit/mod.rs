@@ -80,6 +80,7 @@ pub(crate) fn spawn_tasks(session: &Arc<Session>) {
     }
     session.spawn_task("footers", scrub::write_footers(session.clone()));
     session.spawn_task("repairs", repair::repair_damage(session.clone()));
+    session.spawn_task("foreign segments", recovery::remove_foreign_segments(session.clone()));
 }
 
 /// Handles a record of this provider's feed.

@@ -17,6 +17,7 @@ use super::hook::is_evasive;
 use super::repair::{MAX_DECLARED_ENTRY_COUNT, declare_disk_damage};
 use super::{TICK_INTERVAL, create_ticker, submit_audit};
 use crate::error::SessionError;
+use crate::node::run_blocking;
 use crate::session::Session;
 
 /// The consecutive ticks with a lagging bucket before a lag is declared, and without one before a period ends.
@@ -33,6 +34,7 @@ const MAX_REFUSAL_COUNT: usize = 1024;
 const MISSING_ENTRY_TIMEOUT: Duration = Duration::from_hours(1);
 /// More than [`MAX_DECLARED_ENTRY_COUNT`] lost entries within this time are declared as a damaged disk.
 const LOSS_WINDOW: Duration = Duration::from_mins(10);
+const FOREIGN_SEGMENT_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct RecoveryState {
@@ -155,6 +157,23 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
         }
         for (request, checkpoint) in state.take_refusals() {
             report_refused_range(&session, request, checkpoint).await;
+        }
+    }
+}
+
+/// Frees the bulk segments that a lost or later data directory wrote, once the peers have supplied all that those held.
+pub(super) async fn remove_foreign_segments(session: Arc<Session>) -> Result<(), SessionError> {
+    loop {
+        sleep(FOREIGN_SEGMENT_INTERVAL).await;
+        if session.store.has_removable_segments()
+            && session.is_ready()
+            && session.feed.is_current()
+            && update_period(&session).await
+            && !session.audits.recovery.has_lost_disk()
+            && session.list_recovering_buckets().await?.is_empty()
+        {
+            let store = session.store.clone();
+            run_blocking(move || store.remove_foreign_segments()).await?;
         }
     }
 }

@@ -48,6 +48,10 @@ pub(super) struct Health {
     pub is_journal_gone: bool,
     /// The length of the files that belong to another history, or have no intact footer.
     pub unknown_bytes: u64,
+    /// True if the last listing has left a file of another history.
+    pub has_foreign_files: bool,
+    /// True if the next listing removes those files.
+    pub is_foreign_removal_due: bool,
     pub error_count: u64,
     /// The time of the last error of a write or a check, and its message.
     pub failure: Option<(Instant, String)>,

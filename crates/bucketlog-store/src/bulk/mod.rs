@@ -1,7 +1,8 @@
 //! Bulk disks, which take the live blobs out of the journal.
 //!
-//! The journal keeps every other record, and the header of each moved entry. So no write reads a bulk disk, and damage to one
-//! costs only blobs, which peers supply again. A record keeps its journal position as its name.
+//! The journal keeps every other record, and the header of each moved entry. So unless it must [`spill`], no write reads a bulk
+//! disk, and damage to one costs only blobs, which peers supply again.
+//! A record keeps its journal position as its name.
 //!
 //! The [`mover`] sorts a window of the journal by log. One [`worker`] for each disk writes those records to [`segment`] files,
 //! and [commits](commit) each with a journal record, from which the index's [`tables`] follow.
@@ -13,6 +14,7 @@ mod liveness;
 mod mover;
 mod reader;
 pub(crate) mod segment;
+mod spill;
 mod status;
 mod tables;
 mod worker;

@@ -90,6 +90,7 @@ impl Shared {
         self.journal.check_active()?;
         // Each flush stores the releases that are still queued.
         self.apply_blob_releases()?;
+        self.prepare_spills()?;
         if count_time.is_none() {
             let rows = Vec::from_iter(self.state.bulk.read().segments.values().copied());
             mover.uncounted_ids.lock().extend(rows.iter().filter(|row| !row.is_counted).map(|row| row.id));
@@ -198,8 +199,7 @@ impl Shared {
         }
         let unmoved_bytes: u64 = parts.iter().filter(|part| part.1 == 0).map(|part| part.2).sum();
         // Writes continue during a move.
-        let spare_bytes =
-            self.journal.available_bytes.load(Ordering::Relaxed).saturating_sub(self.count_reserved_bytes());
+        let spare_bytes = self.get_spare_bytes(self.journal.available_bytes.load(Ordering::Relaxed));
         let is_due = unmoved_bytes > 0 && unmoved_bytes >= self.config.move_window_bytes.min(spare_bytes / 2);
         // A segment that an earlier release has put on a bulk disk moves alone, so that it is sorted in the page cache.
         let start_index = parts.iter().position(|(_, disk_index, _)| (*disk_index == 0) == is_due)?;

@@ -18,7 +18,7 @@ pub(super) const DRAIN_FILE_NAME: &str = "drain";
 #[serde(rename_all = "lowercase")]
 pub enum DiskState {
     Healthy,
-    /// It has less than `min_free_bytes`, or no room for a segment beside them.
+    /// The data directory takes no new entries, or a bulk disk has no room for a segment beside `min_free_bytes`.
     Full,
     Draining,
     /// It holds nothing that the store needs, and can be removed from the configuration.
@@ -45,7 +45,7 @@ pub struct DiskStatus {
     pub live_bytes: u64,
     /// The needed bytes whose files are missing, and that peers must supply.
     pub missing_bytes: u64,
-    /// The length of the files that belong to another history. The store never deletes them.
+    /// The length of the files that have no intact footer, or belong to another history until the provider has recovered.
     pub unknown_bytes: u64,
     /// The bytes that a planned move has yet to write to bulk disks.
     pub pending_bytes: u64,
@@ -118,8 +118,10 @@ impl Store {
         let health = disk.health.lock();
         (status.available_bytes, status.unknown_bytes) = (health.available_bytes, health.unknown_bytes);
         status.error_count = health.error_count;
-        let is_empty =
-            health.is_listed && health.is_journal_gone && status.bulk_bytes == 0 && health.work_time.is_none();
+        let is_empty = health.is_listed
+            && health.is_journal_gone
+            && status.bulk_bytes + status.journal_bytes == 0
+            && health.work_time.is_none();
         status.state = match () {
             () if is_stalled => DiskState::Stalled,
             () if status.error.is_some() => DiskState::Failed,

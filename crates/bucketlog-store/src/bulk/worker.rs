@@ -10,13 +10,40 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::disk::BulkDisk;
 use super::segment::{Footer, SEGMENT_EXTENSION, TEMPORARY_EXTENSION, parse_file_name};
 use super::status::DRAIN_FILE_NAME;
+use super::tables::SegmentRow;
 use crate::disks::{BULK_NAME, mark_bulk_only};
 use crate::journal::listing::SegmentFile;
 use crate::platform::Caching;
 use crate::progress::{is_data_unreadable, is_device_error, is_disk_full};
-use crate::store::Shared;
+use crate::store::{Shared, Store};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Store {
+    /// Returns true if a bulk disk has segments that a later state of the data directory wrote, and no entry is known to be
+    /// missing.
+    pub fn has_removable_segments(&self) -> bool {
+        let shared = &*self.shared;
+        let is_absent = |row: &SegmentRow| row.is_file_absent && row.live_bytes > 0;
+        shared.bulk.disks.iter().any(|disk| disk.health.lock().has_foreign_files)
+            && !self.has_lost_state()
+            && !shared.state.bulk.read().segments.values().any(is_absent)
+            && self.get_repair_progress().incomplete_range_count == 0
+    }
+
+    /// Makes the disks' workers delete those segments. Call it only once every bucket is recovered from its peers, because the
+    /// later journal needs them if it returns. Blocks.
+    pub fn remove_foreign_segments(&self) -> Result<(), StorageError> {
+        self.sync_journal()?;
+        for disk in &self.shared.bulk.disks {
+            let mut health = disk.health.lock();
+            if health.has_foreign_files {
+                (health.is_foreign_removal_due, health.is_listed, health.check_time) = (true, false, None);
+            }
+        }
+        Ok(())
+    }
+}
 
 impl Shared {
     /// Tells each disk the contents of its `disk-id`, which a new one lacks until the store is activated.
@@ -97,12 +124,14 @@ impl Shared {
         Ok(())
     }
 
-    /// Compares the disk's files with the index. It deletes only temporary files.
+    /// Compares the disk's files with the index. It deletes temporary files, and others only on request.
     fn list_disk(&self, disk: &BulkDisk) -> Result<(), StorageError> {
         let directory = disk.root.open_or_create_directory(BULK_NAME)?;
         // An earlier process may have named a file without a sync.
         directory.sync()?;
         let (rows, mut present_ids, mut unknown_bytes) = (self.list_disk_segments(disk), HashSet::default(), 0);
+        let (is_removal_due, mut has_foreign_files) =
+            (std::mem::take(&mut disk.health.lock().is_foreign_removal_due), false);
         let mut names = directory.list_names()?;
         names.sort_unstable();
         for name in names {
@@ -123,7 +152,14 @@ impl Shared {
                         Err(error) if !is_data_unreadable(&error) && !is_device_error(&error) => {
                             return Err(error.into());
                         }
-                        _ => unknown_bytes += file.get_length()?,
+                        Ok(_) if is_removal_due => {
+                            tracing::info!(path = ?directory.path().join(&name), "removing a bulk segment of another history");
+                            directory.remove_file(&name)?;
+                        }
+                        result => {
+                            unknown_bytes += file.get_length()?;
+                            has_foreign_files |= result.is_ok();
+                        }
                     }
                 }
                 _ => (),
@@ -148,7 +184,7 @@ impl Shared {
         }
         rows.iter().filter(|row| !present_ids.contains(&row.id)).for_each(|row| self.bulk.mover.request_count(row.id));
         let mut health = disk.health.lock();
-        (health.is_listed, health.unknown_bytes) = (true, unknown_bytes);
+        (health.is_listed, health.unknown_bytes, health.has_foreign_files) = (true, unknown_bytes, has_foreign_files);
         Ok(())
     }
 }

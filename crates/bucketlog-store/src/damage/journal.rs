@@ -1,10 +1,12 @@
 //! The damaged parts of the journal. Once no entry is missing in one, compaction rewrites it with the records of its footer.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind::NotFound;
 use std::ops::Range;
 use std::time::Duration;
 
 use bucketlog_protocol::StorageError;
+use parking_lot::MutexGuard;
 
 use super::check::JournalCheck;
 use super::{MAX_OUTAGE_DURATION, RepairStatus};
@@ -177,14 +179,17 @@ impl Shared {
 
     /// Notes that compaction has rewritten the journal at `positions`.
     pub fn handle_compaction(&self, positions: Range<u64>) {
+        let is_next_missing =
+            self.journal.segments.open_reader(positions.end).is_err_and(|error| error.kind() == NotFound);
         let mut ranges = self.damage.ranges.lock();
-        let repaired =
-            Vec::from_iter(ranges.extract_if(positions.clone(), |_, range| range.status.check_time.is_none()));
-        drop(ranges);
+        let repaired = ranges.extract_if(positions.clone(), |_, range| range.status.check_time.is_none()).last();
         // The damage may continue in the next segment.
-        if let Some((_, range)) = repaired.last().filter(|(_, range)| range.end > positions.end) {
-            self.request_checks(positions.end, range.end);
+        match repaired.filter(|(_, range)| range.end > positions.end) {
+            Some((_, range)) if is_next_missing => _ = ranges.insert(positions.end, range),
+            Some((_, range)) => MutexGuard::unlocked(&mut ranges, || self.request_checks(positions.end, range.end)),
+            None => (),
         }
+        drop(ranges);
         self.footer_writer.request_shrink(positions, self.journal.progress.get_durable_sequence());
     }
 }

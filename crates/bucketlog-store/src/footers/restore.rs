@@ -4,8 +4,10 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bucketlog_proof::deletion::merge_ranges;
+
 use super::summary::expand_summary;
-use super::{DIRECTORY_NAME, Footer, FooterName, Footers};
+use super::{DIRECTORY_NAME, FooterItem, FooterName, Footers};
 use crate::directory::{DataDirectory, Marker};
 use crate::disks::{Disk, JOURNAL_NAME, read_own_ids, restore_list};
 use crate::identity::{DiskIdentity, EncodedIdentity};
@@ -29,7 +31,7 @@ pub struct RestoredJournal {
     pub lost_bytes: u64,
 }
 
-/// Fills the data directory, which has no journal, with all that the footers on the extra directories hold. Blocks.
+/// Fills the data directory, which has no journal, from the footers on the extra directories. Spilled segments stay. Blocks.
 ///
 /// The result is a journal with lost state. It lacks its last records, the blobs that had not moved, and the signatures of
 /// superseded checkpoints. An interrupted call leaves no journal, and can be repeated.
@@ -48,9 +50,11 @@ pub fn restore_journal(config: &StoreConfig) -> Result<RestoredJournal, OpenErro
     if !SegmentFile::list(&disks[..1])?.is_empty() {
         return Err(refuse("it has a journal; empty the directory if that is no longer needed"));
     }
-    if !SegmentFile::list(&disks)?.is_empty() {
-        return Err(refuse("an extra directory still has journal segments of release 0.3 or earlier"));
-    }
+    let spilled_ranges = SegmentFile::list(&disks)?.into_iter().map(|file| Some(file.start..file.segment.end?));
+    let spilled_ranges = spilled_ranges
+        .collect::<Option<Vec<_>>>()
+        .map(merge_ranges)
+        .ok_or_else(|| refuse("an extra directory still has journal segments of release 0.3 or earlier"))?;
     let roots = Vec::from_iter(disks.iter().map(|disk| disk.root.clone()));
     let identity = find_identity(&roots[1..])?
         .ok_or_else(|| refuse("extra_data_directories have no footer; mount their disks"))?;
@@ -60,13 +64,17 @@ pub fn restore_journal(config: &StoreConfig) -> Result<RestoredJournal, OpenErro
     let journal = directory.root.open_or_create_directory(TEMPORARY_NAME)?;
     let footers = Footers::list(&roots, identity.get_frame_seed());
     let (mut restored, mut position) = (RestoredJournal::default(), 0);
-    while let start = footers.find_file(position).map_or_else(|| footers.find_next_start(position), |_| position)
-        && start < u64::MAX
-    {
-        if let Some(end) = write_segment(config, &footers, &*journal, start, &mut restored)? {
-            restored.lost_bytes += start - position;
-            position = end;
+    for spilled in spilled_ranges.into_iter().chain(std::iter::once(u64::MAX..u64::MAX)) {
+        while let start = footers.find_file(position).map_or_else(|| footers.find_next_start(position), |_| position)
+            && start < spilled.start
+        {
+            if let Some(end) = write_segment(config, &footers, &*journal, start..spilled.start, &mut restored)? {
+                restored.lost_bytes += start - position;
+                position = end;
+            }
         }
+        restored.lost_bytes += if spilled.is_empty() { 0 } else { spilled.start - position };
+        position = spilled.end;
     }
     journal.sync()?;
     [Marker::LostState, Marker::RestoredJournal, Marker::RebuildIndex]
@@ -97,21 +105,23 @@ fn find_identity(roots: &[Arc<dyn Directory>]) -> io::Result<Option<DiskIdentity
     }))
 }
 
-/// Writes one compacted segment from the adjacent footers at `start`, and returns its end. Returns `None` if the first is damaged.
+/// Writes one compacted segment from the adjacent footers at `start`, and returns its end, which is at most `max_end`.
+/// Returns `None` if the first is damaged.
 fn write_segment(
     config: &StoreConfig,
     footers: &Footers,
     journal: &dyn Directory,
-    start: u64,
+    Range { start, end: max_end }: Range<u64>,
     restored: &mut RestoredJournal,
 ) -> io::Result<Option<u64>> {
     let (name, mut end, mut byte_count) = ("segment.temporary", start, 0);
     let mut writer = CompactedWriter::new(journal.create_file(name, Caching::Direct)?);
     while byte_count < config.segment_bytes / 4
+        && end < max_end
         && let Some((file, footer)) = footers.load_footer(end)?
     {
-        byte_count += append_records(&mut writer, &footer, footers.seed, start)?;
-        (end, restored.footer_count) = (file.name.end, restored.footer_count + 1);
+        byte_count += append_records(&mut writer, footer.list_items(end..max_end), footers.seed, start)?;
+        (end, restored.footer_count) = (file.name.end.min(max_end), restored.footer_count + 1);
     }
     if end == start {
         return journal.remove_file(name).map(|()| None);
@@ -124,10 +134,16 @@ fn write_segment(
 }
 
 /// Returns the length of the records.
-fn append_records(writer: &mut CompactedWriter, footer: &Footer, seed: u64, segment_start: u64) -> io::Result<u64> {
+fn append_records(
+    writer: &mut CompactedWriter,
+    items: &[FooterItem],
+    seed: u64,
+    segment_start: u64,
+) -> io::Result<u64> {
     let mut byte_count = 0;
-    for item in &footer.items {
-        let Range { start: position, .. } = item.positions;
+    for item in items {
+        // A gap may begin in a spilled segment.
+        let position = item.positions.start.max(segment_start);
         let bytes = match item.kind.zip(expand_summary(&item.summary)) {
             Some((kind, body)) => [&Header::new(kind, &body).to_bytes(seed, position), &*body].concat(),
             // A replay must find the gap too.

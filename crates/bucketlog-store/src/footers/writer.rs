@@ -34,7 +34,7 @@ const MAX_IDLE_ENTRY_RATE: u64 = 500;
 const MIN_LARGE_ENTRY_BYTES: u64 = 16 << 10;
 /// The most bytes of the journal that one step reads.
 const MAX_SCANNED_BYTES: u64 = 64 << 20;
-const MAX_FOOTER_BYTES: u64 = 4 << 20;
+pub(crate) const MAX_FOOTER_BYTES: u64 = 4 << 20;
 /// A footer up to this length is merged with the next one.
 const MIN_FOOTER_BYTES: u64 = 64 << 10;
 
@@ -136,7 +136,7 @@ impl Store {
         let shared = &*self.shared;
         let Some(hole) = shared.find_due_hole() else { return Ok(None) };
         let is_full = shared.journal.available_bytes.load(Ordering::Relaxed) < shared.config.min_free_bytes;
-        if shared.list_footer_disks(hole.start).iter().all(|&disk_index| disk_index == 0 && is_full) {
+        if shared.list_footer_disks(&hole).iter().all(|&disk_index| disk_index == 0 && is_full) {
             return Ok(None);
         }
         let mut builder = FooterBuilder { has_entries: shared.has_footer_mirror(), items: Vec::new(), byte_count: 0 };
@@ -179,8 +179,8 @@ impl Store {
         match loaded {
             Some((_, footer)) => {
                 let items = apply_compactions(&shared.journal.segments, shared.journal.seed, &footer.items)?;
-                // A footer leaves a disk that is being drained, and the data directory once there is a bulk disk.
-                let is_placed = shared.list_footer_disks(name.start).contains(&disk_index);
+                // A footer leaves a disk that is being drained or has its records, once there is another.
+                let is_placed = shared.list_footer_disks(&(name.start..name.end)).contains(&disk_index);
                 shared.write_footer(name.start..name.end, items, is_placed.then(|| count_bytes(&footer.items)))?;
             }
             None => shared.footer_writer.request_footers(name.start..name.end),
@@ -250,7 +250,7 @@ impl Shared {
             Footer { identity: self.journal.identity, items },
         );
         let mut result = Ok(());
-        for disk_index in self.list_footer_disks(start) {
+        for disk_index in self.list_footer_disks(&(start..end)) {
             self.journal.check_active()?;
             let directory = self.journal.segments.disks()[disk_index].root.open_or_create_directory(DIRECTORY_NAME);
             result = directory
@@ -272,13 +272,20 @@ impl Shared {
         }
     }
 
-    /// Lists the indexes of the disks for the footer of the records at `position`, the best first.
-    fn list_footer_disks(&self, position: u64) -> Vec<usize> {
+    /// Lists the indexes of the disks for the footer of `positions`, the best first.
+    fn list_footer_disks(&self, positions: &Range<u64>) -> Vec<usize> {
         let segments = &self.journal.segments;
-        let own_index = segments.find_start(position).and_then(|start| segments.get_disk_index(start));
+        let starts =
+            std::iter::successors(segments.find_start(positions.start), |&start| segments.find_next_start(start));
+        let own_indexes = HashSet::from_iter(
+            starts.take_while(|start| *start < positions.end).filter_map(|start| segments.get_disk_index(start)),
+        );
         let writable_disks = (1..).zip(&self.bulk.disks).filter(|(_, disk)| disk.get_writable_bytes().is_some());
         let mut indexes = Vec::from_iter(writable_disks.map(|(index, _)| index));
-        indexes.sort_by_key(|&index| (Some(index) == own_index, xxh3_64(&encode(&(position, index as u64)))));
+        if indexes.iter().any(|index| !own_indexes.contains(index)) {
+            indexes.retain(|index| !own_indexes.contains(index));
+        }
+        indexes.sort_by_key(|&index| xxh3_64(&encode(&(positions.start, index as u64))));
         if indexes.is_empty() { vec![0] } else { indexes }
     }
 

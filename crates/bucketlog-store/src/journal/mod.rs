@@ -53,7 +53,9 @@ pub(crate) struct Journal {
     pub available_bytes: AtomicU64,
     /// True if the last check found enough free space for new entries.
     pub has_free_space: AtomicBool,
-    /// True while at least half of `min_free_bytes` is free.
+    /// True while a bulk disk can take blobs and spilled segments.
+    pub has_bulk_space: AtomicBool,
+    /// True while at least half of [`crate::StoreConfig::get_reserved_bytes`] is free.
     pub has_reserved_space: AtomicBool,
     /// True while at least three eighths of it are free.
     pub has_rewrite_space: AtomicBool,
@@ -134,6 +136,7 @@ impl Journal {
             sync_count: AtomicU64::new(0),
             available_bytes: AtomicU64::new(0),
             has_free_space: AtomicBool::new(false),
+            has_bulk_space: AtomicBool::new(false),
             has_reserved_space: AtomicBool::new(false),
             has_rewrite_space: AtomicBool::new(false),
             has_deletion_space: AtomicBool::new(false),

@@ -1,6 +1,6 @@
 //! The journal's files. Each is named after the position of its first byte, and ends where the next one starts.
 //!
-//! New segments are on the first disk. Releases up to 0.3 spread them over all disks.
+//! New segments are on the first disk, from which compacted ones can spill. Releases up to 0.3 spread them over all disks.
 //!
 //! A compacted file can replace several segments, so its name also has its end, except in version 1.
 
@@ -181,6 +181,23 @@ impl Segments {
             };
         }
         Ok(ranges)
+    }
+
+    /// Registers a segment without a file for every `footer_count` footers of a missing range, so that compaction rewrites
+    /// a long one in parts. The first part goes with the segment before it.
+    pub fn add_missing_segments(&self, damaged_ranges: &[Range<u64>], footer_count: usize) -> io::Result<()> {
+        if damaged_ranges.is_empty() {
+            return Ok(());
+        }
+        for range in self.list_missing_ranges()?.into_iter().filter(|range| self.footers.covers_range(range)) {
+            let starts = std::iter::successors(Some(range.start), |&start| Some(self.footers.find_next_start(start)));
+            let starts = starts.take_while(|start| *start < range.end).step_by(footer_count);
+            starts.skip(usize::from(range.start > 0)).for_each(|start| self.add_segment(start));
+        }
+        if self.find_start(0).is_none() && damaged_ranges.iter().any(|range| range.start == 0) {
+            self.add_segment(0);
+        }
+        Ok(())
     }
 
     pub fn is_compacted(&self, position: u64) -> bool {

@@ -266,10 +266,12 @@ impl SyncWorker {
             journal.set_failure(io::Error::other(error).into());
         }
         (self.space_check_time, self.space_check_position) = (self.get_time(), journal.get_end());
-        let (min_free_bytes, available_bytes) = (self.config.min_free_bytes, journal.read_available_bytes(0));
-        journal.has_deletion_space.store(available_bytes >= min_free_bytes / 4, Ordering::Relaxed);
-        journal.has_rewrite_space.store(available_bytes >= min_free_bytes / 8 * 3, Ordering::Relaxed);
-        journal.has_reserved_space.store(available_bytes >= min_free_bytes / 2, Ordering::Relaxed);
+        let (reserved_bytes, available_bytes) = (self.config.get_reserved_bytes(), journal.read_available_bytes(0));
+        journal.has_deletion_space.store(available_bytes >= reserved_bytes / 4, Ordering::Relaxed);
+        journal.has_rewrite_space.store(available_bytes >= reserved_bytes / 8 * 3, Ordering::Relaxed);
+        journal.has_reserved_space.store(available_bytes >= reserved_bytes / 2, Ordering::Relaxed);
+        let has_bulk_space = journal.has_bulk_space.load(Ordering::Relaxed);
+        let min_free_bytes = if has_bulk_space { reserved_bytes } else { self.config.min_free_bytes };
         let is_space_low = available_bytes < min_free_bytes;
         journal.has_free_space.store(!is_space_low, Ordering::Relaxed);
         if !mem::replace(&mut self.is_space_low, is_space_low) && is_space_low {
@@ -280,7 +282,7 @@ impl SyncWorker {
                  disk to extra_data_directories"
             );
         }
-        self.is_first_disk_low = is_space_low;
+        self.is_first_disk_low = available_bytes < self.config.min_free_bytes;
         journal.available_bytes.store(available_bytes, Ordering::Relaxed);
     }
 }

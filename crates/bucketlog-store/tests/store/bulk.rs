@@ -17,13 +17,13 @@ use crate::runs::apply_random_step;
 const BULK_NAMES: [&str; 3] = ["bulk-1", "bulk-2", "bulk-3"];
 const BLOB_BYTES: usize = 8000;
 
-struct Machine {
-    platform: SimulatedPlatform,
-    config: StoreConfig,
+pub struct Machine {
+    pub platform: SimulatedPlatform,
+    pub config: StoreConfig,
 }
 
 impl Machine {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let platform = SimulatedPlatform::new(1, &["fast", "bulk-1", "bulk-2", "bulk-3"]);
         let config = StoreConfig {
             extra_directories: BULK_NAMES.map(|name| Path::new("/").join(name)).into(),
@@ -39,12 +39,12 @@ impl Machine {
         Self { platform, config }
     }
 
-    fn copy_disks(&self, seed: u64) -> Self {
+    pub fn copy_disks(&self, seed: u64) -> Self {
         let platform = self.platform.copy_disks(seed);
         Self { config: StoreConfig { platform: Arc::new(platform.clone()), ..self.config.clone() }, platform }
     }
 
-    fn open_store(&self) -> Store {
+    pub fn open_store(&self) -> Store {
         let store = Store::open_read_only(self.config.clone()).unwrap();
         assert!(!store.has_lost_state());
         store.activate(false).map(|()| store).unwrap()
@@ -62,14 +62,14 @@ impl Machine {
     }
 
     /// Also lets each disk repeat its check.
-    fn finish_tasks(&self, store: &Store) {
+    pub fn finish_tasks(&self, store: &Store) {
         for _ in 0..2 {
             self.platform.advance_time(Duration::from_secs(61));
             store.finish_tasks().unwrap();
         }
     }
 
-    fn remove_index(&self) {
+    pub fn remove_index(&self) {
         self.platform.open_directory("/fast/data".as_ref()).unwrap().remove_entry("index").unwrap();
     }
 
@@ -97,7 +97,7 @@ fn save_rounds(store: &mut Store, buckets: &mut [ModelBucket], round_count: usiz
     }
 }
 
-fn list_states(store: &Store) -> Vec<DiskState> {
+pub fn list_states(store: &Store) -> Vec<DiskState> {
     store.list_disks().into_iter().map(|status| status.state).collect()
 }
 
@@ -405,6 +405,16 @@ fn old_copy_of_the_data_directory_is_detected_and_deletes_no_later_segment() {
     verify_buckets(&old_buckets, &store).unwrap();
     assert!(store.list_disks().iter().map(|disk| disk.unknown_bytes).sum::<u64>() > 1 << 20);
     assert!(BULK_NAMES.map(|name| machine.list_files(&format!("/{name}/bulk"))) == later_files);
+
+    // The provider has recovered.
+    store.acknowledge_lost_state().unwrap();
+    assert!(store.has_removable_segments());
+    store.remove_foreign_segments().unwrap();
+    machine.finish_tasks(&store);
+    let files = BULK_NAMES.iter().flat_map(|name| machine.list_files(&format!("/{name}/bulk")));
+    assert_eq!(files.map(|(_, bytes)| bytes.len() as u64).sum::<u64>(), store.get_statistics().bulk_file_bytes);
+    assert!(!store.has_removable_segments());
+    verify_buckets(&old_buckets, &store).unwrap();
 }
 
 /// Interrupts a move, a compaction and a draining at each step, and lets a second process finish them.

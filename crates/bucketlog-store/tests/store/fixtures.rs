@@ -5,12 +5,14 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::{BatchPosition, encode};
+use bucketlog_proof::{BatchPosition, NetworkId, PublicKey, encode};
 use bucketlog_protocol::api::read_range;
 use bucketlog_protocol::{LogReader, Storage};
-use bucketlog_store::Store;
+use bucketlog_store::platform::{Caching, Fault, Platform, SimulatedPlatform};
+use bucketlog_store::{Store, StoreConfig};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -122,6 +124,88 @@ fn log_of_release_3_is_salvaged_without_its_first_record() {
     assert!(store.has_lost_state());
     let copy = store.open_for_salvage(&bucket, Duration::from_secs(120)).unwrap().unwrap();
     assert!(copy.get_checkpoint(&bucket).unwrap().is_some(), "the salvage has no checkpoint");
+}
+
+/// Copies the real directory `path` to the same path of `platform`.
+fn copy_directory(platform: &SimulatedPlatform, path: &Path) {
+    platform.create_directory(path).unwrap();
+    for entry in fs::read_dir(path).unwrap().map(Result::unwrap) {
+        if entry.path().is_dir() {
+            copy_directory(platform, &entry.path());
+        } else {
+            let directory = platform.open_directory(path).unwrap();
+            let mut file = directory.create_file(entry.file_name().to_str().unwrap(), Caching::Buffered).unwrap();
+            file.write_at(&fs::read(entry.path()).unwrap(), 0).unwrap();
+        }
+    }
+}
+
+/// Cuts the power at each step of the conversion of the store below `parent` in `archive`, and again in the next start.
+fn interrupt_conversion(archive: &str, parent: &str, extra_names: &[&str]) {
+    let disk = create_disks();
+    run_tar(&disk, &["-xzf", &format!("{}/{archive}", env!("CARGO_MANIFEST_DIR"))]);
+    let parent = disk.config.directory.with_file_name(parent);
+    let original = SimulatedPlatform::new(0, &[parent.iter().nth(1).unwrap().to_str().unwrap()]);
+    copy_directory(&original, &parent);
+    let identity = fs::read(parent.join("data/identity")).unwrap();
+    let (_version, network, provider, _secret, _checksum): (u32, NetworkId, PublicKey, [u8; 32], u32) =
+        borsh::from_slice(&identity).unwrap();
+    let build_config = |platform: &SimulatedPlatform| StoreConfig {
+        directory: parent.join("data"),
+        extra_directories: extra_names.iter().map(|name| parent.join(name)).collect(),
+        network,
+        provider,
+        platform: Arc::new(platform.clone()),
+        ..disk.config.clone()
+    };
+    let convert_store = |platform: &SimulatedPlatform| {
+        // `lsm-tree` reads the old index from the real directory, so the simulated one must equal it.
+        let files = platform.read_files();
+        if files.contains_key(&parent.join("data/index/current"))
+            && !files.contains_key(&parent.join("data/rebuild-index"))
+        {
+            let mut old_files =
+                original.read_files().into_iter().filter(|file| file.0.starts_with(parent.join("data/index")));
+            assert!(old_files.all(|(path, bytes)| files.get(&path) == Some(&bytes)));
+        }
+        let store = Store::open_read_only(build_config(platform)).ok()?;
+        assert!(!store.has_lost_state());
+        store.activate(false).ok()?;
+        store.finish_tasks().and_then(|()| store.write_footers()).ok()?;
+        platform.advance_time(Duration::from_secs(2));
+        store.finish_tasks().ok().map(|()| store)
+    };
+    let expected = describe_store(&Store::open_read_only(build_config(&original.copy_disks(0))).unwrap());
+    assert!(expected.lines().count() > 3, "{expected}");
+    for step in 0.. {
+        let platform = original.copy_disks(step);
+        platform.schedule_fault(step, Fault::PowerLoss);
+        let store = convert_store(&platform);
+        if platform.get_step_count() <= step {
+            return assert!(store.is_some() && step > 30);
+        }
+        drop(store);
+        platform.schedule_fault(platform.get_step_count() + step * 7 % 40, Fault::PowerLoss);
+        drop(convert_store(&platform));
+        platform.clear_faults();
+        platform.cut_power();
+        let store = convert_store(&platform).unwrap_or_else(|| panic!("the start after step {step} fails"));
+        assert!(describe_store(&store) == expected, "the answers differ after step {step}");
+        assert!(store.list_disks()[1..].iter().all(|disk| disk.journal_bytes == 0), "step {step}");
+    }
+}
+
+#[test]
+fn conversion_of_each_release_survives_a_power_loss_at_any_step() {
+    for release in ["0.1", "0.2", "0.3"] {
+        let archive = format!("../bucketlog/tests/data/extra-disks-{release}.tar.gz");
+        interrupt_conversion(&archive, "cluster/nodes/provider-1", &["extra"]);
+    }
+}
+
+#[test]
+fn conversion_of_an_index_with_packs_and_runs_survives_a_power_loss_at_any_step() {
+    interrupt_conversion("tests/data/store-0.3.tar.gz", "", &["second", "third"]);
 }
 
 /// Saves and deletes `count` blobs one by one, which compaction turns into packs.

@@ -25,4 +25,5 @@ mod runs;
 mod salvage;
 mod simulated_disk;
 mod space;
+mod spill;
 mod startup;
