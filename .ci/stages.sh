@@ -3,7 +3,7 @@
 
 export CARGO_TARGET_DIR="${CARGO_TARGET_DIR:-$PWD/target}"
 log_directory=$CARGO_TARGET_DIR/ci-logs
-PATH="$PWD/.venv/bin:$PATH:$CARGO_TARGET_DIR/tools/bin:$CARGO_TARGET_DIR/debian/usr/bin"
+PATH="$PWD/.venv/bin:$PATH:$CARGO_TARGET_DIR/tools/bin:$CARGO_TARGET_DIR/debian/usr/bin:$CARGO_TARGET_DIR/kotlin/libexec/kotlin/bin"
 if [[ -d ../shared/vectors/rfc6962 ]]; then
   export BUCKETLOG_RFC6962_VECTORS="$PWD/../shared/vectors/rfc6962"
 fi
@@ -40,7 +40,8 @@ run_stages() {
 # Needs root if a package is missing.
 install_debian_packages() {
   local packages=(chromium fonts-dejavu-core clang llvm nasm mingw-w64-x86-64-dev
-    strace faketime iproute2 nftables e2fsprogs util-linux exfatprogs exfat-fuse)
+    strace faketime iproute2 nftables e2fsprogs util-linux exfatprogs exfat-fuse
+    default-jre-headless libjna-java litmus rclone restic)
   if ! dpkg --status "${packages[@]}" > /dev/null 2>&1; then
     run_step apt-get update --quiet=2
     DEBIAN_FRONTEND=noninteractive run_step apt-get install --quiet=2 --no-install-recommends "${packages[@]}"
@@ -66,7 +67,8 @@ lint_scripts() {
   local shell_files python_files typed_python_files
   mapfile -t shell_files < <(git ls-files '*.sh' .ci/run .ci/merge-check)
   mapfile -t python_files < <(git ls-files '*.py')
-  mapfile -t typed_python_files < <(git ls-files '*.py' ':!tests/known-bugs/*/*' ':!*/tests/data/*')
+  mapfile -t typed_python_files < <(git ls-files '*.py' ':!tests/known-bugs/*/*' ':!*/tests/data/*' ':!bindings/uniffi/*')
+  # check_bindings.py type-checks bindings/uniffi, whose imports are generated.
   run_step shellcheck --external-sources "${shell_files[@]}"
   run_step ruff format --check "${python_files[@]}"
   run_step ruff check "${python_files[@]}"
@@ -84,10 +86,10 @@ lint_workspace() {
   lint_manifest Cargo.toml
 }
 
-# The fuzz targets, the benchmarks and the expected failures' programs are separate workspaces.
+# The fuzz targets, the benchmarks, the expected failures' programs and the UniFFI bindings are separate workspaces.
 lint_all_workspaces() {
   local manifest manifests
-  mapfile -t manifests < <(git ls-files Cargo.toml fuzz/Cargo.toml 'benchmarks/*/Cargo.toml' 'tests/*/Cargo.toml')
+  mapfile -t manifests < <(git ls-files Cargo.toml fuzz/Cargo.toml 'benchmarks/*/Cargo.toml' 'tests/*/Cargo.toml' bindings/uniffi/Cargo.toml)
   for manifest in "${manifests[@]}"; do
     lint_manifest "$manifest"
   done
@@ -100,7 +102,7 @@ check_dependencies() {
       cargo-deny=0.19 cargo-machete=0.9
   fi
   run_step cargo deny check licenses
-  run_step cargo machete crates fuzz benchmarks
+  run_step cargo machete crates fuzz benchmarks bindings/uniffi
   run_step promtool test rules packaging/monitoring/alerts.test.yml
 }
 
@@ -115,6 +117,13 @@ build_web() {
   run_step npm ci --ignore-scripts --no-audit --no-fund
   run_step npm run build --workspaces
   run_step npm run lint
+}
+
+build_bindings() {
+  if ! hash kotlinc 2> /dev/null; then
+    run_step micromamba create --yes --quiet --prefix "$CARGO_TARGET_DIR/kotlin" --override-channels --channel conda-forge kotlin=2.3
+  fi
+  run_step bindings/uniffi/build.sh dev
 }
 
 build_tests() {
@@ -137,6 +146,11 @@ run_examples() {
   run_step python examples/test_verify_file.py
   run_step python examples/test_examples.py
   run_step python crates/bucketlog/tests/browser/explorer.py "$CARGO_TARGET_DIR/debug/bucketlog"
+}
+
+run_interface_tests() {
+  run_step python crates/bucketlog-browser-tests/driver/check_bindings.py "$CARGO_TARGET_DIR/debug/bucketlog"
+  run_step python crates/bucketlog/tests/webdav/check_clients.py "$CARGO_TARGET_DIR/debug/bucketlog"
 }
 
 run_web_tests() {

@@ -7,7 +7,7 @@ use bucketlog_files::VaultPath;
 use tokio::sync::Mutex;
 
 use crate::synchronizer::Synchronizer;
-use crate::{DocumentChanges, DocumentInfo, Result, Session};
+use crate::{DocumentChanges, DocumentInfo, Error, ErrorKind, Result, SaveState, Session};
 
 /// Follows [`Session::list_documents`] of one tree. A slow reader gets several changes at once, and misses none.
 pub struct DocumentWatcher {
@@ -18,6 +18,28 @@ pub struct DocumentWatcher {
 }
 
 impl Session {
+    /// Returns once the tree `root` has no queued edit. Fails if the session ends first, or if an edit fails for another
+    /// cause than an outage. The edits then stay in the queue.
+    pub async fn wait_until_saved(&self, root: &str) -> Result<()> {
+        let (root, mut receiver) = (root.parse()?, self.synchronizer.status.subscribe());
+        loop {
+            let status = receiver.borrow_and_update().clone();
+            let mut unsaved = self.synchronizer.list_documents(&root).await?;
+            unsaved.retain(|document| document.state != SaveState::Saved);
+            let failed =
+                status.failed_edits.into_iter().filter(|edit| unsaved.iter().any(|item| item.path == edit.path));
+            let mut errors = failed.map(|edit| edit.error).chain(status.error);
+            if unsaved.is_empty() {
+                return Ok(());
+            } else if let Some(error) = errors.find(|error| error.kind != ErrorKind::Unavailable) {
+                return Err(error);
+            } else if status.is_closed {
+                return Err(Error::new(ErrorKind::Unavailable, "the session has ended with unsaved edits"));
+            }
+            receiver.changed().await.expect("the synchronizer has the sender");
+        }
+    }
+
     /// Watches the tree `root` for the edits of this session, of other tabs and of other devices, and for their states.
     pub fn watch_documents(&self, root: &str) -> Result<DocumentWatcher> {
         Ok(DocumentWatcher {

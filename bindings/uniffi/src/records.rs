@@ -1,0 +1,134 @@
+//! The records of [`bucketlog_api`], which documents their fields. The compiler checks each list against its definition.
+
+use bucketlog_api::{
+    Access, AuditResult, DocumentInfo, ErrorKind, FailedEdit, FileContents, FileVersion, Goal, Grant, ProviderInfo,
+    SaveState, Status, VersionInfo, VersionKind, WrittenFile,
+};
+
+type ErrorInfo = bucketlog_api::Error;
+
+/// An error of the session's background task.
+#[uniffi::remote(Record)]
+struct ErrorInfo {
+    kind: ErrorKind,
+    message: String,
+}
+
+#[uniffi::remote(Enum)]
+enum ErrorKind {
+    InvalidInput,
+    NotFound,
+    Unavailable,
+    Verification,
+    Refused,
+    LimitExceeded,
+    StorageFull,
+    StorageDeleted,
+    Other,
+}
+
+/// What a session's background task has done. `revision` increases whenever it or the listing may have changed.
+#[uniffi::remote(Record)]
+struct Status {
+    revision: u64,
+    error: Option<ErrorInfo>,
+    failed_edits: Vec<FailedEdit>,
+    evidence: Vec<String>,
+    is_closed: bool,
+}
+
+#[uniffi::remote(Record)]
+struct FailedEdit {
+    path: String,
+    error: ErrorInfo,
+}
+
+/// A regular file. It has no `content_id` while its removal is queued.
+#[uniffi::remote(Record)]
+struct DocumentInfo {
+    path: String,
+    content_id: Option<String>,
+    state: SaveState,
+}
+
+/// An edit is only on this device, has a provider's receipt, or is in a verified checkpoint.
+#[uniffi::remote(Enum)]
+enum SaveState {
+    Unsaved,
+    Acknowledged,
+    Saved,
+}
+
+/// Each level includes the earlier ones.
+#[uniffi::remote(Enum)]
+enum Access {
+    Audit,
+    Read,
+    Write,
+    Delete,
+}
+
+#[uniffi::remote(Record)]
+struct Grant {
+    key: String,
+    access: Access,
+}
+
+/// The version of a file that a write is based on.
+#[uniffi::remote(Record)]
+struct FileVersion {
+    number: u64,
+    content_id: String,
+}
+
+#[uniffi::remote(Record)]
+struct FileContents {
+    contents: Vec<u8>,
+    version: FileVersion,
+}
+
+#[uniffi::remote(Record)]
+struct WrittenFile {
+    version: FileVersion,
+    conflict_copies: Vec<String>,
+}
+
+#[uniffi::remote(Record)]
+struct VersionInfo {
+    path: String,
+    number: u64,
+    time_ms: i64,
+    kind: VersionKind,
+    byte_count: u64,
+}
+
+#[uniffi::remote(Enum)]
+enum VersionKind {
+    File,
+    Directory,
+    Link,
+    Discarded,
+    Removed,
+}
+
+#[uniffi::remote(Record)]
+struct ProviderInfo {
+    id: String,
+    operator: String,
+    is_primary: bool,
+    is_healthy: bool,
+}
+
+#[uniffi::remote(Enum)]
+enum Goal {
+    Cheapest,
+    Fastest,
+}
+
+/// A provider has passed if it has no `failure`.
+#[uniffi::remote(Record)]
+struct AuditResult {
+    provider: String,
+    failure: Option<String>,
+    evidence: Option<String>,
+}

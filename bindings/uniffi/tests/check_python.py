@@ -1,0 +1,102 @@
+"""Usage: check_python.py NETWORK_FILE STATE_DIRECTORY PHRASE PROVIDER_PROCESS_ID..."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import sys
+from collections.abc import Awaitable, Iterator
+from pathlib import Path
+
+from bucketlog import BucketlogError, ByteReader, ErrorKind, Network, SaveState, Session, generate_phrase
+
+network_file, state_directory, phrase, *process_ids = sys.argv[1:]
+genesis = Path(network_file).read_text()
+
+
+@contextlib.contextmanager
+def pause_providers() -> Iterator[None]:
+    for process_id in process_ids:
+        os.kill(int(process_id), signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for process_id in process_ids:
+            os.kill(int(process_id), signal.SIGCONT)
+
+
+async def assert_error(call: Awaitable[object], expected_type: type, expected_text: str) -> None:
+    [error] = await asyncio.gather(call, return_exceptions=True)
+    assert type(error) is expected_type and expected_text in str(error), error
+
+
+async def read_all(reader: ByteReader) -> bytes:
+    contents = b""
+    while (chunk := await reader.read_chunk(len(contents))) is not None:
+        assert await reader.read_chunk(len(contents)) == chunk
+        contents += chunk
+    await assert_error(reader.read_chunk(len(contents) + 1), BucketlogError.InvalidInput, f"expected {len(contents)}")
+    return contents
+
+
+async def check_streams(session: Session) -> None:
+    pieces = [os.urandom(700_000) for _ in range(5)]
+    writer = session.create_file("python/large")
+    for piece in pieces:
+        await writer.write_chunk(piece)
+    await writer.finish_file()
+    await session.rename_tree("python/large", "python/renamed")
+    contents = b"".join(pieces)
+    assert await read_all((await session.open_range("python/renamed")).reader) == contents
+    file = await session.open_range("python/renamed", offset=1_000_000, length=1_200_000)
+    assert file.byte_count == len(contents) and await read_all(file.reader) == contents[1_000_000:2_200_000]
+    Path(state_directory, "archive").write_bytes(await read_all(await session.export_archive()))
+
+
+async def check_cancellation(session: Session) -> None:
+    """Both uploads wait for the providers. The cancelled one would otherwise end first."""
+    with pause_providers():
+        cancelled = asyncio.create_task(session.write_file("python/cancelled", os.urandom(2 << 20)))
+        completed = asyncio.create_task(session.write_file("python/completed", os.urandom(20 << 20)))
+        await asyncio.sleep(0.5)
+        assert cancelled.cancel()
+        await asyncio.wait([cancelled])
+    await completed
+    await assert_error(session.read_file("python/cancelled"), BucketlogError.NotFound, "python/cancelled")
+
+
+async def check_offline_edit() -> None:
+    network = Network(genesis, f"{state_directory}/offline", timeout_ms=120_000)
+    (await network.sign_in(phrase)).end_session()
+    with pause_providers():
+        session = await Network(genesis, f"{state_directory}/offline", timeout_ms=500).sign_in(phrase)
+        await assert_error(session.read_file("shared.md"), BucketlogError.Unavailable, "")
+        await session.create_document("python/offline").set_contents(b"offline")
+        status = session.get_status()
+        while not (errors := [edit.error for edit in status.failed_edits] + [status.error] * bool(status.error)):
+            status = await session.wait_for_status(status.revision)
+        assert errors[0] is not None and errors[0].kind == ErrorKind.UNAVAILABLE, errors
+        assert (await session.list_documents("python/offline"))[0].state == SaveState.UNSAVED
+        session.end_session()
+        await assert_error(session.wait_until_saved("/"), BucketlogError.Unavailable, "unsaved edits")
+    session = await network.sign_in(phrase)
+    await session.wait_until_saved("/")
+    await session.create_document("python").set_contents(b"a file in place of a directory")
+    await assert_error(session.wait_until_saved("/"), BucketlogError.InvalidInput, "python")
+
+
+async def main() -> None:
+    network = Network(genesis, f"{state_directory}/online", timeout_ms=120_000)
+    await assert_error(network.sign_in("no phrase"), BucketlogError.InvalidInput, "is invalid")
+    await assert_error(network.sign_in(generate_phrase()), BucketlogError.NotFound, "owns no bucket")
+    session = await network.sign_in(phrase)
+    note = await session.open_document("shared.md")
+    await note.set_contents((await note.get_contents() or b"") + ", Python é".encode())
+    await session.wait_until_saved("/")
+    assert [result.failure for result in await session.audit_providers()] == [None] * 3
+    await check_streams(session)
+    await check_cancellation(session)
+    await check_offline_edit()
+
+
+asyncio.run(main())
