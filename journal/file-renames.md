@@ -34,3 +34,11 @@ repetition of an interrupted `rm`, whose collection then never finished. That ca
 
 The fuzzer found that `DiscardVersions` keeps old links, directories and empty files while their path exists. A renamed link's target thus survived `rm` if a new file had its old
 name. Such versions are now discarded one by one.
+
+An editor followed a rename whenever it had any applied commit. A cancelled removal is one too, so a new note at a name that had been renamed long ago displaced the renamed file to a
+conflict copy. The editor must now have opened or saved that file.
+
+## Cost
+
+Single runs of a development build on a busy machine, with 100,000 files of 100 bytes, in seconds of the client's CPU: `put` 1.7, `mv` 1.4 with 4.4 MB of records, `history` 0.6 before and 1.2 after
+it, `gc --keep 1` after two renames 5.8, and `rm` 4.0.

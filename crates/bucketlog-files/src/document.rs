@@ -286,7 +286,8 @@ impl Vault {
 
     /// Returns the latest path of the editor's file, if a rename has left nothing at the path of `edit`.
     async fn find_renamed_path(&self, edit: &QueuedEdit) -> Result<Option<VaultPath>> {
-        if self.get_item(&edit.path).is_some() || edit.base.is_none() && self.0.find_last_edit(edit.id).is_none() {
+        let last_sequence = self.0.find_last_edit(edit.id).map(|last_edit| last_edit.sequence);
+        if self.get_item(&edit.path).is_some() || edit.base.is_none() && last_sequence.is_none() {
             return Ok(None);
         }
         self.refresh_history().await?;
@@ -295,7 +296,10 @@ impl Vault {
             return Ok(None);
         };
         let path = catalog.follow_renames(&edit.path, previous.number, false);
-        Ok((path != edit.path && !catalog.is_directory(&path)).then_some(path))
+        // An editor that has neither opened nor saved the renamed file is creating a new one.
+        let is_last_edit = |(_, version): &(_, &Version)| Some(version.number) == last_sequence;
+        let is_same_file = || edit.base.is_some() || catalog.list_history(&path).iter().any(is_last_edit);
+        Ok((path != edit.path && !catalog.is_directory(&path) && is_same_file()).then_some(path))
     }
 
     /// Saves the queued edits if one is in the tree `root`, and fails if that one stays.

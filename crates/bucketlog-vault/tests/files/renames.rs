@@ -221,6 +221,35 @@ async fn edits_of_an_open_or_offline_document_follow_its_rename() {
 }
 
 #[tokio::test]
+async fn document_that_is_opened_after_a_rename_does_not_follow_it() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    write_texts(&device, "note", &["renamed"]).await;
+    rename_tree(&device, "note", "other").await;
+    let mut document = open_note(&device).await;
+    document.queue_removal().await.unwrap();
+    flush_queue(&device).await;
+    document.queue_contents("new").await.unwrap();
+    flush_queue(&device).await;
+    assert_eq!(device.list_remote().await, ["note", "other"]);
+    assert_eq!(read_texts(&bucket).await, ["new", "renamed"]);
+}
+
+#[tokio::test]
+async fn renamed_directory_is_deleted_in_a_full_bucket() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    (0..3000).for_each(|index| device.write_local(&format!("d/{index}"), generate_bytes(500)));
+    device.put_path("d").await;
+    rename_tree(&device, "d", "e").await;
+    write_texts(&device, "d/new", &["1", "2"]).await;
+    let quota_bytes = bucket.count_stored_bytes();
+    device.log.control.send_modify(|control| control.quota_bytes = Some(quota_bytes));
+    assert!(!device.vault.delete_tree(&parse_path("e")).await.unwrap().1.lacks_quota);
+    assert_eq!(read_history(&bucket, "/").await, ["d/new=1", "d/new=2"]);
+}
+
+#[tokio::test]
 async fn sync_records_a_rename_only_if_the_source_is_unambiguous() {
     let bucket = TestBucket::new();
     let device = bucket.open_device().await;
