@@ -43,9 +43,13 @@ Bytes of the module with gzip, without 13 KB of JavaScript. Other changes landed
 | Sorted, after `-Oz` without inlining of single callers | 1,479,000 |
 | The same after the ledger's membership changes and writer authenticators | 1,516,000 |
 | The browser's Unicode normalization for the recovery phrase, instead of its own tables | 1,458,000 |
+| The same after renames, range reads and other changes | 1,493,000 |
+| `wasm-opt` without merging of similar functions | 1,491,000 |
+| No parsing of a certificate's standard extensions, which nothing reads | 1,476,000 |
 
 The wrong guess was that less code means a smaller download. The module has 31 instances of one sort and dozens of each B-tree operation, and gzip finds them only within 32 KB, so the order gained more
-than the optimizer. What remains is mostly the SDK's own code: JSON and borsh for the proof formats (400 KB before compression) and the state machines of async functions.
+than the optimizer. What remains is mostly the SDK's own code: JSON and borsh for the proof formats (400 KB before compression) and the state machines of async functions. A greedy order of the functions
+by shared bytes would save 22,000 more, but needs a tool of its own. `ed25519-zebra` forces the curve's precomputed tables, which gzip cannot shrink.
 
 ## Large files
 

@@ -20,6 +20,8 @@ use rustls::{AlertDescription, ClientConfig, DigitallySignedStruct, Distinguishe
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+use x509_parser::certificate::X509CertificateParser;
+use x509_parser::nom::Parser;
 use x509_parser::oid_registry::Oid;
 
 use crate::device::DEVICE_PROTOCOL;
@@ -102,7 +104,8 @@ impl TlsIdentity {
 /// Returns the identity that `certificate` claims, as the signature check that proves the claim.
 pub fn parse_binding(certificate: &[u8], network: &NetworkId) -> Result<SignedDigest, Error> {
     let parse = || {
-        let (_, certificate) = x509_parser::parse_x509_certificate(certificate).ok()?;
+        let (_, certificate) =
+            X509CertificateParser::new().with_deep_parse_extensions(false).parse(certificate).ok()?;
         let extension = certificate.get_extension_unique(&Oid::from(&IDENTITY_EXTENSION_OID).ok()?).ok()??;
         let (signer, signature): (PublicKey, Signature) =
             decode(extension.value.strip_prefix(&EXTENSION_HEADER)?).ok()?;
