@@ -8,6 +8,7 @@ mod elections;
 mod explorer;
 mod feed;
 mod forwarding;
+mod group_commit;
 mod heads;
 mod log_purge;
 mod maintenance;

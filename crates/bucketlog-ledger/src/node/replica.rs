@@ -7,13 +7,16 @@ use std::time::{Duration, Instant};
 
 use bucketlog_proof::Member;
 use bucketlog_rpc::LedgerError;
+use futures::StreamExt;
 use openraft::Instant as _;
 use openraft::async_runtime::WatchReceiver;
+use openraft::raft::WriteOption;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use super::Node;
 use super::elections::LeaderContact;
+use super::group_commit::GroupCommit;
 use super::heads::ConfirmedHeads;
 use super::publisher::{AppliedState, Publisher};
 use super::read_barrier::ReadBarrier;
@@ -37,6 +40,9 @@ const CACHED_NODE_COUNT: usize = 1 << 18;
 
 // An idle node must stay current when one tick is late.
 const _: () = assert!(2 * (crate::state::TICK_INTERVAL_MS as u128) < MAX_STALENESS.as_millis());
+
+/// The ID of a command's entry, and the command's result.
+type AppliedCommand = (LogId, Result<Outcome, Rejection>);
 
 pub struct Replica {
     pub raft: Raft,
@@ -62,6 +68,7 @@ pub struct Replica {
     /// True while this node leads, and its entries do not reach a majority.
     pub is_commit_stalled: AtomicBool,
     read_barrier: ReadBarrier,
+    group_commit: GroupCommit<(Command, oneshot::Sender<AppliedCommand>)>,
     peers: Arc<Peers>,
     initial_report: NodeReport,
     is_voter: AtomicBool,
@@ -104,6 +111,7 @@ impl Replica {
             Raft::new(node.get_index(), config, network, log.clone(), machine).await.map_err(io::Error::other)?;
         Ok(Self {
             read_barrier: ReadBarrier::start(raft.clone(), node.peers.clone()),
+            group_commit: GroupCommit::new(),
             snapshot_receiver: SnapshotReceiver::new(trees),
             compaction_trigger: Notify::new(),
             proposal_time: Mutex::new(Instant::now()),
@@ -243,8 +251,36 @@ impl Replica {
         LedgerError::NotLeader { leader_index: leader_index.map(u32::from) }
     }
 
-    /// Commits and applies `command`. Returns its entry's ID and its result.
-    pub async fn propose_command(&self, command: Command) -> Result<(LogId, Result<Outcome, Rejection>), LedgerError> {
+    /// Commits and applies `command`.
+    pub async fn propose_command(&self, command: Command) -> Result<AppliedCommand, LedgerError> {
+        self.check_capacity()?;
+        let response = self.raft.client_write(self.stamp_command(command)).await.map_err(|_| self.create_redirect())?;
+        Ok((response.log_id.into(), response.data))
+    }
+
+    /// Like [`Self::propose_command`], together with the commands of concurrent calls. The future must not be dropped, because it
+    /// may propose those.
+    pub async fn propose_in_group(&self, command: Command) -> Result<AppliedCommand, LedgerError> {
+        self.check_capacity()?;
+        let (sender, receiver) = oneshot::channel();
+        let members = self.group_commit.join_group((command, sender)).await.into_iter();
+        let (commands, senders): (Vec<_>, Vec<_>) =
+            members.map(|(command, sender)| (self.stamp_command(command), sender)).unzip();
+        let mut senders = senders.into_iter();
+        if !commands.is_empty()
+            && let Ok(mut results) = self.raft.client_write_many(commands, WriteOption::default()).await
+        {
+            while let Some((result, sender)) = results.next().await.zip(senders.next()) {
+                if let Ok(Ok(written)) = result {
+                    sender.send((written.log_id.into(), written.response)).ok();
+                }
+            }
+        }
+        drop(senders);
+        receiver.await.map_err(|_| self.create_redirect())
+    }
+
+    fn check_capacity(&self) -> Result<(), LedgerError> {
         let log_bytes = self.log.count_bytes_after(0);
         if log_bytes > MAX_LOG_BYTES {
             let reason = format!("the log holds {log_bytes} bytes, which exceeds the limit of {MAX_LOG_BYTES}");
@@ -254,8 +290,7 @@ impl Replica {
         if self.is_apply_stalled() {
             return Err(LedgerError::Overloaded(format!("no entry has been applied for {MAX_STALENESS:?}")));
         }
-        let response = self.raft.client_write(self.stamp_command(command)).await.map_err(|_| self.create_redirect())?;
-        Ok((response.log_id.into(), response.data))
+        Ok(())
     }
 
     pub fn stamp_command(&self, command: Command) -> StampedCommand {

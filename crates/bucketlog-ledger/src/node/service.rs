@@ -116,7 +116,7 @@ impl Node {
         // The task keeps the permits if the client gives up, because the command stays in the log.
         let proposal = tokio::spawn(async move {
             let _permits = permits;
-            replica.propose_command(command).await
+            if is_provider { replica.propose_in_group(command).await } else { replica.propose_command(command).await }
         });
         let (_, result) = proposal.await.map_err(|error| LedgerError::Unavailable(error.to_string()))??;
         Ok(result?)
