@@ -1,17 +1,36 @@
 //! The checkpoints that a proposer keeps until it has other traffic for their followers.
 //!
 //! Each is signed again with every batch meanwhile. The follower then verifies one signature for that traffic and for
-//! all of these checkpoints. `journal/shared-signatures.md` has the gain.
+//! all of these checkpoints. They wait longer on a busy link, and no longer once the follower asks for one.
+//! `journal/shared-signatures.md` has the gain.
 
 use std::sync::Arc;
 
-use bucketlog_proof::{ProviderId, SignedCheckpoint, Statement, StatementBatch};
-use foldhash::HashSet;
+use bucketlog_proof::{BucketId, ProviderId, SignedCheckpoint, Statement, StatementBatch};
+use foldhash::{HashMap, HashSet};
 
-use crate::timing::{CHECKPOINT_DELAY_US, CHECKPOINT_SLACK_US};
+use crate::timing::{CHECKPOINT_DELAY_US, CHECKPOINT_EXTENSION_US, CHECKPOINT_SLACK_US};
 use crate::{Message, Output};
 
-/// In the order of their deadlines.
+/// A longer gap between messages counts as this long, so that a quiet link soon counts as busy once it is.
+const MAX_GAP_US: u64 = 4 * CHECKPOINT_EXTENSION_US;
+
+/// The time of the latest step with a message for each peer, and the smoothed gap between such steps.
+#[derive(Default)]
+pub(crate) struct LinkActivity(HashMap<ProviderId, (u64, u64)>);
+
+impl LinkActivity {
+    pub fn record_message(&mut self, peer: ProviderId, now_us: u64) {
+        let (time_us, gap_us) = self.0.entry(peer).or_insert((0, MAX_GAP_US));
+        (*time_us, *gap_us) = (now_us, (7 * *gap_us + now_us.saturating_sub(*time_us).min(MAX_GAP_US)) / 8);
+    }
+
+    /// Returns true if `peer` is likely to get a message within [`CHECKPOINT_EXTENSION_US`].
+    fn is_busy(&self, peer: &ProviderId) -> bool {
+        self.0.get(peer).is_some_and(|(_, gap_us)| *gap_us <= CHECKPOINT_EXTENSION_US)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct DelayedCheckpoints {
     items: Vec<DelayedCheckpoint>,
@@ -24,6 +43,7 @@ struct DelayedCheckpoint {
     /// Its first signature is this provider's, from this start of the process.
     signed: SignedCheckpoint,
     deadline_us: u64,
+    may_extend: bool,
     /// Its statement's index in [`DelayedCheckpoints::batch`].
     leaf_index: Option<usize>,
 }
@@ -34,12 +54,20 @@ impl DelayedCheckpoints {
             follower,
             signed,
             deadline_us: now_us + CHECKPOINT_DELAY_US,
+            may_extend: true,
             leaf_index: None,
         });
     }
 
     pub fn get_deadline_us(&self) -> Option<u64> {
-        self.items.first().map(|item| item.deadline_us)
+        self.items.iter().map(|item| item.deadline_us).min()
+    }
+
+    /// Makes `follower`'s checkpoint of `bucket` due, if there is one.
+    pub fn end_delay(&mut self, follower: &ProviderId, bucket: &BucketId) {
+        let is_match =
+            |item: &&mut DelayedCheckpoint| item.signed.checkpoint.bucket == *bucket && item.follower == *follower;
+        self.items.iter_mut().filter(is_match).for_each(|item| (item.deadline_us, item.may_extend) = (0, false));
     }
 
     pub fn list_statements(&self) -> impl Iterator<Item = Statement> {
@@ -55,10 +83,16 @@ impl DelayedCheckpoints {
         }
     }
 
-    /// Lists the followers whose checkpoints are due, or so nearly that they are not worth another step.
-    pub fn list_due_followers(&self, now_us: u64) -> impl Iterator<Item = ProviderId> {
-        let is_due = move |item: &&DelayedCheckpoint| item.deadline_us <= now_us + CHECKPOINT_SLACK_US;
-        self.items.iter().take_while(is_due).map(|item| item.follower)
+    /// Adds the followers whose checkpoints are due, or so nearly that they are not worth another step, to `followers`. The
+    /// first deadline of a checkpoint on a busy link is extended instead.
+    pub fn collect_due_followers(&mut self, now_us: u64, activity: &LinkActivity, followers: &mut HashSet<ProviderId>) {
+        for item in self.items.iter_mut().filter(|item| item.deadline_us <= now_us + CHECKPOINT_SLACK_US) {
+            if std::mem::take(&mut item.may_extend) && activity.is_busy(&item.follower) {
+                item.deadline_us += CHECKPOINT_EXTENSION_US;
+            } else {
+                followers.insert(item.follower);
+            }
+        }
     }
 
     /// Sends the checkpoints for `followers` ahead of `outputs`, which may have their buckets' next rounds.

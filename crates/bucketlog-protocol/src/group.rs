@@ -6,6 +6,7 @@ use bucketlog_proof::equivocation::Equivocation;
 use bucketlog_proof::{BatchPosition, StatementBatch};
 use foldhash::HashSet;
 
+use crate::delayed_checkpoints::LinkActivity;
 use crate::leader::get_shard_index;
 use crate::shard::LeafIndexes;
 use crate::storage::JournalSequence;
@@ -18,11 +19,12 @@ pub struct ShardGroup<S> {
     pub shards: Vec<Shard<S>>,
     /// The indexes in `shards` of those that take part in the current step.
     step_indexes: Vec<usize>,
+    link_activity: LinkActivity,
 }
 
 impl<S: Storage> ShardGroup<S> {
     pub fn new(shards: Vec<Shard<S>>) -> Self {
-        Self { shards, step_indexes: Vec::new() }
+        Self { shards, step_indexes: Vec::new(), link_activity: LinkActivity::default() }
     }
 
     /// Drains `inputs`, fires due timers, and signs every statement whose records are durable. The group must have all of
@@ -124,13 +126,15 @@ impl<S: Storage> ShardGroup<S> {
             return;
         }
         let mut followers = HashSet::default();
-        for context in contexts {
-            followers.extend(context.delayed_checkpoints.list_due_followers(now.monotonic_us));
-            for output in &context.outputs {
-                if let Output::Send { peer, .. } = output {
-                    followers.insert(*peer);
-                }
+        for output in contexts.flat_map(|context| &context.outputs) {
+            if let Output::Send { peer, .. } = output
+                && followers.insert(*peer)
+            {
+                self.link_activity.record_message(*peer, now.monotonic_us);
             }
+        }
+        for Shard { context, .. } in &mut self.shards {
+            context.delayed_checkpoints.collect_due_followers(now.monotonic_us, &self.link_activity, &mut followers);
         }
         for Shard { context, .. } in &mut self.shards {
             context.delayed_checkpoints.send_checkpoints(&followers, &mut context.outputs);

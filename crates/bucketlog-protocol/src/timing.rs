@@ -56,8 +56,10 @@ pub(crate) const LEADER_MEMORY_US: u64 = 1_000_000;
 pub(crate) const MAX_HANDOFF_MS: u64 = 500;
 /// An entry without a receipt leaves the queue after this time.
 pub(crate) const QUEUE_EXPIRY_US: u64 = RECEIPT_DEADLINE_US / 2;
-/// The longest that a checkpoint waits for other traffic to a follower at which no write or read waits.
+/// How long a checkpoint waits for other traffic to a follower at which no write or read waits.
 pub(crate) const CHECKPOINT_DELAY_US: u64 = 25_000;
+/// How much longer it waits if the link's messages are at most this far apart on average.
+pub(crate) const CHECKPOINT_EXTENSION_US: u64 = 50_000;
 pub(crate) const CHECKPOINT_SLACK_US: u64 = 5_000;
 /// A round that has been repeated this often counts as stalled.
 pub(crate) const STALLED_RETRY_COUNT: u32 = 3;
@@ -84,6 +86,8 @@ const _: () = {
     assert!(INITIAL_PEER_DELAY_US <= MAX_PEER_DELAY_US);
     // A proposer does not repeat a proposal while it still waits for a distant follower.
     assert!(MAX_PEER_DELAY_US + MIN_VOTE_TIMEOUT_US <= MIN_RETRY_INTERVAL_US);
+    // A follower does not step in while its checkpoint is delayed.
+    assert!(MAX_PEER_DELAY_US + CHECKPOINT_DELAY_US + CHECKPOINT_EXTENSION_US < MIN_RETRY_INTERVAL_US);
     // A leader has time to wait for its last vote and to ask the ledger before a follower takes over.
     assert!(TAKEOVER_FACTOR > 1 && TAKEOVER_FACTOR < RETRY_FACTOR);
     // Clients rely on a takeover within 4 s.
