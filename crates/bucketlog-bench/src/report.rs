@@ -14,6 +14,8 @@ pub struct Report {
     pub latencies: Latencies,
     /// The operations on buckets of which a primary had been the target of a fault, or that had a migration.
     pub affected: Latencies,
+    /// The other operations.
+    pub unaffected: Latencies,
     #[serde(flatten)]
     pub rates: Rates,
     pub violation_count: u64,
@@ -237,6 +239,7 @@ impl fmt::Display for Report {
         value["timeline"].take();
         if self.affected.saved_count + self.affected.unsaved_count == 0 {
             value["affected"].take();
+            value["unaffected"].take();
         }
         write_value(formatter, "", &value)
     }

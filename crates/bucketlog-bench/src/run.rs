@@ -115,7 +115,10 @@ async fn run_phases(
     // Among real devices, the new ones lack keys.
     let keyless_fraction = plan.common.keyless_fraction.unwrap_or(if device_plan.is_some() { 0.0 } else { 0.1 });
     if device_plan.is_none() && keyless_fraction < 1.0 {
-        buckets.fetch_writer_keys(keyless_fraction).await?;
+        match cluster {
+            Some(TestCluster { cluster, .. }) => buckets.derive_writer_keys(cluster, keyless_fraction)?,
+            None => buckets.fetch_writer_keys(keyless_fraction).await?,
+        }
     }
     let devices = Devices::new(
         buckets.clone(),
@@ -204,6 +207,7 @@ async fn run_phases(
     let report = Report {
         latencies: Latencies::from_operations(measured()),
         affected: Latencies::from_operations(measured().filter(is_affected)),
+        unaffected: Latencies::from_operations(measured().filter(|operation| !is_affected(operation))),
         rates: Rates::from_samples(&operations, first, last, cluster.is_some()),
         violation_count: checks.violations.get_total_count(),
         evidence,

@@ -5,7 +5,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use bucketlog::cluster::Cluster;
+use bucketlog::files::load_key;
+use bucketlog::node::KEY_FILE_NAME;
 use bucketlog_client::{Bucket, Client, Error, KnownCheckpoint};
+use bucketlog_proof::authenticator::WriterSecret;
 use bucketlog_proof::market::{Delegation, DelegationRequest, ManagementOperation};
 use bucketlog_proof::{
     BucketId, BucketRecord, BucketRequest, Operation, Primaries, ProviderRecord, SignedEntry, SigningKey, Transaction,
@@ -84,7 +88,23 @@ impl BucketTable {
         Ok(Arc::new(table))
     }
 
-    /// Gets every owner's writer keys, which a returning device has stored.
+    /// Computes every owner's writer keys, which a returning device has stored, from the key files of the providers of `cluster`.
+    pub fn derive_writer_keys(&self, cluster: &Cluster, keyless_fraction: f64) -> Result<()> {
+        let load_secret = |record: &ProviderRecord| {
+            let node = cluster.nodes().iter().find(|node| node.id == record.provider);
+            let node = node.with_context(|| format!("provider {} is not in the cluster", record.provider))?;
+            Ok(WriterSecret::derive(&load_key(&node.directory.join(KEY_FILE_NAME))?, self.client.network_id()))
+        };
+        let secrets = self.providers.iter().map(load_secret).collect::<Result<Vec<_>>>()?;
+        let derive_keys = |(key, indexes): (&SigningKey, &[u16; 3])| {
+            indexes.map(|index| secrets[usize::from(index)].derive_writer_key(&key.public_key()))
+        };
+        let keys = self.keys.iter().zip(&self.placements).map(derive_keys).collect();
+        self.writer_keys.get_or_init(|| WriterKeyTable { keys, keyless_fraction });
+        Ok(())
+    }
+
+    /// Asks the providers for the same keys, which takes over a minute for 3 million buckets.
     pub async fn fetch_writer_keys(self: &Arc<Self>, keyless_fraction: f64) -> Result<()> {
         let progress = create_progress_bar("fetching writer keys", self.keys.len());
         let fetch_keys = |index| {
