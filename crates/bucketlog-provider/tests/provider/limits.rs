@@ -194,7 +194,7 @@ struct BucketRecordFilter;
 
 impl ShardHook for BucketRecordFilter {
     fn intercept_inputs(&mut self, inputs: &mut Vec<Input>, _: &dyn LogReader) {
-        inputs.retain(|input| !matches!(input, Input::Bucket(_)));
+        inputs.retain(|input| !matches!(input, Input::Bucket(_) | Input::PaidBucket(..)));
     }
 
     fn intercept_outputs(&mut self, _: &mut Vec<Output>, _: &dyn LogReader) {}
