@@ -7,6 +7,7 @@ export { BucketlogError } from "./support.js";
 export type {
   Access,
   AuditResult,
+  Device,
   DocumentChanges,
   DocumentInfo,
   ErrorInfo,
@@ -17,6 +18,7 @@ export type {
   Grant,
   Network,
   OpenFile,
+  Pairing,
   ProviderInfo,
   SaveState,
   Session,

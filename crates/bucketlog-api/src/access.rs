@@ -5,7 +5,7 @@ use bucketlog_proof::policy::KeyAccess;
 use bucketlog_vault_core::Invitation;
 
 use crate::account::FILE_KEYS_SEPARATOR;
-use crate::{Access, Error, ErrorKind, Grant, Result, Session};
+use crate::{Access, Error, Grant, Result, Session};
 
 impl Session {
     /// Gives `key` access to the whole bucket, and returns its invitation for [`crate::Network::join_bucket`]. Only that
@@ -58,10 +58,7 @@ impl Session {
     /// Fails unless this session is the owner's and `key` is another.
     fn parse_guest_key(&self, key: &str) -> Result<PublicKey> {
         let key = key.parse().map_err(|error| Error::from_argument("key", error))?;
-        let account = &self.synchronizer.account;
-        if account.keys.signing_key().public_key() != account.access.owner {
-            return Err(Error::new(ErrorKind::Refused, "only the bucket's owner changes access"));
-        } else if key == account.access.owner {
+        if key == self.get_owner_account()?.access.owner {
             return Err(Error::from_argument("key", "it is the owner's, which always has access"));
         }
         Ok(key)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bucketlog_client::{Bucket, Client};
 use bucketlog_files::{FileError, Vault, VaultOptions};
+use bucketlog_proof::devices::DeviceSet;
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::{decode, encode};
 use bucketlog_state::{Durability, StateError, StateStore};
@@ -40,7 +41,7 @@ impl Account {
 
     /// Asks the ledger. Returns `None` if the keys own no bucket and have no invitation.
     pub async fn find_bucket_index(&self) -> Result<Option<u32>, bucketlog_client::Error> {
-        match self.access.owner == self.keys.signing_key().public_key() {
+        match self.access.owner == self.keys.owner_key() {
             true => self.client.find_current_bucket_index(self.keys.signing_key()).await,
             false => Ok(Some(self.access.bucket_index)),
         }
@@ -50,11 +51,7 @@ impl Account {
     pub async fn open_bucket(&self, bucket_index: u32) -> Result<OpenBucket, FileError> {
         let access = BucketAccess { bucket_index, ..self.access.clone() };
         let bucket = self.client.open_bucket(access.bucket(), self.keys.signing_key()).await?;
-        let options = VaultOptions {
-            store: Some(self.store.clone()),
-            file_keys: self.file_keys.clone(),
-            ..VaultOptions::default()
-        };
+        let options = self.build_options();
         Ok(OpenBucket { vault: Vault::open(bucket.clone(), &self.keys, &access, options).await?, bucket_index, bucket })
     }
 
@@ -69,8 +66,19 @@ impl Account {
         Ok(opened)
     }
 
+    /// Returns true if the ledger answers, and does not list this device.
+    pub async fn is_revoked(&self) -> bool {
+        let lacks_device =
+            |set: Option<DeviceSet>| set.is_none_or(|set| set.find_device(&self.keys.device_key()).is_none());
+        self.keys.is_device() && self.client.get_device_set(self.keys.owner_key()).await.is_ok_and(lacks_device)
+    }
+
+    pub fn build_options(&self) -> VaultOptions {
+        VaultOptions { store: Some(self.store.clone()), file_keys: self.file_keys.clone(), ..VaultOptions::default() }
+    }
+
     fn get_key(&self) -> String {
-        let identity = (self.client.network_id(), self.keys.signing_key().public_key(), self.access.owner);
+        let identity = (self.client.network_id(), self.keys.owner_key(), self.access.owner);
         format!("account-{:.32}", hash_tagged("bucketlog/account/4", &identity))
     }
 }

@@ -92,7 +92,9 @@ impl From<FileError> for Error {
             FileError::InvalidInput(_) => ErrorKind::InvalidInput,
             FileError::NotFound { .. } | FileError::ContentDeleted { .. } => ErrorKind::NotFound,
             FileError::ExceedsFreeSpace { .. } => ErrorKind::LimitExceeded,
-            FileError::DeletionNotGranted | FileError::MissingKey { .. } => ErrorKind::Refused,
+            FileError::DeletionNotGranted | FileError::DeviceRevoked | FileError::MissingKey { .. } => {
+                ErrorKind::Refused
+            }
             FileError::ConcurrentCollection => ErrorKind::Unavailable,
             FileError::Io { .. } | FileError::Malformed { .. } | FileError::Cipher(_) => ErrorKind::Other,
         };

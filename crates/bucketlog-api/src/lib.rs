@@ -7,6 +7,7 @@
 
 mod access;
 mod account;
+mod devices;
 mod document;
 mod error;
 mod network;
@@ -23,6 +24,7 @@ pub use bucketlog_client::DiskStore;
 #[cfg(target_family = "wasm")]
 pub use bucketlog_client::{IndexedDbStore, WebSocketConnector};
 pub use bucketlog_state::{MemoryStore, StateStore};
+pub use devices::{Pairing, create_recovery_key, decrypt_recovery_key};
 pub use document::Document;
 pub use error::{Error, ErrorKind, Result};
 pub use network::{Network, derive_public_key, generate_phrase};

@@ -6,7 +6,7 @@ use bucketlog_client::{Client, ClientConfig};
 use bucketlog_proof::market::{Delegation, SignUpRequest};
 use bucketlog_proof::{Genesis, PublicKey};
 use bucketlog_state::StateStore;
-use bucketlog_vault_core::{Invitation, InvitationError, Keys, RecoveryPhrase};
+use bucketlog_vault_core::{DeviceCredential, Invitation, InvitationError, Keys, RecoveryPhrase};
 
 use crate::account::{Account, FILE_KEYS_SEPARATOR};
 use crate::{Error, ErrorKind, Result, Session};
@@ -18,7 +18,7 @@ pub struct Network {
     store: Arc<dyn StateStore>,
 }
 
-/// Returns the 24 words of a new recovery phrase. The application keeps it, because no store does.
+/// Returns the 24 words of a new recovery phrase. No store keeps it.
 pub fn generate_phrase() -> String {
     RecoveryPhrase::generate().expose_words()
 }
@@ -58,9 +58,17 @@ impl Network {
         self.sign_in(phrase).await
     }
 
-    /// Opens the owner's current bucket. Only the first sign-in on a device needs the network.
-    pub async fn sign_in(&self, phrase: &str) -> Result<Session> {
-        Session::open(self.create_account(phrase)?).await
+    /// Opens the owner's current bucket with a [device key](Self::enroll_device), or with the phrase, which cannot be
+    /// revoked. Only the first sign-in on a device needs the network.
+    pub async fn sign_in(&self, secret: &str) -> Result<Session> {
+        if !DeviceCredential::has_prefix(secret) {
+            return Session::open(self.create_account(secret)?).await;
+        }
+        let credential: DeviceCredential = secret.parse().map_err(|error| Error::from_argument("secret", error))?;
+        if credential.secrets.network != self.genesis.network_id() {
+            return Err(Error::from_argument("secret", "the device key is for another network"));
+        }
+        Session::open(self.build_account(credential.to_keys())?).await
     }
 
     /// Opens the bucket of an `invitation` for the key of `phrase`. The application keeps the invitation, and only the
@@ -94,9 +102,16 @@ impl Network {
         result.map(|summary| summary.to_string()).map_err(|error| Error::new(ErrorKind::Verification, error))
     }
 
-    fn create_account(&self, phrase: &str) -> Result<Account> {
-        let keys = derive_keys(phrase)?;
-        let client = Client::new(self.genesis.clone(), self.config.clone(), self.store.clone())?;
+    pub(crate) fn create_client(&self) -> Result<Client> {
+        Ok(Client::new(self.genesis.clone(), self.config.clone(), self.store.clone())?)
+    }
+
+    pub(crate) fn create_account(&self, phrase: &str) -> Result<Account> {
+        self.build_account(derive_keys(phrase)?)
+    }
+
+    fn build_account(&self, keys: Keys) -> Result<Account> {
+        let client = self.create_client()?;
         Ok(Account { client, access: keys.derive_owner_access(), keys, file_keys: None, store: self.store.clone() })
     }
 }

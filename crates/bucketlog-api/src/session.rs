@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bucketlog_client::Bucket;
+use bucketlog_files::devices::{DeviceInfo, get_writer_name};
 use bucketlog_files::{Content, ContentId, Vault, VaultPath, Version, VersionState, WriteReport};
 use bucketlog_runtime::spawn;
 
@@ -118,7 +119,8 @@ impl Session {
     /// Lists the saved versions of `path` and of everything that was ever below it, also under earlier names, oldest first.
     pub async fn list_history(&self, path: &str) -> Result<Vec<VersionInfo>> {
         let history = self.get_vault().list_history(&path.parse()?).await?;
-        Ok(history.iter().filter_map(|(path, version)| describe_version(path, version)).collect())
+        let devices = self.list_known_devices().await;
+        Ok(history.iter().filter_map(|(path, version)| describe_version(path, version, &devices)).collect())
     }
 
     /// Returns the proof file that the entry of the version `number` is saved.
@@ -159,7 +161,7 @@ pub(crate) fn convert_version(version: bucketlog_files::FileVersion) -> FileVers
     FileVersion { number: version.number, content_id: hex::encode(version.content_id.0) }
 }
 
-fn describe_version(path: &VaultPath, version: &Version) -> Option<VersionInfo> {
+fn describe_version(path: &VaultPath, version: &Version, devices: &[DeviceInfo]) -> Option<VersionInfo> {
     let (kind, byte_count) = match &version.state {
         VersionState::Stored(node) => match node.content {
             Content::File { size, .. } => (VersionKind::File, size),
@@ -171,5 +173,6 @@ fn describe_version(path: &VaultPath, version: &Version) -> Option<VersionInfo> 
     };
     let time_ms =
         version.time.seconds.saturating_mul(1000).saturating_add((version.time.nanoseconds / 1_000_000).into());
-    Some(VersionInfo { path: to_text(path)?, number: version.number, time_ms, kind, byte_count })
+    let device_name = get_writer_name(devices, version.device);
+    Some(VersionInfo { path: to_text(path)?, number: version.number, time_ms, device_name, kind, byte_count })
 }

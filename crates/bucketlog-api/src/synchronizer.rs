@@ -156,6 +156,9 @@ impl Synchronizer {
                     Err(cause) => error = cause,
                 }
             }
+            if error.is_refusal() && Box::pin(self.account.is_revoked()).await {
+                error = FileError::DeviceRevoked;
+            }
             update_status(&self.status, |status| status.error = Some(error.into()));
             timeout(backoff.take_delay(), self.flush_request.notified()).await.ok();
         }

@@ -97,6 +97,23 @@ pub struct Grant {
     pub access: Access,
 }
 
+/// One of a user's devices.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
+#[serde(rename_all = "camelCase")]
+pub struct Device {
+    /// Only the user's devices can decrypt it.
+    pub name: String,
+    /// The public key.
+    pub key: String,
+    /// The key of the device that has paired it, or `None` for the recovery phrase.
+    pub enrolled_by: Option<String>,
+    /// The time of its enrollment, in milliseconds since the Unix epoch.
+    pub time_ms: u64,
+    /// True for the device of this session.
+    pub is_this_device: bool,
+}
+
 /// The version of a file that a write is based on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
@@ -139,6 +156,8 @@ pub struct VersionInfo {
     pub number: u64,
     /// The writer's clock, in milliseconds since the Unix epoch.
     pub time_ms: i64,
+    /// The [`Device::name`] that the writer states, or else the first 8 digits of its key.
+    pub device_name: String,
     /// What the path held.
     pub kind: VersionKind,
     /// The length of a [`VersionKind::File`], and otherwise 0.

@@ -66,6 +66,14 @@ class Browser:
             self.profile_directory, executable_path=executable, args=CHROMIUM_ARGUMENTS
         )
 
+    @contextlib.contextmanager
+    def start_other_browser(self) -> Iterator["Browser"]:
+        """Yields a browser for the same origin, with its own storage."""
+        with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as profile:
+            browser = Browser(self.playwright, Path(profile), self.origin)
+            with contextlib.closing(browser.context):
+                yield browser
+
     def open_tab(self) -> Tab:
         return Tab(self.context.new_page(), self.origin)
 

@@ -265,6 +265,52 @@ def check_evidence(app: App, page: Page) -> None:
     expect(page.locator("#state")).to_have_text("Saved")
 
 
+def check_devices(app: App, browser: Browser) -> None:
+    """Two further browsers sign up with a password, pair, revoke and sign in again."""
+    password = "correct horse battery"
+    with browser.start_other_browser() as first, browser.start_other_browser() as second:
+        laptop, phone = open_app(first).page, open_app(second).page
+        laptop.get_by_label("Name of this device").fill("laptop")
+        click_button(laptop, "Create an account")
+        phrase = laptop.locator("#new-phrase").inner_text()
+        laptop.locator("#new-user-name").fill("Zuri")
+        laptop.locator("#new-password").fill(password)
+        take_screenshots(laptop, "new-account")
+        click_button(laptop, "I have written them down")
+        laptop.get_by_label("Title of a new note").fill("Keys")
+        laptop.keyboard.press("Enter")
+        expect_state(laptop, "Keys", "Saved")
+        assert phrase not in laptop.evaluate("JSON.stringify(localStorage) + document.body.textContent")
+
+        click_button(laptop, "Devices")
+        click_button(laptop, "Add a device")
+        expect(laptop.locator("#new-code")).not_to_be_empty()
+        take_screenshots(laptop, "devices")
+        phone.get_by_label("Name of this device").fill(MARKUP[:30])
+        phone.locator("#pairing-code").fill(laptop.locator("#new-code").inner_text())
+        click_button(phone, "Pair")
+        expect_state(phone, "Keys", "Saved")
+        expect(laptop.locator("#device-list")).to_contain_text(MARKUP[:30])
+        find_note(phone, "Keys").click()
+        click_button(phone, "History")
+        expect(phone.locator("#versions")).to_contain_text("laptop")
+
+        click_button(laptop, "Revoke")
+        expect(laptop.locator("#device-result")).to_contain_text("Revoked")
+        phone.reload()
+        expect(phone.locator("#alerts")).to_contain_text("revoked")
+        click_button(phone, "Storage")
+        click_button(phone, "Sign out")
+        phone.locator("#user-name").fill("zuri")
+        phone.locator("#password").fill("wrong horse battery")
+        click_button(phone, "Sign in with the password")
+        expect(phone.locator("#alerts")).to_contain_text("the password is not that of the recovery key")
+        phone.locator("#password").fill(password)
+        click_button(phone, "Sign in with the password")
+        click_button(phone, "Devices")
+        expect(phone.locator("#device-list li")).to_have_count(2)
+
+
 def check_eviction(app: App, tab: Tab) -> None:
     text_area = app.expect_text(tab.page, "Plan")
     tab.send_storage_command("clearDataForOrigin", storageTypes="indexeddb")
@@ -344,6 +390,8 @@ def run_scenario(app: App, browser: Browser) -> None:
         check_history_and_storage(app, pages[0])
     with run_step(browser, "evidence"):
         check_evidence(app, pages[0])
+    with run_step(browser, "devices"):
+        check_devices(app, browser)
     with run_step(browser, "eviction"):
         check_eviction(app, open_app(browser))
     with run_step(browser, "one version per edit"):

@@ -38,6 +38,7 @@ mod client;
 mod clock;
 mod config;
 mod delete;
+mod devices;
 mod directory;
 mod disputes;
 mod driver;
@@ -45,6 +46,7 @@ mod epoch;
 mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod grant_history;
 mod host;
 mod import_detection;
 mod lineage;

@@ -60,7 +60,7 @@ impl Client {
 
     /// Returns the chain from bucket 0 to the bucket that `owner`'s phrase recovers.
     pub(crate) async fn resolve_owner_lineage(&self, owner: &SigningKey) -> Result<Lineage, Error> {
-        let key = owner.public_key();
+        let key = owner.account_key();
         let ends_inference = !self.has_recorded_lineage(&key).await?;
         let mut lineage = Lineage { ends_inference, ..self.resolve_lineage(&key, 0, owner).await? };
         if ends_inference && lineage.candidate_indexes.is_empty() {
@@ -123,7 +123,7 @@ impl Client {
 
     /// Extends `lineage` to the last import of release 0.1, which no log names.
     async fn infer_last_import(&self, owner: &SigningKey, lineage: &mut Lineage) -> Result<(), Error> {
-        let (key, current) = (owner.public_key(), self.open_owned_bucket(owner, lineage.current_index).await?);
+        let (key, current) = (owner.account_key(), self.open_owned_bucket(owner, lineage.current_index).await?);
         if self.get_replacement_state(current.id()).await?.0.generation > 0 {
             return Ok(());
         }

@@ -139,7 +139,7 @@ impl Bucket {
     }
 
     async fn fetch_owned_entry(&self) -> Result<BucketEntry, Error> {
-        if self.key.public_key() != self.record().owner {
+        if self.key.account_key() != self.record().owner {
             return Err(InputError::NotOwner { bucket: self.id() }.into());
         }
         self.shared().fetch_bucket_entry(&self.state).await

@@ -45,7 +45,7 @@ impl Client {
         bucket_index: u32,
         primaries: Option<Primaries>,
     ) -> Result<Bucket, Error> {
-        let id = BucketId::derive(&owner.public_key(), bucket_index);
+        let id = BucketId::derive(&owner.account_key(), bucket_index);
         if self.ledger().get_bucket(id).await?.is_none() {
             let primaries = match primaries {
                 Some(primaries) => primaries,
@@ -95,7 +95,7 @@ impl Client {
 
     /// Opens `owner`'s bucket number `bucket_index`, as [`Self::open_bucket`] does.
     pub async fn open_owned_bucket(&self, owner: &SigningKey, bucket_index: u32) -> Result<Bucket, Error> {
-        self.open_bucket(BucketId::derive(&owner.public_key(), bucket_index), owner).await
+        self.open_bucket(BucketId::derive(&owner.account_key(), bucket_index), owner).await
     }
 
     /// Opens `bucket` for `key`, with its state in the client's store. Only the first opening needs the ledger.

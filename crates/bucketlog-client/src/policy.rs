@@ -8,6 +8,7 @@ use bucketlog_proof::policy::KeyAccess;
 use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{EntryKind, Policy, PublicKey, WriteId, encode};
 use bucketlog_protocol::api::Refusal;
+use futures::future;
 use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 
 use crate::{Bucket, Error, InputError, Saved, UnavailableCause, VerificationCause, VerifiedHead};
@@ -27,7 +28,7 @@ impl Bucket {
         Ok(self.fetch_policy().await?.0)
     }
 
-    /// Replaces the policy. Only the owner may.
+    /// Replaces the policy. Only the owner and its devices may. It keeps [`Policy::devices`].
     pub async fn set_policy(&self, policy: &Policy) -> Result<Saved, Error> {
         self.update_policy(|current| *current = policy.clone()).await
     }
@@ -57,39 +58,72 @@ impl Bucket {
         self.update_policy(|policy| policy.set_access(key, access)).await
     }
 
-    /// Appends the next version, unless the bucket is replaced.
-    async fn update_policy(&self, update: impl Fn(&mut Policy)) -> Result<Saved, Error> {
+    pub(crate) async fn update_policy(&self, update: impl Fn(&mut Policy)) -> Result<Saved, Error> {
+        let change = |mut policy: Policy, _| {
+            let devices = policy.devices.take();
+            update(&mut policy);
+            future::ok(Some(Policy { devices, ..policy }))
+        };
+        Ok(self.change_policy(change).await?.expect("the change is unconditional"))
+    }
+
+    /// Appends what `change` returns for the current policy and its version, unless the bucket is replaced.
+    pub(crate) async fn change_policy<Change: Future<Output = Result<Option<Policy>, Error>>>(
+        &self,
+        change: impl Fn(Policy, u64) -> Change,
+    ) -> Result<Option<Saved>, Error> {
+        for _ in 0..MAX_CHANGE_ATTEMPTS {
+            let (mut policy, version) = self.fetch_current_policy().await?;
+            let owner = self.record().owner;
+            let is_inverted = policy.has_inverted_keys(&owner);
+            let members = Vec::from_iter(policy.list_recipients().filter(|key| policy.may_decrypt(&owner, key)));
+            // An interrupted import of format version 2 leaves its marker, under which vaults would invert the keys.
+            policy.successor.take_if(|_| !is_inverted);
+            let Some(mut policy) = change(policy, version).await? else { return Ok(None) };
+            policy.members.iter_mut().for_each(|member| member.change_count = 0);
+            let Some(saved) = self.append_policy(&policy, version).await? else { continue };
+            if members.iter().any(|key| !policy.may_decrypt(&owner, key)) {
+                wait_for_policy_lease().await;
+            }
+            return Ok(Some(saved));
+        }
+        Err(UnavailableCause::PolicyContention { attempt_count: MAX_CHANGE_ATTEMPTS }.into())
+    }
+
+    /// Like [`Self::fetch_policy`], but waits for the end of a fence, and fails if the bucket is replaced.
+    pub(crate) async fn fetch_current_policy(&self) -> Result<(Policy, u64), Error> {
         for _ in 0..MAX_CHANGE_ATTEMPTS {
             let (head, successor_index) = self.fetch_head_and_successor().await?;
             if let Some(bucket_index) = successor_index {
                 return Err(InputError::BucketReplaced { bucket_index }.into());
             }
-            let (mut policy, version) = self.fetch_policy_at(&head).await?;
-            if policy.get_successor_index(&self.id()).is_some() {
-                continue;
+            let (policy, version) = self.fetch_policy_at(&head).await?;
+            if policy.get_successor_index(&self.id()).is_none() {
+                return Ok((policy, version));
             }
-            let (owner, mut members) = (self.record().owner, [&policy.writers[..], &policy.readers].concat());
-            let is_inverted = policy.has_inverted_keys(&owner);
-            members.retain(|key| policy.may_decrypt(&owner, key));
-            // An interrupted import of format version 2 leaves its marker, under which vaults would invert the keys.
-            policy.successor.take_if(|_| !is_inverted);
-            update(&mut policy);
-            let Some(saved) = self.append_policy(&policy, version).await? else { continue };
-            if members.iter().any(|key| !policy.may_decrypt(&owner, key)) {
-                bucketlog_runtime::time::sleep(POLICY_LEASE + LEASE_MARGIN).await;
-            }
-            return Ok(saved);
         }
         Err(UnavailableCause::PolicyContention { attempt_count: MAX_CHANGE_ATTEMPTS }.into())
     }
 
-    /// Appends `policy` as the version after `version`. Returns `None` if another device has appended that version.
+    /// Appends `policy`, with the owner's devices, as the version after `version`. Returns `None` if another device has
+    /// appended that version.
     pub(crate) async fn append_policy(&self, policy: &Policy, version: u64) -> Result<Option<Saved>, Error> {
+        let mut policy = policy.clone();
+        Box::pin(self.add_devices(&mut policy)).await?;
+        self.append_exact_policy(&policy, version).await
+    }
+
+    pub(crate) async fn append_exact_policy(&self, policy: &Policy, version: u64) -> Result<Option<Saved>, Error> {
         let (blob, write_id) = (encode(policy), WriteId::from_time(version.saturating_add(1), generate_bytes()));
         Policy::from_blob(&blob).map_err(Error::from_input)?;
         let is_owner = self.key.public_key() == self.record().owner;
         match self.submit(self.sign_entry(EntryKind::Policy, write_id, blob.into())?).await?.await {
-            Err(Error::Refused { refusal: Refusal::Unauthorized, .. }) if is_owner => Ok(None),
+            // Any other key may have been refused for its lack of access.
+            Err(Error::Refused { refusal: Refusal::Unauthorized, .. })
+                if is_owner || Box::pin(self.fetch_policy()).await?.1 != version =>
+            {
+                Ok(None)
+            }
             result => result.map(Some),
         }
     }
@@ -105,7 +139,7 @@ impl Bucket {
         let is_current = |(policy, version): &(Policy, u64)| policy_hash == Some(hash_policy(policy, *version));
         let mut current = Some((Policy::default(), 0)).filter(is_current);
         if current.is_none() && policy_hash.is_some() {
-            current = self.request_policy(checkpoint.round, Target::Primaries).await.filter(is_current);
+            current = self.request_policy(checkpoint.round, Target::Primaries).await.ok().filter(is_current);
         }
         if current.is_none() {
             current = self.query_policy(checkpoint.round).await;
@@ -117,10 +151,10 @@ impl Bucket {
     }
 
     /// Returns one primary's unverified policy at `min_round` or later.
-    async fn request_policy(&self, min_round: u64, target: Target) -> Option<(Policy, u64)> {
-        let answer = self.run_task(Task::GetPolicy { min_round }, target).await.ok()?;
+    pub(crate) async fn request_policy(&self, min_round: u64, target: Target) -> Result<(Policy, u64), Error> {
+        let answer = self.run_task(Task::GetPolicy { min_round }, target).await?;
         let Answer::Policy(policy, version) = answer else { unreachable!("the task asks for a policy") };
-        Some((policy, version))
+        Ok((policy, version))
     }
 
     /// Returns the policy that two primaries report at `min_round` or later. One of the two is honest.
@@ -128,7 +162,7 @@ impl Bucket {
         let query_primary = |provider| self.request_policy(min_round, Target::Once(provider));
         let mut answers = FuturesUnordered::from_iter(self.record().primaries.0.map(query_primary));
         let mut policies = Vec::new();
-        while let Some(answer) = answers.next().await {
+        while let Some(answer) = answers.next().await.map(Result::ok) {
             if answer.as_ref().is_some_and(|policy| policies.contains(policy)) {
                 return answer;
             }
@@ -158,4 +192,9 @@ impl Bucket {
         }
         Ok((Policy::default(), 0))
     }
+}
+
+/// Returns once every device has read the policy again before its next write.
+pub(crate) async fn wait_for_policy_lease() {
+    bucketlog_runtime::time::sleep(POLICY_LEASE + LEASE_MARGIN).await;
 }

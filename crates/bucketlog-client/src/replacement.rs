@@ -108,7 +108,7 @@ impl Client {
 
     /// Records on the ledger a successor that only the log of `owner`'s `bucket` names, unless that log cannot be read.
     pub async fn record_logged_successor(&self, owner: &SigningKey, bucket: BucketId) -> Result<(), Error> {
-        let Some(index) = self.find_bucket_index(&owner.public_key(), bucket).await? else { return Ok(()) };
+        let Some(index) = self.find_bucket_index(&owner.account_key(), bucket).await? else { return Ok(()) };
         let (_, agreement) = self.get_replacement_state(bucket).await?;
         if agreement.is_closed || agreement.successor_index.is_some() {
             return Ok(());
@@ -117,7 +117,7 @@ impl Client {
         let Some((_, Some(_))) = try_within(REPLACEMENT_TIMEOUT, handle.fetch_logged_successor()).await else {
             return Ok(());
         };
-        let lineage = self.resolve_lineage(&owner.public_key(), index, owner).await?;
+        let lineage = self.resolve_lineage(&owner.account_key(), index, owner).await?;
         Replacer::open(self, owner, lineage).await?.record_certain_lineage().await
     }
 
@@ -129,7 +129,7 @@ impl Client {
         bucket: BucketId,
         generation: u64,
     ) -> Result<(), Error> {
-        match self.find_bucket_index(&owner.public_key(), bucket).await? {
+        match self.find_bucket_index(&owner.account_key(), bucket).await? {
             Some(index) => self.execute_step(owner, index, generation, ReplacementStep::Delete).await,
             None => self.delete_bucket(owner, bucket).await,
         }
@@ -143,7 +143,7 @@ impl Client {
         generation: u64,
         step: ReplacementStep,
     ) -> Result<(), Error> {
-        let bucket = BucketId::derive(&owner.public_key(), bucket_index);
+        let bucket = BucketId::derive(&owner.account_key(), bucket_index);
         let action = MarketAction::Replace(Replacement { bucket, bucket_index, generation, step });
         let result = self.execute_action(owner, action).await;
         if let Err(Error::LedgerRejected(_)) = result {
@@ -322,7 +322,7 @@ impl Replacer {
     /// Makes the source the successor, on the ledger, of the buckets that only logs or inference show it to replace.
     async fn record_lineage(&mut self) -> Result<(), Error> {
         let Bucket { client, key, .. } = self.source.clone();
-        let (owner, bucket_index) = (key.public_key(), self.source_index);
+        let (owner, bucket_index) = (key.account_key(), self.source_index);
         let is_ambiguous = !self.lineage.candidate_indexes.is_empty();
         if std::mem::take(&mut self.is_reused_target) && !is_ambiguous {
             self.execute_step(ReplacementStep::MarkUnrecordedImport).await?;
@@ -370,7 +370,7 @@ impl Replacer {
         let Bucket { client, key, .. } = &self.source;
         match self.may_be_import {
             Some(may_be_import) => Ok(may_be_import || self.state.continues_unrecorded_import),
-            None => client.may_be_unrecorded_import(&key.public_key(), self.source_index, key).await,
+            None => client.may_be_unrecorded_import(&key.account_key(), self.source_index, key).await,
         }
     }
 

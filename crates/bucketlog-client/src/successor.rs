@@ -75,7 +75,7 @@ impl Bucket {
             if Instant::now() >= deadline {
                 return Err(UnavailableCause::BucketFenced { bucket: self.id() }.into());
             }
-            if self.key.public_key() == self.record().owner {
+            if self.key.account_key() == self.record().owner {
                 Box::pin(self.remove_expired_fence()).await?;
             }
             previous_state = state;
@@ -104,7 +104,7 @@ impl Client {
     /// It fails if the owner has only an unfinished import.
     pub async fn find_current_bucket_index(&self, owner: &SigningKey) -> Result<Option<u32>, Error> {
         let bucket_index = match self.resolve_owner_lineage(owner).await {
-            Err(Error::BucketNotFound { bucket }) if bucket == BucketId::derive(&owner.public_key(), 0) => {
+            Err(Error::BucketNotFound { bucket }) if bucket == BucketId::derive(&owner.account_key(), 0) => {
                 return Ok(None);
             }
             result => result?.get_unambiguous_index()?,

@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use bucketlog_client::{Archive, DamagedEntry, Error, ImportSource, InputError};
-use bucketlog_proof::NetworkId;
+use bucketlog_proof::fresh::hash_policy;
+use bucketlog_proof::{NetworkId, Policy};
 use bytes::Bytes;
 use futures::future::{self, BoxFuture, FutureExt};
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 
 use super::log::{convert_entries, convert_entry};
-use super::{EntryLog, StoredEntry};
+use super::{EntryLog, LogHead, StoredEntry};
 
 impl EntryLog for Archive {
     fn is_archive(&self) -> bool {
@@ -22,6 +23,18 @@ impl EntryLog for Archive {
 
     fn fetch_size(&self) -> BoxFuture<'_, Result<u64, Error>> {
         future::ok(self.checkpoint().size).boxed()
+    }
+
+    fn fetch_head(&self) -> BoxFuture<'_, Result<LogHead, Error>> {
+        async {
+            let policy_hash = self.read_policy().await.map(|(policy, version)| hash_policy(&policy, version));
+            Ok(LogHead { size: self.checkpoint().size, policy_hash, successor_index: None })
+        }
+        .boxed()
+    }
+
+    fn fetch_policy(&self) -> BoxFuture<'_, Result<Option<Policy>, Error>> {
+        self.read_policy().map(|policy| Ok(policy.map(|(policy, _)| policy))).boxed()
     }
 
     fn read_entries(&self, range: Range<u64>) -> BoxStream<'static, Result<StoredEntry, Error>> {

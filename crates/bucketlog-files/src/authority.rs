@@ -17,13 +17,16 @@ impl Vault {
 
     /// Returns a keyring that has a fresh policy, or the initial one if the log states none.
     pub(super) async fn fetch_grants(&self) -> Result<Keyring> {
-        Ok(self.0.initial_keyring.with_policy(self.0.log.fetch_policy().await?.unwrap_or_default()))
+        let policy = self.0.log.fetch_policy().await?;
+        let is_initial = policy == Some(Policy::default()) && self.0.log.fetch_head().await?.has_initial_policy();
+        Ok(self.0.initial_keyring.with_policy(policy.unwrap_or_default(), is_initial))
     }
 
     /// Returns true if `signer` may delete now, or was allowed to at the entry `record`.
     pub(super) async fn verify_deleter(&self, signer: &PublicKey, record: u64) -> Result<bool> {
         let mut keyring = self.fetch_grants().await?;
         if !keyring.may_delete(signer) {
+            keyring = self.0.initial_keyring.clone();
             self.find_last_policy(record).await?.inspect(|policy| keyring.apply_entry(policy));
         }
         Ok(keyring.may_delete(signer))

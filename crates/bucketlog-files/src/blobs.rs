@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bucketlog_client::ErrorKind;
+use bucketlog_runtime::time::timeout;
 use bytes::Bytes;
 
 use super::envelope::{BodyKind, PADDING_BLOB, is_file_entry};
@@ -16,13 +17,15 @@ use crate::{CipherError, MAX_PLAINTEXT_BYTES, VaultError};
 /// How long a blob waits for a fresh checkpoint. It must not fail instead, because a primary whose peers have just
 /// stopped still issues a receipt for it.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long such a blob then waits for the ledger, whose answer lets the owner's other devices decrypt it at once.
+const GROUP_KEY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The result of [`Vault::encrypt_blob`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EncryptedBlob {
     /// The bytes to append, at once.
     pub blob: Bytes,
-    /// True if the policy was not available, so only the owner and this key can decrypt the blob. Once it is saved,
+    /// True if the policy was not available, so no granted key but this one can decrypt the blob. Once it is saved,
     /// [`Vault::share_blob_keys`] or the next write of either gives the other members its key.
     pub is_private: bool,
 }
@@ -34,11 +37,15 @@ impl Vault {
             return Err(CipherError::PlaintextTooLarge.into());
         }
         let confirmation = KeyConfirmation::start();
-        let blob = match bucketlog_runtime::time::timeout(HEAD_TIMEOUT, self.0.log.fetch_head()).await {
+        let blob = match timeout(HEAD_TIMEOUT, self.0.log.fetch_head()).await {
             Ok(Ok(head)) => self.encrypt_for_members(confirmation, head, plaintext).await?,
             Ok(Err(error)) if error.kind() != ErrorKind::Unavailable => return Err(error.into()),
             _ => {
-                let blob = self.0.initial_keyring.encrypt_private_blob(plaintext);
+                let group_key = match self.0.initial_keyring.is_device() {
+                    true => timeout(GROUP_KEY_TIMEOUT, self.0.log.fetch_first_group_key()).await.ok().flatten(),
+                    false => None,
+                };
+                let blob = self.0.initial_keyring.encrypt_group_blob(plaintext, group_key);
                 return Ok(EncryptedBlob { blob, is_private: true });
             }
         };
@@ -50,17 +57,21 @@ impl Vault {
         let keyring = &self.0.initial_keyring;
         // A blob under the owner key may have the same flag, but each later member gets that key.
         keyring.open_header(blob).is_some_and(|header| {
-            matches!(header.body_kind, BodyKind::Blob { is_private: true, .. })
+            matches!(&header.body_kind, BodyKind::Blob { is_private: true, recipients } if recipients.len() <= 2)
                 && keyring.get_owner_key_id() != Some(header.key)
         })
     }
 
-    /// Gives the granted keys, if there are any, the keys of the saved private blobs.
+    /// Gives the granted keys and the owner's other devices the keys of the saved private blobs.
     pub async fn share_blob_keys(&self) -> Result<()> {
-        if self.0.log.fetch_head().await?.has_initial_policy() {
+        let is_initial = self.0.log.fetch_head().await?.has_initial_policy();
+        if is_initial && !self.0.initial_keyring.is_device() {
             return Ok(());
         }
         self.refresh().await?;
+        if is_initial && !self.0.state.read().keyring.has_private_key() {
+            return Ok(());
+        }
         self.confirm_key().await
     }
 
@@ -108,8 +119,7 @@ impl Vault {
         let keyring = &self.0.initial_keyring;
         if let Some((key, sequence)) = keyring.get_owner_key_id().zip(head.size.checked_sub(1))
             && !self.0.has_owner_key.load(Ordering::Relaxed)
-            && let Ok(Ok(entry)) =
-                bucketlog_runtime::time::timeout(HEAD_TIMEOUT, read_entry(&*self.0.log, sequence)).await
+            && let Ok(Ok(entry)) = timeout(HEAD_TIMEOUT, read_entry(&*self.0.log, sequence)).await
             && keyring.open_header(&entry.blob).is_some_and(|header| header.key == key)
         {
             self.0.has_owner_key.store(true, Ordering::Relaxed);

@@ -31,7 +31,10 @@ pub enum FileError {
     #[error("the contents of version {version} of {path} were deleted; `bucketlog history` lists the other versions")]
     ContentDeleted { path: VaultPath, version: u64 },
     /// The entry is encrypted under a key that was created after this profile's revocation, or not shared yet.
-    #[error("this profile has no key for entry {sequence}; ask the bucket's owner to run `bucketlog grant` again")]
+    #[error(
+        "this profile has no key for entry {sequence}; ask the bucket's owner to run `bucketlog grant` again, or as the \
+         owner run `bucketlog init --recover`"
+    )]
     MissingKey { sequence: u64 },
     /// A writer of the bucket stored an entry that does not match its description.
     #[error("entry {sequence} is not valid file data: {reason}; `bucketlog history` lists other versions")]
@@ -51,6 +54,9 @@ pub enum FileError {
          `bucketlog rm --keep-history` removes a file and keeps its versions"
     )]
     DeletionNotGranted,
+    /// The ledger does not list this device for its owner.
+    #[error("this device is revoked; enroll it again with the recovery phrase or a pairing code")]
+    DeviceRevoked,
     /// The owner has imported an archive, and the files continue in its bucket `bucket_index`.
     #[error(
         "an import has replaced this bucket with its owner's bucket {bucket_index}; run `bucketlog switch` to use that one"
@@ -77,6 +83,7 @@ impl Clone for FileError {
             Self::Malformed { sequence, ref reason } => Self::Malformed { sequence, reason: reason.clone() },
             Self::ExceedsFreeSpace { needed_bytes, free_bytes } => Self::ExceedsFreeSpace { needed_bytes, free_bytes },
             Self::Cipher(ref error) => Self::Cipher(error.clone()),
+            Self::DeviceRevoked => Self::DeviceRevoked,
             Self::DeletionNotGranted => Self::DeletionNotGranted,
             Self::BucketReplaced { bucket_index } => Self::BucketReplaced { bucket_index },
             Self::ConcurrentCollection => Self::ConcurrentCollection,

@@ -27,7 +27,7 @@ pub struct LogHead {
 }
 
 impl LogHead {
-    /// Returns true if no key other than the owner's ever had access.
+    /// Returns true if no key other than the owner's and its devices' ever had access.
     pub(super) fn has_initial_policy(&self) -> bool {
         self.policy_hash == Some(hash_policy(&Policy::default(), 0))
     }
@@ -46,6 +46,16 @@ pub trait EntryLog: Send + Sync + 'static {
     /// Returns a fresh policy, or `None` if only the entries show it.
     fn fetch_policy(&self) -> BoxFuture<'_, Result<Option<Policy>, Error>> {
         future::ok(None).boxed()
+    }
+
+    /// Returns the group key of the owner's devices from the ledger, unless a revocation has ever replaced it.
+    fn fetch_first_group_key(&self) -> BoxFuture<'_, Option<PublicKey>> {
+        future::ready(None).boxed()
+    }
+
+    /// Appends a policy that lists this device of the owner, unless the latest one does.
+    fn add_own_device(&self) -> BoxFuture<'_, Result<(), Error>> {
+        future::ok(()).boxed()
     }
 
     /// Returns the highest size that this handle has seen, without a request.
@@ -172,6 +182,15 @@ impl EntryLog for Bucket {
         self.get_policy().map_ok(Some).boxed()
     }
 
+    fn fetch_first_group_key(&self) -> BoxFuture<'_, Option<PublicKey>> {
+        let request = self.client().get_device_set(self.record().owner);
+        request.map(|result| Some(result.ok()?.filter(|set| set.revocation_version == 0)?.group.key)).boxed()
+    }
+
+    fn add_own_device(&self) -> BoxFuture<'_, Result<(), Error>> {
+        Bucket::add_own_device(self).boxed()
+    }
+
     fn get_known_size(&self) -> u64 {
         self.get_known_checkpoint().size
     }
@@ -276,9 +295,10 @@ pub(super) fn convert_entry(LogEntry { sequence, header, blob, .. }: LogEntry, o
     // A collapsed entry has a zeroed header. It may have been a delete entry, so it is not reported as a lost record.
     let kind = if header.blob_hash == Digest([0; 32]) { EntryKind::Delete } else { header.kind };
     let author = match header.writer {
-        writer if writer != owner => Author::Granted(writer),
         _ if is_import_of_granted_entry(sequence, &header) => Author::Unknown,
-        _ => Author::Owner,
+        // Primaries accept the write IDs of an import only from the owner and its devices.
+        writer if writer == owner || header.write_id.get_imported_sequence() == Some(sequence) => Author::Owner,
+        writer => Author::Granted(writer),
     };
     // Replay needs the grants that were in force when the following entries were first saved.
     let policy = (kind == EntryKind::Policy).then(|| Policy::from_blob(&blob).ok()).flatten();

@@ -112,6 +112,7 @@ impl Vault {
         mut replica: Replica,
         pointer: &SnapshotPointer,
     ) -> Result<Replica> {
+        source.load_grants().await?;
         let author = pointer.first_page.map(|page| source.entries[&page].author);
         let (mut pages, mut sequences, mut explained) = (Vec::new(), Vec::new(), RangeSet::new());
         let (mut end, mut scan_length) = (pointer.record, 1);

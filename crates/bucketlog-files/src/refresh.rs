@@ -29,6 +29,7 @@ impl Vault {
         let mut confirmation = KeyConfirmation::start();
         let head = self.0.log.fetch_head().await?;
         self.check_successor(head.successor_index)?;
+        self.0.record_head(&head);
         let mut log_size = self.replay_log(head.size).await?;
         // Only the history shows whether that snapshot lacks the files of a compaction that an import has damaged.
         if self.0.state.read().has_version_2_base && self.may_be_import().await? {
@@ -188,6 +189,7 @@ impl Vault {
             return self.0.apply_tail(Some(Replica::new(self.0.initial_keyring.clone())), &[], 0);
         }
         loop {
+            source.set_log_size(log_size);
             let known_deleted = source.deleted.clone();
             let Some(mut search) = self.0.plan_search(log_size, has_reloaded, &rejected_pointers) else {
                 return Ok(());

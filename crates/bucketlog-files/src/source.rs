@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use bucketlog_client::DamagedEntry;
-use bucketlog_proof::EntryKind;
+use bucketlog_proof::{EntryKind, Policy};
 use bytes::Bytes;
 use futures::future::{TryFutureExt, join_all, ready};
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -60,11 +60,28 @@ impl<'a> EntrySource<'a> {
         self.read_entries(sequences, true).await
     }
 
+    /// Makes [`Self::keyring`] trust every writer if the log is known to have no policy entry below `log_size`.
+    pub fn set_log_size(&mut self, log_size: u64) {
+        let is_initial = log_size <= self.vault.0.unshared_size.load(Ordering::Relaxed);
+        if is_initial || self.keyring.is_fresh_and_initial() {
+            let keyring = &self.vault.0.initial_keyring;
+            (self.keyring, self.has_grants) = (keyring.with_policy(Policy::default(), is_initial), is_initial);
+        }
+    }
+
+    /// Gives [`Self::keyring`] a fresh policy, unless it has one or the source is offline.
+    pub async fn load_grants(&mut self) -> Result<()> {
+        if !self.has_grants && !self.is_offline {
+            (self.keyring, self.has_grants) = (self.vault.fetch_grants().await?, true);
+        }
+        Ok(())
+    }
+
     /// Returns true if `author`'s links are trusted. With `may_fetch`, it asks once which keys may delete.
     pub async fn check_trust(&mut self, author: Author, may_fetch: bool) -> Result<bool> {
         let needs_grants = matches!(author, Author::Granted(_)) && !self.keyring.is_trusted(author);
-        if needs_grants && may_fetch && !self.has_grants && !self.is_offline {
-            (self.keyring, self.has_grants) = (self.vault.fetch_grants().await?, true);
+        if needs_grants && may_fetch {
+            self.load_grants().await?;
         }
         Ok(self.keyring.is_trusted(author))
     }

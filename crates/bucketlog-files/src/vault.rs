@@ -14,6 +14,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::cache::Cache;
 use super::catalog::RecordOutcome;
+use super::devices::get_device_prefix;
 use super::discovery::ReplayDepth;
 use super::error::{FileError, Result};
 use super::internal::RemovalHooks;
@@ -66,6 +67,8 @@ pub struct Shared {
     pub(crate) initial_keyring: Keyring,
     /// True if a metadata entry of the log is known to have the owner key.
     pub(crate) has_owner_key: AtomicBool,
+    /// A size up to which a fresh head has shown that the log has no policy entry.
+    pub(crate) unshared_size: AtomicU64,
     pub cache: Cache,
     pub(crate) version_2_cache: Cache,
     /// True once `state` is from a replay or from the cache. Until then, its empty catalog says nothing about the bucket.
@@ -119,7 +122,7 @@ impl Vault {
         let cache = Cache::new(store.clone(), log.get_network_id(), &bucket);
         let version_2_cache = Cache::new_version_2(store.clone(), &bucket);
         let queue = Queue::new(&options, keys, access, log.get_network_id()).filter(|_| !log.is_archive());
-        let (device, has_owner_key) = tokio::join!(load_device(store.as_deref()), cache.has_owner_key());
+        let (device, has_owner_key) = tokio::join!(load_device(store.as_deref(), keys), cache.has_owner_key());
         let vault = Self(Arc::new(Shared {
             removal_hooks: OnceLock::new(),
             log: Box::new(log),
@@ -134,6 +137,7 @@ impl Vault {
             state: RwLock::new(Replica::new(keyring.clone())),
             initial_keyring: keyring,
             has_owner_key: has_owner_key.into(),
+            unshared_size: AtomicU64::new(0),
             cache,
             version_2_cache,
             has_catalog: AtomicBool::new(false),
@@ -283,15 +287,22 @@ impl Shared {
     }
 
     pub fn may_delete(&self) -> bool {
-        self.state.read().keyring.may_delete(&self.signing_key.public_key())
+        let keyring = &self.state.read().keyring;
+        keyring.may_delete(&self.signing_key.public_key()) || keyring.is_unlisted_device()
     }
 }
 
 /// Returns the stored device ID, or else a new one. The ID is for display only, so it is not synced, and an error of the
 /// store is ignored.
-async fn load_device(store: Option<&dyn StateStore>) -> u64 {
-    let decode_device = |value: Result<Option<Bytes>, StateError>| decode(&value.ok()??).ok();
-    let new_device = generate_u64().max(1);
+///
+/// Its high half starts the device's key, by which a user recognizes it. Several stores may have one key.
+async fn load_device(store: Option<&dyn StateStore>, keys: &Keys) -> u64 {
+    let prefix = u64::from(get_device_prefix(&keys.device_key())) << u32::BITS;
+    let add_prefix = |device: u64| (prefix | device & u64::from(u32::MAX)).max(1);
+    let decode_device = |value: Result<Option<Bytes>, StateError>| {
+        decode(&value.ok()??).ok().map(|device| if keys.is_device() { add_prefix(device) } else { device })
+    };
+    let new_device = add_prefix(generate_u64());
     let Some(store) = store else { return new_device };
     if let Some(device) = decode_device(store.read_value(DEVICE_KEY).await) {
         return device;

@@ -89,14 +89,26 @@ impl Vault {
     /// Returns once exactly the current policy's members hold the file key, after replacing it if necessary.
     pub(super) async fn confirm_key(&self) -> Result<()> {
         self.confirm_policy().await?;
-        if self.0.state.read().keyring.is_shared() {
+        if self.0.encrypt_with(|state, _| state.keyring.is_shared() && !state.keyring.is_unlisted_device()) {
             return Ok(());
         }
         let _guard = self.0.key_lock.lock().await;
-        while let Some(blob) = self.0.encrypt_with(|state, link| state.keyring.encrypt_share(link))? {
+        loop {
+            if self.0.state.read().keyring.is_unlisted_device() {
+                Box::pin(self.list_own_device()).await?;
+            }
+            let Some(blob) = self.0.encrypt_with(|state, link| state.keyring.encrypt_share(link))? else {
+                return Ok(());
+            };
             self.append_blob(blob, true).await?;
         }
-        Ok(())
+    }
+
+    /// Makes the policy list this device, which could otherwise not unseal its own key entry.
+    async fn list_own_device(&self) -> Result<()> {
+        self.0.log.add_own_device().await?;
+        self.refresh().await?;
+        if self.0.state.read().keyring.is_unlisted_device() { Err(FileError::DeviceRevoked) } else { Ok(()) }
     }
 
     async fn confirm_policy(&self) -> Result<()> {
@@ -117,6 +129,7 @@ impl Vault {
     /// Replays the log up to `head`, unless that has the same policy as the last confirmation.
     pub(super) async fn confirm_head(&self, confirmation: KeyConfirmation, head: LogHead) -> Result<()> {
         self.check_successor(head.successor_index)?;
+        self.0.record_head(&head);
         let known_hash = self.0.key_confirmation.lock().and_then(|confirmation| confirmation.policy_hash);
         if head.policy_hash.is_none() || head.policy_hash != known_hash {
             self.replay_log(head.size).await?;
@@ -270,6 +283,12 @@ impl Vault {
 }
 
 impl Shared {
+    pub(super) fn record_head(&self, head: &LogHead) {
+        if head.has_initial_policy() {
+            self.unshared_size.fetch_max(head.size, std::sync::atomic::Ordering::Relaxed);
+        }
+    }
+
     fn to_own_entry(&self, sequence: u64, blob: Bytes) -> StoredEntry {
         let key = self.signing_key.public_key();
         let author = if self.initial_keyring.is_owner(&key) { Author::Owner } else { Author::Granted(key) };

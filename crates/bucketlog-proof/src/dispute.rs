@@ -126,6 +126,8 @@ pub enum Finding {
         live_byte_count: u64,
         byte_count: u64,
     },
+    /// The policy does not grant the entry to its writer. The ledger checks that this is not the owner or its device.
+    NotGranted,
 }
 
 impl DisputeAnswer {
@@ -157,7 +159,10 @@ impl DisputeAnswer {
                     check_field("sequence of the policy", checkpoint.size - 1, proof.sequence)?;
                 }
                 policy.verify_blob()?;
-                check_field("is_revoked", true, is_revoked_by(entry, policy)).map(|()| Finding::Revoked)
+                if is_revoked_by(entry, true, policy) {
+                    return Ok(Finding::Revoked);
+                }
+                check_field("is_revoked", true, is_revoked_by(entry, false, policy)).map(|()| Finding::NotGranted)
             }
             Defense::Withdrawn { proof } => {
                 let reason = "only a blob can be withdrawn";
@@ -180,14 +185,18 @@ impl DisputeAnswer {
 }
 
 /// Returns true if `policy` is a policy entry of a log under which the writer of `entry` may not append it, or
-/// a collapse entry after which `entry` has expired.
-pub fn is_revoked_by(entry: &EntryHeader, policy: &Entry) -> bool {
+/// a collapse entry after which `entry` has expired. `is_owner` states whether that writer is the owner or its device.
+pub fn is_revoked_by(entry: &EntryHeader, is_owner: bool, policy: &Entry) -> bool {
     if let Some(horizon) = crate::Horizon::from_header(&policy.header) {
         return horizon.covers(entry);
     }
-    // A log contains policy entries by its owner only.
-    let owner: &PublicKey = &policy.header.writer;
+    // Nobody can sign for a key of zeros.
+    let owner = if is_owner { &entry.writer } else { &PublicKey([0; 32]) };
+    let is_excluded = |policy: Policy| {
+        // Only the blob shows whether a member's policy entry is valid, and any other change outdates that entry.
+        let is_member_policy = entry.kind == EntryKind::Policy && policy.find_member(&entry.writer).is_some();
+        !policy.may_append(owner, entry) && !is_member_policy
+    };
     let is_outdated = *entry != policy.header && entry.is_outdated_policy(policy.header.get_policy_version());
-    policy.header.kind == EntryKind::Policy
-        && (is_outdated || Policy::from_blob(&policy.blob).is_ok_and(|policy| !policy.may_append(owner, entry)))
+    policy.header.kind == EntryKind::Policy && (is_outdated || Policy::from_blob(&policy.blob).is_ok_and(is_excluded))
 }

@@ -18,6 +18,7 @@ use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, UnitWeighter};
 
 use self::batch::{KeyDecompressor, decompress_key, is_equation_valid};
+use crate::devices::IssuerCertificate;
 use crate::random::generate_bytes;
 use crate::{Digest, NetworkId, PublicKey, Signature, Statement, StatementSignature, VerifyError};
 
@@ -61,13 +62,30 @@ struct Secrets {
     pair: signer::KeyPair,
     /// The key of [`SigningKey::derive_secret`]. It does not reveal the seed.
     derivation_key: [u8; 32],
+    role: Option<Box<DeviceRole>>,
+}
+
+/// What makes a key the device of an owner.
+struct DeviceRole {
+    owner: PublicKey,
+    issuer: SigningKey,
+    certificate: IssuerCertificate,
 }
 
 impl SigningKey {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
+        Self::with_role(seed, None)
+    }
+
+    /// Returns the key of a device of `owner`. `certificate` is the owner's for `issuer`.
+    pub fn for_device(seed: &[u8; 32], owner: PublicKey, issuer: Self, certificate: IssuerCertificate) -> Self {
+        Self::with_role(seed, Some(DeviceRole { owner, issuer, certificate }.into()))
+    }
+
+    fn with_role(seed: &[u8; 32], role: Option<Box<DeviceRole>>) -> Self {
         let (pair, public_key) = signer::derive_key_pair(seed);
         let derivation_key = blake3::derive_key("bucketlog/derived-secrets/1", seed);
-        Self { secrets: Arc::new(Secrets { pair, derivation_key }), public_key }
+        Self { secrets: Arc::new(Secrets { pair, derivation_key, role }), public_key }
     }
 
     pub fn generate() -> Self {
@@ -76,6 +94,16 @@ impl SigningKey {
 
     pub fn public_key(&self) -> PublicKey {
         self.public_key
+    }
+
+    /// Returns the key for which this one pays and owns buckets: a device's owner, or else [`Self::public_key`].
+    pub fn account_key(&self) -> PublicKey {
+        self.secrets.role.as_ref().map_or(self.public_key, |role| role.owner)
+    }
+
+    /// Returns the key that signs invitations and archives for [`Self::account_key`]. A device's has a certificate.
+    pub fn get_issuer(&self) -> (&Self, Option<IssuerCertificate>) {
+        self.secrets.role.as_ref().map_or((self, None), |role| (&role.issuer, Some(role.certificate)))
     }
 
     pub fn sign_digest(&self, digest: &Digest) -> Signature {

@@ -6,6 +6,7 @@ pub mod checkpoint;
 pub mod collapse;
 pub mod credits;
 pub mod deletion;
+pub mod devices;
 pub mod dispute;
 pub mod encoding;
 pub mod entry;

@@ -4,12 +4,14 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::devices::{MAX_DEVICES, PolicyDevices};
 use crate::error::check_limit;
 use crate::limits::MAX_POLICY_KEYS;
-use crate::{BucketId, EntryHeader, EntryKind, PublicKey, VerifyError, decode};
+use crate::{BucketId, Entry, EntryHeader, EntryKind, PublicKey, VerifyError, decode};
 
 /// Starts a version 2 encoding. Version 1 starts with the number of writers, which is never this high.
 const VERSION_2_PREFIX: [u8; 4] = [2, 0xff, 0xff, 0xff];
+const VERSION_3_PREFIX: [u8; 4] = [3, 0xff, 0xff, 0xff];
 
 /// Marks the result of [`Policy::to_inactive`]. No bucket has this ID.
 const INACTIVE_MARKER: Successor = Successor { replaced_bucket: BucketId([0; 32]), bucket_index: 0 };
@@ -17,9 +19,12 @@ const INACTIVE_MARKER: Successor = Successor { replaced_bucket: BucketId([0; 32]
 /// a live bucket's policy and grant keys there, so that alone must not refuse them.
 const IMPORT_MARKER: PublicKey = PublicKey(*b"bucketlog/imported-policy-key/3\0");
 
+/// The limit of [`Member::change_count`] for the delegate. The identity has twice as many, so a delegate cannot use them up.
+const MAX_DELEGATE_CHANGE_COUNT: u8 = 16;
+
 /// The keys that have access in addition to the owner's. A new bucket has the default, empty policy.
 ///
-/// It has one encoding: that of version 1 if it has neither deleters nor a successor.
+/// It has one encoding: that of the earliest version that has all of its fields.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Policy {
     /// Keys that may append and read blobs.
@@ -31,6 +36,22 @@ pub struct Policy {
     pub deleters: Vec<PublicKey>,
     /// Set once an import has replaced the bucket, which then accepts no blobs.
     pub successor: Option<Box<Successor>>,
+    /// The owner's devices when the entry was written. Writers give them the file keys.
+    pub devices: Option<Box<PolicyDevices>>,
+    /// The granted users that have devices.
+    pub members: Vec<Member>,
+}
+
+/// Two keys of one user, which have the same access. Either may replace `delegate` with a policy that changes nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Member {
+    /// The key of the user's recovery phrase.
+    pub identity: PublicKey,
+    /// The [group key](crate::devices::GroupKey) of the user's devices, or `identity` while there are none.
+    pub delegate: PublicKey,
+    /// The number of replacements since the owner's last policy entry. Its limit keeps a member from outdating the entry
+    /// that revokes it, and from using up the bucket's entries.
+    pub change_count: u8,
 }
 
 /// The owner's bucket that replaces another one.
@@ -59,11 +80,89 @@ impl Policy {
         let policy: Self = decode(blob)?;
         check_limit("policy key count", policy.writers.len() + policy.readers.len(), MAX_POLICY_KEYS)?;
         check_limit("policy deleter count", policy.deleters.len(), MAX_POLICY_KEYS)?;
+        check_limit("policy member count", policy.members.len(), MAX_POLICY_KEYS / 2)?;
+        check_limit("policy device count", policy.devices.as_ref().map_or(0, |item| item.keys.len()), MAX_DEVICES)?;
         Ok(policy)
     }
 
-    /// Replaces the access of `key`. `None` revokes it.
+    /// Replaces the access of `key`, and of the other key of its [`Member`]. `None` revokes it.
     pub fn set_access(&mut self, key: PublicKey, access: Option<KeyAccess>) {
+        match self.find_member(&key) {
+            Some(member) => self.set_member_access(member, access),
+            None => self.set_key_access(key, access),
+        }
+    }
+
+    /// Replaces the delegate and the access of `member.identity`. `None` revokes both keys.
+    pub fn set_member_access(&mut self, member: Member, access: Option<KeyAccess>) {
+        if let Some(index) = self.members.iter().position(|listed| listed.identity == member.identity) {
+            let previous = self.members.remove(index);
+            self.set_key_access(previous.delegate, None);
+        }
+        self.set_key_access(member.identity, access);
+        if access.is_some() {
+            self.set_key_access(member.delegate, access);
+            self.members.push(member);
+        }
+    }
+
+    /// Returns the member that has `key` as its identity or as its delegate.
+    pub fn find_member(&self, key: &PublicKey) -> Option<Member> {
+        self.members.iter().copied().find(|member| member.identity == *key || member.delegate == *key)
+    }
+
+    /// Returns the access that this policy grants to `key`.
+    pub fn get_access(&self, key: &PublicKey) -> Option<KeyAccess> {
+        match (self.writers.contains(key), self.readers.contains(key), self.deleters.contains(key)) {
+            (true, _, true) => Some(KeyAccess::Delete),
+            (true, _, false) => Some(KeyAccess::Write),
+            (false, true, true) => Some(KeyAccess::Audit),
+            (false, true, false) => Some(KeyAccess::Read),
+            (false, false, _) => None,
+        }
+    }
+
+    /// Returns the only policy with which the member of `writer` may make `delegate` its delegate, if there is one.
+    /// The key of another grant is refused, because a later replacement would revoke that grant.
+    pub fn replace_delegate(&self, writer: &PublicKey, delegate: PublicKey) -> Option<Self> {
+        let Member { identity, change_count, .. } = self.find_member(writer)?;
+        let max_count = if *writer == identity { 2 * MAX_DELEGATE_CHANGE_COUNT } else { MAX_DELEGATE_CHANGE_COUNT };
+        let access = self.get_access(&identity).filter(|_| change_count < max_count && self.successor.is_none())?;
+        (self.get_access(&delegate).is_none() && self.find_member(&delegate).is_none()).then(|| {
+            let mut policy = self.clone();
+            policy.set_member_access(Member { identity, delegate, change_count: change_count + 1 }, Some(access));
+            policy
+        })
+    }
+
+    /// Returns true if `entry` is a member's replacement of its own delegate in this policy, which has `version`.
+    pub fn is_delegate_change(&self, version: u64, Entry { header, blob }: &Entry) -> bool {
+        let verify_change = || {
+            let policy = self.find_member(&header.writer).and_then(|_| Self::from_blob(blob).ok())?;
+            Some(self.replace_delegate(&header.writer, policy.members.last()?.delegate)? == policy)
+        };
+        header.kind == EntryKind::Policy
+            && header.get_policy_version() == version.saturating_add(1)
+            && verify_change() == Some(true)
+    }
+
+    /// Returns [`Self::devices`], unless an import has copied this policy from another log.
+    pub fn get_active_devices(&self) -> Option<&PolicyDevices> {
+        self.devices.as_deref().filter(|_| self.successor.as_deref() != Some(&INACTIVE_MARKER))
+    }
+
+    /// Returns true if [`Self::devices`] lists `key`.
+    pub fn has_device(&self, key: &PublicKey) -> bool {
+        self.devices.as_ref().is_some_and(|devices| devices.keys.contains(key))
+    }
+
+    /// Lists the keys other than the owner's to which writers seal a file key, and the auditors.
+    pub fn list_recipients(&self) -> impl Iterator<Item = PublicKey> {
+        let devices = self.devices.iter().flat_map(|devices| devices.keys.iter().chain([&devices.group_key]));
+        self.writers.iter().chain(&self.readers).chain(devices).copied()
+    }
+
+    fn set_key_access(&mut self, key: PublicKey, access: Option<KeyAccess>) {
         for keys in [&mut self.writers, &mut self.readers, &mut self.deleters] {
             keys.retain(|listed| *listed != key);
         }
@@ -80,6 +179,7 @@ impl Policy {
     /// Returns true if writers give `key` the keys of their ciphertext.
     pub fn may_decrypt(&self, owner: &PublicKey, key: &PublicKey) -> bool {
         self.may_read(owner, key) && !self.is_auditor(owner, key)
+            || self.devices.as_ref().is_some_and(|devices| devices.group_key == *key || devices.keys.contains(key))
     }
 
     /// Returns the form in which an import copies an outdated policy. It grants nothing, because each key is inverted.
@@ -119,12 +219,23 @@ impl Policy {
             keys.iter().filter(|key| **key != IMPORT_MARKER).map(|key| PublicKey(key.0.map(|byte| !byte))).collect()
         };
         let [writers, readers, deleters] = [&self.writers, &self.readers, &self.deleters].map(invert);
-        Self { writers, readers, deleters, successor: None }
+        Self {
+            writers,
+            readers,
+            deleters,
+            successor: None,
+            devices: self.devices.clone(),
+            members: self.members.clone(),
+        }
     }
 
     /// Returns true if the header's writer may append an entry of its kind. It does not apply to saved entries.
+    ///
+    /// For an entry of a device, `owner` is that device. It refuses a [change of a delegate](Self::is_delegate_change).
     pub fn may_append(&self, owner: &PublicKey, header: &EntryHeader) -> bool {
         match header.kind {
+            // Readers take such an entry for the owner's.
+            _ if header.writer != *owner && header.write_id.get_imported_sequence().is_some() => false,
             EntryKind::Blob => {
                 self.may_write(owner, &header.writer) && self.get_successor_index(&header.bucket).is_none()
             }
@@ -156,8 +267,10 @@ impl Policy {
 
 impl BorshSerialize for Policy {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { writers, readers, deleters, successor } = self;
-        if deleters.is_empty() && successor.is_none() {
+        let Self { writers, readers, deleters, successor, devices, members } = self;
+        if devices.is_some() || !members.is_empty() {
+            (VERSION_3_PREFIX, writers, readers, deleters, successor, devices, members).serialize(writer)
+        } else if deleters.is_empty() && successor.is_none() {
             (writers, readers).serialize(writer)
         } else {
             (VERSION_2_PREFIX, writers, readers, deleters, successor).serialize(writer)
@@ -168,14 +281,19 @@ impl BorshSerialize for Policy {
 impl BorshDeserialize for Policy {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let prefix = <[u8; 4]>::deserialize_reader(reader)?;
-        if prefix != VERSION_2_PREFIX {
+        if prefix != VERSION_2_PREFIX && prefix != VERSION_3_PREFIX {
             let (writers, readers) = BorshDeserialize::deserialize_reader(&mut prefix.as_slice().chain(reader))?;
             return Ok(Self { writers, readers, ..Self::default() });
         }
         let (writers, readers, deleters, successor) = BorshDeserialize::deserialize_reader(reader)?;
-        let policy = Self { writers, readers, deleters, successor };
-        if policy.deleters.is_empty() && policy.successor.is_none() {
-            let reason = "a policy without deleters and successor must have the encoding of version 1";
+        let mut policy = Self { writers, readers, deleters, successor, ..Self::default() };
+        let mut has_earlier_encoding = policy.deleters.is_empty() && policy.successor.is_none();
+        if prefix == VERSION_3_PREFIX {
+            (policy.devices, policy.members) = BorshDeserialize::deserialize_reader(reader)?;
+            has_earlier_encoding = policy.devices.is_none() && policy.members.is_empty();
+        }
+        if has_earlier_encoding {
+            let reason = "a policy must have the encoding of the earliest version that has all of its fields";
             return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
         }
         Ok(policy)

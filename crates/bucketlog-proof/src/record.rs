@@ -117,6 +117,7 @@ pub enum Record {
     Dispute(DisputeRecord),
     Migration(MigrationRecord),
     Audit(crate::audit::AuditRecord),
+    Devices(crate::devices::DeviceRecord),
 }
 
 impl Record {

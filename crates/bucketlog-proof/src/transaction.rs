@@ -34,6 +34,7 @@ pub enum Operation {
         is_reachable: bool,
         previous_record_index: u64,
     },
+    Devices(crate::devices::DeviceOperation),
 }
 
 impl Canonical for Operation {
@@ -93,6 +94,7 @@ fn hash_certificate(network: &NetworkId, provider: &ProviderId) -> Digest {
 /// An owner's consent to the creation of its bucket on `primaries`. Any payer can submit it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BucketRequest {
+    /// The signer: the owner, or one of its devices.
     pub owner: PublicKey,
     pub bucket_index: u32,
     pub primaries: Primaries,
@@ -105,6 +107,7 @@ impl BucketRequest {
         Self { owner: owner.public_key(), bucket_index, primaries, signature }
     }
 
+    /// Returns the bucket's ID, unless a device has signed the request.
     pub fn bucket(&self) -> BucketId {
         BucketId::derive(&self.owner, self.bucket_index)
     }

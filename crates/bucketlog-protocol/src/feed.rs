@@ -59,6 +59,7 @@ pub fn to_bucket_input(record: &Record) -> Option<(BucketId, Input)> {
         Record::Migration(record) => Some((record.bucket(), Input::Migration(record.clone()))),
         Record::Decision(value) => Some((value.bucket, Input::Decision(*value))),
         Record::Agreement(record) => Some((record.bucket, Input::Agreement(*record))),
+        Record::Devices(record) => Some((record.bucket, Input::Devices(record.clone()))),
         _ => None,
     }
 }

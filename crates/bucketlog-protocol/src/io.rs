@@ -32,30 +32,62 @@ pub struct RequestToken {
 #[expect(clippy::large_enum_variant, reason = "the large variants are the frequent ones")]
 pub enum Input {
     /// A client's write, not yet verified. A primary that does not lead forwards it.
-    Append { token: RequestToken, entry: SignedEntry, authenticators: Authenticators },
+    Append {
+        token: RequestToken,
+        entry: SignedEntry,
+        authenticators: Authenticators,
+    },
     /// Asks for [`Output::RoundReached`] once the stored checkpoint has reached `min_round` and, if `is_fresh`, covers
     /// every round that this primary has voted in or knows to be decided.
-    AwaitRound { token: RequestToken, bucket: BucketId, min_round: u64, is_fresh: bool },
+    AwaitRound {
+        token: RequestToken,
+        bucket: BucketId,
+        min_round: u64,
+        is_fresh: bool,
+    },
     /// A client's latest checkpoint, not yet verified. After its proposer has failed, no primary may have it.
     Checkpoint(Box<SignedCheckpoint>),
     /// A step of a relayed fresh read.
     Relay(RelayInput),
     /// A message from the authenticated provider `sender`.
-    Message { sender: ProviderId, message: Message },
+    Message {
+        sender: ProviderId,
+        message: Message,
+    },
     /// The result of [`Output::Fetch`]: `None` if it failed.
-    Fetched { peer: ProviderId, request: FetchRequest, response: Option<Box<FetchResponse<HashedRange>>> },
+    Fetched {
+        peer: ProviderId,
+        request: FetchRequest,
+        response: Option<Box<FetchResponse<HashedRange>>>,
+    },
     /// Bytes of fetches have arrived from `peer`. It lists the first request and the age of each open call.
-    FetchProgress { peer: ProviderId, call_ages_us: Vec<(FetchRequest, u64)> },
+    FetchProgress {
+        peer: ProviderId,
+        call_ages_us: Vec<(FetchRequest, u64)>,
+    },
     /// Whether the link to `peer` is up. Links are initially down.
-    PeerLink { peer: ProviderId, is_connected: bool },
+    PeerLink {
+        peer: ProviderId,
+        is_connected: bool,
+    },
     /// A secret that only this provider and `peer` know. It replaces the previous one.
-    LinkSecret { peer: ProviderId, secret: crate::LinkSecret },
+    LinkSecret {
+        peer: ProviderId,
+        secret: crate::LinkSecret,
+    },
     /// Whether the ledger has a leader that this provider can reach. It is initially unreachable.
-    LedgerLink { is_connected: bool },
+    LedgerLink {
+        is_connected: bool,
+    },
     /// A recent reading of the ledger's clock, by which proposals are dated. One in 10 s is enough.
-    LedgerTime { time_ms: u64 },
+    LedgerTime {
+        time_ms: u64,
+    },
     /// The ledger has answered `time_ms` to a query that was sent after `request_us`, on the shard's monotonic clock.
-    LedgerTimeBound { time_ms: u64, request_us: u64 },
+    LedgerTimeBound {
+        time_ms: u64,
+        request_us: u64,
+    },
     /// A provider record from the ledger's feed. Records of the feed arrive in order, and this one must already be
     /// durable together with everything that the earlier ones wrote. After a restart, the stored ones come first.
     Provider(ProviderRecord),
@@ -69,6 +101,7 @@ pub enum Input {
     Migration(MigrationRecord),
     /// A bucket's paid limits, from the ledger's feed. The latest record applies.
     Agreement(AgreementRecord),
+    Devices(bucketlog_proof::devices::DeviceRecord),
     /// A ledger decision, from the feed or from the answer to a submission.
     Decision(RoundValue),
     /// The ledger has accepted this [`Output::Claim`].
@@ -90,6 +123,7 @@ impl Input {
             Self::Bucket(record) | Self::PaidBucket(record, _) | Self::Located(record, _) => Some(record.bucket),
             Self::Migration(record) => Some(record.bucket()),
             Self::Agreement(record) => Some(record.bucket),
+            Self::Devices(record) => Some(record.bucket),
             Self::Claimed(claim) => Some(claim.bucket),
             Self::Decision(value) => Some(value.bucket),
             Self::PeerLink { .. }

@@ -7,10 +7,11 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::devices::DeviceKeys;
 use bucketlog_proof::market::Limits;
 use bucketlog_proof::{
     BucketId, BucketRecord, Checkpoint, CollapsedRun, Digest, Entry, EntryHeader, Horizon, LogPosition, NodeId, Policy,
-    ProviderId, RunBounds, SignedCheckpoint, SignedEntry,
+    ProviderId, PublicKey, RunBounds, SignedCheckpoint, SignedEntry,
 };
 
 use crate::Pending;
@@ -45,6 +46,9 @@ pub struct BucketInfo {
     /// The horizon at the end of the log. The encoding of version 1 lacks it, so storage keeps it separately.
     #[borsh(skip)]
     pub horizon: Horizon,
+    /// The owner's devices in the ledger's latest record of them. The encoding of version 1 lacks it too.
+    #[borsh(skip)]
+    pub devices: Option<Box<DeviceKeys>>,
     /// The paid limits in the ledger's latest agreement record. There are none before the first.
     pub limits: Option<Limits>,
     /// The provider's latest incarnation that has accounted for its votes in this bucket.
@@ -62,9 +66,27 @@ impl BucketInfo {
             policy: Policy::default(),
             policy_version: 0,
             horizon: Horizon::default(),
+            devices: None,
             limits: None,
             incarnation,
         }
+    }
+
+    /// Returns true if `key` is the owner or one of its current devices.
+    pub fn has_owner_access(&self, key: &PublicKey) -> bool {
+        *key == self.record.owner || self.devices.as_ref().is_some_and(|devices| devices.is_current(&self.policy, key))
+    }
+
+    /// Like [`Self::has_owner_access`], but also true for a device whose revocation is not in the log yet.
+    pub fn is_owner_writer(&self, key: &PublicKey) -> bool {
+        *key == self.record.owner
+            || self.devices.as_ref().is_some_and(|devices| devices.is_valid_writer(&self.policy, key))
+    }
+
+    /// Returns true if the policy lets the header's writer append it, other than as a change of its delegate.
+    pub fn may_append(&self, header: &EntryHeader) -> bool {
+        let owner = if self.is_owner_writer(&header.writer) { &header.writer } else { &self.record.owner };
+        self.policy.may_append(owner, header)
     }
 
     /// Gives the provider `role` in `record`. Its incarnations before `incarnation` cannot have voted in that epoch.

@@ -99,7 +99,7 @@ fn encode_error(error: ReadError) -> Status {
 
 /// Returns the copy that a salvage reads, and its state of the bucket.
 fn open_owned_copy(store: &Store, caller: &PublicKey, bucket: &BucketId) -> Result<(Store, BucketState), ReadError> {
-    // The copy's policy may lack a revocation, but the owner never changes.
+    // The copy's policy may lack a revocation. The ledger's record of the devices does not depend on the copy's log.
     if !store.is_bucket_owner(bucket, caller)?.ok_or(Refusal::UnknownBucket)? {
         return Err(Refusal::Unauthorized.into());
     }
@@ -121,7 +121,7 @@ fn read_pending(store: &Store, caller: &PublicKey, request: PendingRequest) -> R
 
 fn read_copy(store: &Store, caller: &PublicKey, request: FetchRequest) -> Result<SalvageResponse, ReadError> {
     let (copy, mut state) = open_owned_copy(store, caller, &request.bucket)?;
-    state.info.record.owner = *caller;
+    state.info.record.owner = store.load_bucket(&request.bucket)?.map_or(*caller, |state| state.info.record.owner);
     read_content(&copy, &state.info, request)
 }
 
@@ -164,10 +164,15 @@ fn read_confirmed_range(store: &Store, request: FetchRequest) -> Result<FetchRes
 
 /// Repairs entry `sequence` if it set the current policy, of which `info` has a second copy.
 fn rebuild_policy(store: &Store, info: &BucketInfo, sequence: u64) -> Option<bool> {
-    let (bucket, owner) = (info.record.bucket, info.record.owner);
-    let write_id = store.read_unverified_header(&bucket, sequence).ok()??.write_id;
-    let entry = Entry::new(bucket, EntryKind::Policy, write_id, owner, encode(&info.policy).into()).ok()?;
-    store.repair_entry(&bucket, sequence, &entry).ok()
+    let (bucket, blob) = (info.record.bucket, encode(&info.policy));
+    let header = store.read_unverified_header(&bucket, sequence).ok()??;
+    let repair_with_writer = |writer| {
+        let entry = Entry::new(bucket, EntryKind::Policy, header.write_id, writer, blob.clone().into()).ok()?;
+        store.repair_entry(&bucket, sequence, &entry).ok()
+    };
+    // The damage may be in the stored writer.
+    let writers = [header.writer, info.record.owner].into_iter().chain(info.policy.list_recipients());
+    Some(writers.filter_map(repair_with_writer).any(|is_repaired| is_repaired))
 }
 
 /// Returns the hashes that stand for entry `sequence`, or for its run if the collapse entry is the damaged one.

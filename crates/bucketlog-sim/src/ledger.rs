@@ -4,6 +4,7 @@ use bucketlog_ledger::state::{
     AuditAction, AuditCommand, BucketEntry, Command, FeedBatch, Ledger, MemoryStore, Outcome, TICK_INTERVAL_MS,
     VerifiedBucketRequest, VerifiedRegistration,
 };
+use bucketlog_proof::devices::DeviceSet;
 use bucketlog_proof::dispute::DisputeOperation;
 use bucketlog_proof::equivocation::Equivocation;
 use bucketlog_proof::membership::{Certificate, NodeSignature};
@@ -33,6 +34,10 @@ impl LedgerNode {
 
     pub fn get_bucket(&self, bucket: &BucketId) -> BucketEntry {
         self.state.view().get_bucket(bucket).expect(STORE_ERROR).expect("the bucket exists")
+    }
+
+    pub(crate) fn get_device_set(&self, env: &Environment) -> Option<DeviceSet> {
+        self.state.view().get_device_set(&env.topology.owner_key.public_key()).expect(STORE_ERROR)
     }
 
     pub fn get_decision(&self, bucket: &BucketId) -> Option<RoundValue> {

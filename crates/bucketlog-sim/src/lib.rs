@@ -12,6 +12,7 @@ mod collapse;
 pub mod collusion;
 pub mod cpu;
 mod deletion;
+mod devices;
 pub mod disk;
 pub mod downlink;
 pub mod environment;
@@ -37,5 +38,6 @@ pub use deletion::FIRST_DELETION_SEED;
 pub use progress::PROGRESS_TIMEOUT_US;
 pub use real_store::{count_moved_bytes, with_real_stores};
 pub use scenario::{
-    FIRST_WRITER_ATTACK_SEED, Summary, run_collapse_seed, run_migration_seed, run_seed, run_slow_link_seed,
+    FIRST_WRITER_ATTACK_SEED, Summary, run_collapse_seed, run_device_seed, run_migration_seed, run_seed,
+    run_slow_link_seed,
 };

@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use bucketlog_sim::model::{EpochModel, RoundModel};
-use bucketlog_sim::{Summary, run_collapse_seed, run_migration_seed, run_seed, run_slow_link_seed, with_real_stores};
+use bucketlog_sim::{
+    Summary, run_collapse_seed, run_device_seed, run_migration_seed, run_seed, run_slow_link_seed, with_real_stores,
+};
 use clap::Parser;
 
 #[global_allocator]
@@ -86,6 +88,9 @@ struct Scenario {
     /// Adds large blobs, limited bandwidth and partitions from the ledger alone.
     #[arg(long, conflicts_with = "collapses")]
     slow_links: bool,
+    /// Enroll and revoke devices of the owner, which write too
+    #[arg(long)]
+    devices: bool,
     /// Also runs the real store on simulated disks, and compares every read.
     #[arg(long)]
     real_stores: bool,
@@ -97,6 +102,7 @@ impl Scenario {
             Self { real_stores: true, .. } => {
                 with_real_stores(seed, || Self { real_stores: false, ..self }.run_seed(seed, is_tracing))
             }
+            Self { devices: true, migrations, .. } => run_device_seed(seed, migrations, is_tracing),
             Self { slow_links: true, migrations, .. } => run_slow_link_seed(seed, migrations, is_tracing),
             Self { collapses: true, migrations, .. } => run_collapse_seed(seed, migrations, is_tracing),
             Self { migrations: true, .. } => run_migration_seed(seed, is_tracing),

@@ -77,7 +77,8 @@ impl Cluster {
             (history.find_entry(entry).is_none()
                 && !history.is_expired(&entry.header)
                 && history.find_withdrawal(&entry.header).is_none()
-                && entry.header.writer == topology.owner_key.public_key())
+                && (entry.header.writer == topology.owner_key.public_key()
+                    || history.is_current_device(&entry.header.writer)))
             .then(|| format!("{signer:.4} acknowledged {:?}", entry.header.id()))
         })
     }

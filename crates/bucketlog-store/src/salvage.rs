@@ -57,7 +57,7 @@ impl Store {
     pub fn is_bucket_owner(&self, bucket: &BucketId, key: &PublicKey) -> Result<Option<bool>, StorageError> {
         let is_derived = || (0..MAX_SEARCHED_INDEX_COUNT).any(|index| BucketId::derive(key, index) == *bucket);
         Ok(match self.shared.load_head(bucket)? {
-            Some(head) => Some(head.info.record.owner == *key),
+            Some(head) => Some(head.info.has_owner_access(key)),
             None => self.shared.find_truncation(bucket)?.map(|_| is_derived()),
         })
     }

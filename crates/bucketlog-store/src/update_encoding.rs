@@ -133,7 +133,7 @@ pub(crate) fn decode_pending(bucket: BucketId, bytes: &[u8]) -> io::Result<Pendi
 }
 
 fn write_info(info: &BucketInfo, writer: &mut impl Write) -> io::Result<()> {
-    let BucketInfo { record, role, latest_epoch, policy, policy_version, horizon, limits, incarnation } = info;
+    let BucketInfo { record, role, latest_epoch, policy, policy_version, horizon, devices, limits, incarnation } = info;
     // The second copy of the ID lets `crate::loss` name the bucket whose first record is damaged.
     let BucketRecord { bucket, owner, epoch, primaries } = record;
     let limits = limits.map(|Limits { quota_bytes, write_limit_bytes, paid_until_ms }| {
@@ -141,7 +141,7 @@ fn write_info(info: &BucketInfo, writer: &mut impl Write) -> io::Result<()> {
     });
     let epochs = [epoch, latest_epoch, incarnation].map(|number| Varint((*number).into()));
     let counts = [*policy_version, horizon.write_time_us, horizon.collapse_count].map(Varint);
-    (bucket, owner, primaries, role, policy, limits, counts, epochs).serialize(writer)
+    (bucket, owner, primaries, role, policy, limits, counts, epochs, devices).serialize(writer)
 }
 
 fn read_info(reader: &mut impl Read) -> io::Result<BucketInfo> {
@@ -155,7 +155,8 @@ fn read_info(reader: &mut impl Read) -> io::Result<BucketInfo> {
     let (epoch, latest_epoch, incarnation) = (read_varint(reader)?, read_varint(reader)?, read_varint(reader)?);
     let (record, horizon) =
         (BucketRecord { bucket, owner, epoch, primaries }, Horizon { write_time_us, collapse_count });
-    Ok(BucketInfo { record, role, latest_epoch, policy, policy_version, horizon, limits, incarnation })
+    let devices = read_value(reader)?;
+    Ok(BucketInfo { record, role, latest_epoch, policy, policy_version, horizon, devices, limits, incarnation })
 }
 
 fn write_checkpoint(signed: &SignedCheckpoint, writer: &mut impl Write) -> io::Result<()> {

@@ -28,7 +28,7 @@ impl Vault {
         let files = bucketlog_files::Vault::open(log, keys, access, options).await?;
         let bucketlog_files::internal::Shared { log, options, bucket, removal_hooks, .. } = &*files.0;
         let state_directory = options.state_directory.as_deref().filter(|_| !log.is_archive());
-        let is_owner = access.owner == keys.signing_key().public_key();
+        let is_owner = access.owner == keys.owner_key();
         let has_version_2_cache =
             state_directory.is_some_and(|directory| directory.join(get_version_2_name(bucket)).exists());
         let tree_states = Arc::new(StateStore::new(options, &**log, &access.owner, is_owner, has_version_2_cache));

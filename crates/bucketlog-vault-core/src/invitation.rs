@@ -1,25 +1,28 @@
 //! Transfers a bucket's data key from its owner to another profile, over any untrusted channel.
 //!
-//! The data key is encrypted to the X25519 form of the recipient's Ed25519 key, and the owner signs the result.
+//! The data key is encrypted to the X25519 form of the recipient's Ed25519 key, and the owner signs the result. A device
+//! signs with the issuer key, and appends the owner's certificate of that key.
 
-use std::fmt;
 use std::str::FromStr;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::devices::IssuerCertificate;
 use bucketlog_proof::{
     Canonical, DirectVerifier, NetworkId, PublicKey, Signature, SignatureVerifier, SignedDigest, decode, encode,
 };
 
-use crate::sealed::{SealedKey, SealingSecret};
+use crate::sealed::SealedKey;
 use crate::{BucketAccess, Keys};
 
 const TEXT_PREFIX: &str = "bucketlog-invitation-1-";
 
 /// A bucket's data key, readable by one recipient. Its text form is a prefix and hex digits.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct Invitation {
     body: InvitationBody,
     signature: Signature,
+    certificate: Option<IssuerCertificate>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -54,25 +57,63 @@ impl Invitation {
         network: &NetworkId,
         recipient: PublicKey,
     ) -> Result<Self, InvitationError> {
-        let access = owner.derive_owner_access();
+        Self::create_for_access(
+            owner,
+            &BucketAccess { bucket_index, ..owner.derive_owner_access() },
+            network,
+            recipient,
+        )
+    }
+
+    /// Invites `recipient` to the bucket of `access`, which belongs to `owner`.
+    pub fn create_for_access(
+        owner: &Keys,
+        access: &BucketAccess,
+        network: &NetworkId,
+        recipient: PublicKey,
+    ) -> Result<Self, InvitationError> {
         let data_key =
             SealedKey::seal(&access.data_key, &recipient).ok_or(InvitationError::InvalidRecipient(recipient))?;
-        let body = InvitationBody { owner: access.owner, bucket_index, recipient, data_key };
-        Ok(Self { signature: owner.signing_key().sign_digest(&body.signing_digest(network)), body })
+        let body = InvitationBody { owner: access.owner, bucket_index: access.bucket_index, recipient, data_key };
+        let (issuer, certificate) = owner.signing_key().get_issuer();
+        Ok(Self { signature: issuer.sign_digest(&body.signing_digest(network)), body, certificate })
+    }
+
+    pub fn get_recipient(&self) -> PublicKey {
+        self.body.recipient
     }
 
     /// Verifies the owner's signature and decrypts the data key.
     pub fn accept(&self, recipient: &Keys, network: &NetworkId) -> Result<BucketAccess, InvitationError> {
         let body = &self.body;
-        let signed =
-            SignedDigest { signer: body.owner, digest: body.signing_digest(network), signature: self.signature };
-        DirectVerifier.verify_signature(&signed).map_err(|_| InvitationError::InvalidSignature)?;
-        let actual = recipient.signing_key().public_key();
-        if body.recipient != actual {
-            return Err(InvitationError::WrongRecipient { expected: body.recipient, actual });
+        let signer = self.certificate.map_or(body.owner, |certificate| certificate.key);
+        let signed = SignedDigest { signer, digest: body.signing_digest(network), signature: self.signature };
+        for signed in
+            self.certificate.map(|certificate| certificate.to_signed_digest(body.owner)).iter().chain([&signed])
+        {
+            DirectVerifier.verify_signature(signed).map_err(|_| InvitationError::InvalidSignature)?;
         }
-        let data_key = SealingSecret::new(recipient).unseal_key(&body.data_key).ok_or(InvitationError::Malformed)?;
+        let secret = recipient.list_sealing_secrets().into_iter().find(|secret| secret.public_key() == body.recipient);
+        let actual = recipient.signing_key().public_key();
+        let secret = secret.ok_or(InvitationError::WrongRecipient { expected: body.recipient, actual })?;
+        let data_key = secret.unseal_key(&body.data_key).ok_or(InvitationError::Malformed)?;
         Ok(BucketAccess { owner: body.owner, bucket_index: body.bucket_index, data_key })
+    }
+}
+
+/// The certificate ends the encoding, so that an owner's own invitation has the encoding of earlier releases.
+impl BorshSerialize for Invitation {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.body, self.signature).serialize(writer)?;
+        self.certificate.iter().try_for_each(|certificate| certificate.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Invitation {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let ((body, signature), mut bytes) = (BorshDeserialize::deserialize_reader(reader)?, Vec::new());
+        let certificate = (reader.read_to_end(&mut bytes)? > 0).then(|| borsh::from_slice(&bytes)).transpose()?;
+        Ok(Self { body, signature, certificate })
     }
 }
 

@@ -4,6 +4,9 @@
 //! buckets. It encrypts only key shares, and the contents that earlier releases wrote. Before the first file and after
 //! each policy entry, the next device that writes shares a key with the policy's members. It does so after a grant too,
 //! because an imported log can lack the policy entries that would show a revocation.
+//!
+//! Until the first policy entry, only the owner and its devices can write, so every writer has the owner's authority. From
+//! then on, a device has it while the policy lists it.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -24,8 +27,6 @@ pub type KeyId = [u8; 8];
 
 /// A share with this many earlier keys takes half of an entry.
 const MAX_KEY_COUNT: usize = 16_384;
-/// The most earlier buckets whose owner keys are derived. The log has those of any others.
-const MAX_EARLIER_BUCKET_COUNT: u32 = 16;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Recipient {
@@ -47,20 +48,29 @@ pub struct KeyShare {
 #[derive(Clone)]
 pub struct Keyring {
     access: BucketAccess,
-    secret: Arc<SealingSecret>,
+    public_key: PublicKey,
+    /// True on a device of the bucket's owner.
+    is_device: bool,
+    secrets: Arc<[SealingSecret]>,
     header_cipher: BlobCipher,
     keys: Arc<HashMap<KeyId, DataKey>>,
-    /// On the owner's devices, the keys that the phrase gives for earlier buckets and, last, for this one. They encrypt
-    /// a bucket until its first policy entry, so the loss of another entry makes nothing undecryptable.
-    owner_keys: Arc<[(KeyId, DataKey)]>,
+    /// On the owner's devices, the keys that they have without the log: those that the phrase gives for this bucket and
+    /// earlier ones, and those that a device has received at its enrollment.
+    owner_keys: Arc<HashMap<KeyId, DataKey>>,
+    /// The one of `owner_keys` that encrypts this bucket until its first policy entry, so that the loss of another entry
+    /// makes nothing undecryptable.
+    bucket_key: Option<KeyId>,
     first_key: KeyId,
     current_key: KeyId,
     /// True if exactly the policy's members hold the current key, and they have every key of this keyring.
     is_shared: bool,
+    has_private_key: bool,
     /// The keys that valid shares have given to the members since the last policy entry.
     member_keys: Arc<BTreeSet<KeyId>>,
     policy: Arc<Policy>,
     policy_entry: Option<u64>,
+    /// Whether the log had no policy entry at a fresh checkpoint, if `policy` is from one and not from replay.
+    is_fresh_and_initial: Option<bool>,
     /// The key shares since the last one that carried every key.
     share_entries: Vec<u64>,
 }
@@ -73,16 +83,21 @@ impl Keyring {
         let id = derive_key_id(&key);
         Self {
             access: access.clone(),
-            secret: Arc::new(SealingSecret::new(keys)),
+            public_key: keys.signing_key().public_key(),
+            is_device: keys.is_device() && keys.owner_key() == access.owner,
+            secrets: keys.list_sealing_secrets().into(),
             header_cipher: BlobCipher::new(&BucketAccess { data_key, ..access.clone() }),
             keys: Arc::new(HashMap::from([(id, key)])),
             owner_keys: Arc::default(),
+            bucket_key: None,
             first_key: id,
             current_key: id,
             is_shared: false,
+            has_private_key: false,
             member_keys: Arc::default(),
             policy: Arc::default(),
             policy_entry: None,
+            is_fresh_and_initial: None,
             share_entries: Vec::new(),
         }
     }
@@ -90,11 +105,12 @@ impl Keyring {
     /// Like [`Self::new`], for the log `bucket` on `network`. If `keys` are the owner's, it derives the owner keys.
     pub fn for_bucket(keys: &Keys, access: &BucketAccess, network: &NetworkId, bucket: BucketId) -> Self {
         let mut keyring = Self::new(keys, access);
-        if keyring.is_owner(&keyring.secret.public_key()) {
-            let indexes = access.bucket_index.saturating_sub(MAX_EARLIER_BUCKET_COUNT)..access.bucket_index;
-            let buckets = indexes.map(|index| BucketId::derive(&access.owner, index)).chain([bucket]);
-            let owner_keys = buckets.map(|bucket| keys.derive_owner_key(network, &bucket));
-            keyring.owner_keys = owner_keys.map(|key| (derive_key_id(&key), key)).collect();
+        // Each share has these keys, so a bucket with its own data key, whose members are others, must not get them.
+        if keys.owner_key() == access.owner && keys.derive_owner_access().data_key == access.data_key {
+            let owner_keys = keys.list_owner_keys(network, access.bucket_index, bucket);
+            keyring.bucket_key = owner_keys.iter().find(|(id, _)| *id == bucket).map(|(_, key)| derive_key_id(key));
+            let all_keys = owner_keys.into_iter().map(|(_, key)| key).chain(keys.file_keys.iter().cloned());
+            keyring.owner_keys = Arc::new(all_keys.map(|key| (derive_key_id(&key), key)).collect());
         }
         keyring
     }
@@ -115,30 +131,81 @@ impl Keyring {
     pub fn is_trusted(&self, author: Author) -> bool {
         match author {
             Author::Owner => true,
-            Author::Granted(key) => key == self.secret.public_key() || self.may_delete(&key),
+            Author::Granted(key) => {
+                key == self.public_key || self.is_listed_deleter(&key) || self.is_fresh_and_initial()
+            }
             Author::Unknown => false,
         }
+    }
+
+    /// Like [`Self::is_trusted`], for the entry that follows those that this keyring has applied.
+    pub fn is_trusted_in_replay(&self, author: Author) -> bool {
+        self.is_trusted(author) || author != Author::Unknown && self.has_initial_policy()
     }
 
     /// Returns false if `signer` cannot be `author`, who has then copied the signed record from another entry or bucket.
     pub fn may_be_author(&self, signer: &PublicKey, author: Author) -> bool {
         match author {
             Author::Granted(key) => key == *signer,
-            author => (author == Author::Owner) == self.is_owner(signer),
+            Author::Owner => self.is_owner(signer) || self.policy.has_device(signer) || self.has_initial_policy(),
+            Author::Unknown => !self.is_owner(signer),
         }
     }
 
-    /// Returns a copy in which `policy` is in force.
-    pub fn with_policy(&self, policy: Policy) -> Self {
-        Self { policy: Arc::new(policy), is_shared: false, ..self.clone() }
+    /// Returns a copy in which the fresh `policy` is in force. `is_initial` is true if the log has no policy entry.
+    pub fn with_policy(&self, policy: Policy, is_initial: bool) -> Self {
+        Self { policy: Arc::new(policy), is_fresh_and_initial: Some(is_initial), is_shared: false, ..self.clone() }
     }
 
     pub fn is_owner(&self, key: &PublicKey) -> bool {
         *key == self.access.owner
     }
 
+    /// Returns true if a record that `key` has saved at this position is privileged.
     pub fn may_delete(&self, key: &PublicKey) -> bool {
-        self.policy.may_delete(&self.access.owner, key)
+        self.is_listed_deleter(key) || self.has_initial_policy()
+    }
+
+    /// Returns true on a device that must append a policy that lists it, before it writes.
+    pub fn is_unlisted_device(&self) -> bool {
+        let has_initial_key = self.has_initial_policy() && self.bucket_key.is_some();
+        self.is_device && !has_initial_key && !self.policy.has_device(&self.public_key)
+    }
+
+    /// Returns true if this device has the key of a private blob that the owner's other devices lack.
+    pub fn has_private_key(&self) -> bool {
+        self.has_private_key
+    }
+
+    /// Returns true on a device of the bucket's owner.
+    pub fn is_device(&self) -> bool {
+        self.is_device
+    }
+
+    /// Lists the keys that the log has given to this keyring.
+    pub fn list_file_keys(&self) -> Vec<DataKey> {
+        self.keys.iter().filter(|(id, _)| **id != self.first_key).map(|(_, key)| key.clone()).collect()
+    }
+
+    /// Returns true for a result of [`Self::with_policy`] with `is_initial`.
+    pub fn is_fresh_and_initial(&self) -> bool {
+        self.is_fresh_and_initial == Some(true)
+    }
+
+    fn has_initial_policy(&self) -> bool {
+        self.is_fresh_and_initial.unwrap_or(self.policy_entry.is_none())
+    }
+
+    fn is_listed_deleter(&self, key: &PublicKey) -> bool {
+        self.policy.may_delete(&self.access.owner, key) || self.policy.has_device(key)
+    }
+
+    fn find_key(&self, id: &KeyId) -> Option<&DataKey> {
+        self.keys.get(id).or_else(|| self.owner_keys.get(id))
+    }
+
+    fn get_bucket_key(&self) -> Option<&DataKey> {
+        self.owner_keys.get(&self.bucket_key?)
     }
 
     /// Lists the entries from which a new keyring reaches this state, in order. It has at most five shares.
@@ -150,14 +217,16 @@ impl Keyring {
     /// Returns true for a record that the policy's members can decrypt, and that this revoked or new device cannot.
     pub fn is_excluded_from(&self, entry: &StoredEntry) -> bool {
         let lacks_key = |header: Header| {
-            matches!(header.body_kind, BodyKind::Record { .. }) && !self.keys.contains_key(&header.key)
+            matches!(header.body_kind, BodyKind::Record { .. }) && self.find_key(&header.key).is_none()
         };
         !self.is_member() && self.open_header(&entry.blob).is_some_and(lacks_key)
     }
 
     /// Returns true if this device has every key that a correct writer has used for files.
     fn is_member(&self) -> bool {
-        self.secret.public_key() == self.access.owner || self.keys.contains_key(&self.current_key)
+        // A writer that shares an invalid key must not block the owner's devices, which replace that key.
+        let is_keyed_device = self.is_device && !self.is_unlisted_device() && self.keys.len() > 1;
+        self.public_key == self.access.owner || is_keyed_device || self.keys.contains_key(&self.current_key)
     }
 
     /// Returns `None` if the blob is deleted or not a vault's.
@@ -176,8 +245,7 @@ impl Keyring {
         let to_error = |reason| VaultError::Malformed { sequence, reason };
         let opened = open_header(&self.header_cipher, blob);
         let (header, body) = opened.ok_or_else(|| to_error("its header does not decrypt".to_owned()))?;
-        let find_owner_key = || self.owner_keys.iter().find(|(id, _)| *id == header.key).map(|(_, key)| key);
-        let key = self.keys.get(&header.key).or_else(find_owner_key).cloned().or_else(|| match &header.body_kind {
+        let key = self.find_key(&header.key).cloned().or_else(|| match &header.body_kind {
             BodyKind::Blob { recipients, .. } => self.unseal_key(recipients),
             _ => None,
         });
@@ -197,7 +265,15 @@ impl Keyring {
 
     /// Encrypts `plaintext` under a new key that only the owner and this device get, so the policy need not be known.
     pub fn encrypt_private_blob(&self, plaintext: &[u8]) -> Bytes {
-        self.seal_blob(&DataKey(generate_bytes()), true, plaintext)
+        self.encrypt_group_blob(plaintext, None)
+    }
+
+    /// Like [`Self::encrypt_private_blob`], and also for `group_key`, which the ledger has just confirmed.
+    pub fn encrypt_group_blob(&self, plaintext: &[u8], group_key: Option<PublicKey>) -> Bytes {
+        let key = DataKey(generate_bytes());
+        let recipients =
+            self.seal_key(&key, [self.access.owner, self.public_key].into_iter().chain(group_key).collect());
+        self.encrypt_with_key(&key, Link::default(), BodyKind::Blob { recipients, is_private: true }, plaintext)
     }
 
     /// Like [`Self::encrypt_entry`]. The owner can decrypt the blob even if an application deletes all other entries.
@@ -207,13 +283,13 @@ impl Keyring {
 
     /// Returns the ID of this bucket's owner key, if this device has it.
     pub fn get_owner_key_id(&self) -> Option<KeyId> {
-        self.owner_keys.last().map(|(id, _)| *id)
+        self.bucket_key
     }
 
     /// Encrypts `plaintext` under the owner key, for a bucket without a policy entry. With `is_private`, replay adds
     /// that key to the keyring.
     pub fn encrypt_owner_blob(&self, plaintext: &[u8], is_private: bool) -> Option<Bytes> {
-        self.owner_keys.last().map(|(_, key)| self.seal_blob(key, is_private, plaintext))
+        self.get_bucket_key().map(|key| self.seal_blob(key, is_private, plaintext))
     }
 
     /// Returns an entry with a new key for the policy's members, unless exactly they hold the current one.
@@ -227,9 +303,9 @@ impl Keyring {
             let message = format!("the files have {MAX_KEY_COUNT} keys, which is the limit; copy them to a new bucket");
             return Err(VaultError::InvalidInput(message));
         }
-        let owner_key = self.owner_keys.last().filter(|_| self.policy_entry.is_none());
-        let key = owner_key.map_or_else(|| DataKey(generate_bytes()), |(_, key)| key.clone());
-        let earlier_keys = self.keys.values().chain(self.owner_keys.iter().map(|(_, key)| key));
+        let owner_key = self.get_bucket_key().filter(|_| self.policy_entry.is_none());
+        let key = owner_key.map_or_else(|| DataKey(generate_bytes()), DataKey::clone);
+        let earlier_keys = self.keys.values().chain(self.owner_keys.values());
         let earlier_keys = encode(&earlier_keys.map(|key| key.0).collect::<BTreeSet<_>>());
         let share = KeyShare {
             key: derive_key_id(&key),
@@ -248,20 +324,21 @@ impl Keyring {
     pub fn apply_entry(&mut self, entry: &StoredEntry) {
         if entry.kind == EntryKind::Policy {
             self.policy = Arc::new(Policy::from_blob(&entry.blob).unwrap_or_default());
-            (self.policy_entry, self.is_shared) = (Some(entry.sequence), false);
+            (self.policy_entry, self.is_fresh_and_initial, self.is_shared) = (Some(entry.sequence), None, false);
             self.member_keys = Arc::default();
             return;
         }
-        match self.open_header(&entry.blob).map(|header| header.body_kind) {
-            Some(BodyKind::Keys) => {
+        match self.open_header(&entry.blob).map(|header| (header.body_kind, header.key)) {
+            Some((BodyKind::Keys, _)) => {
                 let body = self.decrypt_entry(entry.sequence, &entry.blob).ok();
                 if let Some(share) = body.and_then(|(_, body)| decode(&body).ok()) {
                     self.apply_share(entry, &share);
                 }
             }
             // Its recipients can decrypt the blob anyway, and the rest of the limit is left for rotations.
-            Some(BodyKind::Blob { recipients, is_private: true }) if self.keys.len() < MAX_KEY_COUNT / 2 => {
-                if let Some(key) = self.unseal_key(&recipients) {
+            Some((BodyKind::Blob { recipients, is_private: true }, id)) if self.keys.len() < MAX_KEY_COUNT / 2 => {
+                if let Some(key) = self.owner_keys.get(&id).cloned().or_else(|| self.unseal_key(&recipients)) {
+                    self.has_private_key |= recipients.len() <= 2 && !self.owner_keys.contains_key(&id);
                     self.is_shared &= Arc::make_mut(&mut self.keys).insert(derive_key_id(&key), key).is_some();
                 }
             }
@@ -283,7 +360,8 @@ impl Keyring {
 
     fn apply_share(&mut self, entry: &StoredEntry, share: &KeyShare) {
         let (mut shared_keys, mut has_valid_recipients) = (HashMap::new(), false);
-        if let Some(key) = self.unseal_key(&share.recipients).filter(|key| derive_key_id(key) == share.key) {
+        let key = self.unseal_key(&share.recipients).or_else(|| self.owner_keys.get(&share.key).cloned());
+        if let Some(key) = key.filter(|key| derive_key_id(key) == share.key) {
             // A member with an invalid sealed key could not decrypt the records that the others write under `key`.
             let is_valid = |item: &Recipient| SealedKey::is_valid_for(item.sealed_key.as_ref(), &key, &item.public_key);
             has_valid_recipients = share.recipients.iter().all(|item| match self.is_auditor(&item.public_key) {
@@ -301,6 +379,7 @@ impl Keyring {
         // them for as long as any two overlap.
         Arc::make_mut(&mut self.member_keys).extend(shared_keys.keys().filter(|_| is_valid));
         self.is_shared = is_valid && self.keys.keys().all(|id| self.member_keys.contains(id));
+        self.has_private_key &= !self.is_shared;
         if is_valid && self.keys.keys().all(|id| shared_keys.contains_key(id)) {
             self.share_entries.clear();
         }
@@ -315,13 +394,15 @@ impl Keyring {
 
     /// The blob has no link, because the application may append it to another log, as after an import.
     fn seal_blob(&self, key: &DataKey, is_private: bool, plaintext: &[u8]) -> Bytes {
-        let recipients = self.seal_key(key, [self.access.owner, self.secret.public_key()].into());
+        let recipients = self.seal_key(key, [self.access.owner, self.public_key].into());
         self.encrypt_with_key(key, Link::default(), BodyKind::Blob { recipients, is_private }, plaintext)
     }
 
     fn unseal_key(&self, recipients: &[Recipient]) -> Option<DataKey> {
-        let recipient = recipients.iter().find(|recipient| recipient.public_key == self.secret.public_key())?;
-        self.secret.unseal_key(recipient.sealed_key.as_ref()?)
+        self.secrets.iter().find_map(|secret| {
+            let recipient = recipients.iter().find(|recipient| recipient.public_key == secret.public_key())?;
+            secret.unseal_key(recipient.sealed_key.as_ref()?)
+        })
     }
 
     fn encrypt_with_key(&self, key: &DataKey, link: Link, body_kind: BodyKind, body: &[u8]) -> Bytes {
@@ -348,7 +429,7 @@ impl Keyring {
     }
 
     fn list_members(&self) -> BTreeSet<PublicKey> {
-        self.policy.writers.iter().chain(&self.policy.readers).chain([&self.access.owner]).copied().collect()
+        self.policy.list_recipients().chain([self.access.owner]).collect()
     }
 
     fn create_cipher(&self, data_key: DataKey) -> BlobCipher {

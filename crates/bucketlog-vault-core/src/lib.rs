@@ -6,6 +6,7 @@
 mod aead;
 pub mod catalog;
 mod cipher;
+pub mod device;
 pub mod envelope;
 mod error;
 #[cfg(any(test, feature = "fuzzing"))]
@@ -13,17 +14,21 @@ pub mod fuzzing;
 mod invitation;
 pub mod keyring;
 mod keys;
+pub mod pairing;
 pub mod path;
 mod phrase;
 pub mod record;
+mod recovery_key;
 pub mod replica;
 mod sealed;
 
 pub use catalog::Item;
 pub use cipher::{BlobCipher, BlobKey, CipherError, ENVELOPE_OVERHEAD_BYTES, MAX_PLAINTEXT_BYTES};
+pub use device::{DeviceCredential, DeviceError, DeviceName};
 pub use error::VaultError;
 pub use invitation::{Invitation, InvitationError};
 pub use keys::{BucketAccess, DataKey, Keys};
 pub use path::VaultPath;
 pub use phrase::{PhraseError, RecoveryPhrase};
 pub use record::{Content, EditId, Node, Timestamp};
+pub use recovery_key::{RecoveryKey, RecoveryKeyError};

@@ -25,7 +25,11 @@ pub enum PhraseError {
 
 impl RecoveryPhrase {
     pub fn generate() -> Self {
-        Self(Mnemonic::from_entropy(&generate_bytes::<32>()).expect("256 bits is a valid entropy length"))
+        Self::from_entropy(&generate_bytes())
+    }
+
+    pub(crate) fn from_entropy(entropy: &[u8; 32]) -> Self {
+        Self(Mnemonic::from_entropy(entropy).expect("256 bits is a valid entropy length"))
     }
 
     /// Returns the words in lowercase, separated by single spaces.
@@ -49,13 +53,7 @@ impl FromStr for RecoveryPhrase {
         if words.len() != WORD_COUNT {
             return Err(PhraseError::WordCount { actual: words.len() });
         }
-        // A browser has its own Unicode tables, which would add over 50 KB to the module's download.
-        let result = cfg_select! {
-            target_family = "wasm" => {
-                Mnemonic::parse_in_normalized(Language::English, &String::from(js_sys::JsString::from(words.join(" ")).normalize("NFKD")))
-            }
-            _ => Mnemonic::parse_in(Language::English, words.join(" ")),
-        };
+        let result = Mnemonic::parse_in_normalized(Language::English, &normalize_text(&words.join(" ")));
         result.map(Self).map_err(|error| match error {
             bip39::Error::UnknownWord(index) => PhraseError::UnknownWord { position: index + 1 },
             _ => PhraseError::Checksum,
@@ -66,6 +64,15 @@ impl FromStr for RecoveryPhrase {
 impl fmt::Debug for RecoveryPhrase {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("RecoveryPhrase(<redacted>)")
+    }
+}
+
+/// Returns the NFKD form of `text`.
+pub(crate) fn normalize_text(text: &str) -> String {
+    // A browser has its own Unicode tables, which would add over 50 KB to the module's download.
+    cfg_select! {
+        target_family = "wasm" => js_sys::JsString::from(text).normalize("NFKD").into(),
+        _ => unicode_normalization::UnicodeNormalization::nfkd(text).collect(),
     }
 }
 

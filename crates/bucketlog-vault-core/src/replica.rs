@@ -517,7 +517,7 @@ impl Replica {
             self.tail_outlines.extend((outline.record.len() <= MAX_OUTLINE_BYTES).then_some(outline));
         }
         let (is_own, is_version_1) = (record.device == device, header.is_version_1);
-        let is_trusted = self.keyring.is_trusted(item.entry.author);
+        let is_trusted = self.keyring.is_trusted_in_replay(item.entry.author);
         let origin = RecordOrigin { sequence, is_version_1, is_privileged, is_trusted, inline_chunk };
         Some(self.catalog.apply_record(origin, record)).filter(|_| is_own)
     }
@@ -541,7 +541,7 @@ impl Replica {
 
     fn apply_snapshot(&mut self, entry: &StoredEntry, snapshot: &Snapshot, is_privileged: bool) {
         let (sequence, chunks) = (entry.sequence, &mut self.catalog.chunks);
-        let is_trusted = self.keyring.is_trusted(entry.author) || self.base_record == Some(sequence);
+        let is_trusted = self.keyring.is_trusted_in_replay(entry.author) || self.base_record == Some(sequence);
         let list_pages = || snapshot.list_pages(true).map(|page| page.sequence);
         let all_pages = list_pages().chain(snapshot.outline_pages.iter().copied());
         self.page_entries.extend(all_pages.filter(|page| *page < sequence).map(|page| page..page + 1));

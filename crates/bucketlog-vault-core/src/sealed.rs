@@ -2,13 +2,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::random::generate_bytes;
-use bucketlog_proof::{BucketId, PublicKey};
+use bucketlog_proof::{BucketId, PublicKey, SigningKey};
 use curve25519_dalek::MontgomeryPoint;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use sha2::{Digest, Sha512};
 
+use crate::device::Seed;
 use crate::keys::derive_key;
-use crate::{BlobCipher, DataKey, Keys};
+use crate::{BlobCipher, DataKey};
 
 /// A key that one recipient can decrypt. It does not authenticate the sender.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -49,11 +50,11 @@ impl SealedKey {
 }
 
 impl SealingSecret {
-    pub fn new(keys: &Keys) -> Self {
+    pub fn from_seed(seed: &Seed) -> Self {
         // RFC 8032: the secret scalar is the clamped first half of SHA-512(seed).
-        let expanded_seed = Sha512::digest(keys.derive_signing_seed());
+        let expanded_seed = Sha512::digest(seed);
         let scalar = *expanded_seed.first_chunk().expect("SHA-512 yields 64 bytes");
-        Self { public_key: keys.signing_key().public_key(), scalar }
+        Self { public_key: SigningKey::from_seed(seed).public_key(), scalar }
     }
 
     pub fn public_key(&self) -> PublicKey {

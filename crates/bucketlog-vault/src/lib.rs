@@ -10,8 +10,9 @@ mod profile;
 #[cfg(not(target_family = "wasm"))]
 pub use bucketlog_fs as atomic_file;
 pub use bucketlog_vault_core::{
-    BlobCipher, BucketAccess, CipherError, DataKey, ENVELOPE_OVERHEAD_BYTES, Invitation, InvitationError, Keys,
-    MAX_PLAINTEXT_BYTES, PhraseError, RecoveryPhrase, VaultError,
+    BlobCipher, BucketAccess, CipherError, DataKey, DeviceCredential, DeviceError, DeviceName, ENVELOPE_OVERHEAD_BYTES,
+    Invitation, InvitationError, Keys, MAX_PLAINTEXT_BYTES, PhraseError, RecoveryKey, RecoveryKeyError, RecoveryPhrase,
+    VaultError, device,
 };
 #[cfg(not(target_family = "wasm"))]
 pub use profile::{LockedWrite, Profile, ProfileError, UnconfirmedWrite};

@@ -1,13 +1,16 @@
 //! The profile directory.
 //!
 //! ```text
-//! recovery-phrase                    written once
+//! recovery-phrase                    a guest's key, or an owner's phrase until a device key replaces it
+//! networks/NETWORK_ID/device-key     the device's credential; `next-device-key` is the secret of an unfinished enrollment
 //! networks/NETWORK_ID/bucket.json    the profile's version and the bucket in use, whose keys never change
 //! networks/NETWORK_ID/pinned         exists if the user selected that bucket by its index
 //! networks/NETWORK_ID/file-keys      the sealed file keys of an invitation to a full or unpaid bucket
 //! networks/NETWORK_ID/unconfirmed/   encrypted writes whose outcome is unknown
 //! networks/NETWORK_ID/state/         the SDK's checkpoints and receipts
 //! ```
+
+mod device;
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
@@ -26,7 +29,7 @@ const PROFILE_VERSION: u64 = 4;
 const ACCESS_FILE_NAME: &str = "bucket.json";
 const VERSION_FIELD: &str = "profile_version";
 
-/// One device's secrets and state. No method overwrites a key.
+/// One device's secrets and state. No method replaces a key with one of another user.
 #[derive(Clone, Debug)]
 pub struct Profile {
     directory: PathBuf,
@@ -255,6 +258,17 @@ impl Profile {
             Ok(None)
         };
         find_write().map_err(|source| ProfileError::Io { path: directory.clone(), source })
+    }
+
+    /// Lists the attempts of all unconfirmed appends, except for damaged ones.
+    pub fn list_unconfirmed_writes(&self, network: &NetworkId) -> Result<Vec<UnconfirmedWrite>, ProfileError> {
+        let directory = self.get_unconfirmed_directory(network);
+        let read_writes = || {
+            create_private_directory(&directory)?;
+            let files = fs::read_dir(&directory)?.flatten().filter_map(|file| fs::read(file.path()).ok());
+            Ok(files.filter_map(|bytes| decode_writes(&bytes)).flatten().collect())
+        };
+        read_writes().map_err(|source| ProfileError::Io { path: directory.clone(), source })
     }
 
     fn get_unconfirmed_directory(&self, network: &NetworkId) -> PathBuf {

@@ -2,6 +2,7 @@
 #![cfg(target_family = "wasm")]
 
 mod convert;
+mod devices;
 mod document;
 mod files;
 mod network;

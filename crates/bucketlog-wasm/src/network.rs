@@ -10,7 +10,7 @@ use crate::support::{Integer, Signal, Text, to_bytes};
 
 /// One network, as this browser reaches it.
 #[wasm_bindgen]
-pub struct Network(bucketlog_api::Network);
+pub struct Network(pub(crate) bucketlog_api::Network);
 
 /// `openNetwork` documents the arguments.
 #[wasm_bindgen(js_name = createNetwork)]
@@ -35,7 +35,7 @@ pub async fn create_network(
 
 #[wasm_bindgen]
 impl Network {
-    /// Returns the 24 words of a new recovery phrase. The application keeps it, because the database has no secret.
+    /// Returns the 24 words of a new recovery phrase. The database has no secret.
     #[wasm_bindgen(js_name = generatePhrase)]
     pub fn generate_phrase(&self) -> String {
         bucketlog_api::generate_phrase()
@@ -61,10 +61,11 @@ impl Network {
         run_until_aborted(signal, self.0.sign_up(&parse_text("phrase", phrase)?)).await.map(Session)
     }
 
-    /// Opens the owner's current bucket. Only the first sign-in in a browser needs the network.
+    /// Opens the owner's current bucket with a device key from `enrollDevice` or `pairDevice`, or with the phrase, which
+    /// cannot be revoked. Only the first sign-in in a browser needs the network.
     #[wasm_bindgen(js_name = signIn)]
-    pub async fn sign_in(&self, phrase: Text, signal: Option<Signal>) -> Result<Session> {
-        run_until_aborted(signal, self.0.sign_in(&parse_text("phrase", phrase)?)).await.map(Session)
+    pub async fn sign_in(&self, secret: Text, signal: Option<Signal>) -> Result<Session> {
+        run_until_aborted(signal, self.0.sign_in(&parse_text("secret", secret)?)).await.map(Session)
     }
 
     /// Opens the bucket of an `invitation` for the key of `phrase`. The application keeps the invitation. `owner` is the

@@ -52,19 +52,35 @@ pub enum Command {
     Ledger(LedgerCommand),
     /// Run the WebSocket relay for browsers in the foreground until SIGTERM
     Relay(crate::commands::relay::RelayOptions),
-    /// Create keys and a bucket, or recover them
+    /// Create a bucket and its recovery phrase, or enroll this device in an existing one
     Init {
         /// The bucket's three primaries [default: active providers of three operators]
         #[arg(long, value_name = "ID,ID,ID", value_parser = parse_primaries, conflicts_with = "recover")]
         providers: Option<Primaries>,
         #[command(flatten)]
         request: RequestOptions,
-        /// Read a recovery phrase from stdin and find its bucket
+        #[command(flatten)]
+        device: crate::commands::init::DeviceOptions,
+        /// Enroll with the code that `devices pair` shows on another device
+        #[arg(long, value_name = "CODE", conflicts_with_all = ["providers", "recover", "request"])]
+        pair: Option<bucketlog_vault::files::pairing::PairingCode>,
+        /// Enroll with the recovery phrase from stdin; this also removes a phrase that the profile stores
         #[arg(long, conflicts_with = "request")]
         recover: bool,
         /// Recover this bucket of the phrase; each import adds one [default: the last complete one]
         #[arg(long, value_name = "N", requires = "recover")]
         bucket_index: Option<u32>,
+    },
+    /// List this user's devices, pair a new one, or revoke one
+    Devices {
+        #[command(subcommand)]
+        command: Option<crate::commands::devices::DeviceCommand>,
+    },
+    /// Encrypt the recovery phrase from stdin under a password, for `init --recover --password-file`
+    RecoveryKey {
+        /// A file with the password, of at least 12 characters
+        #[arg(long, value_name = "FILE")]
+        password_file: PathBuf,
     },
     #[command(flatten)]
     Files(FileCommand),

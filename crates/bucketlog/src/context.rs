@@ -10,7 +10,7 @@ use bucketlog::files::load_genesis;
 use bucketlog_client::{Bucket, Client, ClientConfig, DiskStore, MemoryStore, StateStore};
 use bucketlog_proof::{BucketId, Genesis, NetworkId};
 use bucketlog_rpc::ledger::{LedgerDirectory, MembershipFile};
-use bucketlog_vault::{BucketAccess, Keys, Profile};
+use bucketlog_vault::{BucketAccess, Keys, Profile, RecoveryPhrase};
 use clap::Args;
 use etcetera::BaseStrategy;
 use serde_json::Value;
@@ -38,6 +38,12 @@ pub struct Context {
     /// Read from this export archive, with no network; a profile without keys reads its recovery phrase from stdin
     #[arg(long, global = true, value_name = "FILE")]
     pub archive: Option<PathBuf>,
+    /// Act as the owner, with the recovery phrase from stdin instead of this device's key
+    #[arg(long, global = true)]
+    pub use_phrase: bool,
+    /// The result of [`Self::read_phrase`].
+    #[arg(skip)]
+    typed_phrase: OnceLock<RecoveryPhrase>,
     /// The bucket of [`Self::open_session`].
     #[arg(skip)]
     pub opened_bucket: OnceLock<BucketId>,
@@ -79,6 +85,39 @@ impl Context {
         self.profile.clone().map_or_else(get_default, Ok).map(Profile::new)
     }
 
+    /// Returns the keys with which the command acts on `network`.
+    pub fn load_keys(&self, network: &NetworkId) -> Result<Option<Keys>> {
+        let stored = self.get_profile()?.load_keys(network)?;
+        if !self.use_phrase {
+            return Ok(stored);
+        }
+        let keys = Keys::derive(self.read_phrase()?);
+        let is_same_owner = stored.is_none_or(|stored| stored.owner_key() == keys.owner_key());
+        ensure!(is_same_owner, "the recovery phrase on stdin is valid, but is not that of this profile");
+        Ok(Some(keys))
+    }
+
+    /// Like [`Self::load_keys`], but creates a key if the profile has none. It needs no network.
+    pub fn load_or_create_keys(&self) -> Result<Keys> {
+        let profile = self.get_profile()?;
+        let network = match self.load_genesis() {
+            Ok(genesis) => Some(genesis.network_id()),
+            Err(_) => profile.list_devices()?.first().map(|credential| credential.secrets.network),
+        };
+        match network.map(|network| self.load_keys(&network)).transpose()?.flatten() {
+            Some(keys) => Ok(keys),
+            None => Ok(Keys::derive(&profile.load_or_create_phrase()?)),
+        }
+    }
+
+    /// Reads the recovery phrase from stdin, once.
+    pub fn read_phrase(&self) -> Result<&RecoveryPhrase> {
+        match self.typed_phrase.get() {
+            Some(phrase) => Ok(phrase),
+            None => crate::phrase::read_phrase().map(|phrase| self.typed_phrase.get_or_init(|| phrase)),
+        }
+    }
+
     /// Creates a client that persists nothing but the ledger's nodes.
     pub fn create_transient_client(&self) -> Result<Client> {
         self.create_client(self.load_genesis()?, Arc::new(MemoryStore::default()))
@@ -89,14 +128,13 @@ impl Context {
         ensure!(self.archive.is_none(), "this command needs the network and cannot use --archive");
         let (genesis, profile) = (self.load_genesis()?, self.get_profile()?);
         let network = genesis.network_id();
-        let (phrase, access) = profile.load_phrase()?.zip(profile.load_access(&network)?).with_context(|| {
+        let (keys, access) = self.load_keys(&network)?.zip(profile.load_access(&network)?).with_context(|| {
             format!(
                 "profile {} has no bucket on network {network:.12}; run `bucketlog init` or `bucketlog init \
                  --recover`, or check --profile and --network",
                 profile.directory().display()
             )
         })?;
-        let keys = Keys::derive(&phrase);
         let bucket = self.open_bucket(genesis, &profile, &keys, &access).await?;
         if self.opened_bucket.set(bucket.id()).is_ok() && profile.is_pinned(&network) {
             refresh_pin(&profile, &network, &bucket).await?;

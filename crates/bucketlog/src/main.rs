@@ -4,6 +4,7 @@ mod arguments;
 mod commands;
 mod context;
 mod output;
+mod phrase;
 mod progress;
 
 use std::process::ExitCode;
@@ -25,7 +26,7 @@ const EXIT_VERIFICATION_FAILED: u8 = 3;
 
 fn main() -> ExitCode {
     let Arguments { context, command } = Arguments::parse();
-    match commands::run_command(&context, command).map_err(|error| commands::explain_unavailability(&context, error)) {
+    match commands::run_command(&context, command).map_err(|error| commands::explain_error(&context, error)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             output::print_diagnostic(&format!("error: {error:#}"));

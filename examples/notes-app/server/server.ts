@@ -1,12 +1,14 @@
-// The company's side of the app: it serves the page and the genesis file, and pays for each new user's bucket.
-// It never sees a recovery phrase or a note.
+// The company's side of the app: it serves the page and the genesis file, pays for each new user's bucket, and stores the
+// users' recovery keys. It never sees a recovery phrase, a password or a note.
 
 import { execFile } from "node:child_process";
-import { readdir, readFile } from "node:fs/promises";
+import { createHash, randomUUID } from "node:crypto";
+import { existsSync } from "node:fs";
+import { link, mkdir, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { createServer, type IncomingMessage } from "node:http";
 import type { AddressInfo } from "node:net";
 import { homedir } from "node:os";
-import { extname, join } from "node:path";
+import { dirname, extname, join } from "node:path";
 import { text } from "node:stream/consumers";
 import { parseArgs, promisify } from "node:util";
 
@@ -67,7 +69,7 @@ const relayOrigins = relays.map((relay) => new URL(relay).origin).join(" ");
 const securityPolicy = `default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src 'self' ${relayOrigins}; frame-ancestors 'none'`;
 
 /** A real company checks its own login here, because it pays for each request. This one accepts its own page's. */
-async function signUpUser(request: IncomingMessage): Promise<Reply> {
+async function handlePost(request: IncomingMessage, handleLine: (line: string) => Promise<Reply>): Promise<Reply> {
   const origins = ["localhost", "127.0.0.1"].map((host) => `http://${host}:${request.socket.localPort ?? 0}`);
   if (!origins.includes(request.headers.origin ?? "")) {
     return { status: 403, body: `Origin must be one of ${origins.join(", ")}` };
@@ -75,16 +77,55 @@ async function signUpUser(request: IncomingMessage): Promise<Reply> {
   const isShort = Number(request.headers["content-length"]) <= MAX_REQUEST_BYTES;
   const line = isShort ? (await text(request)).trim() : "";
   if (!/^\S+$/.test(line)) {
-    return { status: 400, body: `the body must be one sign-up request of up to ${MAX_REQUEST_BYTES} bytes` };
+    return { status: 400, body: `the body must be one line of up to ${MAX_REQUEST_BYTES} bytes` };
   }
+  return handleLine(line);
+}
+
+async function signUpUser(line: string): Promise<Reply> {
   await runCommand(["--network", networkFile, "account", "create-buckets", "-"], line);
   return { status: 200, body: "" };
 }
 
+function getRecoveryKeyPath(userName: string): string {
+  const name = createHash("sha256").update(userName.trim().normalize("NFKC").toLowerCase()).digest("hex");
+  return join(options.profile, "recovery-keys", name);
+}
+
+/** Whoever has a recovery key can guess its password offline, so a real company gives it only to its verified user. */
+async function loadRecoveryKey(userName: string): Promise<Reply> {
+  const path = getRecoveryKeyPath(userName);
+  return existsSync(path)
+    ? { status: 200, body: await readFile(path) }
+    : { status: 404, body: "No user has that name." };
+}
+
+/** The first key of a name stays. */
+async function storeRecoveryKey(userName: string, key: string): Promise<Reply> {
+  if (userName.trim() === "") {
+    return { status: 400, body: "A password needs a user name." };
+  }
+  const path = getRecoveryKeyPath(userName);
+  const temporaryPath = `${path}.${randomUUID()}`;
+  await mkdir(dirname(path), { recursive: true, mode: 0o700 });
+  await writeFile(temporaryPath, key, { flush: true });
+  // It fails if the name is taken, which the comparison then shows.
+  await link(temporaryPath, path).catch(() => undefined);
+  await rm(temporaryPath);
+  const isStored = (await readFile(path, "utf8")) === key;
+  return isStored ? { status: 200, body: "" } : { status: 409, body: "That user name is taken." };
+}
+
 async function handleRequest(request: IncomingMessage): Promise<Reply> {
-  const { pathname } = new URL(request.url ?? "/", "http://localhost");
+  const { pathname, searchParams } = new URL(request.url ?? "/", "http://localhost");
   if (request.method === "POST" && pathname === "/sign-up") {
-    return signUpUser(request);
+    return handlePost(request, signUpUser);
+  }
+  if (pathname === "/recovery-key") {
+    const userName = searchParams.get("user") ?? "";
+    return request.method === "POST"
+      ? handlePost(request, (key) => storeRecoveryKey(userName, key))
+      : loadRecoveryKey(userName);
   }
   const path = pathname === "/" ? "/index.html" : pathname;
   const body = files.get(path);

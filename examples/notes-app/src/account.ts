@@ -1,17 +1,13 @@
-// Sign-up and sign-in. The recovery phrase stays in this browser's `localStorage` until the user signs out.
+// Sign-up and sign-in. The browser keeps a revocable device key in `localStorage`, and never the recovery phrase.
 
 import type { Network, Session } from "bucketlog";
 import { bindButton, bindForm, getElement, showError } from "./dom.js";
 
-const PHRASE_KEY = "recovery-phrase";
-
-export function getStoredPhrase(): string | null {
-  return localStorage.getItem(PHRASE_KEY);
-}
+const DEVICE_KEY = "device-key";
 
 /** Unsaved edits stay in the database, encrypted, until the same account signs in again. */
 export function signOut(): void {
-  localStorage.removeItem(PHRASE_KEY);
+  localStorage.removeItem(DEVICE_KEY);
   location.replace("/");
 }
 
@@ -19,39 +15,72 @@ export function showScreen(id: "welcome" | "new-account" | "workspace"): void {
   document.querySelectorAll("main").forEach((screen) => (screen.hidden = screen.id !== id));
 }
 
-/** Returns the session of the stored phrase, or else the one that the user creates or signs in to. */
+function getValue(id: string): string {
+  return getElement(id, HTMLInputElement).value;
+}
+
+/** Returns the body of the company's answer to a request. */
+async function callServer(path: string, body?: string): Promise<string> {
+  const response = await fetch(path, body === undefined ? {} : { method: "POST", body });
+  const text = await response.text();
+  if (!response.ok) {
+    throw new Error(text);
+  }
+  return text;
+}
+
+function getRecoveryKeyPath(userName: string): string {
+  return `/recovery-key?user=${encodeURIComponent(userName)}`;
+}
+
+/** Returns the session of the stored device key, or else the one that the user creates or signs in to. */
 export async function openSession(network: Network, manager: string): Promise<Session> {
   // Another tab has signed in or out.
-  addEventListener("storage", ({ key }) => key === PHRASE_KEY && location.reload());
-  const storedPhrase = getStoredPhrase();
-  const storedSession = storedPhrase === null ? undefined : await network.signIn(storedPhrase).catch(showError);
+  addEventListener("storage", ({ key }) => key === DEVICE_KEY && location.reload());
+  const storedKey = localStorage.getItem(DEVICE_KEY);
+  const storedSession = storedKey === null ? undefined : await network.signIn(storedKey).catch(showError);
   if (storedSession) {
     return storedSession;
   }
   showScreen("welcome");
-  const phraseInput = getElement("phrase", HTMLTextAreaElement);
-  phraseInput.value = storedPhrase ?? "";
   return new Promise((resolve) => {
-    const signIn = async (phrase: string): Promise<void> => {
-      const session = await network.signIn(phrase);
-      localStorage.setItem(PHRASE_KEY, phrase.trim());
+    const signIn = async (deviceKey: string): Promise<void> => {
+      localStorage.setItem(DEVICE_KEY, deviceKey);
+      const session = await network.signIn(deviceKey);
+      document.querySelectorAll<HTMLFormElement>("#welcome form, #new-account form").forEach((form) => form.reset());
+      getElement("new-phrase", HTMLElement).textContent = "";
       // Asks the browser not to evict the unsaved edits.
       void navigator.storage.persist();
       resolve(session);
     };
-    bindForm("sign-in", () => signIn(phraseInput.value));
+    const getDeviceName = (): string => getValue("device-name").trim() || "Browser";
+    const enrollDevice = async (phrase: string): Promise<void> =>
+      signIn(await network.enrollDevice(phrase, getDeviceName()));
+
+    bindForm("pair", async () => signIn(await network.pairDevice(getValue("pairing-code"), getDeviceName())));
+    bindForm("sign-in", () => enrollDevice(getElement("phrase", HTMLTextAreaElement).value));
+    bindForm("password-sign-in", async () => {
+      const recoveryKey = await callServer(getRecoveryKeyPath(getValue("user-name")));
+      await enrollDevice(await network.decryptRecoveryKey(recoveryKey, getValue("password")));
+    });
     bindButton("sign-up", () => {
       const phrase = network.generatePhrase();
+      // A repeat after an error must send the same values, which the server and the ledger then accept again.
+      const recoveryKeys = new Map<string, string>();
+      let request: string | undefined;
       getElement("new-phrase", HTMLElement).textContent = phrase;
       showScreen("new-account");
       getElement("confirm-phrase", HTMLElement).focus();
-      bindButton("confirm-phrase", async () => {
-        const body = await network.createSignUpRequest(phrase, manager);
-        const response = await fetch("/sign-up", { method: "POST", body });
-        if (!response.ok) {
-          throw new Error(`The account was not created: ${await response.text()}`);
+      bindForm("create-account", async () => {
+        const [userName, password] = [getValue("new-user-name"), getValue("new-password")];
+        if (userName !== "" || password !== "") {
+          const recoveryKey = recoveryKeys.get(password) ?? (await network.createRecoveryKey(phrase, password));
+          recoveryKeys.set(password, recoveryKey);
+          await callServer(getRecoveryKeyPath(userName), recoveryKey);
         }
-        await signIn(phrase);
+        request ??= await network.createSignUpRequest(phrase, manager);
+        await callServer("/sign-up", request);
+        await enrollDevice(phrase);
       });
     });
   });

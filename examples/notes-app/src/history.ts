@@ -40,7 +40,7 @@ export async function showHistory(
         await restoreText(text);
       }
     };
-    const description = `${new Date(version.timeMs).toLocaleString()} · ${version.byteCount.toLocaleString()} bytes`;
+    const description = `${new Date(version.timeMs).toLocaleString()} · ${version.deviceName} · ${version.byteCount.toLocaleString()} bytes`;
     const row = createRow(description, createButton("Proof", downloadProof), createButton("Restore", restoreVersion));
     return row;
   };

@@ -1,6 +1,7 @@
 import { openNetwork } from "bucketlog";
 import { openSession, showScreen } from "./account.js";
 import { showStatus } from "./alerts.js";
+import { bindDeviceDialog } from "./devices.js";
 import { showError } from "./dom.js";
 import { bindNotes } from "./notes.js";
 import { bindStorageDialog, showEvidence } from "./storage.js";
@@ -19,6 +20,7 @@ async function runApp(): Promise<void> {
   showScreen("workspace");
   bindNotes(session);
   bindStorageDialog(session);
+  bindDeviceDialog(session);
   addEventListener("online", () => session.retryNow());
   addEventListener("offline", () => showStatus(session, session.getStatus()));
   for (let status = session.getStatus(); !status.isClosed; status = await session.waitForStatus(status.revision)) {

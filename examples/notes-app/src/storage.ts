@@ -1,7 +1,7 @@
 // The dialog for providers, audits, evidence, the export and the account.
 
 import type { AuditResult, ProviderInfo, Session } from "bucketlog";
-import { getStoredPhrase, signOut } from "./account.js";
+import { signOut } from "./account.js";
 import { bindButton, createElement, createRow, getElement } from "./dom.js";
 import { createDownloadButton, downloadFile } from "./downloads.js";
 
@@ -42,7 +42,6 @@ export function bindStorageDialog(session: Session): void {
     providerList.replaceChildren(...(await session.listProviders()).map(createProviderRow));
 
   bindButton("open-storage", async () => {
-    getElement("stored-phrase", HTMLElement).textContent = getStoredPhrase();
     getElement("storage", HTMLDialogElement).showModal();
     await showProviders();
   });
@@ -74,7 +73,9 @@ export function bindStorageDialog(session: Session): void {
     const unsavedCount = (await session.listDocuments("/")).filter(({ state }) => state !== "saved").length;
     const warning =
       unsavedCount > 0 ? `${unsavedCount} unsaved notes stay in this browser until you sign in again. ` : "";
-    if (confirm(`${warning}You need the recovery phrase to sign in. Sign out?`)) {
+    if (
+      confirm(`${warning}To sign in again, you need another device, your password or the recovery phrase. Sign out?`)
+    ) {
       signOut();
     }
   });

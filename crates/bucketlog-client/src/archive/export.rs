@@ -159,7 +159,7 @@ impl Bucket {
         if !options.is_salvage {
             return Ok(Source { bucket: self.clone(), head: self.head().await?, open_round: None, copies: None });
         }
-        if self.record().owner == self.key.public_key() {
+        if self.record().owner == self.key.account_key() {
             let (copies, head) = Copies::find(self).await?;
             if !options.allows_lost_entries
                 && let Err(error) = copies.check_readiness()

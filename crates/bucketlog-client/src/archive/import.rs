@@ -170,11 +170,13 @@ impl Client {
     ) -> Result<Imported, Error> {
         // The checks must see the same losses as the copy, even on a failing disk.
         let mut log = ImportedLog::open(archive).await?;
+        let devices = self.get_device_set(owner.account_key()).await?.into_iter().flat_map(|set| set.devices);
+        log.owner_keys = devices.map(|device| device.key).chain([owner.account_key()]).collect();
         if log.has_deleter {
             log.omit_forged_entries(archive, list_forged_entries(ImportSource(log.clone())).await?)?;
         }
         let (archive, archive_size) = (&log.archive.clone(), archive.checkpoint().size);
-        for index in self.find_lost_indexes(archive, &owner.public_key()).await? {
+        for index in self.find_lost_indexes(archive, &owner.account_key()).await? {
             // The archive's primaries may still hold the log, so others would start a second one under its ID.
             match self.create_bucket(owner, index, Some(archive.summary().primaries)).await {
                 Err(Error::LedgerRejected(_)) if options.is_rollback => self.create_bucket(owner, index, None).await?,
@@ -189,7 +191,7 @@ impl Client {
             extension.map(|item| item.replacer.source.clone()),
             options.is_rollback || predecessor.as_ref().is_some_and(|item| item.replacer.agreement.is_closed),
         );
-        let bucket_count = self.find_unused_bucket_index(&owner.public_key()).await?;
+        let bucket_count = self.find_unused_bucket_index(&owner.account_key()).await?;
         let mut destination = None;
         if let Some(predecessor) = &predecessor {
             destination = predecessor.find_resumable(bucket_count.saturating_sub(1), &log, &plan, &options).await?;
@@ -224,7 +226,7 @@ impl Client {
         let mut predecessor = match predecessor {
             Some(predecessor) => predecessor,
             None => {
-                let lineage = self.resolve_lineage(&owner.public_key(), target_index, owner).await?;
+                let lineage = self.resolve_lineage(&owner.account_key(), target_index, owner).await?;
                 let mut replacer = Replacer::open(self, owner, lineage).await?;
                 // Another import may have created the same bucket.
                 replacer.state = Default::default();
@@ -234,7 +236,7 @@ impl Client {
         predecessor.replacer.begin_replacement(ReplacementStep::BeginImport { target_index }).await?;
         imported.cost = self.buy_capacity(&imported.bucket, &plan, &options, Credits::ZERO).await?;
 
-        let max_group_length = self.select_group_length(&owner.public_key(), target_index).await?;
+        let max_group_length = self.select_group_length(&owner.account_key(), target_index).await?;
         let mut copy_entries = async |copier: &mut Copier, end: u64| {
             let report_size = |size, byte_count: u64| {
                 let (total_size, total_byte_count) = (plan.entry_count.max(end), plan.byte_count.max(byte_count));
@@ -303,7 +305,7 @@ impl Client {
         owner: &SigningKey,
         options: ImportOptions,
     ) -> Result<ImportPlan, Error> {
-        if !self.find_lost_indexes(archive, &owner.public_key()).await?.is_empty() {
+        if !self.find_lost_indexes(archive, &owner.account_key()).await?.is_empty() {
             return Err(Error::BucketNotFound { bucket: archive.id() });
         }
         self.build_plan(archive, self.inspect_predecessor(archive, owner, &options).await?.as_ref(), &options).await
@@ -327,7 +329,7 @@ impl Client {
         options: &ImportOptions,
     ) -> Result<Option<Predecessor>, Error> {
         let lineage = match self.resolve_replaced_lineage(archive, owner, options.replaced_index).await {
-            Err(Error::BucketNotFound { bucket }) if bucket == BucketId::derive(&owner.public_key(), 0) => {
+            Err(Error::BucketNotFound { bucket }) if bucket == BucketId::derive(&owner.account_key(), 0) => {
                 return Ok(None);
             }
             result => result?,
@@ -388,7 +390,7 @@ impl Client {
         options: &ImportOptions,
         paid: Credits,
     ) -> Result<Credits, Error> {
-        let (owner, agreement) = (bucket.key.public_key(), self.get_agreement(bucket.id()).await?);
+        let (owner, agreement) = (bucket.key.account_key(), self.get_agreement(bucket.id()).await?);
         let Some(purchase) = plan.build_purchase(&owner, bucket.id(), &agreement, options) else {
             return Ok(Credits::ZERO);
         };
@@ -439,7 +441,7 @@ impl Predecessor {
         options: &ImportOptions,
     ) -> Result<Option<(Imported, Copier)>, Error> {
         let Bucket { client, key, .. } = &self.replacer.source;
-        let (owner, bucket) = (key.public_key(), client.open_owned_bucket(key, bucket_index).await?);
+        let (owner, bucket) = (key.account_key(), client.open_owned_bucket(key, bucket_index).await?);
         let (state, agreement) = client.get_replacement_state(bucket.id()).await?;
         if bucket_index == self.replacer.source_index && self.replacer.is_reused_target {
             return Ok(None);

@@ -38,6 +38,8 @@ pub(super) struct ImportedLog {
     pub omitted_ranges: Arc<[Range<u64>]>,
     /// True if a policy of the archive, or a copied one of `extension`, lets a granted key delete.
     pub has_deleter: bool,
+    /// The owner and its current devices, whose entries stay the owner's.
+    pub owner_keys: Arc<[PublicKey]>,
 }
 
 /// The entries that an import copies, with their original writers.
@@ -99,7 +101,8 @@ impl ImportedLog {
         }
         let [collapsed_ranges, omitted_ranges] = [ranges, omitted_ranges].map(|ranges| merge_ranges(ranges).into());
         let archive = archive.fix_losses(Arc::clone(&omitted_ranges));
-        Ok(Self { archive, extension: None, variant: Digest([0; _]), collapsed_ranges, omitted_ranges, has_deleter })
+        let (variant, owner_keys) = (Digest([0; _]), Arc::default());
+        Ok(Self { archive, extension: None, variant, collapsed_ranges, omitted_ranges, has_deleter, owner_keys })
     }
 
     /// Fails unless `sequences` is empty, or `archive`, the argument of [`Self::open`], allows damage.
@@ -194,6 +197,7 @@ impl Copier {
         if !self.skip_copied_entries(end).await? {
             return Err(report_reordering(self.size, self.resumed_size));
         }
+        let owner_keys = self.log.owner_keys.clone();
         let spawn_signing = |entries, first_sequence: u64| {
             // The archive's first entry identifies the import and its last one completes it, so neither may be reordered.
             let max_length = match archive_size.checked_sub(first_sequence + 1) {
@@ -201,7 +205,12 @@ impl Copier {
                 Some(remaining_count) => remaining_count.clamp(1, max_group_length),
                 None => max_group_length,
             };
-            AbortOnDropHandle::new(tokio::spawn(sign_group(target.clone(), first_id, entries, max_length)))
+            AbortOnDropHandle::new(tokio::spawn(sign_group(
+                target.clone(),
+                (first_id, owner_keys.clone()),
+                entries,
+                max_length,
+            )))
         };
         let mut signing = spawn_signing(self.log.read_range(self.size..end), self.size);
         while self.size < end {
@@ -274,8 +283,9 @@ impl Copier {
     }
 }
 
+/// Returns true if a granted writer can copy the signed record of another key that may delete, other than the owner's.
 fn allows_deletion(policy: &Policy) -> bool {
-    policy.deleters.iter().any(|key| policy.writers.contains(key))
+    policy.writers.iter().any(|key| policy.devices.is_some() || policy.deleters.contains(key))
 }
 
 /// Returns the sequence number of the first write of `bucket` in `range` that is not imported.
@@ -339,7 +349,7 @@ fn build_placeholder(sequence: u64, blob: Bytes, checkpoint: Checkpoint) -> LogE
 /// Signs up to `max_length` of `entries`, as far as they fit in one round, and returns the rest.
 async fn sign_group(
     bucket: Bucket,
-    first_id: WriteId,
+    (first_id, owner_keys): (WriteId, Arc<[PublicKey]>),
     mut entries: EntryStream,
     max_length: u64,
 ) -> Result<(Vec<SignedEntry>, EntryStream), Error> {
@@ -350,7 +360,9 @@ async fn sign_group(
         && let Some(LogEntry { sequence, header, blob, .. }) = entries.try_next().await?
     {
         byte_count += blob.len();
-        let is_granted = header.writer != bucket.key.public_key() || is_import_of_granted_entry(sequence, &header);
+        let is_imported = header.write_id.get_imported_sequence() == Some(sequence);
+        let is_granted =
+            is_import_of_granted_entry(sequence, &header) || !is_imported && !owner_keys.contains(&header.writer);
         // Entry 0 precedes every grant, and has no writer if it is collapsed.
         let write_id = match is_granted {
             _ if sequence == 0 => first_id,

@@ -16,7 +16,7 @@ impl Client {
         owner: &SigningKey,
         replaced_index: Option<u32>,
     ) -> Result<Lineage, Error> {
-        let key = owner.public_key();
+        let key = owner.account_key();
         let first_index = match replaced_index {
             Some(0) => return self.resolve_owner_lineage(owner).await,
             Some(index) => index,

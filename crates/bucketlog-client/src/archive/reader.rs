@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bucketlog_proof::file::archive::{
     ArchiveError, ArchiveScanner, ArchiveSummary, ArchivedLog, FrameReader, LogFrame, RunFrame,
 };
-use bucketlog_proof::{BucketId, Checkpoint, Entry, EntryKind, RangeEntry};
+use bucketlog_proof::{BucketId, Checkpoint, Entry, EntryKind, Policy, RangeEntry};
 use bucketlog_protocol::api::{MAX_RANGE_BYTES, MAX_RANGE_ENTRIES};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
@@ -128,6 +128,14 @@ impl Archive {
     /// includes those entries, no primary has signed it, and its `live_byte_count` is an upper bound.
     pub fn checkpoint(&self) -> Checkpoint {
         self.index.checkpoint
+    }
+
+    /// Returns the latest policy and its version, or `None` if that entry is damaged or may be lost.
+    pub async fn read_policy(&self) -> Option<(Policy, u64)> {
+        let sequence = self.index.log.last_policy_sequence().filter(|_| self.summary().lost_count == 0);
+        let Some(sequence) = sequence else { return (self.summary().lost_count == 0).then(Default::default) };
+        let entry = self.read(sequence).await.ok()?;
+        Some((Policy::from_blob(&entry.blob).ok()?, entry.header.get_policy_version()))
     }
 
     /// Returns entry `sequence`.

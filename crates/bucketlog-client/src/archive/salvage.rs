@@ -79,7 +79,7 @@ impl Copies {
     /// Returns the failures of the providers that do not answer too.
     async fn connect_copies(bucket: &Bucket) -> Result<(Self, Vec<(ProviderId, Failure)>), Error> {
         let record = bucket.record();
-        if record.owner != bucket.key.public_key() {
+        if record.owner != bucket.key.account_key() {
             return Err(InputError::SalvageByOtherKey { bucket: record.bucket }.into());
         }
         let mut copies = Self::query_ledger(bucket).await;

@@ -82,7 +82,7 @@ impl Client {
     ) -> Result<Option<EvidenceFile>, Error> {
         let cases: Vec<_> = requests
             .iter()
-            .map(|item| (item.provider, item.bucket(), item.get_case(&challenger.public_key())))
+            .map(|item| (item.provider, item.bucket(), item.get_case(&challenger.account_key())))
             .collect();
         let operation = Operation::Audit(AuditOperation::OpenChallenges(requests));
         self.submit_item_operation(operation, cases.len(), challenger).await?;

@@ -137,6 +137,10 @@ pub enum InputError {
     NotOwner { bucket: BucketId },
     #[error("only the owner of bucket {bucket} can salvage its entries")]
     SalvageByOtherKey { bucket: BucketId },
+    #[error(
+        "this key cannot replace its user's key in bucket {bucket}; use the recovery phrase, or ask the owner to share it again"
+    )]
+    DelegateNotReplaceable { bucket: BucketId },
     #[error("epoch {epoch} of bucket {bucket} has never been active")]
     UnknownEpoch { bucket: BucketId, epoch: u32 },
     #[error("epoch 0 is a bucket's first, so no migration led to it")]

@@ -56,7 +56,7 @@ impl Client {
     pub async fn acquire_lease(&self, sender: &SigningKey, job: PeriodicJob, end_ms: u64) -> Result<bool, Error> {
         match self.execute_action(sender, MarketAction::AcquireLease { job, end_ms }).await {
             Err(Error::LedgerRejected(_))
-                if !self.is_lease_available(sender.public_key(), job).await?
+                if !self.is_lease_available(sender.account_key(), job).await?
                     || end_ms <= self.get_ledger_time_ms().await? =>
             {
                 Ok(false)
@@ -106,7 +106,7 @@ impl Client {
 
     /// The outcome is [`Outcome::Applied`] if the first transmission of `action` took effect but got no answer.
     async fn submit_action(&self, sender: &SigningKey, action: MarketAction) -> Result<Outcome, Error> {
-        let mut nonce = self.get_account(sender.public_key()).await?.nonce;
+        let mut nonce = self.get_account(sender.account_key()).await?.nonce;
         loop {
             let operation = MarketOperation { nonce, request_id: generate_u64(), action: action.clone() };
             let rejection = match self.submit_operation(Operation::Market(operation), sender).await {
@@ -114,7 +114,7 @@ impl Client {
                 result => return Ok(result?),
             };
             // The loop continues only while other actions of the account complete.
-            match self.get_account(sender.public_key()).await {
+            match self.get_account(sender.account_key()).await {
                 Ok(account) if account.nonce > nonce => nonce = account.nonce,
                 _ => return Err(rejection.into()),
             }
@@ -138,7 +138,7 @@ impl Client {
         for buckets in purchase.buckets.chunks(MAX_BUCKETS_PER_TRANSACTION) {
             let chunk = select_buckets(purchase, buckets);
             // The cost can change slightly if a billing period ends before the purchase is executed.
-            let cost = self.quote_chunk(sender.public_key(), chunk.clone()).await?;
+            let cost = self.quote_chunk(sender.account_key(), chunk.clone()).await?;
             let max_cost = budget.min(cost + cost / 100);
             self.execute_action(sender, MarketAction::Purchase(Purchase { max_cost, ..chunk })).await?;
             budget -= max_cost;

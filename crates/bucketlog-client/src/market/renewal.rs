@@ -53,11 +53,11 @@ impl Client {
         renewal: &Renewal,
         mut report_result: impl FnMut(BucketId, Result<RenewalQuote, Error>),
     ) -> Result<(), Error> {
-        let next_nonce = AtomicU64::new(self.get_account(sender.public_key()).await?.nonce);
+        let next_nonce = AtomicU64::new(self.get_account(sender.account_key()).await?.nonce);
         let mut budget = renewal.purchase.max_cost;
         let period_ms = u64::from(self.genesis().market.billing_period_ms.get());
         let get_max_cost = |quote: &RenewalQuote| quote.cost + get_cost_margin(renewal, quote, period_ms);
-        let renewals = self.stream_quotes(sender.public_key(), renewal).map_ok(|(buckets, quotes)| {
+        let renewals = self.stream_quotes(sender.account_key(), renewal).map_ok(|(buckets, quotes)| {
             let max_cost = quotes.iter().flatten().map(get_max_cost).sum::<Credits>().min(budget);
             budget -= max_cost;
             let chunk = Renewal { purchase: Purchase { buckets, max_cost, ..renewal.purchase }, ..*renewal };
@@ -88,7 +88,7 @@ impl Client {
         let operation = MarketOperation { nonce, request_id: generate_u64(), action: action.clone() };
         match self.submit_operation(Operation::Market(operation), sender).await {
             Err(LedgerError::Rejected(_)) => {
-                next_nonce.fetch_max(self.get_account(sender.public_key()).await?.nonce + 1, Ordering::Relaxed);
+                next_nonce.fetch_max(self.get_account(sender.account_key()).await?.nonce + 1, Ordering::Relaxed);
                 self.submit_action(sender, action).await
             }
             result => Ok(result?),
@@ -117,7 +117,7 @@ impl Client {
                     true => Err("the account's balance or max_cost is too low".to_owned()),
                     false => Ok(()),
                 };
-                let new_quotes = self.quote_buckets(sender.public_key(), &renewal, &changed_buckets).await?;
+                let new_quotes = self.quote_buckets(sender.account_key(), &renewal, &changed_buckets).await?;
                 new_quotes.into_iter().map(|quote| quote.and_then(check_renewed)).collect()
             }
             _ => return Err(report_mismatch()),

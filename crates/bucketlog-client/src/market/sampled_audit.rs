@@ -80,7 +80,7 @@ impl Client {
         provider: ProviderId,
         sample_count: usize,
     ) -> Result<AuditPlan, Error> {
-        let filter = BucketFilter { provider: Some(provider), ..BucketFilter::new(account.public_key()) };
+        let filter = BucketFilter { provider: Some(provider), ..BucketFilter::new(account.account_key()) };
         let mut buckets = self.list_bucket_ids(filter).await?;
         let (bucket_count, mut unread_buckets) = (buckets.len(), Vec::new());
         buckets.shuffle(&mut create_generator());

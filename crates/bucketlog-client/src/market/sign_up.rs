@@ -7,7 +7,7 @@ use bucketlog_proof::market::{
     Delegation, DelegationRequest, MONTH_MS, ManagementOperation, MarketAnswer, MarketQuery, Plan, Purchase, Renewal,
     SignUpRequest,
 };
-use bucketlog_proof::{BucketId, BucketRecord, Credits, Operation, PublicKey, SigningKey, VerifyError};
+use bucketlog_proof::{BucketId, BucketRecord, BucketRequest, Credits, Operation, PublicKey, SigningKey, VerifyError};
 
 use super::selection::MAX_PRICE_FACTOR;
 use crate::transaction::report_mismatch;
@@ -83,10 +83,10 @@ impl Client {
                 }
             }
         }
-        self.accept_repeated_requests(&payer.public_key(), requests, &mut results).await?;
+        self.accept_repeated_requests(&payer.account_key(), requests, &mut results).await?;
         for (request, result) in requests.iter().zip(&mut results) {
             if result.is_ok()
-                && let Some(purchase) = self.plan_import_purchase(payer.public_key(), request).await?
+                && let Some(purchase) = self.plan_import_purchase(payer.account_key(), request).await?
             {
                 let renewal = Renewal { purchase, max_monthly_cost: None };
                 self.renew_buckets(payer, &renewal, |_, quote| *result = quote.and(result.clone())).await?;
@@ -104,6 +104,13 @@ impl Client {
         Ok(costs.get(costs.len() / 2).copied().unwrap_or_default() * 3 * MAX_PRICE_FACTOR)
     }
 
+    /// Returns the owner and the ID of the bucket of `request`, which a device may have signed.
+    pub async fn find_requested_bucket(&self, request: &BucketRequest) -> Result<(PublicKey, BucketId), Error> {
+        // An owner has no device before its first bucket.
+        let owner = if request.bucket_index == 0 { request.owner } else { self.get_account_key(request.owner).await? };
+        Ok((owner, BucketId::derive(&owner, request.bucket_index)))
+    }
+
     /// The ledger rejects a request that it has applied before, once the bucket has moved or its delegation has changed.
     async fn accept_repeated_requests(
         &self,
@@ -116,7 +123,10 @@ impl Client {
             .zip(results)
             .filter(|(_, result)| matches!(result, Err(Error::LedgerRejected(_))))
             .collect();
-        let buckets: Vec<_> = rejected.iter().map(|(request, _)| request.creation.bucket()).collect();
+        let mut buckets = Vec::new();
+        for (request, _) in &rejected {
+            buckets.push(self.find_requested_bucket(&request.creation).await?.1);
+        }
         for ((request, result), status) in rejected.into_iter().zip(self.get_bucket_statuses(&buckets).await?) {
             let version = request.delegation.as_ref().map_or(0, |(_, consent)| consent.version);
             if let Some(summary) = status.map(|status| status.summary)
@@ -139,15 +149,15 @@ impl Client {
         if *quota_bytes == 0 {
             return Ok(None);
         }
-        let mut min_paid_until_ms = 0;
+        let ((owner, bucket), mut min_paid_until_ms) = (self.find_requested_bucket(creation).await?, 0);
         for index in (0..creation.bucket_index).rev().take(MAX_PREDECESSOR_COUNT) {
-            let query = MarketQuery::PrepaidUntil(payer, BucketId::derive(&creation.owner, index));
+            let query = MarketQuery::PrepaidUntil(payer, BucketId::derive(&owner, index));
             let MarketAnswer::PrepaidUntil(time_ms) = self.ledger().query_market(&query).await? else {
                 return Err(report_mismatch());
             };
             min_paid_until_ms = min_paid_until_ms.max(time_ms);
         }
-        let (bucket, config, time_ms) = (creation.bucket(), &self.genesis().market, self.get_ledger_time_ms().await?);
+        let (config, time_ms) = (&self.genesis().market, self.get_ledger_time_ms().await?);
         let (plan, paid_until_ms) = match self.get_agreement(bucket).await {
             Err(Error::BucketNotFound { .. }) => (config.initial_plan, time_ms + config.initial_term_ms),
             result => result.map(|agreement| (agreement.plan, agreement.limits.paid_until_ms))?,

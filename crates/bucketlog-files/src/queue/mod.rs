@@ -70,7 +70,7 @@ struct Header {
 impl Queue {
     /// Returns `None` if `options` have no store and no directory.
     pub fn new(options: &VaultOptions, keys: &Keys, access: &BucketAccess, network: Option<NetworkId>) -> Option<Self> {
-        let key = keys.signing_key().public_key();
+        let key = keys.owner_key();
         // A directory belongs to one profile, but several keys may share a store, and cannot decrypt each other's edits.
         let name = match options.store.is_some() && key != access.owner {
             true => hash_tagged("bucketlog/guest-queue/4", &(network, access.owner, key)),

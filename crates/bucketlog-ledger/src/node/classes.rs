@@ -69,7 +69,7 @@ impl TransactionClass {
             Operation::Dispute(_) => (Self::DisputeAnswers, 1),
             Operation::Recovery(RecoveryOperation::ClaimBuckets { claims, .. }) => (Self::MigrationSteps, claims.len()),
             Operation::Recovery(RecoveryOperation::DeclareIncarnation { .. }) => (Self::Liveness, 1),
-            Operation::PostCheckpoint(_) => (Self::Client, 1),
+            Operation::PostCheckpoint(_) | Operation::Devices(_) => (Self::Client, 1),
             Operation::ReportReachability { .. }
             | Operation::RegisterProvider(_)
             | Operation::PostAnchor(_)

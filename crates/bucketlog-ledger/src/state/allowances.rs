@@ -34,6 +34,9 @@ pub(super) enum Allowance {
     GuestDisputes = 13,
     /// Per provider.
     UnreachablePeriods = 14,
+    /// Per owner.
+    EnrollmentsByOwner = 20,
+    EnrollmentsByDevices = 21,
 }
 
 /// One unit of an allowance, which [`Ledger::spend_allowance`] takes once its operation has succeeded.
@@ -55,6 +58,7 @@ impl Allowance {
             Self::Anchors => ("anchors of this provider", 4096, 500),
             Self::UnstakedAnchors => ("anchors of a provider without a stake or a bucket", 256, HOUR_MS),
             Self::MarketOperations => ("operations of this account", 256, HOUR_MS),
+            Self::EnrollmentsByOwner | Self::EnrollmentsByDevices => ("enrollments and pairing codes", 256, HOUR_MS),
             Self::NewAccounts => ("new accounts", 4096, 10_000),
             Self::DamagedBytes => ("damaged bytes of this provider", 64 << 10, 40_000),
             Self::LagPeriods => ("lag periods of this provider", 256, 3_000),

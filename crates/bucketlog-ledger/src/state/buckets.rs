@@ -65,11 +65,13 @@ impl<S: Store> Ledger<S> {
             None => self.check_operators(&primaries)?,
         }
         self.check_no_pending_commit(&owner, bucket_index)?;
+        self.check_device_bucket_count(&owner)?;
         let record = BucketRecord { bucket, owner, epoch: 0, primaries };
         self.add_initial_agreement(purchase, &record)?;
         self.start_lineage(&owner, bucket_index)?;
         let record_index = self.append_record(Record::Bucket(record), Audience::Primaries(primaries));
         BUCKETS.put(&mut self.store, &bucket, &BucketRow { owner, epoch: 0, primaries, record_index, decision: None });
+        self.add_device_bucket(&record)?;
         Ok(record)
     }
 

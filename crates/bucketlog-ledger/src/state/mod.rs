@@ -12,6 +12,7 @@ mod clock;
 mod command;
 mod deadlines;
 mod deposits;
+mod devices;
 mod disputes;
 mod faults;
 mod feeds;
@@ -42,6 +43,7 @@ pub(crate) use self::buckets::list_bucket_keys;
 pub use self::clock::{Clock, TICK_INTERVAL_MS};
 pub use self::command::{Command, InvalidOwner, VerifiedBucketRequest, VerifiedRegistration, VerifiedSubmission};
 use self::deadlines::DeadlineQueue;
+pub use self::devices::DeviceRejection;
 pub use self::disputes::{DisputeCommand, DisputeRejection, DisputeRequest, VerifiedAnswer};
 pub use self::faults::{AVOIDANCE_MS, MAX_RECENT_DOWNTIME_MS};
 pub use self::feeds::Audience;
@@ -219,7 +221,8 @@ impl<S: Store> Ledger<S> {
     }
 
     fn execute_command(&mut self, command: &Command) -> Result<Outcome, ApplyError> {
-        match command {
+        match &*self.resolve_devices(command)? {
+            Command::Devices { sender, operation } => self.execute_device_operation(sender, operation),
             Command::Tick => Ok(Outcome::Applied),
             Command::AdoptRules(version) => Ok(self.adopt_rules(*version)),
             Command::SetRetention { retention_ms } => Ok(self.set_retention(*retention_ms)),

@@ -49,6 +49,7 @@ enum Subject {
     /// The first record of an incarnation is permanent, because a provider recovers the buckets that precede it.
     Incarnation(ProviderId, u32),
     OpenMigration(BucketId),
+    Devices(BucketId),
 }
 
 enum Retention {
@@ -170,6 +171,7 @@ impl<S: Store> Ledger<S> {
                 self.delete_former_limits(&record.bucket, *time_ms);
                 return Ok(Retention::UntilReplaced(Subject::Agreement(record.bucket)));
             }
+            Record::Devices(record) => return Ok(Retention::UntilReplaced(Subject::Devices(record.bucket))),
             Record::Decision(value) => {
                 if self
                     .view()
@@ -248,7 +250,7 @@ impl<S: Store> Ledger<S> {
         for provider in record.primaries.0 {
             MEMBERSHIPS.remove_indexes(&mut self.store, provider, &[index])?;
         }
-        for to_subject in [Subject::OpenMigration, Subject::Agreement, Subject::Decision] {
+        for to_subject in [Subject::OpenMigration, Subject::Agreement, Subject::Decision, Subject::Devices] {
             self.delete_latest_record(to_subject(record.bucket), deletions)?;
         }
         Ok(())

@@ -3,7 +3,7 @@
 use bucketlog_proof::{BucketId, Digest, ProviderId, PublicKey, VerifyError};
 use bucketlog_rpc::LedgerError;
 
-use super::{DisputeRejection, MarketRejection, MembershipRejection, MigrationRejection};
+use super::{DeviceRejection, DisputeRejection, MarketRejection, MembershipRejection, MigrationRejection};
 
 /// Why the ledger refused a transaction or one of its items. The refused part changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,6 +18,8 @@ pub enum Rejection {
     Migration(#[from] MigrationRejection),
     #[error(transparent)]
     Membership(#[from] MembershipRejection),
+    #[error(transparent)]
+    Device(#[from] DeviceRejection),
     #[error("there have been too many {name}; retry in {retry_after_seconds} s")]
     RateLimited { name: &'static str, retry_after_seconds: u64 },
     #[error("address {address:?} is not of the form host:port")]

@@ -6,6 +6,7 @@ mod cases;
 mod consent;
 mod conservation;
 mod departure;
+mod devices;
 mod disputes;
 mod framing;
 mod growth;

@@ -99,7 +99,8 @@ impl SignUpRequest {
         let (creation, version) =
             (BucketRequest::sign(owner, network, bucket_index, primaries), DelegationRequest::FIRST_VERSION);
         let add_consent = |delegation| {
-            let consent = DelegationRequest::sign(owner, network, creation.bucket(), version, Some(&delegation));
+            let bucket = BucketId::derive(&owner.account_key(), bucket_index);
+            let consent = DelegationRequest::sign(owner, network, bucket, version, Some(&delegation));
             (delegation, consent)
         };
         Self { delegation: delegation.map(add_consent), creation, quota_bytes: 0 }

@@ -56,6 +56,12 @@ pub enum MarketQuery {
     Listing(ProviderId),
     /// The ledger time until which this account, as the payer of this open bucket, has paid its share, or else 0.
     PrepaidUntil(PublicKey, BucketId),
+    /// This owner's devices.
+    Devices(PublicKey),
+    /// The owner of which this key is or was a device.
+    DeviceOwner(PublicKey),
+    /// The messages of the pairing with this channel, by step.
+    PairingMessages(u32),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -82,6 +88,9 @@ pub enum MarketAnswer {
     LeaseEnd(u64),
     Listing(Option<Box<Listing>>),
     PrepaidUntil(u64),
+    Devices(Option<Box<crate::devices::DeviceSet>>),
+    DeviceOwner(Option<PublicKey>),
+    PairingMessages(Vec<Vec<u8>>),
 }
 
 /// Records that have no effect on a provider that has missed nothing.

@@ -106,6 +106,6 @@ fn horizon_covers_only_old_write_ids_with_a_time() {
         (5, EntryKind::Policy, false),
     ] {
         let header = EntryHeader { kind, write_id: WriteId::from_time(time_us, [9; 5]), ..fixture.entries[0].header };
-        assert_eq!(dispute::is_revoked_by(&header, &fixture.entries[6]), is_covered);
+        assert_eq!(dispute::is_revoked_by(&header, false, &fixture.entries[6]), is_covered);
     }
 }

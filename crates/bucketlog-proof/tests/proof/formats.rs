@@ -230,6 +230,7 @@ fn policy_is_a_defense_for_exactly_the_entries_that_it_refuses() {
             readers: vec![reader],
             deleters: vec![deleter, reader],
             successor,
+            ..Policy::default()
         };
         let create_entry = |kind, key| Entry::new(bucket, kind, WriteId([0; 16]), key, encode(&policy).into()).unwrap();
         let accepts_blobs = replaced_bucket != Some(bucket);
@@ -241,7 +242,14 @@ fn policy_is_a_defense_for_exactly_the_entries_that_it_refuses() {
             let headers = keys.map(|key| create_entry(kind, key).header);
             assert_eq!(headers.each_ref().map(|header| policy.may_append(&owner, header)), expected);
             let policy_entry = create_entry(EntryKind::Policy, owner);
-            assert_eq!(headers.map(|header| !dispute::is_revoked_by(&header, &policy_entry)), expected);
+            assert_eq!(
+                headers.map(|header| !dispute::is_revoked_by(
+                    &header,
+                    header.writer == policy_entry.header.writer,
+                    &policy_entry
+                )),
+                expected
+            );
         }
     }
 }

@@ -4,6 +4,7 @@ mod archive;
 mod audit;
 mod collapse;
 mod deletions;
+mod devices;
 mod evidence;
 mod files;
 mod fixture;

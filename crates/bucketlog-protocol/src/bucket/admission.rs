@@ -160,7 +160,7 @@ impl Bucket {
         if self.is_recovering(context) || self.get_fresh_round() > self.checkpoint.round + MAX_ADMITTED_LAG {
             return Err(Refusal::CatchingUp);
         }
-        if !self.is_authorized(&entry.entry.header) {
+        if !self.is_authorized(&entry.entry) {
             // The unfinished round or a missed one may be the one that authorizes the writer.
             let candidates = self.phase.round().into_iter().flat_map(|round| &round.candidates);
             let is_policy_pending =

@@ -17,12 +17,12 @@ use crate::{Storage, StorageError};
 const LOCAL_CLOCK_TOLERANCE_MS: u64 = 2 * 3_600_000;
 
 impl Bucket {
-    /// Returns true if the current policy and horizon let the header's writer append it.
-    pub(super) fn is_authorized(&self, header: &EntryHeader) -> bool {
+    /// Returns true if the current policy and horizon let the writer of `entry` append it.
+    pub(super) fn is_authorized(&self, entry @ Entry { header, .. }: &Entry) -> bool {
         if let Some(horizon) = Horizon::from_header(header) {
             return self.info.record.primaries.0.contains(&header.writer) && self.info.horizon.precedes(&horizon);
         }
-        self.info.policy.may_append(&self.info.record.owner, header)
+        (self.info.may_append(header) || self.info.policy.is_delegate_change(self.info.policy_version, entry))
             && !header.is_outdated_policy(self.info.policy_version)
             && !self.info.horizon.covers(header)
     }

@@ -272,10 +272,10 @@ impl Bucket {
         });
     }
 
-    fn refuse_unauthorized_entries(&mut self, context: &mut Context<impl Storage>) {
+    pub(super) fn refuse_unauthorized_entries(&mut self, context: &mut Context<impl Storage>) {
         let mut queue = std::mem::take(&mut self.queue);
         queue.retain(|_, queued| {
-            let is_authorized = self.is_authorized(&queued.entry.entry.header);
+            let is_authorized = self.is_authorized(&queued.entry.entry);
             if !is_authorized {
                 let refusal = self.get_authorization_refusal(&queued.entry.entry.header);
                 queued.tokens.iter().for_each(|token| context.refuse_append(*token, refusal.clone()));

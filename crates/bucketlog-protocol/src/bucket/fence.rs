@@ -16,7 +16,8 @@ impl Bucket {
         self.is_replaced() && !self.is_fenced_by_policy()
     }
 
-    /// Returns true if a client may not submit the entry because of either fence, or of an import into the bucket.
+    /// Returns true if a client may not submit the entry because of either fence, of an import into the bucket, or of
+    /// a revocation that only the ledger has yet.
     pub(super) fn is_blocked_by_fence(&self, Entry { header, .. }: &Entry) -> bool {
         let owner = &self.info.record.owner;
         let is_blocked = match header.kind {
@@ -25,7 +26,11 @@ impl Bucket {
             _ if header.write_id.get_imported_sequence().is_some_and(|sequence| sequence < self.checkpoint.size) => {
                 true
             }
-            _ if header.writer != *owner && self.info.policy.has_inverted_keys(owner) => true,
+            _ if !self.info.has_owner_access(&header.writer)
+                && (self.info.policy.has_inverted_keys(owner) || self.info.is_owner_writer(&header.writer)) =>
+            {
+                true
+            }
             EntryKind::Blob | EntryKind::Delete => self.is_fenced_by_policy() || self.is_fenced_by_ledger(),
             EntryKind::Policy => false,
         };

@@ -4,6 +4,7 @@
 //! epoch is new or it can undo no activation. A pruned feed omits records, so none requires an earlier one, except that a release follows the
 //! activation that it rests on. The ledger repeats both for a provider that has read a pruned feed.
 
+use bucketlog_proof::devices::DeviceKeys;
 use bucketlog_proof::{
     BucketRecord, Checkpoint, LogPosition, MigrationRecord, MigrationStep, Policy, SignedCheckpoint,
 };
@@ -180,6 +181,20 @@ impl Bucket {
         Ok(())
     }
 
+    /// Applies the ledger's record of the owner's devices. Queued entries stay valid until the log has a revocation.
+    pub fn set_devices(
+        &mut self,
+        context: &mut Context<impl Storage>,
+        devices: Box<DeviceKeys>,
+    ) -> Result<(), StorageError> {
+        if self.info.devices.as_ref() != Some(&devices) {
+            self.info.devices = Some(devices);
+            self.write_change(context, Change::INFO_AND_PENDING)?;
+            self.refuse_unauthorized_entries(context);
+        }
+        Ok(())
+    }
+
     fn delete_copy(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         (self.info.policy, self.info.policy_version, self.unproven_deletion_count) = (Policy::default(), 0, 0);
         self.info.horizon = Default::default();
@@ -193,6 +208,7 @@ impl Bucket {
         self.peer_keys = record.primaries.0.map(|primary| context.peers.get_key(primary));
         // A provider that is not a primary misses the bucket's agreements. The current one follows its activation.
         self.info.limits = self.info.limits.filter(|_| self.is_active());
+        self.info.devices = self.info.devices.take().filter(|_| self.is_active());
         self.info.set_role(record, role, context.get_feed_incarnation());
         self.keep_lost_proposal(None);
         (self.phase, self.decision, self.abandoned_checkpoint) = (Phase::Idle, None, None);

@@ -29,7 +29,7 @@ impl Bucket {
         self.retention.add_restored_proposal(staged);
         let list = EntryList::new(context.storage.read_staged(staged)?.into());
         for (id, signed) in list.ids.iter().zip(list.entries.iter()) {
-            if self.is_authorized(&signed.entry.header)
+            if self.is_authorized(&signed.entry)
                 && self.find_in_log(context, &signed.entry.header, id)? == LogStatus::Absent
             {
                 self.queue.insert(*id, signed.clone(), context.now_us(), self.checkpoint.round).is_promised = true;

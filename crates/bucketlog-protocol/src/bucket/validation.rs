@@ -159,7 +159,7 @@ impl Bucket {
         }
         let mut allowance = self.get_round_allowance(proposal.time_ms);
         for ((signed, id), check) in list.entries.iter().zip(&list.ids).zip(checks) {
-            if !self.is_authorized(&signed.entry.header) {
+            if !self.is_authorized(&signed.entry) {
                 return Err(reject_proposal("a writer is not authorized"));
             }
             allowance.add_entry(&signed.entry.header).map_err(|error| reject_proposal(&error.to_string()))?;

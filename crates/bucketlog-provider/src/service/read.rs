@@ -377,7 +377,9 @@ impl Access {
         // A revocation in the bucket's successor does not reach this policy.
         let (owner, is_replaced) =
             (state.info.record.owner, state.info.limits.is_some_and(|limits| limits.is_replaced()));
-        self.reader.is_none_or(|reader| reader == owner || !is_replaced && state.info.policy.may_read(&owner, &reader))
+        self.reader.is_none_or(|reader| {
+            state.info.has_owner_access(&reader) || !is_replaced && state.info.policy.may_read(&owner, &reader)
+        })
     }
 
     fn check_state(&self, session: &Session, state: &BucketState, verifier: &CachingVerifier) -> Result<(), Refusal> {

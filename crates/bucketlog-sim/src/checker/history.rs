@@ -26,11 +26,22 @@ pub struct History {
     pub latest_epoch: u32,
     pub(super) collapsed_indexes: BTreeSet<usize>,
     policy: Policy,
+    /// The version of the revocation of each device that the ledger has enrolled, or `u32::MAX`.
+    pub(super) devices: BTreeMap<PublicKey, u32>,
 }
 
 impl History {
     pub(super) fn new(record: BucketRecord) -> Self {
         Self { epochs: [(record.epoch, record)].into(), ..Self::default() }
+    }
+
+    pub fn is_current_device(&self, key: &PublicKey) -> bool {
+        self.devices.get(key) == Some(&u32::MAX)
+    }
+
+    pub fn count_revoked_device_entries(&self) -> u64 {
+        let is_revoked = |key: &PublicKey| self.devices.contains_key(key) && !self.is_current_device(key);
+        self.entries.iter().filter(|entry| is_revoked(&entry.header.writer)).count() as u64
     }
 
     pub fn get_active(&self) -> &BucketRecord {
@@ -140,7 +151,12 @@ impl History {
             header.kind != EntryKind::Blob || self.policy.successor.is_none(),
             "invalid entry: {header:?} follows a successor"
         );
-        assert!(header.writer == *owner || is_guest_allowed, "invalid entry: {header:?} is not authorized");
+        let logged_version = self.policy.devices.as_ref().map_or(0, |devices| devices.version);
+        let is_device = self.devices.get(&header.writer).is_some_and(|version| logged_version < *version);
+        assert!(
+            header.writer == *owner || is_device || is_guest_allowed,
+            "invalid entry: {header:?} is not authorized"
+        );
         if header.kind == EntryKind::Policy {
             self.policy = borsh::from_slice(&entry.blob).expect("invalid entry: malformed policy");
         }

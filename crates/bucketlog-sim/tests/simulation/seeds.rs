@@ -1,7 +1,8 @@
 //! The fixed subset of seeds that runs with the other tests.
 
 use bucketlog_sim::{
-    FIRST_WRITER_ATTACK_SEED, Summary, run_collapse_seed, run_migration_seed, run_seed, run_slow_link_seed,
+    FIRST_WRITER_ATTACK_SEED, Summary, run_collapse_seed, run_device_seed, run_migration_seed, run_seed,
+    run_slow_link_seed,
 };
 
 #[test]
@@ -55,6 +56,17 @@ fn first_slow_link_seeds_pass() {
         total += run_slow_link_seed(seed, seed % 2 == 1, false);
     }
     assert!(total.saved_write_count > 2000 && total.activated_epoch_count > 100, "{total:?}");
+    assert!(total.byzantine_run_count > 50 && total.disk_loss_run_count > 25, "{total:?}");
+}
+
+#[test]
+fn first_device_seeds_pass() {
+    let mut total = Summary::default();
+    for seed in 0..200 {
+        println!("seed {seed}");
+        total += run_device_seed(seed, seed % 2 == 1, false);
+    }
+    assert!(total.revoked_device_entry_count > 300 && total.activated_epoch_count > 100, "{total:?}");
     assert!(total.byzantine_run_count > 50 && total.disk_loss_run_count > 25, "{total:?}");
 }
 

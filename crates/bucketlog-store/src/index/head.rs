@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::devices::DeviceKeys;
 use bucketlog_proof::market::Limits;
 use bucketlog_proof::{
     BucketId, BucketRecord, Checkpoint, Digest, Frontier, Horizon, LogPosition, Policy, Primaries, ProviderId,
@@ -83,6 +84,7 @@ pub(crate) struct HeadRow<'a> {
     role: Cow<'a, Role>,
     policy: (Cow<'a, Policy>, Varint),
     horizon: [Varint; 2],
+    devices: Cow<'a, Option<Box<DeviceKeys>>>,
     limits: Option<[Varint; 3]>,
     frontier: Frontier,
     /// The log's byte count, then the checkpoint's round, size, byte count and live byte count.
@@ -106,8 +108,17 @@ impl ProviderTable {
         end: LogPosition,
         checkpoint: Checkpoint,
     ) -> HeadRow<'a> {
-        let BucketInfo { record, ref role, latest_epoch, ref policy, policy_version, horizon, limits, incarnation } =
-            *info;
+        let BucketInfo {
+            record,
+            ref role,
+            latest_epoch,
+            ref policy,
+            policy_version,
+            horizon,
+            ref devices,
+            limits,
+            incarnation,
+        } = *info;
         let BucketRecord { bucket: _, owner, epoch, primaries } = record;
         let Checkpoint { round, size, byte_count, live_byte_count, root, is_sealed, .. } = checkpoint;
         let list_limits = |Limits { quota_bytes, write_limit_bytes, paid_until_ms }| {
@@ -121,6 +132,7 @@ impl ProviderTable {
             role: Cow::Borrowed(role),
             policy: (Cow::Borrowed(policy), Varint(policy_version)),
             horizon: [horizon.write_time_us, horizon.collapse_count].map(Varint),
+            devices: Cow::Borrowed(devices),
             limits: limits.map(list_limits),
             frontier: end.frontier,
             counts: [end.byte_count, round, size, byte_count, live_byte_count].map(Varint),
@@ -138,6 +150,7 @@ impl ProviderTable {
             role,
             policy,
             horizon,
+            devices,
             limits,
             frontier,
             counts,
@@ -157,9 +170,18 @@ impl ProviderTable {
         });
         let horizon = Horizon { write_time_us: horizon[0].0, collapse_count: horizon[1].0 };
         let (policy, Varint(policy_version)) = policy;
-        let (role, policy) = (role.into_owned(), policy.into_owned());
-        let info =
-            Cow::Owned(BucketInfo { record, role, latest_epoch, policy, policy_version, horizon, limits, incarnation });
+        let (role, policy, devices) = (role.into_owned(), policy.into_owned(), devices.into_owned());
+        let info = Cow::Owned(BucketInfo {
+            record,
+            role,
+            latest_epoch,
+            policy,
+            policy_version,
+            horizon,
+            devices,
+            limits,
+            incarnation,
+        });
         let [end_byte_count, round, size, byte_count, live_byte_count] = counts.map(|count| count.0);
         let epoch = checkpoint_epoch;
         let checkpoint = Checkpoint { bucket, epoch, round, size, byte_count, live_byte_count, root, is_sealed };

@@ -3,10 +3,10 @@
 use std::cell::Cell;
 use std::path::Path;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, anyhow, ensure};
 use bucketlog_proof::PublicKey;
 use bucketlog_proof::policy::KeyAccess;
-use bucketlog_vault::{Invitation, InvitationError, Keys};
+use bucketlog_vault::{BucketAccess, Invitation, InvitationError};
 use serde_json::json;
 
 use super::files::{convert_error, open_vault};
@@ -21,7 +21,7 @@ const MAX_INVITATION_BYTES: usize = 4 << 20;
 const FILE_KEYS_SEPARATOR: char = '.';
 
 pub fn print_key(context: &Context) -> Result<()> {
-    let key = Keys::derive(&context.get_profile()?.load_or_create_phrase()?).signing_key().public_key();
+    let key = context.load_or_create_keys()?.owner_key();
     context.print_result(json!({ "key": key }), &key.to_string())
 }
 
@@ -53,7 +53,12 @@ async fn invite_key(context: &Context, key: PublicKey, access: KeyAccess) -> Res
 pub async fn grant_auditor(context: &Context, key: PublicKey) -> Result<()> {
     let grant_access = async || {
         let bucket = open_owner_session(context, &key).await?.bucket;
-        Ok((bucket.id(), bucket.set_access(key, Some(KeyAccess::Audit)).await?.sequence))
+        // An auditor that has a bucket of its own signs with the group key of its devices.
+        let saved = match bucket.client().get_member_key(key).await? == key {
+            true => bucket.set_access(key, Some(KeyAccess::Audit)).await?,
+            false => bucket.set_member_access(key, Some(KeyAccess::Audit)).await?,
+        };
+        Ok((bucket.id(), saved.sequence))
     };
     let (bucket, sequence) = run_on_current_bucket(context, grant_access).await?;
     let text =
@@ -111,10 +116,17 @@ pub async fn join_bucket(context: &Context, mut invitation: String, owner: Optio
     }
     let (genesis, profile) = (context.load_genesis()?, context.get_profile()?);
     let network = genesis.network_id();
-    let keys = Keys::derive(&profile.load_phrase()?.context("this profile has no key; check --profile")?);
+    let keys = context.load_keys(&network)?.context("this profile has no key; check --profile")?;
     let (invitation, file_keys) = invitation.split_once(FILE_KEYS_SEPARATOR).unwrap_or((&invitation, ""));
     let file_keys = hex::decode(String::from_iter(file_keys.split_whitespace())).or(Err(InvitationError::Malformed))?;
-    let access = invitation.parse::<Invitation>()?.accept(&keys, &network)?;
+    let invitation: Invitation = invitation.parse()?;
+    let is_for_this_user = invitation.get_recipient() == keys.owner_key();
+    if let Some(current) =
+        profile.load_access(&network)?.filter(|access| access.owner == keys.owner_key() && is_for_this_user)
+    {
+        return Err(report_second_bucket(&current));
+    }
+    let access = invitation.accept(&keys, &network)?;
     // The messages have no complete key to copy, because only one from another source authenticates the sender.
     let owner = owner.or(profile.load_access(&network)?.map(|access| access.owner)).context(
         "anyone who knows this profile's key can invite it, and then read what it stores; ask the person whose bucket \
@@ -125,6 +137,9 @@ pub async fn join_bucket(context: &Context, mut invitation: String, owner: Optio
         "the invitation is from key {:.12}, but the expected owner is {owner}",
         access.owner
     );
+    if let Some(current) = profile.load_access(&network)?.filter(|current| current.owner != owner) {
+        return Err(report_second_bucket(&current));
+    }
     let bucket = context.open_bucket(genesis, &profile, &keys, &access).await?;
     profile.save_access(&network, &access)?;
     if !file_keys.is_empty() {
@@ -138,7 +153,17 @@ pub async fn join_bucket(context: &Context, mut invitation: String, owner: Optio
 async fn open_owner_session(context: &Context, key: &PublicKey) -> Result<Session> {
     let session = open_current_session(context).await?;
     let owner = session.access.owner;
-    ensure!(session.keys.signing_key().public_key() == owner, "only the bucket's owner, key {owner}, changes access");
+    ensure!(session.keys.owner_key() == owner, "only the bucket's owner, key {owner}, changes access");
     ensure!(*key != owner, "key {key} is the owner's, which always has access; pass the other profile's key");
+    let is_device = *key == session.keys.device_key() || session.bucket.get_grants().await?.has_device(key);
+    ensure!(!is_device, "key {key} is a device of the owner; see `bucketlog devices revoke`");
     Ok(session)
+}
+
+fn report_second_bucket(current: &BucketAccess) -> anyhow::Error {
+    anyhow!(
+        "a profile has one bucket on each network, and this one has bucket {:.12}; to use a folder of another user beside \
+         it, ask for `bucketlog share`, or else run `bucketlog key` with another --profile and have that key granted",
+        current.bucket()
+    )
 }

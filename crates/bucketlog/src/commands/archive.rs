@@ -6,9 +6,8 @@ use anyhow::{Context as _, Result, ensure};
 use bucketlog_client::{Archive, Error, ExportOptions, Source, VerificationCause};
 use bucketlog_proof::Genesis;
 use bucketlog_proof::file::archive::ArchiveSummary;
-use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase, build_metadata_filter};
+use bucketlog_vault::{BucketAccess, DeviceCredential, Keys, build_metadata_filter};
 
-use super::init::read_phrase;
 use super::switch::{open_current_session, open_selected_session, run_on_current_bucket, warn_if_replaced};
 use crate::context::Context;
 use crate::output::print_diagnostic;
@@ -18,7 +17,7 @@ use crate::progress::{create_byte_bar, set_copy_progress};
 pub struct ArchiveSession {
     pub archive: Archive,
     pub access: BucketAccess,
-    pub phrase: RecoveryPhrase,
+    pub keys: Keys,
 }
 
 pub async fn export_bucket(context: &Context, path: &Path, options: ExportOptions) -> Result<()> {
@@ -61,23 +60,34 @@ fn describe_failure(path: &Path, options: ExportOptions) -> String {
     format!("the export to {} is not complete{advice}", path.display())
 }
 
-/// Opens `path` with the profile's phrase, or else with one from stdin. It opens no connection.
+/// Opens `path` with the profile's keys, or else with a phrase from stdin. It opens no connection.
 ///
-/// The archive is trusted if the phrase's own key exported it, or if it is of the selected network or one that the
+/// The archive is trusted if the user's own key exported it, or if it is of the selected network or one that the
 /// profile has a bucket on.
 pub fn open_archive(context: &Context, path: &Path) -> Result<ArchiveSession> {
-    open_archive_of_network(context, path, None)
+    let archive = Archive::open(path)?;
+    let &ArchiveSummary { network, owner, .. } = archive.summary();
+    let find_device = || {
+        let devices = context.get_profile()?.list_devices()?;
+        anyhow::Ok(devices.iter().map(DeviceCredential::to_keys).max_by_key(|keys| keys.owner_key() == owner))
+    };
+    let keys = context.load_keys(&network)?.map_or_else(find_device, |keys| Ok(Some(keys)))?;
+    check_archive(context, path, archive, keys, None)
 }
 
-/// Like [`open_archive`], but also trusts the network of `genesis`.
-pub fn open_archive_of_network(context: &Context, path: &Path, genesis: Option<&Genesis>) -> Result<ArchiveSession> {
-    let (archive, profile) = (Archive::open(path)?, context.get_profile()?);
-    let phrase = profile
-        .load_phrase()?
-        .map_or_else(read_phrase, Ok)
-        .context("the profile has no recovery phrase, so the archive's phrase is expected on stdin")?;
-    let (keys, &ArchiveSummary { network, owner, exporter, .. }) = (Keys::derive(&phrase), archive.summary());
-    let accesses = [Some(keys.derive_owner_access()), profile.load_access(&network)?];
+/// Like [`open_archive`], with `keys` as the profile's. It also trusts the network of `genesis`.
+pub fn check_archive(
+    context: &Context,
+    path: &Path,
+    archive: Archive,
+    keys: Option<Keys>,
+    genesis: Option<&Genesis>,
+) -> Result<ArchiveSession> {
+    let keys = keys
+        .map_or_else(|| context.read_phrase().map(Keys::derive), Ok)
+        .context("the profile has no key, so the archive's recovery phrase is expected on stdin")?;
+    let &ArchiveSummary { network, owner, exporter, .. } = archive.summary();
+    let accesses = [Some(keys.derive_owner_access()), context.get_profile()?.load_access(&network)?];
     let is_known_network = accesses[1].is_some() || genesis.is_some_and(|genesis| genesis.network_id() == network);
     let access = accesses.into_iter().flatten().find(|access| access.owner == owner).with_context(|| {
         format!(
@@ -86,7 +96,7 @@ pub fn open_archive_of_network(context: &Context, path: &Path, genesis: Option<&
             path.display()
         )
     })?;
-    let is_trusted = [owner, keys.signing_key().public_key()].contains(&exporter)
+    let is_trusted = [owner, keys.owner_key(), keys.derive_issuer_key()].contains(&exporter)
         || is_known_network
         || context.load_genesis().is_ok_and(|genesis| genesis.network_id() == network);
     let reason = format!(
@@ -95,7 +105,7 @@ pub fn open_archive_of_network(context: &Context, path: &Path, genesis: Option<&
         path.display()
     );
     ensure!(is_trusted, Error::Verification(VerificationCause::Application(Source::new(reason))));
-    Ok(ArchiveSession { archive, access, phrase })
+    Ok(ArchiveSession { archive, access, keys })
 }
 
 /// The text result says the same on stdout.

@@ -12,11 +12,13 @@ use bucketlog_client::{
 use bucketlog_proof::file::EvidenceFile;
 use bucketlog_proof::mmr::hash_leaf;
 use bucketlog_proof::{BucketId, NetworkId, ProviderId};
+use bucketlog_vault::Profile;
 use bucketlog_vault::atomic_file::{PRIVATE_MODE, PUBLIC_MODE, replace_file};
-use bucketlog_vault::{Keys, Profile};
+use bucketlog_vault::files::devices::load_member_keys;
 use clap::Args;
 use serde::{Deserialize, Serialize};
 
+use super::files::convert_error;
 use super::switch::open_selected_session;
 use crate::context::Context;
 use crate::output::format_table;
@@ -64,7 +66,7 @@ pub struct ProviderSummary {
 
 pub async fn audit_bucket(context: &Context, options: AuditOptions) -> Result<()> {
     let (profile, network) = (context.get_profile()?, context.load_genesis()?.network_id());
-    let bucket = open_audited_bucket(context, &profile, options.bucket).await?;
+    let bucket = open_audited_bucket(context, options.bucket).await?;
     let scope = if options.full { AuditScope::Full } else { AuditScope::Samples { count: options.samples } };
     let progress = crate::progress::create_spinner("auditing; a primary that fails has 30 s to answer on the ledger");
     let report = bucket.audit(scope).await;
@@ -117,10 +119,17 @@ fn get_summary_path(profile: &Profile, network: &NetworkId, bucket: &BucketId) -
     Ok(profile.create_state_directory(network)?.join(format!("audit-{bucket}.json")))
 }
 
-async fn open_audited_bucket(context: &Context, profile: &Profile, bucket: Option<BucketId>) -> Result<Bucket> {
+async fn open_audited_bucket(context: &Context, bucket: Option<BucketId>) -> Result<Bucket> {
     let Some(bucket) = bucket else { return Ok(open_selected_session(context).await?.bucket) };
-    let phrase = profile.load_phrase()?.context("this profile has no key; run `bucketlog key`, or check --profile")?;
-    Ok(context.create_transient_client()?.open_bucket(bucket, Keys::derive(&phrase).signing_key()).await?)
+    let client = context.create_transient_client()?;
+    let keys = context.load_keys(client.network_id())?;
+    let keys = keys.context("this profile has no key; run `bucketlog key`, or check --profile")?;
+    let handle = client.open_bucket(bucket, keys.signing_key()).await?;
+    if !keys.is_device() || handle.record().owner == keys.owner_key() {
+        return Ok(handle);
+    }
+    let member_keys = load_member_keys(&client, &keys).await.map_err(convert_error)?;
+    Ok(client.open_bucket(bucket, member_keys.signing_key()).await?)
 }
 
 /// Writes the audit's evidence, if it has any.

@@ -2,14 +2,14 @@
 
 use std::path::Path;
 use std::pin::pin;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use bucketlog_client::{Bucket, Error, KeptReceipt, Refusal, generate_write_id};
 use bucketlog_proof::fresh::hash_policy;
 use bucketlog_proof::{Checkpoint, Deletion, EntryHeader, EntryKind, Policy, ProviderId, PublicKey};
 use bucketlog_vault::files::{EncryptedBlob, FileError, Vault, is_file_entry};
-use bucketlog_vault::{BlobCipher, CipherError, LockedWrite, MAX_PLAINTEXT_BYTES, UnconfirmedWrite};
+use bucketlog_vault::{BlobCipher, CipherError, LockedWrite, MAX_PLAINTEXT_BYTES, Profile, UnconfirmedWrite};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use serde_json::json;
 
@@ -49,6 +49,8 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
         // An import gives its copies new write IDs, so the primaries of another bucket do not recognize a retry.
         let may_be_imported = (locked.writes.last())
             .is_some_and(|write| is_other_bucket(write) || write.origin.is_none() && session.access.bucket_index > 0);
+        // An entry's ID includes its writer, and the profile may have had another key at the earlier attempt.
+        let may_be_imported = may_be_imported || session.keys.is_device() && is_before_enrollment(&session, locked);
         let inspect_log = async {
             if let Some(write) = &retried_write
                 && has_revoked_member(&session, &vault, write).await?
@@ -57,10 +59,7 @@ async fn append_plaintext(context: &Context, plaintext: &[u8], receipt_file: Opt
                     return Ok((true, Some(position)));
                 }
                 // The bytes need another key, and a primary that holds this entry must not save it afterwards.
-                match session.bucket.withdraw_write(write.write_id).await {
-                    Ok(_) | Err(Error::Refused { refusal: Refusal::Expired { .. }, .. }) => {}
-                    Err(error) => return Err(error.into()),
-                }
+                withdraw_write(&session.bucket, write).await?;
                 return Ok((true, find_write(&session, locked).await?));
             }
             Ok((false, if may_be_imported { find_write(&session, locked).await? } else { None }))
@@ -163,6 +162,31 @@ async fn create_write(session: &Session, vault: &Vault, plaintext: &[u8]) -> Res
     })
 }
 
+/// Withdraws the profile's unconfirmed appends in `bucket`, whose key the profile is about to lose. Their retries will have
+/// another writer, so a primary that still holds one of the entries would save its plaintext twice.
+pub async fn withdraw_unconfirmed_writes(profile: &Profile, bucket: &Bucket) -> Result<()> {
+    for write in profile.list_unconfirmed_writes(bucket.client().network_id())? {
+        if write.origin.is_none_or(|(id, _)| id == bucket.id()) {
+            withdraw_write(bucket, &write).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn withdraw_write(bucket: &Bucket, write: &UnconfirmedWrite) -> Result<()> {
+    match bucket.withdraw_write(write.write_id).await {
+        Ok(_) | Err(Error::Refused { refusal: Refusal::Expired { .. }, .. }) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Returns true if the device's key may be newer than the first attempt of `locked`.
+fn is_before_enrollment(session: &Session, locked: &LockedWrite) -> bool {
+    let modified = session.profile.get_device_path(&session.network).metadata().and_then(|file| file.modified());
+    let attempt_time = UNIX_EPOCH + Duration::from_micros(locked.writes[0].write_id.get_time_us());
+    modified.ok().is_none_or(|time| time >= attempt_time)
+}
+
 /// Returns true if a key that can decrypt `write` has lost that access.
 async fn has_revoked_member(session: &Session, vault: &Vault, write: &UnconfirmedWrite) -> Result<bool> {
     let (bucket, owner) = (&session.bucket, &session.access.owner);
@@ -181,6 +205,11 @@ async fn has_revoked_member(session: &Session, vault: &Vault, write: &Unconfirme
         sequences.extend(pin!(find_policies(bucket, (0..start).rev())).try_next().await?);
     }
     let mut members = write.members.clone().unwrap_or_default();
+    // Before the first policy entry, every device has the key and no policy lists them.
+    let is_initial = members.is_empty() && sequences.iter().all(|sequence| *sequence >= start);
+    if is_initial && grants.devices.is_some() && !sequences.is_empty() {
+        return Ok(true);
+    }
     for sequence in sequences {
         members.extend(list_members(&Policy::from_blob(&bucket.read(sequence).await?.blob)?, owner));
     }
@@ -193,9 +222,9 @@ fn find_policies(bucket: &Bucket, sequences: impl Iterator<Item = u64>) -> impl 
         .try_filter_map(async |(sequence, header)| Ok((header.kind == EntryKind::Policy).then_some(sequence)))
 }
 
-/// Lists the granted keys that may decrypt. A fence has none.
+/// Lists the granted keys and the devices that may decrypt. A fence has no granted keys.
 fn list_members(policy: &Policy, owner: &PublicKey) -> Vec<PublicKey> {
-    policy.writers.iter().chain(&policy.readers).copied().filter(|key| policy.may_decrypt(owner, key)).collect()
+    policy.list_recipients().filter(|key| policy.may_decrypt(owner, key)).collect()
 }
 
 fn read_headers(

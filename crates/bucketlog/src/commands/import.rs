@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
 use bucketlog::files::load_genesis;
-use bucketlog_client::{DiskStore, Error, ImportConflict, ImportOptions, InputError};
-use bucketlog_vault::files::import_files;
-use bucketlog_vault::{BucketAccess, Keys};
+use bucketlog_client::{Archive, DiskStore, Error, ImportConflict, ImportOptions, InputError};
+use bucketlog_proof::NetworkId;
+use bucketlog_vault::files::{FileError, Vault, VaultOptions, import_files};
+use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase};
 use serde_json::json;
 
-use super::archive::{ArchiveSession, open_archive_of_network, warn_unless_fresh};
+use super::archive::{ArchiveSession, check_archive, warn_unless_fresh};
+use super::init::enroll_profile;
 use super::market::{RequestOptions, print_import_request};
 use super::switch::adopt_bucket;
 use crate::context::{Context, Session};
@@ -28,15 +30,16 @@ pub async fn import_archive(
 ) -> Result<()> {
     let (genesis, profile) = (context.load_genesis()?, context.get_profile()?);
     let source_genesis = source_network.map(load_genesis).transpose().context("cannot load --source-network")?;
-    let ArchiveSession { archive, phrase, .. } = open_archive_of_network(context, path, source_genesis.as_ref())?;
+    let archive = Archive::open(path)?;
+    let (keys, phrase) = select_keys(context, &genesis.network_id(), &archive).await?;
+    let ArchiveSession { archive, keys, .. } =
+        check_archive(context, path, archive, Some(keys), source_genesis.as_ref())?;
     let archive = if allows_damage { archive.allow_damage() } else { archive };
-    let (keys, summary) = (Keys::derive(&phrase), *archive.summary());
-    let owner = keys.signing_key().public_key();
+    let (owner, summary) = (keys.owner_key(), *archive.summary());
     ensure!(summary.owner == owner, "only the bucket's owner, key {:.12}, can import its archive", summary.owner);
     if let Some(access) = profile.load_access(&genesis.network_id())? {
         ensure!(access.owner == owner, "this profile has joined bucket {}; use another --profile", access.bucket());
     }
-    profile.save_phrase(&phrase)?;
     if request.request {
         return print_import_request(context, keys.signing_key(), &archive, options, &request)
             .await
@@ -49,6 +52,9 @@ pub async fn import_archive(
     let result = import_files(&client, &archive, &keys, options, |progress| set_copy_progress(&bar, progress)).await;
     drop(bar);
     let imported = result.map_err(|error| add_advice(error.into(), path))?;
+    if let Some(phrase) = &phrase {
+        enroll_profile(&client, &profile, phrase, imported.bucket_index, &Default::default()).await?;
+    }
     let access = BucketAccess { bucket_index: imported.bucket_index, ..keys.derive_owner_access() };
     let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
     let session = Session { network: *client.network_id(), profile, keys, access, bucket };
@@ -95,6 +101,35 @@ pub async fn import_archive(
         ));
     }
     context.print_result(json, &text)
+}
+
+/// Returns the keys that import `archive`. If they are not the profile's, it also returns their phrase, with which the
+/// profile's device gets the keys of the imported files.
+async fn select_keys(
+    context: &Context,
+    network: &NetworkId,
+    archive: &Archive,
+) -> Result<(Keys, Option<RecoveryPhrase>)> {
+    let phrase = match context.load_keys(network)? {
+        Some(keys) if !context.use_phrase => {
+            let summary = archive.summary();
+            if !keys.is_device() || summary.network == *network || summary.owner != keys.owner_key() {
+                return Ok((keys, None));
+            }
+            // A device has the keys of another network's files only after an earlier import of them.
+            let vault =
+                Vault::open(archive.clone(), &keys, &keys.derive_owner_access(), VaultOptions::default()).await?;
+            if !matches!(vault.refresh().await, Err(FileError::MissingKey { .. })) {
+                return Ok((keys, None));
+            }
+            context.get_profile()?.load_phrase()?.filter(|phrase| Keys::derive(phrase).owner_key() == summary.owner)
+        }
+        _ => None,
+    };
+    let phrase = phrase.map_or_else(|| context.read_phrase().cloned(), Ok);
+    let phrase =
+        phrase.context("the profile has no key for this archive here, so its recovery phrase is expected on stdin")?;
+    Ok((Keys::derive(&phrase), Some(phrase)))
 }
 
 fn add_advice(error: anyhow::Error, path: &Path) -> anyhow::Error {

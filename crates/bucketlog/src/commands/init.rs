@@ -1,32 +1,52 @@
-//! `init` and `init --recover`.
+//! `init`, which enrolls this device in a new bucket, by the recovery phrase, or by a pairing code.
 
-use std::io::{self, BufRead, IsTerminal};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
+
 use bucketlog_client::{Bucket, Client, Error, InputError, UnavailableCause};
 use bucketlog_proof::{BucketId, Primaries, SigningKey};
-use bucketlog_vault::{BucketAccess, Keys, PhraseError, RecoveryPhrase};
+use bucketlog_vault::device::{NameRequest, Seed};
+use bucketlog_vault::files::devices::{Enrolled, enroll_device};
+use bucketlog_vault::files::pairing::{Paired, PairingCode, join_pairing};
+use bucketlog_vault::{BucketAccess, DeviceName, Keys, Profile, RecoveryKey, RecoveryPhrase};
+use clap::Args;
 use serde_json::{Value, json};
 
+use super::entries::withdraw_unconfirmed_writes;
+use super::files::{build_vault_options, convert_error};
 use super::market::check_not_deleted;
 use super::read_input;
 use crate::context::Context;
 use crate::output::print_diagnostic;
+use crate::phrase::{MAX_SECRET_BYTES, read_phrase, read_secret};
 
-const MAX_PHRASE_BYTES: usize = 64 << 10;
+#[derive(Args, Default)]
+pub struct DeviceOptions {
+    /// This device's name in `devices` and `history` [default: the host name]
+    #[arg(long, value_name = "NAME", conflicts_with = "request")]
+    device_name: Option<DeviceName>,
+    /// Store the recovery phrase instead of a device key; whoever reads the profile then owns the bucket for good
+    #[arg(long, conflicts_with_all = ["device_name", "pair", "request"])]
+    keep_phrase: bool,
+    /// Also print a recovery key under the password in FILE; with --recover, read such a key from stdin
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["pair", "request"])]
+    password_file: Option<PathBuf>,
+}
 
-/// The phrase is durable before the bucket exists, so that repeating an interrupted `init` finds the same bucket.
-pub async fn create_bucket(context: &Context, primaries: Option<Primaries>) -> Result<()> {
+/// The phrase is durable from before the bucket exists until it is printed, so that an interrupted `init` can be repeated.
+pub async fn create_bucket(context: &Context, primaries: Option<Primaries>, options: &DeviceOptions) -> Result<()> {
     let (client, profile) = (context.create_transient_client()?, context.get_profile()?);
     if let Some(access) = profile.load_access(client.network_id())? {
+        let path = profile.get_phrase_path();
         bail!(
-            "profile {} already has bucket {}, and its phrase is in {}; for a new bucket, pass another --profile",
+            "profile {} already has bucket {}{}; for a new bucket, pass another --profile",
             profile.directory().display(),
             access.bucket(),
-            profile.get_phrase_path().display()
+            if path.exists() { format!(", and its phrase is in {}", path.display()) } else { String::new() }
         );
     }
+    let password = options.password_file.as_deref().map(read_password).transpose()?;
     let primaries = match primaries {
         Some(primaries) => Some(primaries),
         None if profile.load_phrase()?.is_some() => None,
@@ -34,26 +54,35 @@ pub async fn create_bucket(context: &Context, primaries: Option<Primaries>) -> R
         None => Some(client.select_primaries().await?),
     };
     let phrase = profile.load_or_create_phrase()?;
+    let recovery_key = password.map(|password| RecoveryKey::create(&phrase, &password)).transpose()?;
     let keys = Keys::derive(&phrase);
     let bucket_index = client.find_current_bucket_index(keys.signing_key()).await?.unwrap_or(0);
-    let access = BucketAccess { bucket_index, ..keys.derive_owner_access() };
-    client.create_bucket(keys.signing_key(), access.bucket_index, primaries).await?;
-    let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
+    client.create_bucket(keys.signing_key(), bucket_index, primaries).await?;
+    let name = enroll_profile(&client, &profile, &phrase, bucket_index, options).await?;
     // This is the last step that can fail, because after it a repeated `init` does not print the phrase.
-    profile.save_access(client.network_id(), &access)?;
+    let (mut json, mut text) = select_bucket(context, &client, &profile, bucket_index, name).await?;
 
-    let (mut json, text) = describe_bucket(&bucket);
     let words = phrase.expose_words();
     json["recovery_phrase"] = words.as_str().into();
-    let advice = "Write the phrase down and keep it secret. It alone restores the bucket on another device.";
-    context.print_result(json, &format!("{text}\nRecovery phrase:\n  {words}\n{advice}"))
+    if let Some(key) = recovery_key {
+        json["recovery_key"] = key.to_string().into();
+        text += &format!("\nRecovery key, which needs the password:\n  {key}");
+    }
+    let storage = if options.keep_phrase { "" } else { " This device does not store it." };
+    let advice = format!("Write the phrase down and keep it secret.{storage} It alone restores the bucket.");
+    context.print_result(json, &format!("{text}\nRecovery phrase:\n  {words}\n{advice}"))?;
+    remove_phrase(&profile, &phrase, options)
 }
 
-/// Stores nothing unless the ledger knows the phrase's bucket.
-pub async fn recover_bucket(context: &Context, bucket_index: Option<u32>) -> Result<()> {
+/// Stores nothing unless the ledger knows the phrase's bucket. On a profile that stores the phrase, it is the migration.
+pub async fn recover_bucket(context: &Context, bucket_index: Option<u32>, options: &DeviceOptions) -> Result<()> {
     let (client, profile) = (context.create_transient_client()?, context.get_profile()?);
-    let phrase = read_phrase()?;
+    let phrase = match options.password_file.as_deref().map(read_password).transpose()? {
+        Some(password) => read_secret("recovery key")?.parse::<RecoveryKey>()?.decrypt_phrase(&password)?,
+        None => read_phrase()?,
+    };
     let keys = Keys::derive(&phrase);
+    profile.check_owner(client.network_id(), &keys.owner_key())?;
     let mut pinned_generation = None;
     let bucket_index = match bucket_index {
         Some(index) => {
@@ -64,16 +93,154 @@ pub async fn recover_bucket(context: &Context, bucket_index: Option<u32>) -> Res
             format!("the phrase is valid but owns no bucket on network {:.12}; check --network", client.network_id())
         })?,
     };
-    let access = BucketAccess { bucket_index, ..keys.derive_owner_access() };
-    profile.save_phrase(&phrase)?;
-    let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await?;
-    profile.save_access(client.network_id(), &access)?;
+    // A later `switch` selects the current bucket without the phrase.
+    if pinned_generation.is_some()
+        && let Ok(Some(current_index)) = client.find_current_bucket_index(keys.signing_key()).await
+    {
+        enroll_profile(&client, &profile, &phrase, current_index, options).await?;
+    }
+    let name = enroll_profile(&client, &profile, &phrase, bucket_index, options).await?;
+    let (json, text) = select_bucket(context, &client, &profile, bucket_index, name).await?;
     profile.save_pin(client.network_id(), pinned_generation)?;
-    if let Err(error) = check_not_deleted(&client.get_agreement(bucket.id()).await?) {
+    remove_phrase(&profile, &phrase, options)?;
+    if let Err(error) =
+        check_not_deleted(&client.get_agreement(BucketId::derive(&keys.owner_key(), bucket_index)).await?)
+    {
         print_diagnostic(&format!("warning: {error}"));
     }
-    let (json, text) = describe_bucket(&bucket);
     context.print_result(json, &text)
+}
+
+pub async fn pair_bucket(context: &Context, code: &PairingCode, options: &DeviceOptions) -> Result<()> {
+    let (client, profile) = (context.create_transient_client()?, context.get_profile()?);
+    let seed = select_seed(&client, &profile).await?;
+    // Only a revoked device pairs again, because any other profile has a key that the pairing must not replace.
+    let is_revoked = profile.load_device(client.network_id())?.is_some_and(|credential| credential.seed != seed);
+    if let Some(access) = profile.load_access(client.network_id())?.filter(|_| !is_revoked) {
+        bail!(
+            "profile {} already has bucket {}; pass another --profile",
+            profile.directory().display(),
+            access.bucket()
+        );
+    }
+    let paired = join_pairing(&client, code, seed, &options.to_name_request()).await.map_err(convert_error)?;
+    let Paired { credential, name, bucket_index } = paired;
+    profile.save_device(credential)?;
+    let (json, text) = select_bucket(context, &client, &profile, bucket_index, Some(name)).await?;
+    context.print_result(json, &text)
+}
+
+/// Gives the profile a device key of the owner of `phrase`, and returns its name. A current device stays as it is, and
+/// gets the keys of the bucket `bucket_index`.
+pub async fn enroll_profile(
+    client: &Client,
+    profile: &Profile,
+    phrase: &RecoveryPhrase,
+    bucket_index: u32,
+    options: &DeviceOptions,
+) -> Result<Option<DeviceName>> {
+    if options.keep_phrase {
+        return Ok(profile.save_phrase(phrase).map(|()| None)?);
+    }
+    let (keys, seed) = (Keys::derive(phrase), select_seed(client, profile).await?);
+    let vault_options =
+        build_vault_options(profile, client.network_id(), BucketId::derive(&keys.owner_key(), bucket_index))?;
+    let result = enroll_device(client, &keys, bucket_index, (seed, &options.to_name_request()), vault_options).await;
+    let Enrolled { credential, name, read_error } = result.map_err(convert_error)?;
+    let is_migration =
+        profile.load_device(client.network_id())?.is_none() && profile.load_access(client.network_id())?.is_some();
+    if is_migration {
+        // The stored phrase may be the only key of some files.
+        read_error
+            .map_or(Ok(()), |error| Err(convert_error(error)))
+            .context("the profile keeps its phrase, because the bucket cannot be read")?;
+        let bucket = client.open_owned_bucket(keys.signing_key(), bucket_index).await?;
+        // A bucket that refuses a withdrawal refuses the entry too.
+        match withdraw_unconfirmed_writes(profile, &bucket).await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Refused { .. })) => {}
+            result => result?,
+        }
+    } else if let Some(error) = read_error {
+        print_diagnostic(&format!(
+            "warning: the bucket cannot be read: {error}; if this device later lacks a key, repeat `bucketlog init --recover`"
+        ));
+    }
+    profile.save_device(credential)?;
+    Ok(Some(name))
+}
+
+pub fn read_password(path: &Path) -> Result<String> {
+    ensure!(path != Path::new("-"), "--password-file must be a file, because stdin has the phrase or the key");
+    String::from_utf8(read_input(path, MAX_SECRET_BYTES)?).context("--password-file is not UTF-8 text")
+}
+
+pub fn describe_bucket(bucket: &Bucket) -> (Value, String) {
+    let providers = bucket.record().primaries.0;
+    let [first, second, third] = providers;
+    let text = format!("Bucket: {}\nProviders:\n  {first}\n  {second}\n  {third}", bucket.id());
+    (json!({ "bucket": bucket.id(), "providers": providers }), text)
+}
+
+impl DeviceOptions {
+    fn to_name_request(&self) -> NameRequest {
+        let host_name = rustix::system::uname().nodename().to_string_lossy().parse().ok();
+        let name =
+            self.device_name.clone().or(host_name).unwrap_or_else(|| "device".parse().expect("the name is valid"));
+        NameRequest { name, allows_suffix: self.device_name.is_none() }
+    }
+}
+
+/// Returns the secret of the profile's device, or that of an interrupted or a new enrollment if it has no current one.
+async fn select_seed(client: &Client, profile: &Profile) -> Result<Seed> {
+    let is_revoked = async |seed: &Seed| {
+        let key = SigningKey::from_seed(seed).public_key();
+        let set = client.get_device_set(client.get_account_key(key).await?).await?;
+        anyhow::Ok(set.is_some_and(|set| set.find_device(&key).is_none()))
+    };
+    if let Some(credential) = profile.load_device(client.network_id())?
+        && !is_revoked(&credential.seed).await?
+    {
+        return Ok(credential.seed);
+    }
+    let seed = profile.load_or_create_next_seed(client.network_id())?;
+    if !is_revoked(&seed).await? {
+        return Ok(seed);
+    }
+    profile.remove_next_seed(client.network_id())?;
+    Ok(profile.load_or_create_next_seed(client.network_id())?)
+}
+
+/// Makes the owner's bucket `bucket_index` the profile's, and describes it.
+async fn select_bucket(
+    context: &Context,
+    client: &Client,
+    profile: &Profile,
+    bucket_index: u32,
+    name: Option<DeviceName>,
+) -> Result<(Value, String)> {
+    let keys = profile.load_keys(client.network_id())?.context("the profile's key has been removed")?;
+    let access = BucketAccess { bucket_index, ..keys.derive_owner_access() };
+    let bucket = context.open_bucket(client.genesis().clone(), profile, &keys, &access).await?;
+    profile.save_access(client.network_id(), &access)?;
+    let (mut json, mut text) = describe_bucket(&bucket);
+    if let Some(name) = name {
+        json["device_name"] = name.as_str().into();
+        text += &format!("\nThis device: {name}");
+    }
+    Ok((json, text))
+}
+
+fn remove_phrase(profile: &Profile, phrase: &RecoveryPhrase, options: &DeviceOptions) -> Result<()> {
+    if !options.keep_phrase
+        && let Some(network) = profile.remove_phrase(phrase)?
+    {
+        print_diagnostic(&format!(
+            "warning: the profile keeps the phrase for its bucket on network {network:.12}; run `bucketlog init --recover` \
+             with that --network too, or delete that network's directory in {}/networks and repeat this command",
+            profile.directory().display()
+        ));
+    }
+    Ok(())
 }
 
 /// Returns the ledger's generation of `owner`'s bucket `bucket_index`, unless that is known to have no successor.
@@ -84,29 +251,5 @@ async fn find_replaced_generation(client: &Client, owner: &SigningKey, bucket_in
     match client.follow_successors(&owner.public_key(), bucket_index, owner).await {
         Err(Error::Unavailable(UnavailableCause::AmbiguousSuccessor { .. })) => Ok(Some(state.generation)),
         result => Ok((result? != bucket_index).then_some(state.generation)),
-    }
-}
-
-pub fn describe_bucket(bucket: &Bucket) -> (Value, String) {
-    let providers = bucket.record().primaries.0;
-    let [first, second, third] = providers;
-    let text = format!("Bucket: {}\nProviders:\n  {first}\n  {second}\n  {third}", bucket.id());
-    (json!({ "bucket": bucket.id(), "providers": providers }), text)
-}
-
-pub fn read_phrase() -> Result<RecoveryPhrase> {
-    if !io::stdin().is_terminal() {
-        let bytes = read_input(Path::new("-"), MAX_PHRASE_BYTES)?;
-        return Ok(str::from_utf8(&bytes).context("the recovery phrase is not UTF-8 text")?.parse()?);
-    }
-    print_diagnostic("Type the 24 words of the recovery phrase:");
-    let mut text = String::new();
-    loop {
-        let byte_count = io::stdin().lock().read_line(&mut text).context("cannot read stdin")?;
-        match text.parse() {
-            // An empty line or the end of input ends an incomplete phrase.
-            Err(PhraseError::WordCount { actual: ..24 }) if byte_count > 1 => {}
-            result => return Ok(result?),
-        }
     }
 }

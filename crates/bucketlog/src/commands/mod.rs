@@ -5,13 +5,14 @@ mod archive;
 pub mod audit;
 mod cluster;
 mod demo;
+pub mod devices;
 pub mod disks;
 mod dispute;
 mod entries;
 mod evidence;
 pub mod files;
 mod import;
-mod init;
+pub mod init;
 pub mod market;
 mod members;
 mod migrate;
@@ -26,8 +27,10 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail};
 use bucketlog::files::read_bounded;
-use bucketlog_client::{Error as ClientError, ImportOptions};
+use bucketlog_client::{Error as ClientError, ImportOptions, Refusal};
 use bucketlog_proof::policy::KeyAccess;
+use bucketlog_vault::Keys;
+use bucketlog_vault::files::FileError;
 use futures::future::OptionFuture;
 use procfs::process::Process;
 use tokio::runtime::Builder;
@@ -81,8 +84,15 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Init { providers, request, .. } if request.request => {
             block_on(market::print_bucket_request(context, providers, request))
         }
-        Command::Init { providers, recover: false, .. } => block_on(init::create_bucket(context, providers)),
-        Command::Init { recover: true, bucket_index, .. } => block_on(init::recover_bucket(context, bucket_index)),
+        Command::Init { pair: Some(code), device, .. } => block_on(init::pair_bucket(context, &code, &device)),
+        Command::Init { providers, recover: false, device, .. } => {
+            block_on(init::create_bucket(context, providers, &device))
+        }
+        Command::Init { recover: true, bucket_index, device, .. } => {
+            block_on(init::recover_bucket(context, bucket_index, &device))
+        }
+        Command::Devices { command } => block_on(devices::run_device_command(context, command)),
+        Command::RecoveryKey { password_file } => devices::print_recovery_key(context, &password_file),
         Command::Files(command) => block_on_threads(files::run_file_command(context, command)),
         Command::Append { file, receipt } => block_on(entries::append_file(context, &file, receipt.as_deref())),
         Command::Read { sequence, provider } => block_on(entries::read_entry(context, sequence, provider)),
@@ -133,8 +143,27 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
     }
 }
 
+/// Returns `error`, or the cause that only the ledger shows.
+pub fn explain_error(context: &Context, error: anyhow::Error) -> anyhow::Error {
+    let is_refused = matches!(
+        error.downcast_ref(),
+        Some(ClientError::Refused { refusal: Refusal::Unauthorized, .. } | ClientError::LedgerRejected(_))
+    );
+    let is_revoked = async {
+        let client = context.create_transient_client()?;
+        let keys = context.get_profile()?.load_keys(client.network_id())?.filter(Keys::is_device);
+        let Some(keys) = keys.filter(|_| !context.use_phrase) else { return Ok(false) };
+        let set = timeout(AGREEMENT_TIMEOUT, client.get_device_set(keys.owner_key())).await??;
+        Ok(set.is_none_or(|set| set.find_device(&keys.device_key()).is_none()))
+    };
+    if is_refused && block_on(is_revoked).unwrap_or(false) {
+        return anyhow::anyhow!("{} ({error:#})", FileError::DeviceRevoked);
+    }
+    explain_unavailability(context, error)
+}
+
 /// Returns `error`, or its cause if that is the deletion of the command's bucket, for which no primary answers.
-pub fn explain_unavailability(context: &Context, error: anyhow::Error) -> anyhow::Error {
+fn explain_unavailability(context: &Context, error: anyhow::Error) -> anyhow::Error {
     let (Some(ClientError::Unavailable { .. }), Some(bucket)) = (error.downcast_ref(), context.opened_bucket.get())
     else {
         return error;

@@ -154,7 +154,7 @@ pub async fn switch_bucket(context: &Context, bucket_index: Option<u32>) -> Resu
     let (Session { network, profile, keys, access, .. }, client) =
         (context.open_session().await?, context.create_transient_client()?);
     let key = keys.signing_key();
-    let is_owner = key.public_key() == access.owner;
+    let is_owner = key.account_key() == access.owner;
     let selected_index = match bucket_index {
         Some(index) => Ok(index),
         None if is_owner => {

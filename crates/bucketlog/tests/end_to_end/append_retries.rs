@@ -15,7 +15,7 @@ use crate::migration_sdk::create_client;
 
 /// Leaves the profile and bucket 0 as an `append` of `plaintext` does that is killed before it prints its result.
 fn store_unconfirmed_write(cluster: &TestCluster, owner: &Owner, plaintext: &[u8], write_id: WriteId, is_saved: bool) {
-    let keys = Keys::derive(&owner.phrase.parse().unwrap());
+    let keys = owner.user.load_keys(cluster);
     let (access, network) = (keys.derive_owner_access(), cluster.cluster.genesis().network_id());
     let cipher = BlobCipher::new(&access);
     let blob = cipher.encrypt_blob(plaintext).unwrap();
@@ -270,7 +270,7 @@ fn store_write_without_members(
     plaintext: &[u8],
     is_private: bool,
 ) -> UnconfirmedWrite {
-    let keys = Keys::derive(&owner.phrase.parse().unwrap());
+    let keys = owner.user.load_keys(cluster);
     let (access, network) = (keys.derive_owner_access(), cluster.cluster.genesis().network_id());
     let (blob, size) = block_on(async {
         let bucket = create_client(cluster).open_owned_bucket(keys.signing_key(), 0).await.unwrap();
@@ -327,7 +327,7 @@ fn append_after_a_revocation_is_saved_once_although_the_first_entry_arrives_late
     user.get_json(&["revoke", &key]);
     let sequence = user.append_blob(b"note");
 
-    let keys = Keys::derive(&owner.phrase.parse().unwrap());
+    let keys = user.load_keys(&cluster);
     let result = block_on(async {
         let bucket = create_client(&cluster).open_owned_bucket(keys.signing_key(), 0).await.unwrap();
         bucket.submit(bucket.sign_blob(first.write_id, first.blob.into()).unwrap()).await.unwrap().await
@@ -336,4 +336,23 @@ fn append_after_a_revocation_is_saved_once_although_the_first_entry_arrives_late
     let has_note = |sequence: &u64| user.run_command(&["read", &sequence.to_string()], b"").stdout == b"note";
     let size = user.get_json(&["head"])["size"].as_u64().unwrap();
     assert_eq!(Vec::from_iter((0..size).filter(has_note)), [sequence]);
+}
+
+#[test]
+fn unconfirmed_append_is_saved_once_although_a_device_key_replaces_the_phrase() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_user();
+    let phrase = user.get_json(&["init", "--keep-phrase"])["recovery_phrase"].as_str().unwrap().to_owned();
+    let (keys, owner) = (user.load_keys(&cluster), Owner { user, phrase, primaries: Default::default() });
+    store_unconfirmed_write(&cluster, &owner, b"saved", generate_write_id(), true);
+    let late = store_write_without_members(&cluster, &owner, b"late", false);
+    owner.user.get_stdout(&["init", "--recover"], owner.phrase.as_bytes());
+    assert_eq!(owner.user.append_blob(b"saved"), 0);
+    assert_eq!(owner.user.read_blob(owner.user.append_blob(b"late")), b"late");
+
+    let result = block_on(async {
+        let bucket = create_client(&cluster).open_owned_bucket(keys.signing_key(), 0).await.unwrap();
+        bucket.submit(bucket.sign_blob(late.write_id, late.blob.into()).unwrap()).await.unwrap().await
+    });
+    assert!(matches!(result, Err(Error::Refused { refusal: Refusal::Withdrawn, .. })), "{result:?}");
 }

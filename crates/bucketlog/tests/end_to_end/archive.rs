@@ -62,17 +62,18 @@ fn archive_and_phrase_restore_the_data_offline_and_on_another_network() {
     assert_eq!(importer.get_json(&["import", file])["resumed_count"], 6);
     assert!((0..).zip(&blobs).all(|(sequence, blob)| importer.read_blob(sequence) == *blob));
     // Two policy entries and a key entry replace the owner key, which a grant on the first network may have revealed.
-    assert_eq!(importer.append_blob(b"next"), 9);
+    // A third policy entry lists the device.
+    assert_eq!(importer.append_blob(b"next"), 10);
     let keys = Keys::derive(&phrase.parse().unwrap());
     let (access, client) = (keys.derive_owner_access(), || create_client(&other_cluster));
-    let [archived_key, later_key] = [4, 9].map(|sequence| {
+    let [archived_key, later_key] = [4, 10].map(|sequence| {
         let read_entry = async { client().open_owned_bucket(keys.signing_key(), 0).await?.read(sequence).await };
         let blob = block_on(read_entry).unwrap().blob;
         assert!(BlobCipher::new(&access).decrypt_blob(&blob).is_err());
         Keyring::new(&keys, &access).open_header(&blob).unwrap().key
     });
     assert_ne!(archived_key, later_key);
-    assert_eq!(importer.read_blob(9), b"next");
+    assert_eq!(importer.read_blob(10), b"next");
 }
 
 #[test]

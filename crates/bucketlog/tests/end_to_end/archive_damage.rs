@@ -74,12 +74,12 @@ fn each_damaged_blob_leaves_other_files_readable_and_no_listing_silently_wrong()
 #[test]
 fn import_skips_a_damaged_blob_only_on_request() {
     let (cluster, other_cluster) = (TestCluster::start_minimal(), TestCluster::start_minimal());
-    let mut user = cluster.create_owner().user;
+    let crate::harness::Owner { mut user, phrase, .. } = cluster.create_owner();
     let [_, contents] = put_files(&user, ["damaged", "intact"]);
     damage_entry(&user, export_entries(&user).iter().find(|entry| entry.blob.len() > contents.len()).unwrap());
     user.network_file = Some(other_cluster.cluster.network_file());
-    user.assert_failure(&["import", "damaged.archive"], b"", 3, "blob hash mismatch");
-    user.get_json(&["import", "damaged.archive", "--allow-missing"]);
+    user.assert_failure(&["import", "damaged.archive"], phrase.as_bytes(), 3, "blob hash mismatch");
+    user.get_json_with_stdin(&["import", "damaged.archive", "--allow-missing"], &phrase);
     assert!(user.get_stdout(&["get", "intact", "-"], b"") == contents);
     assert!(!user.run_command(&["get", "damaged", "-"], b"").status.success());
 }

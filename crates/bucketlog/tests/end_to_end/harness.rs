@@ -6,6 +6,7 @@ use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use bucketlog::cluster::{Cluster, ClusterOptions, Launcher, Signal};
+use bucketlog_vault::{Keys, Profile};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -34,6 +35,12 @@ impl User {
         let granted = owner.get_json(&[&["grant", &key], options].concat());
         self.get_json(&["join", granted["invitation"].as_str().unwrap(), "--owner", &owner.get_key()]);
         key
+    }
+
+    /// Returns the keys with which the default profile signs on the network of `cluster`.
+    pub fn load_keys(&self, cluster: &TestCluster) -> Keys {
+        let profile = Profile::new(self.get_path(".local/share/bucketlog/profile"));
+        profile.load_keys(&cluster.cluster.genesis().network_id()).unwrap().unwrap()
     }
 
     pub fn get_key(&self) -> String {
@@ -67,7 +74,12 @@ impl User {
 
     #[track_caller]
     pub fn get_json(&self, arguments: &[&str]) -> Value {
-        serde_json::from_slice(&self.get_stdout(&[arguments, &["--json"]].concat(), b"")).unwrap()
+        self.get_json_with_stdin(arguments, "")
+    }
+
+    #[track_caller]
+    pub fn get_json_with_stdin(&self, arguments: &[&str], stdin: &str) -> Value {
+        serde_json::from_slice(&self.get_stdout(&[arguments, &["--json"]].concat(), stdin.as_bytes())).unwrap()
     }
 
     /// Asserts the exit code, that stdout is empty, and that stderr contains `expected_message`.

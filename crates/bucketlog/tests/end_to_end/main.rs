@@ -12,6 +12,7 @@ mod commands;
 mod deletion;
 mod deployment;
 mod descriptors;
+mod devices;
 mod disks;
 mod disputes;
 mod equivocation;

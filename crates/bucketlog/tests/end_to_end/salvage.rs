@@ -166,7 +166,7 @@ fn check_salvage_of_last_write(sequence: u64) {
 
     let other_cluster = TestCluster::start_minimal();
     device.network_file = Some(other_cluster.cluster.network_file());
-    device.get_json(&["import", archives[0]]);
+    device.get_json_with_stdin(&["import", archives[0]], &phrase);
     assert_eq!(device.read_blob(sequence), b"last");
 }
 

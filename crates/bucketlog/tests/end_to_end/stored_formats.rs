@@ -59,10 +59,15 @@ impl Drop for RunningCluster {
 fn get_state(user: &User) -> Value {
     let providers = user.get_json(&["providers"])["providers"].as_array().unwrap().clone();
     let get_incarnation = |provider: &Value| (provider["id"].as_str().unwrap().into(), provider["incarnation"].clone());
+    // The releases that wrote the fixtures did not print this key.
+    let mut history = user.get_json(&["history"]);
+    for version in history["versions"].as_array_mut().unwrap() {
+        version.as_object_mut().unwrap().remove("device_name").unwrap();
+    }
     json!({
         "head": user.get_json(&["head"]),
         "grants": user.get_json(&["grants"]),
-        "history": user.get_json(&["history"]),
+        "history": history,
         "account": user.get_json(&["account"]),
         "incarnations": Value::Object(providers.iter().map(get_incarnation).collect()),
     })

@@ -23,6 +23,7 @@ use super::gaps::SavedRounds;
 use super::{Copies, PAGE_TIMEOUT_FACTOR, to_unreachable};
 use crate::archive::partial::{PartialArchive, WrittenEntry};
 use crate::archive::run_blocking;
+use crate::successor::{OPTIONAL_REQUEST_TIMEOUT, try_within};
 use crate::{Archive, Error, Failure, ImportConflict, LogEntry, ProviderFailures, UnavailableCause};
 
 /// An honest primary holds fewer proposals for one round.
@@ -36,6 +37,8 @@ pub(in crate::archive) struct OpenRound {
     saved: SavedRounds,
     head: Checkpoint,
     owner: PublicKey,
+    /// This handle's key, and the owner's current devices if the ledger has answered.
+    devices: Vec<PublicKey>,
 }
 
 /// The end of a salvaged archive.
@@ -50,7 +53,12 @@ impl Copies {
     /// Returns the valid proposals that extend `head`, and the evidence of later rounds.
     pub(in crate::archive) async fn read_open_round(&self, head: Checkpoint) -> Result<OpenRound, Error> {
         let (saved, owner) = (self.find_saved_rounds(head).await?, self.bucket.record().owner);
-        let (mut round, mut failures) = (OpenRound { candidates: Vec::new(), saved, head, owner }, Vec::new());
+        let mut devices = vec![self.bucket.key.public_key()];
+        if self.ledger_entry.is_some() {
+            let set = try_within(OPTIONAL_REQUEST_TIMEOUT, self.bucket.client.get_device_set(owner)).await.flatten();
+            devices.extend(set.iter().flat_map(|set| &set.devices).map(|device| device.key));
+        }
+        let (mut round, mut failures) = (OpenRound { candidates: Vec::new(), saved, head, owner, devices }, Vec::new());
         let results = join_all(self.connections.iter().map(|(_, connection)| self.read_pending(connection))).await;
         for ((provider, _), result) in self.connections.iter().zip(results) {
             for response in result.map_err(|failure| failures.push((*provider, failure))).unwrap_or_default() {
@@ -183,7 +191,7 @@ impl OpenRound {
     /// They are those of the round's winner. While that is unknown, they are those of every proposal that may have won.
     pub async fn select_tail(mut self, mut partial: PartialArchive) -> Result<(PartialArchive, Tail), Error> {
         run_blocking(move || {
-            let mut rules = AppendRules::new(self.owner, &self.candidates);
+            let mut rules = AppendRules { devices: self.devices, ..AppendRules::new(self.owner, &self.candidates) };
             if !self.candidates.is_empty() {
                 partial.visit_entries(|entry| rules.apply_entry(entry))?;
             }
@@ -227,6 +235,7 @@ fn check_parent(proposal: &Proposal, head: &Checkpoint) -> Result<(), VerifyErro
 /// Decides which of the proposed entries may follow a log.
 struct AppendRules {
     owner: PublicKey,
+    devices: Vec<PublicKey>,
     policy: Policy,
     policy_version: u64,
     horizon: Horizon,
@@ -242,6 +251,7 @@ impl AppendRules {
             candidates.iter().flat_map(|(_, entries)| entries).map(|signed| signed.entry.header.id()).collect();
         Self {
             owner,
+            devices: Vec::new(),
             policy: Policy::default(),
             policy_version: 0,
             horizon: Horizon::default(),
@@ -262,12 +272,17 @@ impl AppendRules {
             WrittenEntry::Other(header) => {
                 // A saved entry proves its writer's access, also after a lost one.
                 let access = if header.kind == EntryKind::Delete { KeyAccess::Delete } else { KeyAccess::Write };
-                if header.kind != EntryKind::Collapse && !self.policy.may_append(&self.owner, header) {
+                if header.kind != EntryKind::Collapse && !self.may_append(header) {
                     self.policy.set_access(header.writer, Some(access));
                 }
                 self.apply_header(header);
             }
         }
+    }
+
+    fn may_append(&self, header: &EntryHeader) -> bool {
+        let is_device = self.devices.contains(&header.writer) || self.policy.has_device(&header.writer);
+        self.policy.may_append(if is_device { &header.writer } else { &self.owner }, header)
     }
 
     fn apply_header(&mut self, header: &EntryHeader) {
@@ -283,7 +298,7 @@ impl AppendRules {
             EntryKind::Blob | EntryKind::Collapse => true,
         };
         is_well_formed
-            && self.policy.may_append(&self.owner, header)
+            && self.may_append(header)
             && !header.is_outdated_policy(self.policy_version)
             && !self.horizon.covers(header)
             && header.to_withdrawal().is_none_or(|withdrawal| !self.withdrawals.contains(&withdrawal))

@@ -39,6 +39,8 @@ pub enum DisputeRejection {
     OutdatedLimits,
     #[error("the bucket's limits had room for the entry")]
     WithinLimits,
+    #[error("the entry's writer is the owner or its device, and needs no grant")]
+    OwnerEntry,
 }
 
 impl From<DisputeRejection> for ApplyError {

@@ -84,7 +84,8 @@ impl<S: Store> Ledger<S> {
         }
         let BucketRecord { bucket, owner, primaries, .. } = self.get_active_record(&proposal.bucket)?;
         let allowance = if *disputer == owner { Allowance::OwnerDisputes } else { Allowance::GuestDisputes };
-        let is_waived = *disputer == promise.entry.writer && self.view().get_balance(disputer)? < DISPUTE_DEPOSIT;
+        let account = self.view().get_device_owner(&promise.entry.writer)?.unwrap_or(promise.entry.writer);
+        let is_waived = *disputer == account && self.view().get_balance(disputer)? < DISPUTE_DEPOSIT;
         let waiver = self.check_allowance(allowance, bucket.0)?.ok().filter(|_| is_waived);
         self.hold_deposit(&case, (disputer, DISPUTE_DEPOSIT), waiver)?;
 
@@ -147,7 +148,10 @@ impl<S: Store> Ledger<S> {
                 }
                 return Ok(self.dismiss_dispute(&case, row, DismissalReason::Invalid, Credits::ZERO)?);
             }
-            Finding::Revoked | Finding::Usage { .. } => {
+            Finding::NotGranted if self.is_owner_disputed(&case, &row)? => {
+                return Err(DisputeRejection::OwnerEntry.into());
+            }
+            Finding::Revoked | Finding::NotGranted | Finding::Usage { .. } => {
                 return Ok(self.dismiss_dispute(&case, row, DismissalReason::Invalid, Credits::ZERO)?);
             }
         };
@@ -343,6 +347,13 @@ impl<S: Store> Ledger<S> {
         Ok((self.view().count_uptime_ms(row.start_time_ms..time_ms)? <= RECEIPT_DEADLINE_MS).then_some(time_ms))
     }
 
+    /// Returns true if the writer of the entry of `case` needs no grant.
+    fn is_owner_disputed(&self, case: &Digest, row: &DisputeRow) -> Result<bool, ApplyError> {
+        let record = self.get_active_record(&row.value.bucket)?;
+        let entry = self.find_disputed_entry(case)?;
+        Ok(entry.map_or(Ok(false), |entry| self.view().has_owner_access(&record, &entry.writer))?)
+    }
+
     fn has_migrated(&self, row: &DisputeRow) -> Result<bool, StoreError> {
         Ok(self.view().find_active_epoch(&row.value.bucket)?.is_some_and(|(record, _)| record.epoch != row.value.epoch))
     }
@@ -371,7 +382,7 @@ impl<S: Store> Ledger<S> {
             && let Some(entry) = self.find_disputed_entry(case)?
         {
             let max_live_bytes = seal.checkpoint.byte_count.saturating_add(entry.blob_length.into());
-            let is_cancellable = entry.writer != active.owner
+            let is_cancellable = !view.has_owner_access(&active, &entry.writer)?
                 || entry.kind != EntryKind::Blob
                 // The policy of a replaced bucket also excludes its owner.
                 || view.get_replacement_state(&bucket)?.generation > 0

@@ -299,6 +299,11 @@ impl<S: Store> View<'_, S> {
             MarketQuery::Statement(account, from_ms) => MarketAnswer::Statement(self.get_statement(account, *from_ms)?),
             MarketQuery::HeldRefund(bucket) => MarketAnswer::HeldRefund(self.get_held_refund(bucket)?),
             MarketQuery::LeaseEnd(account, job) => MarketAnswer::LeaseEnd(self.get_lease_end_ms(account, *job)?),
+            MarketQuery::Devices(owner) => MarketAnswer::Devices(self.get_device_set(owner)?.map(Box::new)),
+            MarketQuery::DeviceOwner(key) => MarketAnswer::DeviceOwner(self.get_device_owner(key)?),
+            MarketQuery::PairingMessages(channel) => {
+                MarketAnswer::PairingMessages(self.list_pairing_messages(*channel)?)
+            }
             MarketQuery::Time => MarketAnswer::Time(self.summary.clock.time_ms),
             MarketQuery::Listing(provider) => MarketAnswer::Listing(self.find_listing(provider)?.map(Box::new)),
             MarketQuery::PrepaidUntil(payer, bucket) => {

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use super::{ArchiveError, ArchiveTrailer, CopiedRange, UnconfirmedTail, to_malformed};
+use crate::devices::IssuerCertificate;
 use crate::error::{check_field, check_limit};
 use crate::limits::MAX_BLOB_BYTES;
 use crate::{BucketId, CollapsedRun, Entry, EntryHeader, Genesis, VerifyError, decode};
@@ -38,6 +39,8 @@ pub(super) enum Frame {
     },
     /// Its tag puts the version under a checksum.
     Header(ArchiveHeader),
+    /// The tail of an archive that a device has exported.
+    CertifiedTail(UnconfirmedTail, IssuerCertificate),
 }
 
 /// Entries of which the archive has only hashes.
@@ -118,7 +121,7 @@ impl<R: Read> FrameReader<R> {
     pub fn read_log_frame(&mut self) -> Result<LogFrame, ArchiveError> {
         let locate = self.get_locator();
         let frame = match self.read_frame()? {
-            Frame::Tail(_) => self.read_frame()?,
+            Frame::Tail(_) | Frame::CertifiedTail(..) => self.read_frame()?,
             frame => frame,
         };
         match frame {

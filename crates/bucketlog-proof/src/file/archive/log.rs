@@ -22,6 +22,7 @@ pub struct ArchivedLog {
     uncovered_runs: BTreeMap<u64, u64>,
     lost_count: u64,
     first_lost_sequence: Option<u64>,
+    last_policy_sequence: Option<u64>,
     /// True if a damaged entry may cover the uncovered ones.
     has_damaged_deletion: bool,
     /// The end of the checkpoint's entries, if unconfirmed ones follow.
@@ -39,9 +40,14 @@ impl ArchivedLog {
             uncovered_runs: BTreeMap::new(),
             lost_count: 0,
             first_lost_sequence: None,
+            last_policy_sequence: None,
             has_damaged_deletion: false,
             tail: None,
         }
+    }
+
+    pub fn last_policy_sequence(&self) -> Option<u64> {
+        self.last_policy_sequence
     }
 
     pub fn bucket(&self) -> BucketId {
@@ -157,6 +163,9 @@ impl ArchivedLog {
     }
 
     fn append_leaf(&mut self, EntryFrame { sequence, header, deleted_by }: &EntryFrame) {
+        if header.kind == EntryKind::Policy {
+            self.last_policy_sequence = Some(*sequence);
+        }
         if deleted_by.is_some() {
             self.uncovered.insert(*sequence);
             self.deleted_count += 1;

@@ -112,6 +112,11 @@ impl<R: Read> ArchiveScanner<R> {
             }
             .map(|()| None)
             .map_err(locate),
+            Frame::CertifiedTail(tail, certificate) => self
+                .log
+                .start_tail(UnconfirmedTail { certificate: Some(certificate), ..tail })
+                .map(|()| None)
+                .map_err(locate),
             Frame::Tail(tail) => self.log.start_tail(tail).map(|()| None).map_err(locate),
             Frame::Run(frame) => self.log.append_run(&frame).map(|()| None).map_err(locate),
             Frame::Trailer(trailer) => trailer.verify(&self.genesis, &self.log).map(Some).map_err(locate),
@@ -187,7 +192,8 @@ impl<W: Write> ArchiveWriter<W> {
         let root = self.log.compute_root_after(entries.iter().map(|entry| &entry.header));
         let tail = UnconfirmedTail::sign(root, owner, &self.genesis.network_id());
         self.log.start_tail(tail).map_err(|cause| self.locate_error(cause))?;
-        self.offset += write_frame(&mut self.output, &Frame::Tail(tail))?;
+        let frame = tail.certificate.map_or(Frame::Tail(tail), |certificate| Frame::CertifiedTail(tail, certificate));
+        self.offset += write_frame(&mut self.output, &frame)?;
         entries.iter().try_for_each(|entry| self.write_entry(entry.header.clone(), &entry.blob, None))
     }
 

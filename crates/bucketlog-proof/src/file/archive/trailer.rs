@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use super::ArchivedLog;
+use crate::devices::IssuerCertificate;
 use crate::encoding::hash_tagged;
 use crate::file::{format_time, verify_bucket_record};
 use crate::membership::LedgerSigners;
@@ -48,11 +49,15 @@ pub struct UnconfirmedTail {
     /// The root of the log with these entries.
     pub root: Digest,
     pub signature: Signature,
+    /// Set if the owner's issuer key has signed. The frame stores it.
+    #[borsh(skip)]
+    pub certificate: Option<IssuerCertificate>,
 }
 
 impl UnconfirmedTail {
     pub(super) fn sign(root: Digest, owner: &SigningKey, network: &NetworkId) -> Self {
-        Self { root, signature: owner.sign_digest(&hash_tail(network, &root)) }
+        let (issuer, certificate) = owner.get_issuer();
+        Self { root, signature: issuer.sign_digest(&hash_tail(network, &root)), certificate }
     }
 }
 
@@ -62,6 +67,7 @@ fn hash_tail(network: &NetworkId, root: &Digest) -> Digest {
 
 impl ArchiveTrailer {
     pub fn sign(claims: ArchiveClaims, exporter: &SigningKey, network: &NetworkId) -> Self {
+        let (exporter, _) = exporter.get_issuer();
         let signature = exporter.sign_digest(&claims.signing_digest(network));
         Self { claims, exporter: exporter.public_key(), signature }
     }
@@ -77,9 +83,12 @@ impl ArchiveTrailer {
             signed.clone().verify(&network, &bucket, &record.primaries, &DirectVerifier)?;
         }
         log.check_complete(&checkpoint)?;
-        if let Some(&UnconfirmedTail { root, signature }) = log.get_tail() {
-            let digest = hash_tail(&network, &root);
-            DirectVerifier.verify_signature(&SignedDigest { signer: record.owner, digest, signature })?;
+        if let Some(&UnconfirmedTail { root, signature, certificate }) = log.get_tail() {
+            let (digest, signer) = (hash_tail(&network, &root), certificate.map_or(record.owner, |item| item.key));
+            certificate
+                .iter()
+                .try_for_each(|item| DirectVerifier.verify_signature(&item.to_signed_digest(record.owner)))?;
+            DirectVerifier.verify_signature(&SignedDigest { signer, digest, signature })?;
         }
         Ok(ArchiveSummary {
             network,

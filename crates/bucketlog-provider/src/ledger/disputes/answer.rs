@@ -63,7 +63,7 @@ fn prove_invalid(
 ) -> Result<Vec<(SignedCheckpoint, Defense)>, StorageError> {
     let bucket = &promise.entry.bucket;
     let mut sequence = find_round_start(store, bucket, promise.proposal.round, checkpoint.size)?;
-    let may_append = info.policy.may_append(&info.record.owner, &promise.entry);
+    let may_append = info.may_append(&promise.entry);
     let max_round_count = if may_append { MAX_SEARCHED_ROUNDS } else { MAX_ROUNDS_UNTIL_REVOCATION };
     let mut checkpoints = Vec::new();
     while checkpoints.len() < max_round_count
@@ -76,7 +76,7 @@ fn prove_invalid(
             && header.kind == EntryKind::Policy
         {
             let policy = store.read_entries(bucket, size - 1..size, 0)?.swap_remove(0).entry;
-            if is_revoked_by(&promise.entry, &policy) {
+            if is_revoked_by(&promise.entry, info.has_owner_access(&promise.entry.writer), &policy) {
                 return Ok(vec![(stored.signed, Defense::Revoked { policy, proof })]);
             }
         }

@@ -3,10 +3,12 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
+use bucketlog_vault::files::devices::get_writer_name;
 use bucketlog_vault::files::{Content, Item, Node, Timestamp, Vault, VaultPath, Version, VersionState};
 use serde_json::{Value, json};
 
 use super::{convert_error, format_path};
+use crate::commands::devices::list_known_devices;
 use crate::context::Context;
 use crate::output::{format_table, print_json, print_line};
 
@@ -37,6 +39,7 @@ pub async fn list_tree(
 
 pub async fn list_history(context: &Context, vault: &Vault, root: &VaultPath) -> Result<()> {
     let history = vault.list_history(root).await.map_err(convert_error)?;
+    let devices = list_known_devices(context).await;
     let get_state_name = |version: &Version| match version.state {
         VersionState::Stored(_) => "stored",
         VersionState::Discarded => "discarded",
@@ -48,6 +51,7 @@ pub async fn list_history(context: &Context, vault: &Vault, root: &VaultPath) ->
             json["state"] = get_state_name(version).into();
             json["time"] = format_time(version.time).into();
             json["device"] = format!("{:016x}", version.device).into();
+            json["device_name"] = get_writer_name(&devices, version.device).into();
             json
         };
         return print_json_list("versions", history.iter().map(to_json));
@@ -57,7 +61,7 @@ pub async fn list_history(context: &Context, vault: &Vault, root: &VaultPath) ->
             Some(node) => (node.size().to_string(), format_name(path, node)),
             None => ("-".to_owned(), format_path(path)),
         };
-        let device = format!("{:08x}", version.device >> 32);
+        let device = get_writer_name(&devices, version.device);
         [version.number.to_string(), format_time(version.time), device, get_state_name(version).to_owned(), size, name]
     };
     print_line(&format_table(["VERSION", "TIME", "DEVICE", "STATE", "BYTES", "PATH"], history.iter().map(to_row)))

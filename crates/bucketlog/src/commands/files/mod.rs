@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use bucketlog_client::{Source, UnavailableCause};
-use bucketlog_vault::Keys;
+use bucketlog_proof::{BucketId, NetworkId};
+use bucketlog_vault::Profile;
 use bucketlog_vault::files::{Conflict, FileError, LocalCopy, Skipped, Vault, VaultOptions, VaultPath};
 use clap::Subcommand;
 use clap::builder::{OsStringValueParser, TypedValueParser};
@@ -238,23 +239,27 @@ async fn dispatch_command(context: &Context, vault: &Vault, command: FileCommand
 }
 
 pub async fn open_vault(session: &Session) -> Result<Vault> {
-    let state_directory = session.profile.create_state_directory(&session.network)?;
-    let options = VaultOptions {
-        allows_replaced_bucket: session.profile.is_pinned(&session.network),
-        state_directory: Some(state_directory.with_file_name("files").join(session.bucket.id().to_string())),
-        excluded_directory: Some(session.profile.directory().into()),
-        file_keys: session.profile.load_file_keys(&session.network)?,
-        tree_state_directory: Some(session.profile.directory().join("trees")),
-        store: None,
-    };
+    let options = build_vault_options(&session.profile, &session.network, session.bucket.id())?;
     Vault::open(session.bucket.clone(), &session.keys, &session.access, options).await.map_err(convert_error)
 }
 
+pub fn build_vault_options(profile: &Profile, network: &NetworkId, bucket: BucketId) -> Result<VaultOptions> {
+    let state_directory = profile.create_state_directory(network)?;
+    Ok(VaultOptions {
+        allows_replaced_bucket: profile.is_pinned(network),
+        state_directory: Some(state_directory.with_file_name("files").join(bucket.to_string())),
+        excluded_directory: Some(profile.directory().into()),
+        file_keys: profile.load_file_keys(network)?,
+        tree_state_directory: Some(profile.directory().join("trees")),
+        store: None,
+    })
+}
+
 pub async fn open_archived_vault(context: &Context, session: ArchiveSession) -> Result<Vault> {
-    let ArchiveSession { archive, access, phrase } = session;
+    let ArchiveSession { archive, access, keys } = session;
     let file_keys = context.get_profile()?.load_file_keys(&archive.summary().network)?;
     let options = VaultOptions { file_keys, ..VaultOptions::default() };
-    Vault::open(archive, &Keys::derive(&phrase), &access, options).await.map_err(convert_error)
+    Vault::open(archive, &keys, &access, options).await.map_err(convert_error)
 }
 
 /// Exposes an SDK error, which selects the exit code and the hint.

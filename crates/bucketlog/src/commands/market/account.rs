@@ -7,7 +7,6 @@ use bucketlog::files::{load_key, load_or_create_key};
 use bucketlog_client::{Client, Error};
 use bucketlog_proof::market::{Account, MarketAction, SignUpRequest};
 use bucketlog_proof::{BucketId, Credits, PublicKey, SigningKey};
-use bucketlog_vault::Keys;
 use serde_json::json;
 
 use super::arguments::AccountCommand;
@@ -37,17 +36,17 @@ pub async fn run_account_command(
         (Some(path), Some(_)) => {
             load_key(path).context("cannot load --key-file, which `bucketlog account --key-file FILE` creates")?
         }
-        (None, _) => load_profile_key(context)?,
+        (None, _) => context.load_or_create_keys()?.signing_key().clone(),
     };
     // A retired key has no buckets, so a scheduled job that still uses it would succeed while they expire.
     if let Some(AccountCommand::Renew { .. } | AccountCommand::Audit(_) | AccountCommand::Rebalance(_)) = command
         && let Account { is_retired: true, successor: Some(successor), .. } =
-            context.create_transient_client()?.get_account(key.public_key()).await?
+            context.create_transient_client()?.get_account(key.account_key()).await?
     {
         bail!("this key is retired; use the key of account {successor}, which has taken over");
     }
     match command {
-        None => print_account(context, key.public_key()).await,
+        None => print_account(context, key.account_key()).await,
         Some(AccountCommand::Transfer { recipient, amount }) => {
             transfer_credits(context, &key, recipient, amount).await
         }
@@ -64,7 +63,7 @@ pub async fn run_account_command(
         Some(AccountCommand::Buckets { expiring_within, provider, no_usage }) => {
             list_buckets(context, &key, provider, expiring_within, !no_usage).await
         }
-        Some(AccountCommand::Statement { from, to }) => print_statement(context, key.public_key(), from, to).await,
+        Some(AccountCommand::Statement { from, to }) => print_statement(context, key.account_key(), from, to).await,
         Some(AccountCommand::Run(options)) => run_daemon(context, key, options).await,
         Some(AccountCommand::Renew { expiring_within, except, options }) => {
             let skipped_buckets = except.map(|file| parse_lines(&file, |line| Ok(line.parse()?))).transpose()?;
@@ -76,10 +75,6 @@ pub async fn run_account_command(
             fund_buckets(context, &key, read_list(&file, |line| Ok(line.parse()?))?, &[], &options).await
         }
     }
-}
-
-fn load_profile_key(context: &Context) -> Result<SigningKey> {
-    Ok(Keys::derive(&context.get_profile()?.load_or_create_phrase()?).signing_key().clone())
 }
 
 /// Without a network it prints only the account, which the genesis file of a new network needs.
@@ -106,14 +101,14 @@ async fn print_balance(context: &Context, client: &Client, account: PublicKey, p
 async fn execute_and_print(context: &Context, key: &SigningKey, action: MarketAction) -> Result<()> {
     let client = context.create_transient_client()?;
     client.execute_action(key, action).await?;
-    print_balance(context, &client, key.public_key(), "").await
+    print_balance(context, &client, key.account_key(), "").await
 }
 
 async fn transfer_credits(context: &Context, key: &SigningKey, recipient: PublicKey, amount: Credits) -> Result<()> {
     let client = context.create_transient_client()?;
     let result = client.execute_action(key, MarketAction::Transfer { recipient, amount }).await;
     result.context("the transfer is not confirmed; check `bucketlog account` before you repeat it")?;
-    print_balance(context, &client, key.public_key(), &format!("Sent {amount} credits to {recipient}.\n")).await
+    print_balance(context, &client, key.account_key(), &format!("Sent {amount} credits to {recipient}.\n")).await
 }
 
 async fn create_buckets(
@@ -151,12 +146,13 @@ pub(super) async fn submit_sign_ups(
     for chunk in requests.chunks(CREATION_CHUNK_LENGTH) {
         let results = client.sign_up_users_with_limit(payer, chunk, max_quota.unwrap_or(0), max_monthly_cost).await?;
         for (request, result) in chunk.iter().zip(results) {
+            let find_bucket = async || client.find_requested_bucket(&request.creation).await.map(|(_, bucket)| bucket);
             match result {
                 Ok(record) => created.push(record.bucket),
                 Err(error @ Error::InvalidInput(_)) if request.quota_bytes > max_quota.unwrap_or(0) => {
-                    rejected.add_failure(request.creation.bucket(), format!("{error}; see --max-quota"))
+                    rejected.add_failure(find_bucket().await?, format!("{error}; see --max-quota"))
                 }
-                Err(error) => rejected.add_failure(request.creation.bucket(), error),
+                Err(error) => rejected.add_failure(find_bucket().await?, error),
             }
         }
         report_progress(chunk.len());

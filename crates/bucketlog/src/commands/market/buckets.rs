@@ -31,7 +31,7 @@ pub async fn list_buckets(
     expiring_within_ms: Option<u64>,
     includes_usage: bool,
 ) -> Result<()> {
-    let (client, account) = (context.create_transient_client()?, key.public_key());
+    let (client, account) = (context.create_transient_client()?, key.account_key());
     let listings = client.list_listings().await?.into_iter().map(|listing| (listing.id(), listing)).collect();
     let filter = BucketFilter { provider, ..build_filter(&client, account, expiring_within_ms).await? };
     let mut output = match context.json {
@@ -75,7 +75,7 @@ pub async fn renew_buckets(
     let term_ms = options.get_term_ms().filter(|_| options.get_min_plan() == Plan::default());
     let expiring_within_ms = expiring_within_ms.or(term_ms.map(|term_ms| term_ms - term_ms / TERM_TOLERANCE_DIVISOR));
     let (client, spinner) = (context.create_transient_client()?, create_spinner("listing the buckets"));
-    let filter = build_filter(&client, key.public_key(), expiring_within_ms).await?;
+    let filter = build_filter(&client, key.account_key(), expiring_within_ms).await?;
     let mut unaccepted_buckets = client.list_bucket_ids(filter).await?;
     let mut buckets = client.list_accepted_bucket_ids(filter).await?;
     drop(spinner);

@@ -4,7 +4,6 @@ use anyhow::{Context as _, Result, ensure};
 use bucketlog_client::{Archive, Client, ImportOptions};
 use bucketlog_proof::market::{Delegation, SignUpRequest};
 use bucketlog_proof::{BucketId, Primaries, PublicKey, SigningKey};
-use bucketlog_vault::Keys;
 use serde_json::json;
 
 use super::arguments::{ManagerCommand, OperatorOptions, RequestOptions};
@@ -36,8 +35,8 @@ pub async fn run_manager_command(context: &Context, command: Option<ManagerComma
 }
 
 pub async fn delete_bucket(context: &Context, bucket: BucketId, allows_current: bool) -> Result<()> {
-    let phrase = context.get_profile()?.load_phrase()?.context("this profile has no key; check --profile")?;
-    let (client, keys) = (context.create_transient_client()?, Keys::derive(&phrase));
+    let client = context.create_transient_client()?;
+    let keys = context.load_keys(client.network_id())?.context("this profile has no key; check --profile")?;
     if allows_current {
         client.delete_bucket(keys.signing_key(), bucket).await?;
     } else {
@@ -57,7 +56,7 @@ pub async fn delete_bucket(context: &Context, bucket: BucketId, allows_current: 
 /// Returns true if `bucket` is the current one of `owner`, or an unfinished import that a device has used.
 async fn is_current_bucket(client: &Client, owner: &SigningKey, bucket: BucketId) -> Result<bool> {
     let (state, agreement) = client.get_replacement_state(bucket).await?;
-    let has_index = |index| BucketId::derive(&owner.public_key(), index) == bucket;
+    let has_index = |index| BucketId::derive(&owner.account_key(), index) == bucket;
     let is_replaced = agreement.successor_index.is_some_and(|index| !has_index(index));
     if is_replaced || agreement.is_closed {
         return Ok(false);
@@ -76,10 +75,11 @@ pub async fn print_bucket_request(
 ) -> Result<()> {
     let client = context.create_transient_client()?;
     let (primaries, delegation) = resolve_options(&client, primaries, 0, &options).await?;
-    let keys = Keys::derive(&context.get_profile()?.load_or_create_phrase()?);
+    let keys = context.load_or_create_keys()?;
     let bucket_index = keys.derive_owner_access().bucket_index;
     print_request(
         context,
+        keys.signing_key(),
         &SignUpRequest::sign(keys.signing_key(), client.network_id(), bucket_index, primaries, delegation),
         "init",
     )
@@ -97,10 +97,10 @@ pub async fn print_import_request(
     let plan = client.plan_import(archive, owner, import_options).await?;
     let quota_bytes = plan.get_request_quota_bytes();
     let (primaries, delegation) = resolve_options(&client, import_options.primaries, quota_bytes, options).await?;
-    let bucket_index = client.find_unused_bucket_index(&owner.public_key()).await?;
+    let bucket_index = client.find_unused_bucket_index(&owner.account_key()).await?;
     let request =
         SignUpRequest::sign(owner, client.network_id(), bucket_index, primaries, delegation.or(plan.delegation));
-    print_request(context, &SignUpRequest { quota_bytes, ..request }, "import")
+    print_request(context, owner, &SignUpRequest { quota_bytes, ..request }, "import")
 }
 
 pub fn describe_delegation(delegation: Option<&Delegation>) -> String {
@@ -109,12 +109,12 @@ pub fn describe_delegation(delegation: Option<&Delegation>) -> String {
     format!("{manager}, which may move the bucket to {operators}")
 }
 
-fn print_request(context: &Context, request: &SignUpRequest, command: &str) -> Result<()> {
+fn print_request(context: &Context, owner: &SigningKey, request: &SignUpRequest, command: &str) -> Result<()> {
     print_diagnostic(&format!(
         "Send this request to the payer. After its `account create-buckets`, run `bucketlog {command}` without --request."
     ));
-    let text = request.to_string();
-    context.print_result(json!({ "bucket": request.creation.bucket(), "request": text }), &text)
+    let (bucket, text) = (BucketId::derive(&owner.account_key(), request.creation.bucket_index), request.to_string());
+    context.print_result(json!({ "bucket": bucket, "request": text }), &text)
 }
 
 async fn resolve_options(

@@ -239,7 +239,7 @@ async fn run_renewal(
         bar.inc(1);
     };
     if is_dry_run {
-        client.quote_renewal(key.public_key(), renewal, add_result).await?;
+        client.quote_renewal(key.account_key(), renewal, add_result).await?;
     } else {
         let result = client.renew_buckets(key, renewal, add_result).await;
         result.context("the payment is not complete; repeating the command pays only for the rest")?;

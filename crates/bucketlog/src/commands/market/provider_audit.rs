@@ -24,7 +24,7 @@ pub async fn audit_provider(context: &Context, key: &SigningKey, options: Provid
     let is_registered = client.list_listings().await?.iter().any(|listing| listing.id() == provider);
     ensure!(is_registered, "{provider} is not a provider; `bucketlog providers` lists them");
     if options.dry_run {
-        let filter = BucketFilter { provider: Some(provider), ..BucketFilter::new(key.public_key()) };
+        let filter = BucketFilter { provider: Some(provider), ..BucketFilter::new(key.account_key()) };
         let (bucket_count, cost) =
             (client.list_bucket_ids(filter).await?.len(), SAMPLE_DEPOSIT * options.samples.into());
         let text = format!(
@@ -69,7 +69,7 @@ async fn load_or_create_plan(
     key: &SigningKey,
     &ProviderAuditOptions { provider, samples, .. }: &ProviderAuditOptions,
 ) -> Result<(AuditPlan, PlanFile)> {
-    let digest = hash_tagged("bucketlog/audit-plan/1", &(key.public_key(), provider, samples));
+    let digest = hash_tagged("bucketlog/audit-plan/1", &(key.account_key(), provider, samples));
     let file = PlanFile::new(context, client, &format!("audit-plan-{digest:.16}"), digest)?;
     let now_ms = client.get_ledger_time_ms().await?;
     let stored = file.read_plan().and_then(|bytes| decode::<(u64, AuditPlan)>(&bytes).ok());

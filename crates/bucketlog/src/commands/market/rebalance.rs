@@ -59,7 +59,7 @@ pub async fn rebalance_buckets(context: &Context, key: &SigningKey, arguments: R
         // Sign-ups and repairs since the plan was made may have left buckets on the providers that they must leave.
         let max_move_count = Some(remaining_count.saturating_add(unmoved.len()));
         let options = RebalanceOptions { goal: None, max_move_count, ..options.clone() };
-        plan = client.plan_rebalance(key.public_key(), &options, || ()).await.context(INCOMPLETE_MESSAGE)?;
+        plan = client.plan_rebalance(key.account_key(), &options, || ()).await.context(INCOMPLETE_MESSAGE)?;
         plan.moves.retain(|item| !unmoved.contains(&item.bucket));
         plan.moves.truncate(remaining_count);
         if plan.moves.is_empty() {
@@ -108,14 +108,14 @@ async fn load_or_create_plan(
     for provider in &options.excluded_providers {
         ensure!(terms.contains_key(provider), "{provider} is not a provider; `bucketlog providers` lists them");
     }
-    let digest = hash_tagged("bucketlog/rebalance-plan/1", &(key.public_key(), options, terms));
+    let digest = hash_tagged("bucketlog/rebalance-plan/1", &(key.account_key(), options, terms));
     let file = PlanFile::new(context, client, "rebalance-plan", digest)?;
     if let Some(plan) = file.read_plan().and_then(|bytes| decode::<RebalancePlan>(&bytes).ok()) {
         print_diagnostic(&format!("Resuming an interrupted plan of {}.", format_count(plan.moves.len(), "move")));
         return Ok((plan, file));
     }
     let counter = create_counter("examining buckets");
-    let plan = client.plan_rebalance(key.public_key(), options, || counter.inc(1)).await?;
+    let plan = client.plan_rebalance(key.account_key(), options, || counter.inc(1)).await?;
     if !is_dry_run {
         file.write_plan(&encode(&plan))?;
     }

@@ -46,7 +46,9 @@ fn only_a_rollback_undoes_a_deletion_or_discards_another_history() {
 #[test]
 fn import_from_another_network_replaces_no_unrelated_bucket_and_says_that_the_old_one_stays_writable() {
     let [first_cluster, second_cluster] = [(); 2].map(|()| TestCluster::start_minimal());
-    let mut user = first_cluster.create_owner().user;
+    // Only a profile that keeps its phrase creates a bucket of the same owner on another network.
+    let mut user = first_cluster.create_user();
+    user.get_json(&["init", "--keep-phrase"]);
     put_file(&user, "first", "first");
     user.get_json(&["export", "archive"]);
     user.network_file = Some(second_cluster.cluster.network_file());
@@ -125,13 +127,13 @@ fn archive_of_a_read_only_key_is_imported_on_another_network() {
     assert_eq!(get_file(&new_device, "note"), "text");
     // This profile knows the archive's network.
     user.network_file = Some(second_cluster.cluster.network_file());
-    user.get_json(&import);
+    user.get_json_with_stdin(&import, &phrase);
 }
 
 #[test]
 fn bucket_that_was_once_replaced_is_imported_on_another_network() {
     let [first_cluster, second_cluster] = [(); 2].map(|()| TestCluster::start_minimal());
-    let mut user = first_cluster.create_owner().user;
+    let Owner { mut user, phrase, .. } = first_cluster.create_owner();
     put_file(&user, "first", "first");
     user.get_json(&["export", "archive"]);
     user.get_json(&["import", "archive"]);
@@ -139,7 +141,7 @@ fn bucket_that_was_once_replaced_is_imported_on_another_network() {
     put_file(&user, "second", "second");
     let size = user.get_json(&["export", "archive"])["size"].as_u64().unwrap();
     user.network_file = Some(second_cluster.cluster.network_file());
-    assert_eq!(user.get_json(&["import", "archive"])["bucket_index"], 0);
+    assert_eq!(user.get_json_with_stdin(&["import", "archive"], &phrase)["bucket_index"], 0);
     // Bucket 0 has the same ID on both networks, so a copied successor would refer other devices to a missing bucket.
     let entries = crate::archive_damage::export_entries(&user);
     let policies = entries[..size as usize].iter().filter(|entry| entry.header.kind == EntryKind::Policy);

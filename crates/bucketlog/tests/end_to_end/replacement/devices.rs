@@ -153,7 +153,7 @@ fn resumed_import_names_the_keys_that_it_does_not_grant() {
     user.get_json(&["export", "archive"]);
     interrupt_import(&cluster, &user, &phrase);
     user.network_file = Some(cluster.cluster.network_file());
-    let imported = user.get_json(&["import", "archive"]);
+    let imported = user.get_json_with_stdin(&["import", "archive"], &phrase);
     assert_ne!(imported["resumed_count"], 0);
     assert_eq!(imported["ungranted_keys"], serde_json::json!([key]));
 }

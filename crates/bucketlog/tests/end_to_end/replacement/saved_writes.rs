@@ -131,7 +131,7 @@ fn write_between_the_entries_of_an_unfinished_import_is_not_left_out() {
     (0..3).for_each(|_| _ = user.append_blob(b"archived"));
     user.get_json(&["export", "archive"]);
     user.network_file = Some(cluster.cluster.network_file());
-    let request = user.get_stdout(&["import", "archive", "--request"], b"");
+    let request = user.get_stdout(&["import", "archive", "--request"], phrase.as_bytes());
     let company = cluster.create_user();
     company.get_json(&["account", "--key-file", "key"]);
     company.get_stdout(&["account", "--key-file", "key", "create-buckets", "-"], &request);
@@ -146,7 +146,7 @@ fn write_between_the_entries_of_an_unfinished_import_is_not_left_out() {
         let client = create_client(&cluster);
         client.import_archive(&archive, &key, ImportOptions::default(), write_during_copy).await.unwrap_err();
     });
-    user.assert_failure(&["import", "archive"], b"", 1, "has an entry 1 that the archive lacks");
+    user.assert_failure(&["import", "archive"], phrase.as_bytes(), 1, "has an entry 1 that the archive lacks");
     assert_eq!(device.read_blob(1), b"saved");
 }
 
@@ -177,7 +177,7 @@ fn only_bucket_is_deleted_only_as_the_current_one() {
 #[test]
 fn import_without_some_file_metadata_appends_nothing_that_blocks_a_later_archive() {
     let [old_cluster, cluster] = [(); 2].map(|()| TestCluster::start_minimal());
-    let mut user = old_cluster.create_owner().user;
+    let Owner { mut user, phrase, .. } = old_cluster.create_owner();
     fs::create_dir(user.get_path("tree")).unwrap();
     for _ in 0..2 {
         (0..100).for_each(|index| fs::write(user.get_path(&format!("tree/{index}")), generate_bytes(9)).unwrap());
@@ -199,7 +199,7 @@ fn import_without_some_file_metadata_appends_nothing_that_blocks_a_later_archive
     };
     assert!((5000..original.len() - 16).step_by(5000).any(has_damaged_metadata));
     user.network_file = Some(cluster.cluster.network_file());
-    user.get_json(&["import", "damaged", "--allow-missing"]);
+    user.get_json_with_stdin(&["import", "damaged", "--allow-missing"], &phrase);
     user.get_json(&["import", "intact"]);
     assert_eq!(get_file(&user, "later"), "text");
 }

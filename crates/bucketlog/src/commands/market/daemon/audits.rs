@@ -35,7 +35,7 @@ impl Daemon {
         let (end_ms, path) = ((slot_index + 1) * slot_ms, options.state_dir.join("audit-plan"));
         // The plan of an interrupted audit pays only for the challenges that it has not opened.
         let mut stored = fs::read(&path).ok().and_then(|bytes| decode::<(ProviderId, AuditPlan)>(&bytes).ok());
-        if stored.is_some() || client.is_lease_available(self.key.public_key(), PeriodicJob::Audit).await? {
+        if stored.is_some() || client.is_lease_available(self.key.account_key(), PeriodicJob::Audit).await? {
             let _reservation = self.reserve_budget(max_cost, max_cost).await?;
             if stored.is_none() {
                 let provider = providers[(slot_index % providers.len() as u64) as usize];

@@ -78,7 +78,7 @@ impl Daemon {
     /// Returns what the account has paid today for storage, and for deposits that have not been returned.
     pub(super) async fn fetch_daily_spending(&self) -> Result<Credits> {
         let time_ms = self.client.get_ledger_time_ms().await?;
-        let statement = self.client.get_statement(self.key.public_key(), time_ms).await?;
+        let statement = self.client.get_statement(self.key.account_key(), time_ms).await?;
         let get_totals =
             |kind| statement.days.last().and_then(|day| day.payments.get(&kind)).copied().unwrap_or_default();
         let deposits = get_totals(PaymentKind::DepositsAndFees);

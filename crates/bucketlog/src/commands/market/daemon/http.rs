@@ -115,7 +115,7 @@ async fn post_receipt(State(daemon): State<Arc<Daemon>>, body: Bytes) -> Result<
         Ok(serde_json::from_slice(body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body))?)
     };
     let file = parse_receipt().map_err(|error| HttpError(StatusCode::BAD_REQUEST, error))?;
-    let (bucket, account) = (file.entry.bucket, daemon.key.public_key());
+    let (bucket, account) = (file.entry.bucket, daemon.key.account_key());
     let status = daemon.client.get_bucket_status(bucket).await.context("cannot look up the bucket")?;
     if status.summary.agreement.payer != account && status.delegation.is_none_or(|item| item.manager != account) {
         return Err(HttpError(
@@ -138,11 +138,14 @@ impl Daemon {
             None => client.get_default_sign_up_limit().await?,
         };
         // A repeated request costs nothing.
-        let buckets: Vec<_> = requests.iter().map(|request| request.creation.bucket()).collect();
+        let mut buckets = Vec::new();
+        for request in requests {
+            buckets.push(client.find_requested_bucket(&request.creation).await?.1);
+        }
         let statuses = client.get_bucket_statuses(&buckets).await?;
         let mut max_cost = Credits::ZERO;
         for (request, status) in requests.iter().zip(statuses) {
-            let purchase = client.plan_import_purchase(self.key.public_key(), request).await?;
+            let purchase = client.plan_import_purchase(self.key.account_key(), request).await?;
             if status.is_none() || purchase.is_some() {
                 max_cost += self.get_max_sign_up_cost(purchase, max_monthly_cost).await?;
             }

@@ -13,7 +13,7 @@ impl Daemon {
         let (client, interval_ms) = (&self.client, self.options.interval);
         let options = RebalanceOptions { max_monthly_cost: self.options.max_monthly_cost, ..Default::default() };
         self.execute_plan(&options).await?;
-        let bucket_count = client.list_bucket_ids(BucketFilter::new(self.key.public_key())).await?.len();
+        let bucket_count = client.list_bucket_ids(BucketFilter::new(self.key.account_key())).await?.len();
         self.statistics.bucket_count.store(bucket_count as u64, Ordering::Relaxed);
         let start_ms = client.get_ledger_time_ms().await? / interval_ms * interval_ms;
         let end_ms = start_ms + interval_ms;
@@ -26,7 +26,7 @@ impl Daemon {
     }
 
     async fn execute_plan(&self, options: &RebalanceOptions) -> Result<()> {
-        let plan = self.client.plan_rebalance(self.key.public_key(), options, || ()).await?;
+        let plan = self.client.plan_rebalance(self.key.account_key(), options, || ()).await?;
         self.statistics.unmovable_bucket_count.store(plan.stuck_buckets.len() as u64, Ordering::Relaxed);
         let count_outcome = |item: &Move, outcome| match outcome {
             MoveOutcome::Moved => _ = self.statistics.moves.fetch_add(1, Ordering::Relaxed),

@@ -23,7 +23,7 @@ pub fn read_skipped_buckets(options: &DaemonOptions) -> Result<HashSet<BucketId>
 
 impl Daemon {
     pub(super) async fn renew_due_buckets(&self) -> Result<u64> {
-        let account = self.client.get_account(self.key.public_key()).await?;
+        let account = self.client.get_account(self.key.account_key()).await?;
         ensure!(!account.is_retired, "this key is retired; restart the daemon with the key of its successor");
         let (mut seen_buckets, mut failures) = (read_skipped_buckets(&self.options)?, Failures::default());
         let result = self.renew_by_urgency(&mut seen_buckets, &mut failures).await;
@@ -38,7 +38,7 @@ impl Daemon {
         let time_ms = self.client.get_ledger_time_ms().await?;
         for divisor in TERM_DIVISORS {
             let expires_before_ms = Some(time_ms + self.options.term / divisor);
-            let filter = BucketFilter { expires_before_ms, ..BucketFilter::new(self.key.public_key()) };
+            let filter = BucketFilter { expires_before_ms, ..BucketFilter::new(self.key.account_key()) };
             let mut buckets = self.client.list_accepted_bucket_ids(filter).await?;
             buckets.retain(|bucket| seen_buckets.insert(*bucket));
             for chunk in buckets.chunks(CHUNK_LENGTH) {
@@ -62,7 +62,7 @@ impl Daemon {
             Ok(quote) => costs.extend(quote.is_changed.then_some((bucket, quote.cost))),
             Err(error) => failures.add_failure(bucket, error),
         };
-        self.client.quote_renewal(self.key.public_key(), &renewal, add_quote).await?;
+        self.client.quote_renewal(self.key.account_key(), &renewal, add_quote).await?;
         let mut costs = &costs[..];
         while let Some(&(_, first_cost)) = costs.first() {
             // A late renewal costs more if a billing period begins after its quote.

@@ -1,0 +1,308 @@
+//! Enrolls, lists and revokes the devices of an owner. See `docs/devices.md`.
+
+use std::time::Duration;
+
+use bucketlog_client::{Bucket, Client, Error, ErrorKind, InputError, Refusal, Source, UnavailableCause};
+use bucketlog_proof::devices::{Device, DeviceConsent, DeviceOperation, DeviceSet};
+use bucketlog_proof::{BucketId, PublicKey, SigningKey};
+use bucketlog_runtime::time::timeout;
+use bucketlog_vault_core::device::{DeviceSecrets, GroupSecrets, NameRequest, Seed};
+use bucketlog_vault_core::{BucketAccess, DataKey, DeviceCredential, DeviceName, Keys};
+
+use crate::error::{FileError, Result};
+use crate::{Vault, VaultOptions};
+
+/// How often a request is signed again because another device has changed the devices meanwhile.
+const MAX_CHANGE_ATTEMPTS: usize = 8;
+/// An enrollment must work for a bucket without a majority, which only an enrolled device can salvage.
+const MAJORITY_TIMEOUT: Duration = Duration::from_secs(3);
+/// The shortest start of a key that selects a device.
+const MIN_KEY_DIGITS: usize = 8;
+
+/// One of an owner's current or recently revoked devices.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DeviceInfo {
+    /// Its name, which only the owner's devices can decrypt.
+    pub name: DeviceName,
+    /// The key with which it signs.
+    pub key: PublicKey,
+    /// The device that has paired this one, or `None` for the recovery phrase.
+    pub enrolled_by: Option<PublicKey>,
+    /// The ledger time of its enrollment.
+    pub enrollment_time_ms: u64,
+    /// A revoked key never becomes a device again.
+    pub is_revoked: bool,
+}
+
+/// The result of [`enroll_device`].
+pub struct Enrolled {
+    /// What the device stores.
+    pub credential: DeviceCredential,
+    /// The name that it has got.
+    pub name: DeviceName,
+    /// Set if the bucket could not be read. The device then lacks the file keys that only the phrase's own key has.
+    pub read_error: Option<FileError>,
+}
+
+/// The result of [`admit_device`].
+pub(crate) struct Admitted {
+    pub secrets: DeviceSecrets,
+    pub name: DeviceName,
+    pub read_error: Option<FileError>,
+}
+
+/// Returns the name of the one of `devices` whose versions have the [`crate::Version::device`] `device_id`, or else the
+/// first 8 digits of the writer's key. Any writer can state any ID.
+pub fn get_writer_name(devices: &[DeviceInfo], device_id: u64) -> String {
+    let prefix = (device_id >> u32::BITS) as u32;
+    let device = devices.iter().find(|device| get_device_prefix(&device.key) == prefix);
+    device.map_or_else(|| format!("{prefix:08x}"), |device| device.name.to_string())
+}
+
+pub(crate) fn get_device_prefix(key: &PublicKey) -> u32 {
+    u32::from_be_bytes(*key.0.first_chunk().expect("a key has 32 bytes"))
+}
+
+/// Lists the current devices of the owner of `keys` in the order of their enrollment, and then the latest revoked ones.
+pub async fn list_devices(client: &Client, keys: &Keys) -> Result<Vec<DeviceInfo>> {
+    Ok(client.get_device_set(keys.owner_key()).await?.map(|set| describe_devices(keys, &set)).unwrap_or_default())
+}
+
+/// Enrolls the key of `seed` as a device of the owner of `keys`, whose current bucket is `bucket_index`. A repeat with the
+/// same `seed` enrolls no other device.
+///
+/// `options` select the cache of the replay that finds the file keys.
+pub async fn enroll_device(
+    client: &Client,
+    keys: &Keys,
+    bucket_index: u32,
+    (seed, name): (Seed, &NameRequest),
+    options: VaultOptions,
+) -> Result<Enrolled> {
+    let consent = DeviceConsent::sign(&SigningKey::from_seed(&seed), client.network_id(), keys.owner_key());
+    let Admitted { secrets, name, read_error } =
+        admit_device(client, keys, bucket_index, (consent, name), options).await?;
+    let credential = DeviceCredential { seed, secrets };
+    if read_error.is_none() {
+        client.open_owned_bucket(credential.to_keys().signing_key(), bucket_index).await?.wait_for_enrollment().await;
+    }
+    Ok(Enrolled { credential, name, read_error })
+}
+
+/// Revokes on the ledger the device that has `name`, or whose key starts with it, and returns the revoked devices. With
+/// `with_enrolled` they include those that it has paired, directly or through others, except for the caller.
+///
+/// From then on they can neither pay nor move or delete a bucket, and honest primaries refuse them. They can decrypt what
+/// is written to a bucket until [`finish_revocation`] or [`update_bucket_keys`] has returned for it. A repeat returns the
+/// same devices.
+pub async fn revoke_device(client: &Client, keys: &Keys, name: &str, with_enrolled: bool) -> Result<Vec<DeviceInfo>> {
+    let mut rejection = None;
+    for _ in 0..MAX_CHANGE_ATTEMPTS {
+        let set = client.get_device_set(keys.owner_key()).await?;
+        let devices = set.as_ref().map(|set| describe_devices(keys, set)).unwrap_or_default();
+        let revoked = select_revoked_devices(devices, &keys.device_key(), name, with_enrolled)?;
+        let Some(set) = set.filter(|_| revoked.iter().any(|device| !device.is_revoked)) else { return Ok(revoked) };
+        if let Some((_, error)) = rejection.take_if(|(version, _)| *version == set.version) {
+            return Err(error);
+        }
+        let revocation = keys.build_revocation(&set, &Vec::from_iter(revoked.iter().map(|device| device.key)));
+        match client.execute_device_operation(keys.signing_key(), DeviceOperation::Revoke(revocation.into())).await {
+            Err(error @ Error::LedgerRejected(_)) => rejection = Some((set.version, error.into())),
+            result => return Ok(result.map(|()| revoked)?),
+        }
+    }
+    Err(report_contention())
+}
+
+/// Completes a revocation in the owner's `bucket`, and revokes and returns the keys that one of `granters` has granted.
+pub async fn finish_revocation(bucket: &Bucket, granters: &[PublicKey]) -> Result<Vec<PublicKey>> {
+    bucket.update_devices().await?;
+    let granted_keys = if granters.is_empty() { Vec::new() } else { bucket.list_keys_granted_by(granters).await? };
+    if !granted_keys.is_empty() {
+        bucket.revoke_keys(&granted_keys).await?;
+    }
+    Ok(granted_keys)
+}
+
+/// Completes a revocation in `bucket`, which belongs to the owner of `keys` or has that owner as a member. Once it has
+/// returned, no write that starts there uses a key that a revoked device has. A repeat has no effect.
+pub async fn update_bucket_keys(client: &Client, keys: &Keys, bucket: BucketId) -> Result<()> {
+    let (handle, identity) = (client.open_bucket(bucket, keys.signing_key()).await?, keys.owner_key());
+    if handle.record().owner == identity {
+        return Ok(handle.update_devices().await?);
+    } else if !keys.is_device() {
+        return Ok(handle.update_delegate(identity).await?);
+    }
+    // The policy names one of the group keys, and only that one can read it.
+    let mut result = Ok(());
+    for key in load_group(client, keys).await?.list_signing_keys() {
+        result = client.open_bucket(bucket, &key).await?.update_delegate(identity).await;
+        if !matches!(result, Err(Error::Refused { refusal: Refusal::Unauthorized, .. })) {
+            break;
+        }
+    }
+    Ok(result?)
+}
+
+/// Returns the keys with which this user signs and decrypts in other users' buckets. A revocation outdates them.
+pub async fn load_member_keys(client: &Client, keys: &Keys) -> Result<Keys> {
+    let group = match keys.is_device() {
+        true => load_group(client, keys).await?,
+        false => {
+            client.get_device_set(keys.owner_key()).await?.and_then(|set| keys.open_group(&set)).unwrap_or_default()
+        }
+    };
+    Ok(keys.to_member_keys(Some(group)))
+}
+
+/// Enrolls the device of `consent`, and returns what it needs to use the owner's bucket `bucket_index`.
+pub(crate) async fn admit_device(
+    client: &Client,
+    keys: &Keys,
+    bucket_index: u32,
+    (consent, name): (DeviceConsent, &NameRequest),
+    options: VaultOptions,
+) -> Result<Admitted> {
+    let bucket = client.open_owned_bucket(keys.signing_key(), bucket_index).await?;
+    let (name, group) = add_device(client, keys, consent, name).await?;
+    let access = BucketAccess { bucket_index, ..keys.derive_owner_access() };
+    let (file_keys, read_error) = match read_file_keys(&bucket, keys, &access, options).await {
+        Ok(file_keys) => (file_keys, None),
+        Err(error) => (Vec::new(), Some(error)),
+    };
+    let secrets = keys.derive_device_secrets(*client.network_id(), bucket_index, file_keys, group);
+    Ok(Admitted { secrets, name, read_error })
+}
+
+/// Adds the device of `consent` to the ledger's set, and returns its name and the group secrets.
+async fn add_device(
+    client: &Client,
+    keys: &Keys,
+    consent: DeviceConsent,
+    request: &NameRequest,
+) -> Result<(DeviceName, GroupSecrets)> {
+    let mut rejection: Option<(Option<u32>, Error)> = None;
+    for _ in 0..MAX_CHANGE_ATTEMPTS {
+        let set = client.get_device_set(keys.owner_key()).await?;
+        let version = set.as_ref().map(|set| set.version);
+        if let Some((_, error)) = rejection.take_if(|(rejected_version, _)| *rejected_version == version) {
+            return Err(error.into());
+        }
+        let (operation, result) = match set.as_ref().map(|set| (set, keys.open_group(set))) {
+            // The last revocation has not given these keys a valid secret.
+            Some((set, None)) => (DeviceOperation::Revoke(keys.build_revocation(set, &[]).into()), None),
+            opened => {
+                let group = opened.and_then(|(_, group)| group).unwrap_or_else(|| keys.generate_group(None));
+                if let Some(device) = set.as_ref().and_then(|set| set.find_device(&consent.key)) {
+                    return Ok((keys.decrypt_device_name(device), group));
+                }
+                let name = select_name(keys, set.as_ref(), request)?;
+                (DeviceOperation::Enroll(keys.build_enrollment(consent, &name, &group).into()), Some((name, group)))
+            }
+        };
+        match (client.execute_device_operation(keys.signing_key(), operation).await, result) {
+            (Ok(()), Some(result)) => return Ok(result),
+            (Ok(()), None) => {}
+            (Err(error @ Error::LedgerRejected(_)), _) => rejection = Some((version, error)),
+            (Err(error), _) => return Err(error.into()),
+        }
+    }
+    Err(report_contention())
+}
+
+async fn load_group(client: &Client, keys: &Keys) -> Result<GroupSecrets> {
+    let set = client.get_device_set(keys.owner_key()).await?;
+    set.and_then(|set| keys.open_group(&set)).ok_or(FileError::DeviceRevoked)
+}
+
+/// Returns the keys of the bucket's files. If the bucket has a policy, it first makes that name the group key, so that
+/// the new device can unseal all later keys.
+async fn read_file_keys(
+    bucket: &Bucket,
+    keys: &Keys,
+    access: &BucketAccess,
+    options: VaultOptions,
+) -> Result<Vec<DataKey>> {
+    let Ok(head) = timeout(MAJORITY_TIMEOUT, bucket.head()).await else {
+        let reason = format!("no majority of its primaries has answered within {MAJORITY_TIMEOUT:?}");
+        return Err(Error::Unavailable(UnavailableCause::Application(Source::new(reason))).into());
+    };
+    if head?.checkpoint.size == 0 {
+        return Ok(Vec::new());
+    }
+    match bucket.update_devices().await {
+        // A replaced bucket gets no further writes. Otherwise the device's first write repeats this.
+        Err(Error::InvalidInput(InputError::BucketReplaced { .. })) => {}
+        Err(error) if error.kind() == ErrorKind::Unavailable => {}
+        result => result?,
+    }
+    // A device has received these keys at its own enrollment.
+    if keys.is_device() {
+        return Ok(Vec::new());
+    }
+    let vault =
+        Vault::open(bucket.clone(), keys, access, VaultOptions { allows_replaced_bucket: true, ..options }).await?;
+    vault.refresh().await?;
+    Ok(vault.0.state.read().keyring.list_file_keys())
+}
+
+fn select_name(keys: &Keys, set: Option<&DeviceSet>, request: &NameRequest) -> Result<DeviceName> {
+    let names = Vec::from_iter(set.iter().flat_map(|set| &set.devices).map(|device| keys.decrypt_device_name(device)));
+    let numbered = (2..).map(|number| request.name.with_number(number)).take_while(|_| request.allows_suffix);
+    [request.name.clone()].into_iter().chain(numbered).find(|name| !names.contains(name)).ok_or_else(|| {
+        FileError::InvalidInput(format!("another device is named {:?}; choose another name", request.name.as_str()))
+    })
+}
+
+fn describe_devices(keys: &Keys, set: &DeviceSet) -> Vec<DeviceInfo> {
+    let describe_device = |device: &Device, is_revoked| DeviceInfo {
+        name: keys.decrypt_device_name(device),
+        key: device.key,
+        enrolled_by: Some(device.enrolled_by).filter(|key| *key != keys.owner_key()),
+        enrollment_time_ms: device.enrollment_time_ms,
+        is_revoked,
+    };
+    let revoked = set.revoked_devices.iter().map(|device| describe_device(device, true));
+    set.devices.iter().map(|device| describe_device(device, false)).chain(revoked).collect()
+}
+
+fn select_revoked_devices(
+    mut devices: Vec<DeviceInfo>,
+    own_key: &PublicKey,
+    name: &str,
+    with_enrolled: bool,
+) -> Result<Vec<DeviceInfo>> {
+    if devices.iter().any(|device| device.key == *own_key && device.is_revoked) {
+        return Err(FileError::DeviceRevoked);
+    }
+    let (parsed_name, digits) = (name.parse().ok(), name.trim().to_ascii_lowercase());
+    let is_named = |device: &&DeviceInfo| {
+        parsed_name.as_ref() == Some(&device.name)
+            || digits.len() >= MIN_KEY_DIGITS && device.key.to_string().starts_with(&digits)
+    };
+    let report_error = |reason: &str| Err(FileError::InvalidInput(format!("{name:?} {reason}")));
+    let (revoked, current): (Vec<_>, Vec<_>) = devices.iter().filter(is_named).partition(|device| device.is_revoked);
+    let mut keys = match (&current[..], revoked.last()) {
+        ([device], _) if device.key == *own_key => {
+            return report_error("is this device; revoke it on another one, or with the recovery phrase");
+        }
+        ([device], _) | ([], Some(device)) => vec![device.key],
+        ([], None) => return report_error("is not the name of a device; `bucketlog devices` lists them"),
+        _ => return report_error("matches several devices; pass the full key of one"),
+    };
+    let is_enrolled = |device: &&DeviceInfo, keys: &[PublicKey]| {
+        device.key != *own_key
+            && !keys.contains(&device.key)
+            && device.enrolled_by.is_some_and(|key| keys.contains(&key))
+    };
+    while let Some(device) = devices.iter().find(|device| with_enrolled && is_enrolled(device, &keys)) {
+        keys.push(device.key);
+    }
+    devices.retain(|device| keys.contains(&device.key));
+    Ok(devices)
+}
+
+fn report_contention() -> FileError {
+    let reason = format!("other devices changed the owner's devices in each of {MAX_CHANGE_ATTEMPTS} attempts");
+    Error::Unavailable(UnavailableCause::Application(Source::new(reason))).into()
+}

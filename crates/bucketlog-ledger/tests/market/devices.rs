@@ -1,0 +1,179 @@
+//! An owner's devices: what they may do in its name, their revocation, and the messages of a pairing.
+
+use bucketlog_ledger::state::{Command, DeviceRejection, Rejection};
+use bucketlog_proof::devices::*;
+use bucketlog_proof::market::*;
+use bucketlog_proof::*;
+
+use crate::harness::*;
+
+const LAPTOP: PublicKey = PublicKey([201; 32]);
+const PHONE: PublicKey = PublicKey([202; 32]);
+
+fn create_group(number: u32) -> GroupKey {
+    GroupKey { key: create_key(number), sealed_secret: Vec::new(), earlier_secrets: Vec::new() }
+}
+
+fn create_key(number: u32) -> PublicKey {
+    PublicKey(BucketId::derive(&OWNER, number).0)
+}
+
+fn create_harness() -> Harness {
+    let mut harness = Harness::with_offers();
+    assert_eq!(harness.create_buckets(OWNER, 0..1, [0, 1, 2]), [None]);
+    harness.enroll_device(OWNER, LAPTOP).unwrap();
+    harness.enroll_device(LAPTOP, PHONE).unwrap();
+    harness
+}
+
+impl Harness {
+    fn execute_device_operation(&mut self, sender: PublicKey, operation: DeviceOperation) -> Result<(), Rejection> {
+        self.apply_command(&Command::Devices { sender, operation }).map(drop)
+    }
+
+    fn get_device_set(&self) -> DeviceSet {
+        self.view().get_device_set(&OWNER).unwrap().unwrap()
+    }
+
+    fn list_device_keys(&self) -> Vec<PublicKey> {
+        self.get_device_set().to_policy_devices().keys
+    }
+
+    fn enroll_device(&mut self, sender: PublicKey, key: PublicKey) -> Result<(), Rejection> {
+        let group = self.view().get_device_set(&OWNER).unwrap().map_or(create_group(0), |set| set.group);
+        let consent = DeviceConsent { owner: OWNER, key, signature: Signature([0; 64]) };
+        let enrollment = Enrollment { consent, encrypted_name: Vec::new(), sealed_secret: Vec::new(), group };
+        self.execute_device_operation(sender, DeviceOperation::Enroll(enrollment.into()))
+    }
+
+    /// Returns the operation that keeps only `keys`. Each has another group key.
+    fn build_revocation(&mut self, keys: &[PublicKey]) -> DeviceOperation {
+        self.time_ms += 1;
+        let (version, group) = (self.get_device_set().version, create_group(self.time_ms as u32));
+        let sealed_secrets = keys.iter().map(|key| (*key, Vec::new())).collect();
+        DeviceOperation::Revoke(Revocation { version, group, sealed_secrets }.into())
+    }
+
+    /// Applies `action` with the owner's nonce, and without the check that only the sender pays.
+    fn execute_as_device(&mut self, sender: PublicKey, action: MarketAction) -> Result<(), Rejection> {
+        let Command::Market { operation, .. } = self.build_command(OWNER, action) else { unreachable!() };
+        self.ledger.apply(&Command::Market { sender, operation }, self.time_ms).unwrap().result.map(drop)
+    }
+
+    fn list_device_records(&self, bucket_index: u32) -> Vec<DeviceKeys> {
+        let records = self.view().list_records(0..self.view().summary.frontier.size()).unwrap();
+        let extract_keys = |record| match record {
+            Record::Devices(record) if record.bucket == get_bucket_id(bucket_index) => Some(*record.devices),
+            _ => None,
+        };
+        records.into_iter().filter_map(|item| extract_keys(item.record)).collect()
+    }
+
+    fn post_message(&mut self, sender: PublicKey, step: u8, byte: u8) -> Result<(), Rejection> {
+        let message = PairingMessage { channel: 7, step, bytes: vec![byte] };
+        self.execute_device_operation(sender, DeviceOperation::PostMessage(message))
+    }
+}
+
+#[test]
+fn device_acts_for_its_owner_until_it_is_revoked() {
+    let mut harness = create_harness();
+    let (balance, amount) = (harness.get_balance(OWNER), Credits::from_whole(1));
+    let transfer = MarketAction::Transfer { recipient: PAYER, amount };
+    harness.execute_as_device(PHONE, transfer.clone()).unwrap();
+    assert_eq!(harness.get_balance(OWNER), balance - amount);
+    assert_eq!(harness.request_as(PHONE, Some([0, 1, 3])), Ok(1));
+    let result = harness.execute_as_device(PHONE, MarketAction::NameSuccessor { successor: PAYER });
+    assert_eq!(result, Err(DeviceRejection::NeedsOwner.into()));
+
+    let revocation = harness.build_revocation(&[LAPTOP]);
+    harness.execute_device_operation(LAPTOP, revocation).unwrap();
+    let rejection = Rejection::from(DeviceRejection::Revoked { key: PHONE });
+    assert_eq!(harness.execute_as_device(PHONE, transfer), Err(rejection.clone()));
+    assert_eq!(harness.close_bucket(PHONE, 0), Err(rejection.clone()));
+    assert_eq!(harness.enroll_device(PHONE, create_key(1)), Err(rejection));
+    assert!(harness.request_as(PHONE, None).is_err());
+    assert_eq!(harness.enroll_device(OWNER, PHONE), Err(DeviceRejection::UsedKey { key: PHONE }.into()));
+    assert!(harness.enroll_device(PAYER, create_key(1)).is_err());
+    assert_eq!(harness.list_device_keys(), [LAPTOP]);
+}
+
+#[test]
+fn only_one_of_two_devices_that_revoke_each_other_succeeds() {
+    let mut harness = create_harness();
+    let [first, second] = [LAPTOP, PHONE].map(|key| harness.build_revocation(&[key]));
+    harness.execute_device_operation(LAPTOP, first.clone()).unwrap();
+    harness.execute_device_operation(LAPTOP, first).unwrap();
+    assert_eq!(harness.execute_device_operation(PHONE, second), Err(DeviceRejection::Revoked { key: PHONE }.into()));
+    assert_eq!(harness.list_device_keys(), [LAPTOP]);
+}
+
+#[test]
+fn no_device_can_block_or_replay_a_revocation_by_the_owner() {
+    let mut harness = create_harness();
+    let revocation = harness.build_revocation(&[PHONE]);
+    // The laptop empties the account, and uses up the allowance, the device limit and the version.
+    let amount = harness.get_balance(OWNER);
+    harness.execute_as_device(LAPTOP, MarketAction::Transfer { recipient: PAYER, amount }).unwrap();
+    let enrolled_count = (0..).take_while(|number| harness.enroll_device(LAPTOP, create_key(*number)).is_ok()).count();
+    assert_eq!(enrolled_count, MAX_DEVICES - 2);
+    let rejection = loop {
+        let rotation = harness.build_revocation(&harness.list_device_keys());
+        if let Err(rejection) = harness.execute_device_operation(LAPTOP, rotation) {
+            break rejection;
+        }
+    };
+    assert!(matches!(rejection, Rejection::RateLimited { .. }), "{rejection}");
+
+    harness.execute_device_operation(OWNER, revocation.clone()).unwrap();
+    assert_eq!(harness.list_device_keys(), [PHONE]);
+    let tablet = PublicKey([203; 32]);
+    harness.enroll_device(OWNER, tablet).unwrap();
+    let later = harness.build_revocation(&[tablet]);
+    harness.execute_device_operation(tablet, later).unwrap();
+    assert_eq!(harness.execute_device_operation(OWNER, revocation), Err(DeviceRejection::Outdated.into()));
+    assert_eq!(harness.list_device_keys(), [tablet]);
+}
+
+#[test]
+fn primaries_of_every_bucket_of_the_owner_get_each_change() {
+    let mut harness = Harness::with_offers();
+    let share_index = FIRST_SHARED_BUCKET_INDEX + SHARED_BUCKET_STRIDE as u32;
+    for first_index in [0, FIRST_SHARED_BUCKET_INDEX, share_index] {
+        assert_eq!(harness.create_buckets(OWNER, first_index..first_index + 2, [0, 1, 2]), [None, None]);
+    }
+    harness.enroll_device(OWNER, LAPTOP).unwrap();
+    assert_eq!(harness.create_buckets(OWNER, 77..78, [3, 4, 5]), [None]);
+    harness.delete_bucket(OWNER, 1).unwrap();
+    let revocation = harness.build_revocation(&[]);
+    harness.execute_device_operation(OWNER, revocation).unwrap();
+
+    let enrolled = DeviceKeys { version: 1, keys: vec![LAPTOP], revoked_keys: Vec::new() };
+    let revoked = DeviceKeys { version: 2, keys: Vec::new(), revoked_keys: vec![(LAPTOP, 2)] };
+    for bucket_index in [0, 77, FIRST_SHARED_BUCKET_INDEX, share_index + 1] {
+        assert_eq!(harness.list_device_records(bucket_index), [enrolled.clone(), revoked.clone()], "{bucket_index}");
+    }
+    assert_eq!(harness.list_device_records(1), [enrolled]);
+}
+
+#[test]
+fn pairing_channel_accepts_each_step_once_and_expires() {
+    let mut harness = create_harness();
+    let (new_device, unavailable) = (create_key(1), Err(DeviceRejection::UnavailableChannel.into()));
+    assert_eq!(harness.post_message(new_device, 0, 0), Err(DeviceRejection::UnknownOwner { owner: new_device }.into()));
+    assert_eq!(harness.post_message(new_device, 1, 1), unavailable);
+    for (sender, step) in [(LAPTOP, 0), (new_device, 1)] {
+        harness.post_message(sender, step, step).unwrap();
+        harness.post_message(sender, step, step).unwrap();
+        assert_eq!(harness.post_message(sender, step, 9), unavailable);
+    }
+    assert_eq!(harness.post_message(new_device, 2, 2), unavailable);
+    harness.post_message(LAPTOP, 2, 2).unwrap();
+    assert_eq!(harness.view().list_pairing_messages(7).unwrap(), [[0], [1], [2]]);
+
+    for _ in 0..=PAIRING_TIMEOUT_MS / 500 {
+        harness.time_ms += 500;
+        harness.apply_command(&Command::Tick).unwrap();
+    }
+    assert!(harness.view().list_pairing_messages(7).unwrap().is_empty());
+}
