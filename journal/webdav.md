@@ -28,3 +28,11 @@ shared cache would serve outdated answers. So each request refreshes once, and g
 | Removes a directory child by child | One record for each path | A removal sees no children, and removes the tree in one record. |
 
 litmus warns that `DELETE /path#fragment` removes the path. The HTTP parser drops the fragment before any handler sees it.
+
+## Measurements
+
+rclone took 33 s to upload 1,000 small files and 11 s to download them, against under 1 s for `put` and `get`. The first guess was the fresh checkpoint of each request. But the times did not vary with the machine's load,
+and `rclone serve webdav` on a local directory gave 33.4 and 11.3 s, so the client sets that rate. The server's own limit for small requests is not measured.
+
+Sixteen clients wrote, moved and read ranges for 50 s, while one provider, two providers, the server, and a provider with a ledger node were killed in turn, and `gc` ran. Of 7,107 requests, 16 got status 503 and 15 a
+failed connection. A new device then restored all 2,958 confirmed files, each under one name and with no conflict copy.
