@@ -98,6 +98,10 @@ pub(crate) fn scan_journal(
                 visit_damaged_range(segments, position..end.min(max_end), (true, false), &mut visit_item)
                     .map(|()| end)?
             }
+            Err(error) if is_device_error(&error) => {
+                let end = segments.find_next_start(start).unwrap_or(u64::MAX);
+                visit_unreadable_table(segments, position..end.min(max_end), error, &mut visit_item).map(|()| end)?
+            }
             _ => scan_segment(segments, seed, position..max_end, &mut visit_item)?,
         };
     }
@@ -128,17 +132,35 @@ fn scan_segment(
         window_start: start,
         failed_blocks: BTreeSet::new(),
     };
+    let mut scanned_end = position;
     for extent in file.list_extents(offset) {
-        let extent = extent?;
+        let extent = match extent {
+            Ok(extent) => extent,
+            Err(error) => return visit_unreadable_table(segments, scanned_end..end, error, visit_item).map(|()| end),
+        };
         if start.saturating_add(extent.start) >= end {
             break;
         }
         let range = position.max(start.saturating_add(extent.start))..end.min(start.saturating_add(extent.end));
+        scanned_end = scanned_end.max(range.end);
         if let Some(torn_position) = scanner.scan_extent(range, may_be_torn, visit_item)? {
             return Ok(torn_position);
         }
     }
     Ok(end.max(position))
+}
+
+/// Visits the footers of `range` if `error` is the disk's failure to read the table that locates it. Otherwise returns `error`.
+fn visit_unreadable_table(
+    segments: &Segments,
+    range: Range<u64>,
+    error: io::Error,
+    visit_item: &mut impl FnMut(ScanItem<'_>) -> Result<(), StorageError>,
+) -> Result<(), StorageError> {
+    match is_device_error(&error) && segments.footers.covers_range(&range) {
+        true => visit_damaged_range(segments, range, (false, true), visit_item),
+        false => Err(error.into()),
+    }
 }
 
 struct Scanner<'a> {
