@@ -139,7 +139,11 @@ impl Shared {
         }
         let later_anchors = Key::for_anchor(position)..=Key::for_anchor(u64::MAX);
         let unflushed_row = self.state.global.read().memtables.find_first_location(&later_anchors)?;
-        self.find_first_location(&later_anchors, unflushed_row)
+        match self.tree.find_first_row(&later_anchors, position) {
+            // The anchor has expired during this call.
+            Ok(Some((_, value))) if value.is_empty() => Ok(None),
+            flushed_row => self.select_first_location(flushed_row, unflushed_row),
+        }
     }
 }
 

@@ -41,6 +41,9 @@ pub struct StoreConfig {
     /// How long a pack keeps the checkpoints that answer disputes of its entries.
     /// It exceeds the dispute window, which pauses while the ledger is down.
     pub dispute_retention: Duration,
+    /// The scrub looks up each entry whose blob compaction has dropped. If the index is N times this size, it does so only in a
+    /// random Nth of its steps, since those lookups then read the disk. It still verifies every record and every blob.
+    pub scrub_lookup_bytes: u64,
     /// The most zeros that are written ahead of small batches, so that their syncs change no file metadata.
     pub zero_fill_bytes: u64,
     /// The index is flushed before its unflushed rows exceed this size.
@@ -69,6 +72,7 @@ impl StoreConfig {
             min_deleted_bytes: 1 << 20,
             min_garbage_bytes: 1 << 30,
             dispute_retention: Duration::from_millis(7 * DISPUTE_WINDOW_MS),
+            scrub_lookup_bytes: 4 << 30,
             zero_fill_bytes: 1 << 20,
             memtable_bytes: 12 << 20,
             replay_bytes: 192 << 20,

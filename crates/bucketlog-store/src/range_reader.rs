@@ -224,7 +224,7 @@ impl EntryRow {
         Location { length, ..self.location }
     }
 
-    fn to_stored_entry(&self, entry: Entry) -> StoredEntry {
+    pub fn to_stored_entry(&self, entry: Entry) -> StoredEntry {
         StoredEntry { byte_offset: self.byte_offset, entry, deleted_by: self.blob.deleted_by }
     }
 }

@@ -1,6 +1,6 @@
 //! Reads of buckets, entries, MMR nodes and checkpoints.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::mmr::prove_inclusion;
@@ -201,7 +201,7 @@ impl Store {
         let location = match &row {
             IndexedEntry::Row(row) => row.has_checkpoint.then_some(row.update),
             IndexedEntry::Packed(location) => {
-                let checkpoints = &shared.load_pack(bucket, *location)?.record.checkpoints;
+                let checkpoints = &shared.load_pack(bucket, *location, sequence)?.record.checkpoints;
                 if let Some(stored) = checkpoints.iter().find(|stored| stored.signed.checkpoint.size > sequence) {
                     // The pack may have dropped the earlier checkpoint, whose peaks a run has kept in place of this one's.
                     let size = stored.signed.checkpoint.size;
@@ -256,13 +256,13 @@ impl Shared {
         self.state.read_row(&self.tree, bucket, key, decode_row).map_err(|error| self.handle_index_error(error))
     }
 
-    /// Returns the value with the lowest key in `range`, given the memtables' first row in it. The rows never change.
-    pub fn find_first_location(
+    /// Returns the value with the lower key, given the first row of a range in the tree and in the memtables.
+    pub fn select_first_location(
         &self,
-        range: &RangeInclusive<Key>,
+        flushed_row: Result<Option<(Key, Bytes)>, StorageError>,
         unflushed_row: Option<(Key, Location)>,
     ) -> Result<Option<Location>, StorageError> {
-        match self.tree.list_rows(range).next().transpose().map_err(|error| self.handle_index_error(error))? {
+        match flushed_row.map_err(|error| self.handle_index_error(error))? {
             Some((key, value)) if unflushed_row.is_none_or(|row| key < row.0) => decode_row(&value).map(Some),
             _ => Ok(unflushed_row.map(|(_, location)| location)),
         }
@@ -327,7 +327,7 @@ impl Shared {
     fn find_catch_up_checkpoint(&self, log_key: BucketKey, min_size: u64) -> Result<Option<Location>, StorageError> {
         let keys = Key::for_catch_up_checkpoint(log_key, min_size)..=Key::for_catch_up_checkpoint(log_key, u64::MAX);
         let unflushed_row = self.state.get_stripe(log_key).read().memtables.find_first_location(&keys)?;
-        self.find_first_location(&keys, unflushed_row)
+        self.select_first_location(self.tree.list_rows(&keys).next().transpose(), unflushed_row)
     }
 
     pub fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {

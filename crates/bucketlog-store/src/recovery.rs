@@ -407,7 +407,7 @@ impl Recovery<'_> {
             let log_key = head.prefix.get_log_key(bucket_key);
             let mut rows = self.state.read_entry_rows(&self.tree, log_key, sequences)?;
             self.state.get_stripe(log_key).write().apply_pack(log_key, record, location, &rows);
-            rows.retain(|row| row.as_row().is_some());
+            rows.retain(|row| *row != IndexedEntry::Packed(location));
             self.state.global.get_mut().add_pack(self.segments, log_key, record, location, &rows);
         }
         Ok(())

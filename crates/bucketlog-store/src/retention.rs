@@ -82,14 +82,23 @@ impl<'a> Retention<'a> {
             RecordKind::Pack => self.retain_pack(decode_body!(), position)?.map(|body| (kind, body.into())),
             RecordKind::PackReference => {
                 let PackReference { bucket, previous_size, pack, .. } = decode_body!();
-                self.referenced_packs.insert(pack.position);
-                self.update_count += 1;
-                let is_current = self.find_pack(&bucket, position, previous_size.0..previous_size.0 + 1)? == Some(pack)
-                    || match self.shared.journal.read_record(RecordKind::Pack, pack) {
-                        Err(StorageError::Damaged(_)) => false,
-                        record => self.is_pack_current(&record?, pack.position)?,
-                    };
-                whole_record.filter(|_| is_current)
+                let current_pack = self.find_pack(&bucket, position, previous_size.0..previous_size.0 + 1)?;
+                let is_needed = match current_pack.filter(|current| current.position > pack.position) {
+                    // A longer pack has replaced its pack, and needs one reference.
+                    Some(current) if self.is_update_packed(current, position)? => {
+                        self.referenced_packs.insert(current.position)
+                    }
+                    _ => {
+                        self.referenced_packs.insert(pack.position);
+                        current_pack == Some(pack)
+                            || match self.shared.journal.read_record(RecordKind::Pack, pack) {
+                                Err(StorageError::Damaged(_)) => false,
+                                record => self.is_pack_current(&record?, pack.position)?,
+                            }
+                    }
+                };
+                self.update_count += usize::from(is_needed);
+                whole_record.filter(|_| is_needed)
             }
             RecordKind::Run => {
                 let record: RunRecord = decode_body!();
@@ -169,7 +178,9 @@ impl<'a> Retention<'a> {
             // The index of a salvage would not learn of a new pack.
             && shared.find_truncation(bucket)?.is_none()
         {
-            self.examined_runs.insert(*bucket, shared.pack_runs(bucket, *sequence)?);
+            // Most buckets have only one entry in a segment.
+            let examined_run = shared.pack_runs(bucket, *sequence, self.examined_runs.contains_key(bucket))?;
+            self.examined_runs.insert(*bucket, examined_run);
             found = find_row()?;
         }
         let has_blob = HEADER_BYTES + body.len() > EMPTY_ENTRY_RECORD_BYTES as usize;
@@ -241,14 +252,19 @@ impl<'a> Retention<'a> {
         else {
             return Ok(None);
         };
+        Ok(self.is_update_packed(location, position)?.then_some(location))
+    }
+
+    /// Returns true if the pack at `location` is intact, and `position` is between those of its updates.
+    fn is_update_packed(&mut self, location: Location, position: u64) -> Result<bool, StorageError> {
         if !self.packed_updates.contains_key(&location.position) {
             let pack: PackRecord = match self.shared.journal.read_record(RecordKind::Pack, location) {
-                Err(StorageError::Damaged(_)) => return Ok(None),
+                Err(StorageError::Damaged(_)) => return Ok(false),
                 result => result?,
             };
             self.packed_updates.insert(location.position, pack.get_update_positions());
         }
-        Ok(self.packed_updates[&location.position].contains(&position).then_some(location))
+        Ok(self.packed_updates[&location.position].contains(&position))
     }
 
     /// Returns the first pack among the rows at `sequences`, in the log to which the record at `position` belongs.

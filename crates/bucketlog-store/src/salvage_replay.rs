@@ -296,7 +296,7 @@ impl BucketReplay<'_> {
                 let new_parts = (record.previous_size..).zip(record.entries.iter().map(to_part)).collect();
                 (new_parts, record.checkpoint.map(|signed| signed.checkpoint))
             } else if let Some(reference) = read_record::<PackReference>(segments, *seed, kind, location)?
-                && let Some(pack) = self.read_pack(reference.pack)?
+                && let Some(pack) = self.read_pack(head, &reference)?
             {
                 let checkpoint = pack.record.get_last_checkpoint().map(|signed| signed.checkpoint);
                 (list_pack_parts(&pack, reference.previous_size.0), checkpoint)
@@ -342,9 +342,16 @@ impl BucketReplay<'_> {
         Ok(parts)
     }
 
-    fn read_pack(&self, location: Location) -> Result<Option<Pack>, StorageError> {
-        let record = read_record::<PackRecord>(self.recovery.segments, self.recovery.seed, RecordKind::Pack, location)?;
-        Ok(record.and_then(|record| record.unpack(location)))
+    /// Returns the pack of `reference`, or the one that has replaced it.
+    fn read_pack(&self, head: &Head<'_>, reference: &PackReference) -> Result<Option<Pack>, StorageError> {
+        let Recovery { segments, seed, .. } = self.recovery;
+        if let Some(record) = read_record::<PackRecord>(segments, seed, RecordKind::Pack, reference.pack)? {
+            return Ok(record.unpack(reference.pack));
+        }
+        Ok(self
+            .recovery
+            .load_pack(&self.bucket, head.prefix.log_start, reference.previous_size.0)?
+            .map(|found| found.0))
     }
 }
 

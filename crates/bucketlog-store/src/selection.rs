@@ -50,7 +50,8 @@ impl Shared {
         let available_bytes = self.journal.read_available_bytes(0);
         let is_full = available_bytes < config.min_free_bytes;
         let sum_bytes = |get_bytes: fn(&Candidate) -> u64| candidates.iter().map(get_bytes).sum::<u64>();
-        let is_urgent = is_full || 3 * sum_bytes(Candidate::count_garbage) > sum_bytes(|other| other.file_bytes);
+        let (is_near_bound, file_bytes) = (self.is_near_disk_bound(), sum_bytes(|other| other.file_bytes));
+        let is_urgent = is_full || sum_bytes(Candidate::count_garbage) > file_bytes / if is_near_bound { 6 } else { 3 };
         let sizes = Vec::from_iter(candidates.iter().map(|other| (other.positions.clone(), other.file_bytes)));
         let spare_bytes = self.get_spare_bytes(available_bytes);
         let returnable_bytes = self.get_returnable_bytes(&sizes, spare_bytes);
@@ -93,7 +94,7 @@ impl Shared {
         }
         let candidate = match is_full {
             true => select_on_full_disk(config, &candidates, available_bytes),
-            false => select_by_garbage(config, &candidates, *is_running),
+            false => select_by_garbage(config, &candidates, *is_running, is_near_bound),
         };
         *is_running = candidate.is_some();
         let Some(Candidate { positions, segment, .. }) = candidate else {
@@ -102,6 +103,12 @@ impl Shared {
         };
         // A segment on a bulk disk stays there until its blobs have moved and the data directory has room.
         Some(Selection { positions: positions.clone(), disk_index: segment.disk_index, is_urgent })
+    }
+
+    /// Returns true if `data_directory` approaches twice the live bytes, as it does with small blobs.
+    fn is_near_disk_bound(&self) -> bool {
+        let live_bytes: u64 = self.state.stripes.iter().map(|stripe| stripe.read().summary.live_blob_bytes).sum();
+        (self.journal.segments.count_bytes(self.journal.get_end()) + self.tree.get_disk_bytes()) / 3 > live_bytes / 2
     }
 
     /// Holds the writers' locks only for a few segments at a time.
@@ -132,7 +139,15 @@ impl Shared {
 /// Compaction is due while a fifth of the journal is deleted data, or half of it is garbage of any kind. The selected
 /// segment then has at least that share, so compaction writes at most 4 bytes for each byte that it frees.
 /// The configured minimum of deleted bytes only delays the start, so it does not apply if `is_running`.
-fn select_by_garbage<'a>(config: &StoreConfig, candidates: &'a [Candidate], is_running: bool) -> Option<&'a Candidate> {
+///
+/// If `is_near_bound`, a tenth of any garbage is enough, but only amid deletions. Votes and padding would otherwise keep a store
+/// that only grows compacting all the time.
+fn select_by_garbage<'a>(
+    config: &StoreConfig,
+    candidates: &'a [Candidate],
+    is_running: bool,
+    is_near_bound: bool,
+) -> Option<&'a Candidate> {
     let file_bytes: u64 = candidates.iter().map(|candidate| candidate.file_bytes).sum();
     let select_by = |count_bytes: fn(&Candidate) -> u64, divisor: u64, min_bytes: u64, is_started: bool| {
         let byte_count: u64 = candidates.iter().map(count_bytes).sum();
@@ -145,7 +160,14 @@ fn select_by_garbage<'a>(config: &StoreConfig, candidates: &'a [Candidate], is_r
         // Ending the current segment early makes a small file, so it is the last choice.
         best.or(Some(current).filter(|current| has_share(current) && count_bytes(current) >= min_bytes))
     };
+    let deleted_bytes: u64 = candidates.iter().map(|candidate| candidate.deleted_bytes).sum();
+    let is_tight = is_near_bound && deleted_bytes >= config.min_deleted_bytes.max(file_bytes / 64);
     select_by(|candidate| candidate.deleted_bytes, 5, config.min_deleted_bytes, is_running)
+        .or_else(|| {
+            is_tight.then(|| {
+                select_by(Candidate::count_garbage, 10, config.min_garbage_bytes.min(file_bytes / 10), false)
+            })?
+        })
         .or_else(|| select_by(Candidate::count_garbage, 2, config.min_garbage_bytes, false))
 }
 

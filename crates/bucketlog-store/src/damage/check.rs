@@ -49,6 +49,7 @@ struct Checker<'a> {
     shared: &'a Shared,
     check: JournalCheck,
     intact: &'a mut Vec<(u64, u32)>,
+    finds_dropped_blobs: bool,
 }
 
 impl Shared {
@@ -56,10 +57,13 @@ impl Shared {
     ///
     /// A gap that neither a footer covers nor a replay has seen stops the store. Left until a rebuild of the index, faults that
     /// the primaries of a bucket had at different times would take effect together.
+    ///
+    /// Only if `finds_dropped_blobs` does it look up each intact entry without a blob, to confirm that this is deleted or has moved.
     pub fn check_journal(
         &self,
         positions: Range<u64>,
         max_bytes: u64,
+        finds_dropped_blobs: bool,
         mut builder: Option<&mut FooterBuilder>,
     ) -> Result<JournalCheck, StorageError> {
         let (journal, segments) = (&self.journal, &self.journal.segments);
@@ -71,7 +75,7 @@ impl Shared {
         };
         intact.records.drain(..dropped_count);
         let check = JournalCheck { end: positions.start, ..Default::default() };
-        let mut checker = Checker { shared: self, check, intact: &mut intact.records };
+        let mut checker = Checker { shared: self, check, intact: &mut intact.records, finds_dropped_blobs };
         let (mut evicted_start, mut is_stopped) = (None, false);
         let scan_end = journal.progress.get_durable_sequence();
         let mut start = positions.start;
@@ -187,7 +191,8 @@ impl Checker<'_> {
     ) -> Result<(), StorageError> {
         let index = self.intact.binary_search_by_key(&position, |record| record.0);
         let intact_length = index.map_or(0, |index| self.intact[index].1);
-        if intact_length >= length {
+        let is_trusted = intact_length > 0 && !self.finds_dropped_blobs && self.check.damaged_positions.is_none();
+        if intact_length >= length || is_trusted {
             return Ok(());
         }
         let shared = self.shared;

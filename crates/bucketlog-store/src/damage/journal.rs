@@ -45,7 +45,7 @@ impl Store {
             }
             return Ok(None);
         };
-        let check = self.check_and_record(positions.clone(), MAX_CHECKED_BYTES, None)?;
+        let check = self.check_and_record(positions.clone(), MAX_CHECKED_BYTES, true, None)?;
         // Only this caller repairs what it finds, so a check by the scrub delays no later one.
         let now = shared.config.platform.get_monotonic_time();
         let mut is_recent = false;
@@ -63,6 +63,7 @@ impl Store {
         &self,
         positions: Range<u64>,
         max_bytes: u64,
+        finds_dropped_blobs: bool,
         builder: Option<&mut FooterBuilder>,
     ) -> Result<JournalCheck, StorageError> {
         let (shared, compactor) = (&*self.shared, &self.shared.journal_compactor);
@@ -71,7 +72,7 @@ impl Store {
         let _compaction_lock = compactor.lock.lock();
         shared.journal.check_active()?;
         let start_time = shared.config.platform.get_monotonic_time();
-        let check = shared.check_journal(positions.clone(), max_bytes, builder)?;
+        let check = shared.check_journal(positions.clone(), max_bytes, finds_dropped_blobs, builder)?;
         compactor.budget.charge_since(start_time);
         for (sequence, entry) in &check.readable_entries {
             self.repair_entry(&entry.header.bucket, *sequence, entry)?;

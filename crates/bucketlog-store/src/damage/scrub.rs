@@ -59,7 +59,10 @@ impl Store {
                 return Ok(step);
             }
             let (start, max_bytes) = (cursor.journal_position, (max_bytes - step.byte_count).min(MAX_STEP_BYTES));
-            let check = self.check_and_record(start..end, max_bytes, None)?;
+            let sampling_factor = shared.tree.get_disk_bytes() / shared.config.scrub_lookup_bytes.max(1) + 1;
+            let is_sampled =
+                sampling_factor == 1 || shared.config.platform.generate_u64().is_multiple_of(sampling_factor);
+            let check = self.check_and_record(start..end, max_bytes, is_sampled, None)?;
             step.add_step(check.step);
             cursor.journal_position = check.end;
             // Each footer is requested once, by the step that reaches its end.

@@ -140,7 +140,7 @@ impl Store {
             return Ok(None);
         }
         let mut builder = FooterBuilder { has_entries: shared.has_footer_mirror(), items: Vec::new(), byte_count: 0 };
-        let check = self.check_and_record(hole.clone(), MAX_SCANNED_BYTES, Some(&mut builder))?;
+        let check = self.check_and_record(hole.clone(), MAX_SCANNED_BYTES, true, Some(&mut builder))?;
         shared.footer_writer.state.lock().next_position = check.end;
         let end = check.unreadable_start.unwrap_or(check.end);
         if end > hole.start {
@@ -169,7 +169,7 @@ impl Store {
         let loaded =
             shared.check_footer_disk(disk_index).and_then(|()| footers.load_footer(name.start)).or_else(|error| {
                 // An unreadable footer is replaced only if the journal can supply its records.
-                let check = self.check_and_record(name.start..name.end, u64::MAX, None)?;
+                let check = self.check_and_record(name.start..name.end, u64::MAX, true, None)?;
                 if check.needs_rewrite || check.unreadable_start.is_some() {
                     return Err(StorageError::Io(error));
                 }

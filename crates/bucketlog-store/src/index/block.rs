@@ -102,6 +102,11 @@ impl KeyHash {
         Self(xxhash_rust::xxh3::xxh3_128(&key.0[..KEY_BYTES]))
     }
 
+    /// Returns the hash of the [group](Key::get_group) that starts at `first_key`.
+    pub fn for_group(first_key: &Key) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_128_with_seed(&first_key.0, 1))
+    }
+
     pub fn build_filter(hashes: &[Self]) -> Vec<u8> {
         let mut filter = vec![0; (hashes.len() * FILTER_BITS_PER_KEY).div_ceil(8).next_multiple_of(FILTER_LINE_BYTES)];
         for hash in hashes {

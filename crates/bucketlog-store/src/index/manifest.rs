@@ -28,7 +28,7 @@ pub(super) struct Run<Table = Arc<SortedTable>> {
     pub start_key: Key,
     /// The number of preceding runs that are being merged into this one.
     pub input_count: usize,
-    /// The journal's end at the latest flush among the rows.
+    /// No row was written after the journal passed this position.
     pub end_position: u64,
     /// An estimate of the rows in this and older runs that its rows have replaced.
     pub obsolete_count: u64,

@@ -7,11 +7,15 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bucketlog_protocol::StorageError;
+use smallvec::SmallVec;
 
-use super::block::BlockCursor;
+use super::block::{BlockCursor, KeyHash};
 use super::manifest::Run;
 use super::table::TableCursor;
 use super::{Key, Table};
+
+/// A longer scan seeks in every run.
+const MAX_FILTERED_GROUP_COUNT: usize = 4;
 
 /// Visits the newest row of each key in a range, deleted ones included.
 pub(super) struct MergeCursor {
@@ -40,8 +44,9 @@ impl MergeCursor {
         is_cached: bool,
     ) -> Result<Self, StorageError> {
         let (mut cursors, mut heap) = (Vec::new(), BinaryHeap::new());
+        let groups = list_groups(keys);
         for run in runs.into_iter().filter(|run| run.start_key <= *keys.end()) {
-            let first_key = run.start_key.max(*keys.start());
+            let Some(first_key) = skip_absent_groups(run, keys, &groups)? else { continue };
             let table_index = run.find_table(&first_key);
             if let Some(table) = run.tables.get(table_index).filter(|table| table.info.first_key <= *keys.end()) {
                 let table = TableCursor::seek(table, &first_key, is_cached)?;
@@ -75,6 +80,35 @@ impl MergeCursor {
         }
         Ok(None)
     }
+}
+
+/// Lists the first key of `keys` in each of their [groups](Key::get_group), with its hash. Lists none if filters are of no use.
+fn list_groups(keys: &RangeInclusive<Key>) -> SmallVec<[(Key, KeyHash); MAX_FILTERED_GROUP_COUNT]> {
+    let (mut groups, mut key) = (SmallVec::new(), *keys.start());
+    while let Some(group) = key.get_group().filter(|_| groups.len() < MAX_FILTERED_GROUP_COUNT) {
+        groups.push((key, KeyHash::for_group(group.start())));
+        match group.end().get_sequence().checked_add(1) {
+            _ if keys.end() <= group.end() => return groups,
+            Some(sequence) => key = key.with_sequence(sequence),
+            None => break,
+        }
+    }
+    SmallVec::new()
+}
+
+/// Returns the first of `keys` that `run` may have.
+fn skip_absent_groups(
+    run: &Run,
+    keys: &RangeInclusive<Key>,
+    groups: &[(Key, KeyHash)],
+) -> Result<Option<Key>, StorageError> {
+    for (key, hash) in groups {
+        let table = run.tables.get(run.find_table(key)).filter(|table| table.info.first_key <= *keys.end());
+        if table.map_or(Ok(false), |table| table.may_have_group(key, *hash))? {
+            return Ok(Some(run.start_key.max(*key)));
+        }
+    }
+    Ok(groups.is_empty().then(|| run.start_key.max(*keys.start())))
 }
 
 impl RunCursor {

@@ -37,8 +37,7 @@ impl Tree {
                     let key = Key::from_slice(&key).ok_or_else(|| build_error("a key is too long"))?;
                     Ok::<_, StorageError>(writer.add_row(key, &value)?)
                 })?;
-                // The only rows that are searched by `end_position` are extents, which those releases lack.
-                Ok(Run { tier: IMPORTED_TIER, ..Run::default() })
+                Ok(Run { tier: IMPORTED_TIER, end_position: u64::MAX, ..Run::default() })
             })
         };
         match catch_unwind(AssertUnwindSafe(copy_rows)) {

@@ -1,6 +1,7 @@
 //! The index's keys and values. Values are in Borsh.
 
 use std::cmp::Ordering;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,6 +23,8 @@ const ENTRY_ID_HASH_BYTES: usize = 16;
 /// The buckets' keys form this many equal ranges, each with its own lock.
 pub(crate) const STRIPE_COUNT: usize = 32;
 const FIRST_BYTES_PER_STRIPE: u8 = (256 / STRIPE_COUNT) as u8;
+
+const GROUP_LENGTH: u64 = 64;
 
 /// The first byte of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -216,6 +219,24 @@ impl Key {
         BucketKey(std::array::from_fn(|index| self.0[1 + index]))
     }
 
+    /// Returns the keys that share one entry in a table's filter with this one, if its table is scanned by log: those of the
+    /// log, or of [`GROUP_LENGTH`] of its entries.
+    #[inline]
+    pub fn get_group(&self) -> Option<RangeInclusive<Self>> {
+        const LOG_TABLES: [u8; 3] = [Table::CatchUpCheckpoints as u8, Table::Runs as u8, Table::Extents as u8];
+        let mask = match self.0[0] {
+            table if table == Table::Entries as u8 => GROUP_LENGTH - 1,
+            table if LOG_TABLES.contains(&table) => u64::MAX,
+            _ => return None,
+        };
+        Some(self.with_sequence(self.get_sequence() & !mask)..=self.with_sequence(self.get_sequence() | mask))
+    }
+
+    pub(super) fn with_sequence(mut self, sequence: u64) -> Self {
+        self.0[KEY_BYTES - size_of::<u64>()..].copy_from_slice(&sequence.to_be_bytes());
+        self
+    }
+
     /// Returns the length of the prefix that both keys have.
     #[inline]
     pub fn count_shared_bytes(&self, other: &Self) -> usize {
@@ -229,14 +250,18 @@ impl Key {
 
     #[inline]
     fn to_integers(self) -> (u128, u32) {
-        let high = u128::from_be_bytes(std::array::from_fn(|index| self.0[index]));
-        (high, u32::from_be_bytes(std::array::from_fn(|index| self.0[size_of::<u128>() + index])))
+        (u128::from_be_bytes(self.read_bytes(0)), u32::from_be_bytes(self.read_bytes(size_of::<u128>())))
+    }
+
+    #[inline]
+    fn read_bytes<const LENGTH: usize>(&self, offset: usize) -> [u8; LENGTH] {
+        *self.0[offset..].first_chunk().expect("the bytes are within the key")
     }
 
     /// Returns a value that orders the keys of one table, and compares faster than their bytes.
     #[inline]
     pub fn to_sort_key(self) -> (u64, u64, u64) {
-        let read_word = |offset: usize| u64::from_be_bytes(std::array::from_fn(|index| self.0[offset + index]));
+        let read_word = |offset: usize| u64::from_be_bytes(self.read_bytes(offset));
         (read_word(1), read_word(9), read_word(KEY_BYTES - 8))
     }
 

@@ -117,6 +117,11 @@ impl TableWriter {
         if key.get_table_index() != self.block.last_key.get_table_index() {
             self.finish_partition()?;
         }
+        if let Some(group) =
+            key.get_group().filter(|group| self.hashes.is_empty() || !group.contains(&self.block.last_key))
+        {
+            self.hashes.push(KeyHash::for_group(group.start()));
+        }
         self.block.add_row(key, value);
         self.hashes.push(KeyHash::new(&key));
         self.row_count += 1;

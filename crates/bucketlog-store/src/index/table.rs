@@ -1,7 +1,7 @@
 //! An immutable file of sorted rows.
 //!
 //! The file is partitions, then the list of partitions. A partition is [data blocks](super::block), their index and a
-//! filter of their keys. Each reference to a block has that block's CRC-32, and the manifest has the first reference. So a
+//! filter of their keys and the keys' groups. Each reference to a block has that block's CRC-32, and the manifest has the first reference. So a
 //! table of another tree, or a block at the wrong offset, is damage too.
 
 use std::io;
@@ -182,6 +182,12 @@ impl SortedTable {
         let index = self.load_block(partition.index, true)?;
         let cursor = self.seek_block(&index, find_block(&index, key), key, true)?;
         Ok((cursor.key == *key).then(|| cursor.to_value()))
+    }
+
+    /// Returns false if no row at or after `key` is in the group with `hash`, to which `key` belongs.
+    pub fn may_have_group(&self, key: &Key, hash: KeyHash) -> Result<bool, StorageError> {
+        let Some(partition) = self.partitions.get(self.find_partition(key)) else { return Ok(false) };
+        Ok(hash.passes_filter(&self.load_block(partition.filter, true)?))
     }
 
     fn find_partition(&self, key: &Key) -> usize {

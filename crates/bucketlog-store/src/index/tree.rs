@@ -125,6 +125,21 @@ impl Tree {
         })
     }
 
+    /// Returns the first row in `range`, whose rows were written in the order of their keys, and after the journal reached
+    /// `position`. It may return a row that has been deleted since.
+    pub fn find_first_row(
+        &self,
+        range: &RangeInclusive<Key>,
+        position: u64,
+    ) -> Result<Option<(Key, Bytes)>, StorageError> {
+        for run in self.get_runs().iter().rev().filter(|run| run.end_position >= position) {
+            if let Some(row) = MergeCursor::new([run], range, true)?.read_next_row()? {
+                return Ok(Some((row.key, row.to_value())));
+            }
+        }
+        Ok(None)
+    }
+
     pub fn list_values(&self, table: Table) -> impl Iterator<Item = Result<Bytes, StorageError>> {
         self.list_rows(&(Key::for_table(table)..=Key::for_table_end(table))).map(|row| Ok(row?.1))
     }

@@ -1,5 +1,6 @@
 //! The records of a pack, and their expansion into entries and rows.
 
+use std::io;
 use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -27,6 +28,27 @@ pub(crate) struct PackRecord {
     entries: Vec<PackedEntry>,
     /// In the log's order. Compaction later removes all but the last.
     pub checkpoints: Vec<StoredCheckpoint>,
+    /// Releases up to 0.3 end the record before it.
+    #[borsh(serialize_with = "write_origin", deserialize_with = "read_origin")]
+    pub origin: Option<PackOrigin>,
+}
+
+/// What a larger pack must know of this one's updates to replace it.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PackOrigin {
+    /// That of the first update.
+    pub previous_round: Varint,
+    /// True if it is for any update.
+    pub is_near_quota: bool,
+}
+
+fn write_origin(origin: &Option<PackOrigin>, writer: &mut impl io::Write) -> io::Result<()> {
+    origin.map_or(Ok(()), |origin| origin.serialize(writer))
+}
+
+fn read_origin(reader: &mut impl io::Read) -> io::Result<Option<PackOrigin>> {
+    let mut bytes = Vec::new();
+    if reader.read_to_end(&mut bytes)? == 0 { Ok(None) } else { borsh::from_slice(&bytes).map(Some) }
 }
 
 /// Stands in for the updates of a pack from one of them on.
@@ -61,7 +83,7 @@ impl PackRecord {
     /// Returns `None` unless each of `entries`, which follow `start`, is a deleted blob or a delete entry.
     pub fn new(
         (bucket, log_start): (BucketId, Option<u64>),
-        update_positions: RangeInclusive<u64>,
+        (update_positions, origin): (RangeInclusive<u64>, PackOrigin),
         start: LogPosition,
         entries: &[StoredEntry],
         checkpoints: Vec<StoredCheckpoint>,
@@ -85,7 +107,8 @@ impl PackRecord {
         };
         let entries = entries.iter().map(pack_entry).collect::<Option<_>>()?;
         let update_positions = [*update_positions.start(), *update_positions.end()].map(Varint);
-        Some(Self { bucket, log_start, update_positions, unix_seconds, start, writers, entries, checkpoints })
+        let origin = Some(origin);
+        Some(Self { bucket, log_start, update_positions, unix_seconds, start, writers, entries, checkpoints, origin })
     }
 
     pub fn get_sequences(&self) -> Range<u64> {

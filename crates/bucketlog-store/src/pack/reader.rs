@@ -8,7 +8,7 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 
 use super::{Pack, PackRecord};
-use crate::index::EntryRow;
+use crate::index::{EntryRow, IndexedEntry};
 use crate::journal::frame::{Location, RecordKind};
 use crate::progress::build_input_error;
 use crate::store::Shared;
@@ -51,11 +51,19 @@ impl Shared {
         })
     }
 
-    /// Loads a pack to which a row of `bucket` points. Damage stops the store.
-    pub fn load_pack(&self, bucket: &BucketId, location: Location) -> Result<Arc<Pack>, StorageError> {
+    /// Loads the pack of entry `sequence` of `bucket`, whose row has pointed to `location`. Damage stops the store.
+    pub fn load_pack(&self, bucket: &BucketId, location: Location, sequence: u64) -> Result<Arc<Pack>, StorageError> {
         match self.try_load_pack(location) {
             Err(StorageError::Damaged(_)) if self.get_prefix(bucket)?.log_start > Some(location.position) => {
                 Err(build_input_error(format!("the log of bucket {bucket} was deleted during the read")))
+            }
+            // A longer pack has replaced it during the read.
+            Err(StorageError::Damaged(_))
+                if let Some(IndexedEntry::Packed(current)) =
+                    self.find_indexed_entry(self.get_log_key(bucket)?, sequence)?
+                    && current.position > location.position =>
+            {
+                self.load_pack(bucket, current, sequence)
             }
             // Compaction removes a pack that a run has replaced during the read.
             Err(StorageError::Damaged(_))
@@ -75,7 +83,7 @@ impl Shared {
         location: Location,
         sequence: u64,
     ) -> Result<(Entry, EntryRow), StorageError> {
-        self.load_pack(bucket, location)?.get_entries(sequence).first().cloned().ok_or_else(|| {
+        self.load_pack(bucket, location, sequence)?.get_entries(sequence).first().cloned().ok_or_else(|| {
             let reason = format!("index: the pack at journal position {} lacks entry {sequence}", location.position);
             self.handle_index_error(StorageError::Damaged(reason))
         })

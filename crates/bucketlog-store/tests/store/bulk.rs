@@ -539,3 +539,29 @@ fn measure_disk_operations() {
     store.finish_tasks().unwrap();
     print_counts("a released entry", released_count, &store);
 }
+
+#[test]
+fn scrub_of_a_large_index_looks_up_few_entries_and_still_finds_damaged_blobs() {
+    let machine = Machine::new();
+    let (store, _) = machine.fill_and_move(100);
+    drop(store);
+    let count_reads = |scrub_lookup_bytes| {
+        let store = Store::open(StoreConfig { scrub_lookup_bytes, cache_bytes: 0, ..machine.config.clone() }).unwrap();
+        let previous_count = machine.platform.get_counts("fast").read_count;
+        let step = store.scrub_entries(&mut Default::default(), u64::MAX).unwrap();
+        (machine.platform.get_counts("fast").read_count - previous_count, step.damaged.len())
+    };
+    let [(full_count, 0), (sampled_count, 0)] = [u64::MAX, 1].map(count_reads) else { panic!("an entry is damaged") };
+    assert!(sampled_count < full_count / 4, "{sampled_count} of {full_count} reads");
+
+    let (mut store, mut bucket) = (machine.open_store(), ModelBucket::new(100));
+    bucket.save(&mut store, &[BLOB_BYTES]);
+    drop(store);
+    let pattern = &bucket.entries[0].blob[..32];
+    for (path, bytes) in machine.platform.read_files() {
+        if let Some(offset) = bytes.windows(pattern.len()).position(|window| window == pattern) {
+            machine.platform.corrupt_file(&path, |bytes| bytes[offset..][..pattern.len()].fill(0));
+        }
+    }
+    assert_eq!(count_reads(1).1, 1);
+}

@@ -1,15 +1,17 @@
 //! Packing of deleted entries.
 
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::market::Limits;
 use bucketlog_proof::mmr::hash_leaf;
 use bucketlog_proof::mmr::verify_inclusion;
-use bucketlog_proof::{Canonical, Digest, Entry};
+use bucketlog_proof::{Canonical, Digest, Entry, NetworkId, PublicKey};
 use bucketlog_protocol::storage::NewEntries;
 use bucketlog_protocol::{LogReader, Storage, StorageError};
-use bucketlog_store::Store;
+use bucketlog_store::platform::{Fault, Platform, SimulatedPlatform};
+use bucketlog_store::{BackgroundTask, Store, StoreConfig};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -332,4 +334,101 @@ fn scrub_checks_the_entries_on_both_sides_of_an_unreadable_pack() {
     assert!(matches!(store.read_entries(&bucket.id, 10..11, usize::MAX), Err(StorageError::Io(_))));
     let step = store.scrub_entries(&mut Default::default(), u64::MAX).unwrap();
     assert_eq!(step.damaged, sequences.map(|sequence| (bucket.id, sequence as u64)));
+}
+
+/// Saves a blob and, once `live_sequences` has `live_count`, deletes a random one of them.
+fn replace_random_blob(
+    store: &mut Store,
+    bucket: &mut ModelBucket,
+    (live_sequences, live_count): (&mut Vec<u64>, usize),
+    random: &mut StdRng,
+) -> Result<(), StorageError> {
+    live_sequences.push(bucket.entries.len() as u64);
+    bucket.vote(store, &[4096])?;
+    bucket.commit(store)?;
+    if live_sequences.len() > live_count {
+        let sequence = live_sequences.swap_remove(random.random_range(0..live_sequences.len()));
+        bucket.delete(store, sequence..sequence + 1)?;
+    }
+    Ok(())
+}
+
+fn build_simulated_config(platform: &SimulatedPlatform) -> StoreConfig {
+    let config = StoreConfig::new("/disk/data", NetworkId([1; 32]), PublicKey([2; 32]));
+    let (segment_bytes, min_deleted_bytes, memtable_bytes) = (512 << 10, 32 << 10, 64 << 10);
+    StoreConfig {
+        segment_bytes,
+        min_deleted_bytes,
+        memtable_bytes,
+        zero_fill_bytes: 0,
+        platform: Arc::new(platform.clone()),
+        ..config
+    }
+}
+
+#[test]
+fn random_replacement_of_small_blobs_keeps_under_twice_the_live_bytes() {
+    const LIVE_COUNT: usize = 1000;
+    let (platform, mut random) = (SimulatedPlatform::new(0, &["disk"]), StdRng::seed_from_u64(0));
+    let mut store = Store::open(build_simulated_config(&platform)).unwrap();
+    let (mut bucket, mut live_sequences) = (ModelBucket::new(0), Vec::new());
+    for index in 1..=4 * LIVE_COUNT {
+        replace_random_blob(&mut store, &mut bucket, (&mut live_sequences, LIVE_COUNT), &mut random).unwrap();
+        store.sync_journal().unwrap();
+        if index % 40 == 0 {
+            store.seal_anchor().unwrap();
+            store.finish_tasks().unwrap();
+        }
+    }
+    let statistics = store.get_statistics();
+    let disk_bytes = statistics.journal_file_bytes + statistics.index_bytes;
+    assert!(disk_bytes < 2 * 4096 * LIVE_COUNT as u64, "{statistics:?}");
+    bucket.verify(&store).unwrap();
+}
+
+/// Returns the number of checkpoints that packing has removed.
+fn run_replacement_seed(seed: u64) -> usize {
+    println!("seed {seed}");
+    let (platform, mut random) = (SimulatedPlatform::new(seed, &["disk"]), StdRng::seed_from_u64(seed));
+    let memtable_bytes = [8 << 10, 64 << 10, 1 << 30][random.random_range(0..3)];
+    let config = StoreConfig { segment_bytes: 128 << 10, memtable_bytes, ..build_simulated_config(&platform) };
+    let (mut store, mut bucket) = (Store::open(config.clone()).unwrap(), ModelBucket::new(0));
+    let (mut live_sequences, mut anchor_roots) = (Vec::new(), Vec::new());
+    for _ in 0..8 {
+        for _ in 0..4 {
+            for _ in 0..random.random_range(1..30) {
+                replace_random_blob(&mut store, &mut bucket, (&mut live_sequences, 60), &mut random).unwrap();
+                match random.random_range(0..100) {
+                    0 => bucket.set_incarnation(&mut store, random.random_range(1..1000)).unwrap(),
+                    1 => bucket.commit(&mut store).unwrap(),
+                    2..30 => store.sync_journal().unwrap(),
+                    30..50 => _ = store.run_task(BackgroundTask::ALL[random.random_range(0..5)]).unwrap(),
+                    _ => (),
+                }
+            }
+            anchor_roots.resize(bucket.entries.len(), store.seal_anchor().unwrap().unwrap().root);
+        }
+        store.sync_journal().unwrap();
+        if random.random() {
+            store.write_footers().unwrap();
+        }
+        platform.schedule_fault(platform.get_step_count() + random.random_range(0..100), Fault::PowerLoss);
+        store.finish_tasks().ok();
+        platform.clear_faults();
+        platform.cut_power();
+        drop(store);
+        if random.random() {
+            platform.open_directory(&config.directory).unwrap().remove_entry("index").ok();
+        }
+        store = Store::open(config.clone()).unwrap();
+        assert!(!store.has_lost_state());
+        bucket.verify(&store).unwrap();
+        assert_eq!(Vec::from_iter(list_proofs(&store, &bucket).iter().map(|proof| proof.1)), anchor_roots);
+    }
+    bucket.entries.len() - count_checkpoints(&store, &bucket)
+}
+
+#[test]
+fn merged_packs_match_the_model_and_keep_their_anchors_across_power_losses() {
+    assert!(run_seeds(run_replacement_seed).into_iter().all(|removed_count| removed_count > 200));
 }
