@@ -143,6 +143,7 @@ impl Machine {
         let run_steps = |writer: &mut Writer| {
             for _ in 0..step_count / writer_count {
                 (0..STEP_COUNT).for_each(|_| run_operation(writer));
+                writer.store.request_sync(u64::MAX);
                 while !writer.store.has_capacity() || is_move_behind.load(Relaxed) || has_late_flush(store, config) {
                     assert!(writer.store.get_failure().is_none(), "{:?}", writer.store.get_failure());
                     thread::sleep(Duration::from_micros(200));
@@ -152,9 +153,8 @@ impl Machine {
         thread::scope(|scope| {
             // The load is far above a provider's, so it waits for the background work that a provider's would leave time for.
             scope.spawn(|| {
-                while !is_done.load(Relaxed) {
-                    let is_behind = count_uncompacted_bytes(config) > config.move_window_bytes * 9 / 4;
-                    is_move_behind.store(is_behind && !config.extra_directories.is_empty(), Relaxed);
+                while !is_done.load(Relaxed) && !config.extra_directories.is_empty() {
+                    is_move_behind.store(count_uncompacted_bytes(config) > config.move_window_bytes * 3, Relaxed);
                     thread::sleep(Duration::from_millis(100));
                 }
             });
@@ -172,9 +172,8 @@ impl Machine {
         if !self.disks.is_discarding.load(Relaxed) {
             self.store.write_footers().unwrap();
         }
-        let mut written_bytes = -1.0;
-        while written_bytes < self.disks.get_counts(&ALL_KINDS).written_bytes {
-            written_bytes = self.disks.get_counts(&ALL_KINDS).written_bytes;
+        let mut counts = Counts::default();
+        while std::mem::replace(&mut counts, self.disks.get_counts(&ALL_KINDS)) != counts {
             thread::sleep(Duration::from_secs(2));
         }
     }
@@ -354,7 +353,7 @@ fn measure_write_bytes(parent: &Path, blob_bytes: usize) -> u64 {
 
 /// Returns true if more writes would make the next flush larger than a provider's.
 fn has_late_flush(store: &Store, config: &StoreConfig) -> bool {
-    store.get_statistics().unflushed_journal_bytes > config.replay_bytes
+    store.get_statistics().unflushed_journal_bytes > config.replay_bytes / 8 * 9
 }
 
 fn count_uncompacted_bytes(config: &StoreConfig) -> u64 {
