@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
 use super::cache::Cache;
-use super::catalog::RecordOutcome;
+use super::catalog::{Attachment, RecordOutcome};
 use super::devices::get_device_prefix;
 use super::discovery::ReplayDepth;
 use super::error::{FileError, Result};
@@ -246,6 +246,11 @@ impl Vault {
             self.cache_entry(entry).await;
         }
         Ok(())
+    }
+
+    /// Lists the shared folders as of the last [`Self::refresh`], also those that are not attached yet.
+    pub fn list_shares(&self) -> Vec<Attachment> {
+        self.0.state.read().catalog.attachments.list_shares().cloned().collect()
     }
 
     /// Returns the progress of all transfers.

@@ -2,6 +2,7 @@
 
 pub mod audit;
 pub mod authenticator;
+pub mod bucket_index;
 pub mod checkpoint;
 pub mod collapse;
 pub mod credits;

@@ -47,7 +47,7 @@ pub(crate) struct StableSecrets {
 pub struct DataKey(#[serde(with = "hex")] pub(crate) [u8; 32]);
 
 /// What a profile needs to use a bucket: its own, or one that it joined by an [`crate::Invitation`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BucketAccess {
     pub owner: PublicKey,

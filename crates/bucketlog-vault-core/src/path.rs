@@ -84,6 +84,17 @@ impl VaultPath {
         names.try_fold(new_root.clone(), |path, name| path.join(name))
     }
 
+    /// Returns this path relative to `ancestor`, which must be this path or one of its ancestors.
+    pub fn strip_prefix(&self, ancestor: &Self) -> Self {
+        let rest = &self.0[ancestor.0.len()..];
+        Self(rest.strip_prefix(b"/").unwrap_or(rest).to_vec())
+    }
+
+    /// Reverses [`Self::strip_prefix`]. The result may exceed the length that a record can store.
+    pub fn add_prefix(&self, ancestor: &Self) -> Self {
+        if self.is_root() { ancestor.clone() } else { ancestor.join_unchecked(&self.0) }
+    }
+
     /// Returns the part after `ancestor`, which must be this path or one of its ancestors.
     #[cfg(unix)]
     pub fn strip_ancestor(&self, ancestor: &Self) -> &Path {

@@ -8,7 +8,7 @@ use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::{Digest, DirectVerifier, PublicKey, Signature, SignatureVerifier, SignedDigest, SigningKey};
 
 use crate::VaultPath;
-use crate::catalog::ChunkLocation;
+use crate::catalog::{AttachmentChange, ChunkLocation};
 use crate::envelope::{Link, MAX_KEY_ENTRIES, SnapshotPointer};
 
 /// The [`ChunkLocation::pack`] of the inline chunk of the same record, whose sequence number is not known yet.
@@ -167,6 +167,8 @@ pub enum Operation {
     /// Continues the history of `source` at `destination`, if this record has removed the former and written its
     /// contents to the latter. A deletion of `destination` follows it only if it is privileged.
     Rename { source: VaultPath, destination: VaultPath },
+    /// Privileged: adds, attaches or removes a shared folder.
+    ChangeAttachment(AttachmentChange),
 }
 
 /// The catalog after the entries below `log_size`.
@@ -231,6 +233,7 @@ impl Record {
         use Operation::{CloseEntries, DiscardVersion, DiscardVersions, IndexPack, Rename, Snapshot};
         let is_privileged = |operation: &Operation| match operation {
             Snapshot(snapshot) => snapshot.compaction.is_some(),
+            Operation::ChangeAttachment(_) => true,
             operation => matches!(
                 operation,
                 IndexPack { .. } | DiscardVersion { .. } | DiscardVersions { .. } | CloseEntries { .. } | Rename { .. }

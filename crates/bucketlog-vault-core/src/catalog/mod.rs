@@ -1,5 +1,6 @@
 //! The result of replaying the records: the versions of every path. It performs no I/O.
 
+mod attachments;
 mod chunks;
 mod edits;
 mod recovery;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::Digest;
 
+pub use self::attachments::{Attachment, AttachmentChange, Attachments, MAX_SHARE_COUNT, Share};
 pub use self::chunks::{ChunkIndex, ChunkLocation, PackUsage};
 pub use self::edits::{AppliedEdit, EditTable};
 use self::renames::Rename;
@@ -89,6 +91,7 @@ pub struct Catalog {
     renames: BTreeMap<VaultPath, Vec<Rename>>,
     pub chunks: ChunkIndex,
     pub edits: EditTable,
+    pub attachments: Attachments,
     /// If true, later records of version 1 have no effect.
     pub has_version_2_record: bool,
     /// A collection has closed every pack below this entry that no record indexes.

@@ -56,7 +56,9 @@ impl Catalog {
 
     /// Adds the old versions, summaries and packs of `pages` that the catalog lacks. The current files stay as they are.
     pub fn merge_history(&mut self, pages: &[Vec<u8>]) {
-        self.merge_rows(decode_intact_rows(pages));
+        let mut rows = decode_intact_rows(pages);
+        rows.retain(|row| !matches!(row, Row::Attachment(_) | Row::FormerAttachment(_)));
+        self.merge_rows(rows);
     }
 
     fn merge_rows(&mut self, mut rows: Vec<Row>) {

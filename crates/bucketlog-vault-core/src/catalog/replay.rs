@@ -33,7 +33,7 @@ pub struct RecordOutcome {
     pub rejected_indexes: Vec<usize>,
     pub conflicts: Vec<Conflict>,
     pub removed_count: usize,
-    /// True if the record has a commit ID and changed no path, because that ID is not new or a write lacks its contents.
+    /// True if the record has a commit ID and changed no path, because that ID is not new or a write is impossible.
     pub is_rejected: bool,
     /// True if a write was ignored because a current version has a later edit ID of the same editor.
     pub has_superseded_edit: bool,
@@ -56,7 +56,10 @@ impl Catalog {
         }
         let (sequence, state) = (origin.sequence, VersionState::Removed);
         let has_closed_location = |operation: &Operation| matches!(operation, Operation::Write { node, locations, .. } if !self.has_open_locations(node, locations, sequence));
-        if commit.is_some_and(|commit| !self.edits.is_new(commit) || operations.iter().any(has_closed_location)) {
+        let is_attached =
+            |operation: &Operation| matches!(operation, Operation::Write { path, .. } if self.is_attached(path));
+        let is_unwritable = |operation| has_closed_location(operation) || is_attached(operation);
+        if commit.is_some_and(|commit| !self.edits.is_new(commit) || operations.iter().any(is_unwritable)) {
             return RecordOutcome { is_rejected: true, ..outcome };
         }
         // A device that starts from this snapshot lacks the earlier commits, and all devices must agree.
@@ -79,6 +82,7 @@ impl Catalog {
                 Operation::WriteVersion1 { path, base, node } if origin.is_version_1 => {
                     self.write_path(path, base, node, &template, &mut outcome);
                 }
+                Operation::Write { path, .. } if self.is_attached(&path) => is_applied = false,
                 Operation::Write { path, base, node, locations, edit } => {
                     is_applied = self.add_locations(&node, locations, sequence);
                     let template = Version { edit, ..template.clone() };
@@ -136,6 +140,9 @@ impl Catalog {
                 }
                 Operation::CloseEntries { ranges } if origin.is_privileged => {
                     clip_ranges(&ranges, sequence).for_each(|range| self.chunks.close_entries(range));
+                }
+                Operation::ChangeAttachment(change) => {
+                    is_applied = origin.is_privileged && self.change_attachment(change, &template);
                 }
                 Operation::RetirePack { sequence: pack } if origin.is_version_1 && pack < sequence => {
                     retired_packs.push(pack)
@@ -227,7 +234,7 @@ impl Catalog {
     }
 
     /// `template` has all fields of the new version except its state.
-    fn write_path(
+    pub(super) fn write_path(
         &mut self,
         path: VaultPath,
         base: Option<u64>,
@@ -272,9 +279,10 @@ impl Catalog {
         Conflict { path: path.clone(), copy }
     }
 
-    fn remove_path(&mut self, path: VaultPath, was_seen: impl Fn(u64) -> bool, removal: &Version) -> bool {
-        let is_removable =
-            self.get_current(&path).is_some_and(|(current, _)| was_seen(current.number)) && !self.has_children(&path);
+    pub(super) fn remove_path(&mut self, path: VaultPath, was_seen: impl Fn(u64) -> bool, removal: &Version) -> bool {
+        let is_removable = self.get_current(&path).is_some_and(|(current, _)| was_seen(current.number))
+            && !self.has_children(&path)
+            && !self.is_attached(&path);
         if is_removable {
             self.add_version(path, removal.clone());
         }
@@ -293,7 +301,7 @@ impl Catalog {
         indexes.into_iter().rev().for_each(|index| self.discard_version(path, index));
     }
 
-    fn list_paths(&self, root: &VaultPath) -> Vec<VaultPath> {
+    pub(super) fn list_paths(&self, root: &VaultPath) -> Vec<VaultPath> {
         self.walk_tree(root).map(|(path, _)| path.clone()).collect()
     }
 }

@@ -10,7 +10,7 @@ use bucketlog_proof::{Digest, encode};
 
 use super::chunks::{PackInfo, PackUsage, Placement};
 use super::summary::{PathHash, hash_path};
-use super::{Catalog, ChunkLocation, EditTable, Rename, Version, VersionState, VersionSummary};
+use super::{Attachment, Catalog, ChunkLocation, EditTable, Rename, Version, VersionState, VersionSummary};
 use crate::VaultPath;
 use crate::envelope::PACK_BYTES;
 
@@ -42,6 +42,8 @@ pub(super) enum Row {
     LostHistorySize(u64),
     /// The path is the source.
     Rename(VaultPath, Rename),
+    Attachment(Box<Attachment>),
+    FormerAttachment(Box<Attachment>),
 }
 
 impl Catalog {
@@ -51,6 +53,8 @@ impl Catalog {
         let versions = current.filter(|item| item.1.node().is_some()).map(|(path, version)| self.to_row(path, version));
         let rows = versions
             .chain(self.chunks.list_uncommitted_packs().map(to_pack_row))
+            .chain(self.attachments.list_shares().map(|item| Row::Attachment(item.clone().into())))
+            .chain(self.attachments.list_former().map(|item| Row::FormerAttachment(item.clone().into())))
             .chain(self.chunks.reserves.iter().copied().map(Row::Reserve))
             .chain(self.chunks.closed.iter().cloned().map(Row::Closed))
             .chain(self.chunks.deleted.iter().cloned().map(Row::Deleted));
@@ -135,6 +139,8 @@ impl Catalog {
             }
             Row::Rename(source, rename) => self.insert_rename(source, rename),
             Row::CollectedSize(_) => {}
+            Row::Attachment(attachment) => self.attachments.insert_share(*attachment),
+            Row::FormerAttachment(attachment) => self.attachments.insert_former(*attachment),
             Row::LostHistorySize(log_size) => self.lost_history_size = self.lost_history_size.max(log_size),
             Row::Reserve(sequence) => drop(chunks.reserves.insert(sequence)),
             Row::Closed(range) => chunks.closed.insert(range),
