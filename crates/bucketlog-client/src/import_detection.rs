@@ -1,5 +1,6 @@
 //! Recognizes imported entries and unfinished imports by the write IDs in a bucket's log.
 
+use bucketlog_proof::bucket_index::list_first_share_indexes;
 use bucketlog_proof::limits::MAX_ENTRIES_PER_SIGNATURE;
 use bucketlog_proof::market::ReplacementState;
 use bucketlog_proof::{BucketId, Entry, EntryHeader, EntryKind, WriteId};
@@ -23,10 +24,11 @@ pub fn is_import_of_granted_entry(sequence: u64, header: &EntryHeader) -> bool {
 /// Returns true if an import of release 0.3 has stopped before its second entry in `bucket`, which has `state` on the
 /// ledger. If it was empty, release 0.2 may have imported into it since, without telling the ledger.
 pub(crate) fn may_be_reused_target(bucket: &Bucket, state: &ReplacementState) -> bool {
-    // An import into bucket 0 has no source.
+    // An import into a first bucket has no source.
+    let is_own_index = |index| bucket.id() == BucketId::derive(&bucket.record().owner, index);
     state.is_unfinished_import
         && state.source_index.is_none()
-        && bucket.id() != BucketId::derive(&bucket.record().owner, 0)
+        && ![0].into_iter().chain(list_first_share_indexes()).any(is_own_index)
 }
 
 /// Returns true if `bucket`, which has `state` on the ledger, holds an import that no device may select.

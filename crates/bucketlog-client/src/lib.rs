@@ -58,6 +58,7 @@ mod policy;
 mod progress;
 mod read;
 mod replacement;
+mod shares;
 mod state;
 mod successor;
 mod transaction;
@@ -65,7 +66,7 @@ mod writer_keys;
 
 pub use append::{AppendObserver, PendingAppend};
 #[cfg(not(target_family = "wasm"))]
-pub use archive::{Archive, ExportOptions, ImportOptions, ImportPlan, ImportSource, Imported};
+pub use archive::{Archive, ExportOptions, Exported, ImportOptions, ImportPlan, ImportSource, Imported};
 pub use audit::{AuditOutcome, AuditReport, AuditScope, ProviderAudit};
 pub use bucket::{Bucket, generate_write_id};
 pub use bucketlog_client_core::{Failure, KnownCheckpoint, LogEntry, Peaks, ProviderFailures, Saved, VerifiedHead};

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use bucketlog_proof::bucket_index::is_share_index;
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{BucketId, PublicKey, SigningKey};
 use bucketlog_runtime::time::timeout;
@@ -96,7 +97,7 @@ impl Client {
             };
             let successor_index = match logged {
                 Some((_, successor_index)) => successor_index,
-                None if self.has_recorded_lineage(owner).await? => None,
+                None if is_share_index(index) || self.has_recorded_lineage(owner).await? => None,
                 None => self.infer_successor(owner, &mut lineage, &visited_indexes, reader).await?,
             };
             let Some(successor_index) = successor_index.filter(|successor| *successor != index) else {

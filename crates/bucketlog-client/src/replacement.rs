@@ -8,6 +8,7 @@
 //! A fence is a policy that names its own bucket as the successor, and holds the grants with inverted keys. Any device of
 //! the owner removes one that has expired. It increments the generation first, so a paused replacement cannot commit.
 
+use bucketlog_proof::bucket_index::is_share_index;
 use bucketlog_proof::market::{
     Agreement, Delegation, LineageRecord, MarketAction, Replacement, ReplacementState, ReplacementStep,
 };
@@ -333,6 +334,7 @@ impl Replacer {
             // The lineage of bucket 0 may lead to the source only because that counts as an unrecorded import.
             if self.state.generation == 0
                 && bucket_index > 0
+                && !is_share_index(bucket_index)
                 && !client.has_recorded_lineage(&owner).await?
                 && self.may_be_import().await?
             {

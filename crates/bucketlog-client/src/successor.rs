@@ -138,8 +138,16 @@ impl Client {
         }
     }
 
-    /// Returns the index of `bucket` among the consecutive buckets of `owner`.
+    /// Returns the index of `bucket` among those of `owner`'s vault and shared folders.
     pub(crate) async fn find_bucket_index(&self, owner: &PublicKey, bucket: BucketId) -> Result<Option<u32>, Error> {
+        match self.find_vault_index(owner, bucket).await? {
+            None => self.find_share_index(owner, bucket).await,
+            index => Ok(index),
+        }
+    }
+
+    /// Returns the index of `bucket` among the consecutive buckets of `owner`.
+    pub(crate) async fn find_vault_index(&self, owner: &PublicKey, bucket: BucketId) -> Result<Option<u32>, Error> {
         Ok((0..self.find_unused_bucket_index(owner).await?).find(|index| BucketId::derive(owner, *index) == bucket))
     }
 }

@@ -44,7 +44,7 @@ use bucketlog_vault_core::{
     BlobCipher, BucketAccess, CipherError, ENVELOPE_OVERHEAD_BYTES, Keys, MAX_PLAINTEXT_BYTES, VaultError, catalog,
     envelope, keyring, path, record, replica,
 };
-pub use catalog::{Attachment, Share, Conflict, ContentId, Item, NodeSummary, Version, VersionState, VersionSummary};
+pub use catalog::{Attachment, Conflict, ContentId, Item, NodeSummary, Share, Version, VersionState, VersionSummary};
 pub use contents::{FileVersion, WriteReport};
 pub use document::{Document, FlushedEdit, SaveState};
 pub use envelope::is_file_entry;

@@ -7,7 +7,7 @@ use bucketlog_proof::{BucketId, Checkpoint};
 use futures::TryStreamExt;
 use futures::future::join_all;
 
-use super::partial::{PartialArchive, check_replaceable};
+use super::partial::{FinishedArchive, PartialArchive, check_replaceable};
 use super::salvage::{Copies, OpenRound, Page, Tail};
 use super::{Archive, CopyProgress, run_blocking, to_file_error};
 use crate::clock::get_unix_ms;
@@ -59,8 +59,20 @@ impl Bucket {
         path: &Path,
         options: ExportOptions,
         is_metadata: impl Fn(&[u8]) -> bool + Send + 'static,
-        mut report_progress: impl FnMut(CopyProgress),
+        report_progress: impl FnMut(CopyProgress),
     ) -> Result<ArchiveSummary, Error> {
+        let archive = self.write_archive(path, options, is_metadata, report_progress).await?;
+        run_blocking(move || archive.commit(&[], true)).await
+    }
+
+    /// Like [`Self::export_with_metadata`], but does not rename the file.
+    pub(super) async fn write_archive(
+        &self,
+        path: &Path,
+        options: ExportOptions,
+        is_metadata: impl Fn(&[u8]) -> bool + Send + 'static,
+        mut report_progress: impl FnMut(CopyProgress),
+    ) -> Result<FinishedArchive, Error> {
         let time_ms = get_unix_ms();
         let mut source = self.select_source(options).await?;
         let (path, genesis, id) = (path.to_owned(), self.client.genesis().clone(), self.id());

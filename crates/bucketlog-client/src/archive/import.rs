@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bucketlog_proof::bucket_index::get_first_index;
 use bucketlog_proof::limits::{ENTRY_CHARGE_BYTES, MAX_ENTRIES_PER_SIGNATURE};
 use bucketlog_proof::market::{Agreement, Delegation, MONTH_MS, Plan, Purchase, ReplacementStep};
 use bucketlog_proof::{BucketId, Credits, EntryKind, Policy, Primaries, PublicKey, SigningKey};
@@ -32,7 +33,8 @@ pub struct ImportOptions {
     pub is_rollback: bool,
     /// Pays for this long and for the copied bytes, instead of for the replaced bucket's term and plan.
     pub term_ms: Option<u64>,
-    /// The index of the bucket whose last successor is replaced. The default is the archive's bucket, or else 0.
+    /// The index of the bucket whose last successor is replaced. The default is the archive's bucket, or else 0. For
+    /// a shared folder it is the one of [`Archive::open_share`].
     pub replaced_index: Option<u32>,
 }
 
@@ -81,6 +83,12 @@ struct Predecessor {
     size: Option<u64>,
     /// `None` if it is not compared with the archive.
     relation: Option<Relation>,
+}
+
+impl ImportOptions {
+    fn get_first_index(&self) -> u32 {
+        get_first_index(self.replaced_index.unwrap_or(0))
+    }
 }
 
 impl ImportPlan {
@@ -176,7 +184,7 @@ impl Client {
             log.omit_forged_entries(archive, list_forged_entries(ImportSource(log.clone())).await?)?;
         }
         let (archive, archive_size) = (&log.archive.clone(), archive.checkpoint().size);
-        for index in self.find_lost_indexes(archive, &owner.account_key()).await? {
+        for index in self.find_lost_indexes(archive, &owner.account_key(), &options).await? {
             // The archive's primaries may still hold the log, so others would start a second one under its ID.
             match self.create_bucket(owner, index, Some(archive.summary().primaries)).await {
                 Err(Error::LedgerRejected(_)) if options.is_rollback => self.create_bucket(owner, index, None).await?,
@@ -191,7 +199,7 @@ impl Client {
             extension.map(|item| item.replacer.source.clone()),
             options.is_rollback || predecessor.as_ref().is_some_and(|item| item.replacer.agreement.is_closed),
         );
-        let bucket_count = self.find_unused_bucket_index(&owner.account_key()).await?;
+        let bucket_count = self.find_next_bucket_index(&owner.account_key(), options.get_first_index()).await?;
         let mut destination = None;
         if let Some(predecessor) = &predecessor {
             destination = predecessor.find_resumable(bucket_count.saturating_sub(1), &log, &plan, &options).await?;
@@ -305,18 +313,23 @@ impl Client {
         owner: &SigningKey,
         options: ImportOptions,
     ) -> Result<ImportPlan, Error> {
-        if !self.find_lost_indexes(archive, &owner.account_key()).await?.is_empty() {
+        if !self.find_lost_indexes(archive, &owner.account_key(), &options).await?.is_empty() {
             return Err(Error::BucketNotFound { bucket: archive.id() });
         }
         self.build_plan(archive, self.inspect_predecessor(archive, owner, &options).await?.as_ref(), &options).await
     }
 
     /// Returns `owner`'s indexes up to that of the archive's bucket whose creation the ledger has lost.
-    async fn find_lost_indexes(&self, archive: &Archive, owner: &PublicKey) -> Result<Range<u32>, Error> {
+    async fn find_lost_indexes(
+        &self,
+        archive: &Archive,
+        owner: &PublicKey,
+        options: &ImportOptions,
+    ) -> Result<Range<u32>, Error> {
         if archive.summary().network != *self.network_id() {
             return Ok(0..0);
         }
-        let start = self.find_unused_bucket_index(owner).await?;
+        let start = self.find_next_bucket_index(owner, options.get_first_index()).await?;
         let index = (start..).take(MAX_LOST_BUCKET_COUNT).find(|index| BucketId::derive(owner, *index) == archive.id());
         Ok(start..index.map_or(start, |index| index + 1))
     }
@@ -329,7 +342,9 @@ impl Client {
         options: &ImportOptions,
     ) -> Result<Option<Predecessor>, Error> {
         let lineage = match self.resolve_replaced_lineage(archive, owner, options.replaced_index).await {
-            Err(Error::BucketNotFound { bucket }) if bucket == BucketId::derive(&owner.account_key(), 0) => {
+            Err(Error::BucketNotFound { bucket })
+                if bucket == BucketId::derive(&owner.account_key(), options.get_first_index()) =>
+            {
                 return Ok(None);
             }
             result => result?,
@@ -405,7 +420,7 @@ impl Client {
     /// Returns the most entries to send at once to `owner`'s bucket `bucket_index`.
     async fn select_group_length(&self, owner: &PublicKey, bucket_index: u32) -> Result<u64, Error> {
         let mut max_length = MAX_ENTRIES_PER_SIGNATURE as u64;
-        for index in (0..bucket_index).rev() {
+        for index in (get_first_index(bucket_index)..bucket_index).rev() {
             if max_length == 1
                 || !self.get_replacement_state(BucketId::derive(owner, index)).await?.0.is_unfinished_import
             {

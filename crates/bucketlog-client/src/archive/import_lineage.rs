@@ -1,5 +1,6 @@
 //! Selects the chain of buckets that an import continues.
 
+use bucketlog_proof::bucket_index::{get_first_index, is_share_index};
 use bucketlog_proof::{BucketId, SigningKey};
 
 use super::Archive;
@@ -19,8 +20,11 @@ impl Client {
         let key = owner.account_key();
         let first_index = match replaced_index {
             Some(0) => return self.resolve_owner_lineage(owner).await,
+            Some(index) if is_share_index(index) => {
+                return self.resolve_lineage(&key, get_first_index(index), owner).await;
+            }
             Some(index) => index,
-            None => self.find_bucket_index(&key, archive.id()).await?.unwrap_or(0),
+            None => self.find_vault_index(&key, archive.id()).await?.unwrap_or(0),
         };
         let mut lineage = self.resolve_lineage(&key, first_index, owner).await?;
         if self.has_recorded_lineage(&key).await? {

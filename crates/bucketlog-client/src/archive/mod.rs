@@ -1,6 +1,7 @@
 //! Export archives: writing one from a bucket, reading one offline, and copying one into a new bucket.
 
 mod export;
+mod export_shares;
 mod import;
 mod import_check;
 mod import_copy;
@@ -16,6 +17,7 @@ use std::path::Path;
 use bucketlog_proof::file::archive::ArchiveError;
 
 pub use self::export::ExportOptions;
+pub use self::export_shares::Exported;
 pub use self::import::{ImportOptions, ImportPlan, Imported};
 pub use self::import_copy::ImportSource;
 pub use self::reader::Archive;

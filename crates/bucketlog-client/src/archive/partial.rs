@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 
 use bucketlog_proof::file::archive::{
     ArchiveError, ArchiveScanner, ArchiveSummary, ArchiveTrailer, ArchiveWriter, ArchivedLog, FrameReader, LogFrame,
-    RunFrame, is_archive, write_copies,
+    PartTable, RunFrame, is_archive, write_copies,
 };
 use bucketlog_proof::{BucketId, Entry, EntryHeader, EntryKind, Genesis, SigningKey};
 use same_file::Handle;
@@ -22,6 +22,14 @@ const SYNC_INTERVAL_BYTES: usize = 32 << 20;
 pub(super) struct PartialArchive {
     pub writer: ArchiveWriter<BufWriter<SyncingFile>>,
     genesis: Genesis,
+    partial_path: PathBuf,
+    final_path: PathBuf,
+}
+
+/// A complete archive that does not have its final name yet.
+pub(super) struct FinishedArchive {
+    output: BufWriter<SyncingFile>,
+    summary: ArchiveSummary,
     partial_path: PathBuf,
     final_path: PathBuf,
 }
@@ -172,16 +180,15 @@ impl PartialArchive {
         scan().map_err(|error| to_archive_error(&self.partial_path, error))
     }
 
-    /// Recomputes the root, syncs the file and renames it.
-    pub fn finish(self, trailer: ArchiveTrailer, is_metadata: impl Fn(&[u8]) -> bool) -> Result<ArchiveSummary, Error> {
+    /// Recomputes the root, and writes the trailer and the copies.
+    pub fn finish(
+        self,
+        trailer: ArchiveTrailer,
+        is_metadata: impl Fn(&[u8]) -> bool,
+    ) -> Result<FinishedArchive, Error> {
         let Self { writer, partial_path, final_path, genesis } = self;
         let log = writer.log();
         check_replaceable(&final_path, &genesis, log.bucket(), Some(log).filter(|_| !trailer.claims.is_fresh))?;
-        if writer.log().lost_count() > 0 && fs::metadata(&final_path).is_ok_and(|metadata| metadata.len() > 0) {
-            return Err(
-                InputError::Destination { path: final_path, conflict: DestinationConflict::LongerArchive }.into()
-            );
-        }
         let (mut output, summary) = writer.finish(trailer).map_err(|error| match error {
             ArchiveError::Io(error) => to_file_error(&partial_path, error),
             error => VerificationCause::PartialArchive { path: partial_path.clone(), error: Source::new(error) }.into(),
@@ -189,7 +196,34 @@ impl PartialArchive {
         let archive = File::open(&partial_path).map_err(|error| to_file_error(&partial_path, error))?;
         write_copies(BufReader::new(archive), &mut output, is_metadata)
             .map_err(|error| to_archive_error(&partial_path, error))?;
+        Ok(FinishedArchive { output, summary, partial_path, final_path })
+    }
+}
+
+impl FinishedArchive {
+    /// Moves the archives of `shares` to the file's end, syncs it and renames it. `are_shares_complete` is false if one lacks
+    /// entries or is omitted.
+    pub fn commit(self, shares: &[(u32, PathBuf)], are_shares_complete: bool) -> Result<ArchiveSummary, Error> {
+        let Self { mut output, summary, partial_path, final_path } = self;
+        let is_complete = summary.lost_count == 0 && are_shares_complete;
+        if !is_complete && fs::metadata(&final_path).is_ok_and(|metadata| metadata.len() > 0) {
+            return Err(
+                InputError::Destination { path: final_path, conflict: DestinationConflict::LongerArchive }.into()
+            );
+        }
         let output = output.get_mut();
+        let mut append_shares = || {
+            let mut table = PartTable::default();
+            table.add_part(0, output.file.stream_position()?)?;
+            for (bucket_index, path) in shares {
+                table.add_part(*bucket_index, io::copy(&mut File::open(path)?, &mut output.file)?)?;
+                fs::remove_file(path)?;
+            }
+            output.file.write_all(&table.encode_blocks())
+        };
+        if !shares.is_empty() {
+            append_shares().map_err(|error| to_file_error(&partial_path, error))?;
+        }
         output.wait_for_sync().map_err(|error| to_file_error(&partial_path, error))?;
         let result = bucketlog_fs::commit_file(&output.file, &partial_path, &final_path);
         result.map(|()| summary).map_err(|error| to_file_error(&final_path, error))

@@ -1,12 +1,15 @@
 //! Random access to an archive file, with no network.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{Seek, SeekFrom};
 use std::ops::{Range, RangeBounds};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use bucketlog_proof::error::check_field;
 use bucketlog_proof::file::archive::{
-    ArchiveError, ArchiveScanner, ArchiveSummary, ArchivedLog, FrameReader, LogFrame, RunFrame,
+    ArchiveError, ArchiveScanner, ArchiveSummary, ArchivedLog, FrameReader, LogFrame, PartTable, RunFrame,
 };
 use bucketlog_proof::{BucketId, Checkpoint, Entry, EntryKind, Policy, RangeEntry};
 use bucketlog_protocol::api::{MAX_RANGE_BYTES, MAX_RANGE_ENTRIES};
@@ -41,6 +44,8 @@ type ScannedEntry = Result<LogEntry, DamagedEntry>;
 struct Index {
     path: PathBuf,
     file: RepairedFile,
+    /// The bucket index and the offsets of each shared folder's archive in the same file.
+    shares: Vec<(u32, Range<u64>)>,
     summary: ArchiveSummary,
     log: ArchivedLog,
     checkpoint: Checkpoint,
@@ -51,7 +56,39 @@ impl Archive {
     /// Reads every entry's header and recomputes the root, blocking the thread. Each blob is rehashed when it is read,
     /// so a damaged blob fails only its own reads. A damaged frame or metadata blob is read from its second copy.
     pub fn open(path: &Path) -> Result<Self, Error> {
-        let file = RepairedFile::open(path).map_err(|error| to_file_error(path, error))?;
+        let open_file = || {
+            let mut file = File::open(path)?;
+            let length = file.seek(SeekFrom::End(0))?;
+            Ok(RepairedFile::new(file.into(), 0..length))
+        };
+        let file = open_file().map_err(|error| to_file_error(path, error))?;
+        let table = PartTable::read(file.create_reader(0), true).map_err(|error| to_archive_error(path, error))?;
+        let mut parts = table.list_parts();
+        let (_, range) = parts.next().expect("a table has a part");
+        Self::open_part(path, file.open_part(range), parts.collect())
+    }
+
+    /// Lists the bucket indexes of the shared folders that the file has besides the vault.
+    pub fn list_share_indexes(&self) -> Vec<u32> {
+        self.index.shares.iter().map(|(bucket_index, _)| *bucket_index).collect()
+    }
+
+    /// Like [`Self::open`], for one of [`Self::list_share_indexes`]. It is of this archive's owner and network, and
+    /// [`Self::allow_damage`] carries over.
+    pub fn open_share(&self, bucket_index: u32) -> Result<Self, Error> {
+        let Index { path, file, shares, summary, .. } = &*self.index;
+        let bucket = BucketId::derive(&summary.owner, bucket_index);
+        let (_, range) = shares.iter().find(|share| share.0 == bucket_index).ok_or(Error::BucketNotFound { bucket })?;
+        let share = Self::open_part(path, file.open_part(range.clone()), Vec::new())?;
+        check_field("bucket", bucket, share.id())
+            .and(check_field("network", summary.network, share.summary().network))
+            .map_err(|cause| {
+                to_archive_error(path, ArchiveError::Invalid { offset: range.start, sequence: 0, cause })
+            })?;
+        Ok(Self { skipped_entries: self.skipped_entries.clone(), ..share })
+    }
+
+    fn open_part(path: &Path, file: RepairedFile, shares: Vec<(u32, Range<u64>)>) -> Result<Self, Error> {
         let mut offsets = Vec::new();
         let mut scan = || {
             let mut scanner = ArchiveScanner::new(file.create_reader(0))?;
@@ -78,7 +115,7 @@ impl Archive {
                 ..checkpoint
             };
         }
-        let index = Arc::new(Index { path: path.to_owned(), file, summary, log, checkpoint, offsets });
+        let index = Arc::new(Index { path: path.to_owned(), file, shares, summary, log, checkpoint, offsets });
         Ok(Self { index, skipped_entries: None, lost_ranges: None })
     }
 

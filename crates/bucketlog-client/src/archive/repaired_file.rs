@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::ops::Bound::{Excluded, Unbounded};
-use std::path::Path;
+use std::ops::Range;
+use std::sync::Arc;
 
 use bucketlog_proof::file::archive::{CopiedRange, SECTOR_BYTES, visit_copies};
 
@@ -15,14 +16,22 @@ const MEDIUM_ERROR_CODE: i32 = if cfg!(windows) { 23 } else { 5 };
 
 #[derive(Debug)]
 pub(super) struct RepairedFile {
-    file: File,
+    file: Arc<File>,
+    /// The part of `file` that holds the archive.
+    range: Range<u64>,
     /// The copies that differ from their originals, by offset. They are fixed before the root is checked.
     replacements: BTreeMap<u64, Vec<u8>>,
 }
 
 impl RepairedFile {
-    pub fn open(path: &Path) -> io::Result<Self> {
-        let original = Self { file: File::open(path)?, replacements: BTreeMap::new() };
+    /// Returns `range` of `file` without repairs.
+    pub fn new(file: Arc<File>, range: Range<u64>) -> Self {
+        Self { file, range, replacements: BTreeMap::new() }
+    }
+
+    /// Reads the copies of the archive at `range` of the whole file, and returns that archive.
+    pub fn open_part(&self, range: Range<u64>) -> Self {
+        let original = Self::new(self.file.clone(), range);
         let (mut replacements, mut buffer) = (BTreeMap::new(), Vec::new());
         visit_copies(original.create_reader(0), |CopiedRange { offset, bytes }| {
             buffer.resize(bytes.len(), 0);
@@ -30,7 +39,7 @@ impl RepairedFile {
                 replacements.insert(offset, bytes);
             }
         });
-        Ok(Self { replacements, ..original })
+        Self { replacements, ..original }
     }
 
     pub fn create_reader(&self, offset: u64) -> BufReader<FileCursor<'_>> {
@@ -52,10 +61,13 @@ impl RepairedFile {
 
     /// An unreadable sector reads as zeros, so the checksums and hashes confine it like any other damage.
     fn read_original(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let offset = offset.saturating_add(self.range.start);
+        let length = self.range.end.saturating_sub(offset).min(buffer.len() as u64);
+        let buffer = &mut buffer[..length as usize];
         let read_bytes = |buffer: &mut [u8]| {
             cfg_select! {
-                windows => std::os::windows::fs::FileExt::seek_read(&self.file, buffer, offset),
-                _ => std::os::unix::fs::FileExt::read_at(&self.file, buffer, offset),
+                windows => std::os::windows::fs::FileExt::seek_read(&*self.file, buffer, offset),
+                _ => std::os::unix::fs::FileExt::read_at(&*self.file, buffer, offset),
             }
         };
         let sector_length = buffer.len().min((SECTOR_BYTES - offset % SECTOR_BYTES) as usize);
@@ -85,7 +97,7 @@ impl Seek for FileCursor<'_> {
         let offset = match position {
             SeekFrom::Start(offset) => Some(offset),
             SeekFrom::Current(delta) => self.offset.checked_add_signed(delta),
-            SeekFrom::End(delta) => self.source.file.metadata()?.len().checked_add_signed(delta),
+            SeekFrom::End(delta) => (self.source.range.end - self.source.range.start).checked_add_signed(delta),
         };
         self.offset = offset.ok_or(io::ErrorKind::InvalidInput)?;
         Ok(self.offset)

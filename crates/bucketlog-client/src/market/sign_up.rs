@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bucketlog_proof::bucket_index::{get_first_index, get_last_index};
 use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::market::{
     Delegation, DelegationRequest, MONTH_MS, ManagementOperation, MarketAnswer, MarketQuery, Plan, Purchase, Renewal,
@@ -19,8 +20,13 @@ const MAX_PREDECESSOR_COUNT: usize = 16;
 impl Client {
     /// Returns the first bucket index that `owner` has not used.
     pub async fn find_unused_bucket_index(&self, owner: &PublicKey) -> Result<u32, Error> {
-        let mut index = 0;
-        while index < u32::MAX && self.ledger().get_bucket(BucketId::derive(owner, index)).await?.is_some() {
+        self.find_next_bucket_index(owner, 0).await
+    }
+
+    /// Like [`Self::find_unused_bucket_index`], among those of the vault or shared folder that has `bucket_index`.
+    pub async fn find_next_bucket_index(&self, owner: &PublicKey, bucket_index: u32) -> Result<u32, Error> {
+        let (mut index, last_index) = (get_first_index(bucket_index), get_last_index(bucket_index));
+        while index < last_index && self.ledger().get_bucket(BucketId::derive(owner, index)).await?.is_some() {
             index += 1;
         }
         Ok(index)
@@ -150,7 +156,7 @@ impl Client {
             return Ok(None);
         }
         let ((owner, bucket), mut min_paid_until_ms) = (self.find_requested_bucket(creation).await?, 0);
-        for index in (0..creation.bucket_index).rev().take(MAX_PREDECESSOR_COUNT) {
+        for index in (get_first_index(creation.bucket_index)..creation.bucket_index).rev().take(MAX_PREDECESSOR_COUNT) {
             let query = MarketQuery::PrepaidUntil(payer, BucketId::derive(&owner, index));
             let MarketAnswer::PrepaidUntil(time_ms) = self.ledger().query_market(&query).await? else {
                 return Err(report_mismatch());

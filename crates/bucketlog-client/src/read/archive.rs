@@ -3,12 +3,16 @@
 use std::io::{self, Write};
 use std::sync::Arc;
 
-use bucketlog_proof::file::archive::{ArchiveClaims, ArchiveError, ArchiveTrailer, ArchiveWriter, RunFrame};
+use bucketlog_proof::file::archive::{ArchiveClaims, ArchiveError, ArchiveTrailer, ArchiveWriter, PartTable, RunFrame};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
 use crate::clock::get_unix_ms;
 use crate::{Bucket, Error, LogEntry, Source, UnavailableCause, VerificationCause, VerifiedHead};
+
+/// The bucket index of one archive in a file, its length so far, and its remaining pieces.
+type Part = (u32, u64, BoxStream<'static, Result<Vec<u8>, Error>>);
+type RemainingShares = std::vec::IntoIter<(u32, Bucket)>;
 
 struct ArchiveStream {
     bucket: Bucket,
@@ -46,6 +50,27 @@ impl Bucket {
             read_piece,
         )
         .boxed())
+    }
+
+    /// Like [`Self::stream_archive`], and adds the buckets of `shares`, each with its index. It awaits them after the vault's
+    /// checkpoint, so they include each folder that the archived vault has shared.
+    pub async fn stream_with_shares(
+        &self,
+        shares: impl Future<Output = Result<Vec<(u32, Bucket)>, Error>>,
+    ) -> Result<BoxStream<'static, Result<Vec<u8>, Error>>, Error> {
+        let part = (0, 0, self.stream_archive().await?);
+        let state = Some((part, shares.await?.into_iter(), PartTable::default()));
+        let read_piece = |state: Option<(Part, RemainingShares, PartTable)>| async move {
+            let Some(((bucket_index, length, mut pieces), mut shares, mut table)) = state else { return Ok(None) };
+            if let Some(piece) = pieces.try_next().await? {
+                let part = (bucket_index, length + piece.len() as u64, pieces);
+                return Ok(Some((piece, Some((part, shares, table)))));
+            }
+            table.add_part(bucket_index, length).map_err(|error| convert_error(error.into()))?;
+            let Some((bucket_index, share)) = shares.next() else { return Ok(Some((table.encode_blocks(), None))) };
+            Ok(Some((Vec::new(), Some(((bucket_index, 0, share.stream_archive().await?), shares, table)))))
+        };
+        Ok(stream::try_unfold(state, read_piece).try_filter(|piece| std::future::ready(!piece.is_empty())).boxed())
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{Entry, EntryKind, decode};
 /// [`write_copies`] selects a blob by this many bytes, and one more if its length is odd.
 const BLOB_PREFIX_BYTES: u32 = 4096;
 /// The length of a [`Frame::End`] with its length and checksum.
-const END_FRAME_BYTES: i64 = 17;
+pub(super) const END_FRAME_BYTES: i64 = 17;
 /// The length of a [`Frame::Copy`] up to its `bytes`: the frame's length, its tag, `offset` and the length of `bytes`.
 const COPY_PREFIX_BYTES: usize = 17;
 const COPY_TAG: u8 = 6;

@@ -6,6 +6,7 @@
 mod copies;
 mod frame;
 mod log;
+mod parts;
 mod trailer;
 
 use std::io::{self, Read, Seek, Write};
@@ -15,6 +16,7 @@ use self::copies::{RangeHasher, verify_copies};
 use self::frame::{ArchiveHeader, Frame, MAGIC, write_frame};
 pub use self::frame::{EntryFrame, FrameReader, LogFrame, RunFrame};
 pub use self::log::ArchivedLog;
+pub use self::parts::{MAX_PART_COUNT, PartTable};
 pub use self::trailer::{ArchiveClaims, ArchiveSummary, ArchiveTrailer, UnconfirmedTail};
 use crate::error::check_field;
 use crate::{BucketId, Entry, EntryHeader, EntryKind, Genesis, SigningKey, VerifyError};

@@ -1,0 +1,55 @@
+//! Finds the buckets of an owner's shared folders. It needs only the ledger, so it also works if the vault is lost.
+
+use bucketlog_proof::bucket_index::{get_last_index, list_first_share_indexes};
+use bucketlog_proof::market::Agreement;
+use bucketlog_proof::{BucketId, PublicKey};
+
+use crate::{Client, Error};
+
+/// The search ends after this many unused first indexes. A vault reserves no more for buckets that are not paid for yet.
+const MAX_UNUSED_COUNT: usize = 256;
+
+impl Client {
+    /// Lists the index of the current bucket of each shared folder that `owner` has not deleted.
+    pub async fn list_share_indexes(&self, owner: &PublicKey) -> Result<Vec<u32>, Error> {
+        let mut indexes = Vec::new();
+        for (first_index, mut agreement) in self.list_created_shares(owner).await? {
+            let mut index = first_index;
+            // Successors form no cycle, and a fence names its own bucket.
+            while let Some(successor) = agreement.successor_index.filter(|successor| *successor != index) {
+                (index, agreement) = (successor, self.get_agreement(BucketId::derive(owner, successor)).await?);
+            }
+            indexes.extend((!agreement.is_closed).then_some(index));
+        }
+        Ok(indexes)
+    }
+
+    /// Returns the lowest first index of a shared folder that `owner` has not created and that is not in `reserved`.
+    pub async fn find_unused_share_index(&self, owner: &PublicKey, reserved: &[u32]) -> Result<Option<u32>, Error> {
+        let created = self.list_created_shares(owner).await?;
+        let is_created = |index: &u32| created.binary_search_by_key(index, |(index, _)| *index).is_ok();
+        Ok(list_first_share_indexes().find(|index| !is_created(index) && !reserved.contains(index)))
+    }
+
+    /// Returns the index of `bucket` among those of `owner`'s shared folders.
+    pub(crate) async fn find_share_index(&self, owner: &PublicKey, bucket: BucketId) -> Result<Option<u32>, Error> {
+        let created = self.list_created_shares(owner).await?;
+        let mut indexes = created.into_iter().flat_map(|(first_index, _)| first_index..=get_last_index(first_index));
+        Ok(indexes.find(|index| BucketId::derive(owner, *index) == bucket))
+    }
+
+    /// Lists the first index and its agreement for each shared folder, in ascending order.
+    async fn list_created_shares(&self, owner: &PublicKey) -> Result<Vec<(u32, Agreement)>, Error> {
+        let mut created = Vec::new();
+        for indexes in Vec::from_iter(list_first_share_indexes()).chunks(MAX_UNUSED_COUNT) {
+            let buckets = Vec::from_iter(indexes.iter().map(|index| BucketId::derive(owner, *index)));
+            let (statuses, earlier_count) = (self.get_bucket_statuses(&buckets).await?, created.len());
+            let found = indexes.iter().zip(statuses);
+            created.extend(found.filter_map(|(index, status)| Some((*index, status?.summary.agreement))));
+            if created.len() == earlier_count {
+                break;
+            }
+        }
+        Ok(created)
+    }
+}
