@@ -42,6 +42,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, Vec<Edit>)| {
         Ok(summary) => assert_eq!(summary, *expected),
         Err(error) => assert!(!error.to_string().contains(char::is_control), "{error:?}"),
     }
+    PartTable::read(Cursor::new(&bytes), true).into_iter().for_each(|table| assert!(table.list_parts().count() > 0));
     if let Ok(mut scanner) = ArchiveScanner::new(Cursor::new(bytes)) {
         while let Ok(None) = scanner.skip_next() {}
     }

@@ -22,6 +22,8 @@ export type {
   ProviderInfo,
   SaveState,
   Session,
+  ShareInfo,
+  ShareState,
   Status,
   VaultDocument,
   VersionInfo,

@@ -1,7 +1,6 @@
 //! Other keys' access to a bucket.
 
 use bucketlog_proof::PublicKey;
-use bucketlog_proof::policy::KeyAccess;
 use bucketlog_vault_core::Invitation;
 
 use crate::account::FILE_KEYS_SEPARATOR;
@@ -15,13 +14,7 @@ impl Session {
         let current = self.synchronizer.get_current();
         let invitation = Invitation::create(keys, current.bucket_index, current.bucket.client().network_id(), key);
         let invitation = invitation.map_err(|error| Error::from_argument("key", error))?;
-        let key_access = match access {
-            Access::Audit => KeyAccess::Audit,
-            Access::Read => KeyAccess::Read,
-            Access::Write => KeyAccess::Write,
-            Access::Delete => KeyAccess::Delete,
-        };
-        current.bucket.set_access(key, Some(key_access)).await?;
+        current.bucket.set_access(key, Some(access.into())).await?;
         if access == Access::Audit {
             return Ok(String::new());
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bucketlog_client::{Bucket, Client};
-use bucketlog_files::{FileError, Vault, VaultOptions};
+use bucketlog_files::{FileError, Namespace, Vault, VaultOptions};
 use bucketlog_proof::devices::DeviceSet;
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::{decode, encode};
@@ -28,6 +28,8 @@ pub(crate) struct OpenBucket {
     pub bucket_index: u32,
     pub bucket: Bucket,
     pub vault: Vault,
+    /// `vault` with its shared folders.
+    pub namespace: Namespace,
 }
 
 impl Account {
@@ -52,7 +54,9 @@ impl Account {
         let access = BucketAccess { bucket_index, ..self.access.clone() };
         let bucket = self.client.open_bucket(access.bucket(), self.keys.signing_key()).await?;
         let options = self.build_options();
-        Ok(OpenBucket { vault: Vault::open(bucket.clone(), &self.keys, &access, options).await?, bucket_index, bucket })
+        let vault = Vault::open(bucket.clone(), &self.keys, &access, options).await?;
+        let namespace = Namespace::new(vault.clone(), self.client.clone(), self.keys.clone());
+        Ok(OpenBucket { vault, namespace, bucket_index, bucket })
     }
 
     /// Opens the last successor of a bucket, and selects it for later sessions once its listing works offline.

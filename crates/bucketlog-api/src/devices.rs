@@ -101,7 +101,10 @@ impl Session {
         let Account { client, keys, .. } = self.get_owner_account()?;
         let revoked = devices::revoke_device(client, keys, name, with_enrolled).await?;
         let granters = Vec::from_iter(revoked.iter().map(|device| device.key).filter(|_| with_enrolled));
-        devices::finish_revocation(&self.get_bucket(), &granters).await?;
+        let (bucket, namespace) = (self.get_bucket(), self.get_namespace());
+        let (vault, shares) =
+            tokio::join!(devices::finish_revocation(&bucket, &granters), namespace.finish_revocation(&granters));
+        vault.and(shares)?;
         Ok(revoked.iter().map(|device| device.name.to_string()).collect())
     }
 

@@ -39,6 +39,8 @@ pub enum ErrorKind {
     Refused,
     /// The bucket's quota, write allowance or term is used up.
     LimitExceeded,
+    /// The company that pays for the vault has not created the bucket of a shared folder yet.
+    PaymentRequired,
     /// The device's storage is full. The write is not acknowledged.
     StorageFull,
     /// The device's storage was deleted while it was open. Open a new store, and sign in again.
@@ -95,7 +97,15 @@ impl From<FileError> for Error {
             FileError::DeletionNotGranted | FileError::DeviceRevoked | FileError::MissingKey { .. } => {
                 ErrorKind::Refused
             }
-            FileError::ConcurrentCollection => ErrorKind::Unavailable,
+            FileError::ShareEnded { .. } | FileError::ReadOnlyShare { .. } => ErrorKind::Refused,
+            FileError::UnversionedShare { .. } => ErrorKind::InvalidInput,
+            FileError::UnpaidShare { .. } => {
+                let message = "the vault's payer has not created a bucket for the folder; send it a share request";
+                return Self::new(ErrorKind::PaymentRequired, message);
+            }
+            FileError::ConcurrentCollection | FileError::Attached { .. } | FileError::ChangingFolder { .. } => {
+                ErrorKind::Unavailable
+            }
             FileError::Io { .. } | FileError::Malformed { .. } | FileError::Cipher(_) => ErrorKind::Other,
         };
         Self::new(kind, error)

@@ -13,6 +13,7 @@ mod error;
 mod network;
 mod providers;
 mod session;
+mod shares;
 mod streams;
 mod synchronizer;
 mod types;

@@ -30,7 +30,8 @@ impl Session {
         Ok(plan.proposed.primaries.0.iter().map(ToString::to_string).collect())
     }
 
-    /// Moves the bucket to three `providers`, and returns once the move is verified. It continues if the call ends.
+    /// Moves the vault and then the user's own shared folders to three `providers`, and returns once that is verified. A bucket's
+    /// move continues if the call ends, and a repeat moves the rest.
     ///
     /// The result is the proof file that the new providers continue the history, or `None` if the bucket has never moved.
     pub async fn migrate_bucket(&self, providers: Vec<String>) -> Result<Option<String>> {
@@ -38,31 +39,44 @@ impl Session {
         let ids = providers.iter().map(parse_id).collect::<Result<Vec<_>>>()?;
         let report_count = |ids: Vec<_>| Error::from_argument("providers", format!("it has {} IDs, not 3", ids.len()));
         let primaries = Primaries(ids.try_into().map_err(report_count)?);
-        Ok(self.get_bucket().migrate(primaries, |_| {}).await?.continuity.map(|proof| proof.to_json()))
+        let continuity = self.get_bucket().migrate(primaries, |_| {}).await?.continuity;
+        for share in self.get_namespace().list_own_shares(false).await? {
+            share.bucket.migrate(primaries, |_| {}).await?;
+        }
+        Ok(continuity.map(|proof| proof.to_json()))
     }
 
     /// Returns the receipt files of this device's writes that are late or were never saved. The session disputes them by
     /// itself, and reports the result in [`crate::Status::evidence`].
     pub async fn list_receipts(&self) -> Result<Vec<String>> {
-        let (bucket, mut files) = (self.get_bucket(), Vec::new());
-        for receipt in bucket.list_receipts().await? {
-            files.push(bucket.export_receipt(&receipt).await?.to_json());
+        let mut files = Vec::new();
+        for bucket in [self.get_bucket()].into_iter().chain(self.get_namespace().open_share_buckets().await) {
+            for receipt in bucket.list_receipts().await? {
+                files.push(bucket.export_receipt(&receipt).await?.to_json());
+            }
         }
         Ok(files)
     }
 
-    /// Checks random samples of the bucket at each of its providers, or with `is_full` every byte. A failure is
-    /// challenged on the ledger, which takes about 35 s.
+    /// Checks random samples of the vault and of the user's own shared folders at each of their providers, or with `is_full`
+    /// every byte. A failure is challenged on the ledger, which takes about 35 s.
     pub async fn audit_providers(&self, is_full: bool) -> Result<Vec<AuditResult>> {
-        let report = self.get_bucket().audit(if is_full { AuditScope::Full } else { AuditScope::default() }).await?;
-        let describe_audit = |ProviderAudit { provider, outcome, .. }| {
-            let (failure, evidence) = match outcome {
-                AuditOutcome::Passed => (None, None),
-                AuditOutcome::Failed { reason, evidence } => (Some(reason), Some(evidence.to_json())),
-                AuditOutcome::Inconclusive { reason } => (Some(reason), None),
-            };
-            AuditResult { provider: provider.to_string(), failure, evidence }
-        };
-        Ok(report.providers.into_iter().map(describe_audit).collect())
+        let shares = self.get_namespace().list_own_shares(true).await?.into_iter();
+        let shares = shares.map(|share| {
+            (Some(share.path.map_or(share.bucket.id().to_string(), |path| path.to_string())), share.bucket)
+        });
+        let mut results = Vec::new();
+        for (folder, bucket) in Vec::from_iter([(None, self.get_bucket())].into_iter().chain(shares)) {
+            let report = bucket.audit(if is_full { AuditScope::Full } else { AuditScope::default() }).await?;
+            for ProviderAudit { provider, outcome, .. } in report.providers {
+                let (failure, evidence) = match outcome {
+                    AuditOutcome::Passed => (None, None),
+                    AuditOutcome::Failed { reason, evidence } => (Some(reason), Some(evidence.to_json())),
+                    AuditOutcome::Inconclusive { reason } => (Some(reason), None),
+                };
+                results.push(AuditResult { provider: provider.to_string(), folder: folder.clone(), failure, evidence });
+            }
+        }
+        Ok(results)
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bucketlog_client::Bucket;
 use bucketlog_files::devices::{DeviceInfo, get_writer_name};
-use bucketlog_files::{Content, ContentId, Vault, VaultPath, Version, VersionState, WriteReport};
+use bucketlog_files::{Content, ContentId, Mount, Namespace, Vault, VaultPath, Version, VersionState, WriteReport};
 use bucketlog_runtime::spawn;
 
 use crate::account::Account;
@@ -66,7 +66,7 @@ impl Session {
 
     /// Opens the regular file `path`, which need not exist. For a file of up to 1 MB it works offline.
     pub async fn open_document(&self, path: &str) -> Result<Document> {
-        Ok(Document::new(self.get_vault().open_document(&path.parse()?).await?, self.synchronizer.clone()))
+        Ok(Document::new(self.get_namespace().open_document(&path.parse()?).await?, self.synchronizer.clone()))
     }
 
     /// Starts a file that the user believes to be new. If `path` exists when it is saved, both versions are kept.
@@ -88,44 +88,61 @@ impl Session {
 
     /// Reads the regular file `path` from the bucket, as of the version number `version` or now.
     pub async fn read_file(&self, path: &str, version: Option<u64>) -> Result<FileContents> {
-        let (contents, version) = self.get_vault().read_versioned_file(&path.parse()?, version).await?;
+        let (contents, version) = self.get_namespace().read_versioned_file(&path.parse()?, version).await?;
         Ok(FileContents { contents, version: convert_version(version) })
     }
 
     /// Stores a file without the queue, and returns once it is saved. `base` is the version that it replaces, if any.
     pub async fn write_file(&self, path: &str, contents: Vec<u8>, base: Option<FileVersion>) -> Result<WrittenFile> {
         let (base, _guard) = (base.map(parse_version).transpose()?, self.synchronizer.start_upload());
-        Ok(convert_report(self.get_vault().write_file(&path.parse()?, contents, base).await?))
+        Ok(convert_report(self.get_namespace().write_file(&path.parse()?, contents, base).await?))
     }
 
     /// Gives the file or directory `source` the path `destination`, which must not exist, and returns once that is saved.
     /// Its history continues there, and so do the later edits of a [`Document`] that is open.
     pub async fn rename_tree(&self, source: &str, destination: &str) -> Result<()> {
-        let result = self.get_vault().rename_tree(&source.parse()?, &destination.parse()?).await;
+        let result = self.get_namespace().rename_tree(&source.parse()?, &destination.parse()?).await;
         self.synchronizer.report_queue_change();
         Ok(result.map(drop)?)
     }
 
     /// Removes `path` and everything below it, and keeps their history.
     pub async fn remove_tree(&self, path: &str) -> Result<()> {
-        Ok(self.get_vault().remove_tree(&path.parse()?).await.map(drop)?)
+        let result = self.get_namespace().remove_tree(&path.parse()?).await;
+        self.synchronizer.report_queue_change();
+        Ok(result.map(drop)?)
     }
 
     /// Deletes `path` and everything below it with all their versions. It cannot be undone.
     pub async fn delete_tree(&self, path: &str) -> Result<()> {
-        Ok(self.get_vault().delete_tree(&path.parse()?).await.map(drop)?)
+        let result = self.get_namespace().delete_tree(&path.parse()?).await;
+        self.synchronizer.report_queue_change();
+        Ok(result.map(drop)?)
     }
 
     /// Lists the saved versions of `path` and of everything that was ever below it, also under earlier names, oldest first.
     pub async fn list_history(&self, path: &str) -> Result<Vec<VersionInfo>> {
-        let history = self.get_vault().list_history(&path.parse()?).await?;
+        let history = self.get_namespace().list_history(&path.parse()?).await?.into_result()?;
         let devices = self.list_known_devices().await;
         Ok(history.iter().filter_map(|(path, version)| describe_version(path, version, &devices)).collect())
     }
 
-    /// Returns the proof file that the entry of the version `number` is saved.
+    /// Returns the proof file that the entry of the vault's version `number` is saved.
     pub async fn prove_version(&self, number: u64) -> Result<String> {
         Ok(self.get_bucket().prove(number).await?.to_json())
+    }
+
+    /// Like [`Self::prove_version`], for a version of `path`, which may be in a shared folder.
+    pub async fn prove_file_version(&self, path: &str, number: u64) -> Result<String> {
+        let prove_entry = |mount: Mount| async move {
+            let sequence = mount.to_inner_number(number);
+            Ok(mount.bucket.unwrap_or_else(|| self.get_bucket()).prove(sequence).await?.to_json())
+        };
+        Ok(self.get_namespace().route(&path.parse()?, Some(number), prove_entry).await?)
+    }
+
+    pub(crate) fn get_namespace(&self) -> Namespace {
+        self.synchronizer.get_current().namespace
     }
 
     pub(crate) fn get_bucket(&self) -> Bucket {

@@ -50,7 +50,7 @@ impl Session {
         length: Option<u64>,
     ) -> Result<OpenFile> {
         let range = offset..offset.saturating_add(length.unwrap_or(u64::MAX));
-        let file = self.get_vault().read_range(&path.parse()?, version, range).await?;
+        let file = self.get_namespace().read_range(&path.parse()?, version, range).await?;
         let reader = ByteReader { chunks: Mutex::new(Ok(file.chunks.err_into().boxed())) };
         Ok(OpenFile { version: convert_version(file.version), byte_count: file.byte_count, reader })
     }
@@ -63,7 +63,7 @@ impl Session {
         base: Option<FileVersion>,
         expected_bytes: Option<u64>,
     ) -> Result<FileWriter> {
-        let (vault, path, base) = (self.get_vault(), path.parse()?, base.map(parse_version).transpose()?);
+        let (namespace, path, base) = (self.get_namespace(), path.parse()?, base.map(parse_version).transpose()?);
         let (sender, receiver) = mpsc::channel::<Option<Bytes>>(1);
         let pieces = stream::try_unfold(receiver, |mut receiver| async move {
             let piece = receiver.recv().await.ok_or_else(|| FileError::InvalidInput("the writer was dropped".into()));
@@ -72,15 +72,20 @@ impl Session {
         let guard = self.synchronizer.start_upload();
         let upload = async move {
             let _guard = guard;
-            Ok(convert_report(vault.write_stream(&path, pieces, expected_bytes, base).await?))
+            Ok(convert_report(namespace.write_dated_stream(&path, pieces, expected_bytes, base, None).await?))
         };
         Ok(FileWriter { sender, result: unwrap_task(AbortOnDropHandle::new(spawn(upload))).boxed().shared() })
     }
 
-    /// Returns an archive of the whole bucket, as ciphertext with its proof, for `bucketlog verify` and `bucketlog import`.
-    /// Queued edits are not in it. It is complete and verified only if the reader reaches its end.
+    /// Returns an archive of the vault and the user's own shared folders, as ciphertext with its proofs, for `bucketlog verify`
+    /// and `bucketlog import`. Queued edits are not in it. It is complete and verified only if the reader reaches its end.
     pub async fn export_archive(&self) -> Result<ByteReader> {
-        Ok(ByteReader { chunks: Mutex::new(Ok(self.get_bucket().stream_archive().await?.err_into().fuse().boxed())) })
+        let shares = async {
+            let shares = self.get_namespace().list_own_shares(false).await.map_err(FileError::into_client_error)?;
+            Ok(shares.into_iter().map(|share| (share.access.bucket_index, share.bucket)).collect())
+        };
+        let chunks = self.get_bucket().stream_with_shares(shares).await?;
+        Ok(ByteReader { chunks: Mutex::new(Ok(chunks.err_into().fuse().boxed())) })
     }
 }
 

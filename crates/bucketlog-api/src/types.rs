@@ -114,6 +114,36 @@ pub struct Device {
     pub is_this_device: bool,
 }
 
+/// A shared folder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
+#[serde(rename_all = "camelCase")]
+pub struct ShareInfo {
+    /// Its path in this user's vault.
+    pub path: String,
+    /// The identity of the user who owns it.
+    pub owner: String,
+    /// Whether its files can be used.
+    pub state: ShareState,
+    /// The identities of the other users who have access, if it is active.
+    pub members: Vec<Grant>,
+}
+
+/// Whether the files of a shared folder can be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
+#[serde(rename_all = "snake_case")]
+pub enum ShareState {
+    /// They can.
+    Active,
+    /// They are still in the vault, because [`crate::Session::share_folder`] has not finished.
+    Unfinished,
+    /// The owner has deleted the folder, or removed this user.
+    Ended,
+    /// Its providers do not answer.
+    Unavailable,
+}
+
 /// The version of a file that a write is based on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(target_family = "wasm", derive(tsify::Tsify))]
@@ -214,6 +244,8 @@ pub enum Goal {
 pub struct AuditResult {
     /// The provider's ID.
     pub provider: String,
+    /// The audited shared folder, or `None` for the vault.
+    pub folder: Option<String>,
     /// `None` if the provider passed.
     pub failure: Option<String>,
     /// The evidence file of a failure. Without one, the audit is worth repeating.

@@ -255,12 +255,12 @@ impl Change {
         path
     }
 
-    fn chunks(&self) -> &[Digest] {
+    pub(super) fn chunks(&self) -> &[Digest] {
         if let Self::Write { node, .. } = self { node.chunks() } else { &[] }
     }
 
     /// Returns `None` for a write with a chunk that is neither `uploaded` nor reusable.
-    fn into_operation(
+    pub(super) fn into_operation(
         self,
         catalog: &Catalog,
         uploaded: &HashMap<Digest, ChunkLocation>,

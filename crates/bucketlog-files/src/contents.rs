@@ -234,6 +234,7 @@ impl Vault {
     }
 
     pub(super) fn select_file_mode(&self, path: &VaultPath) -> Result<u32> {
+        self.check_detached(path)?;
         let catalog = &self.0.state.read().catalog;
         if catalog.is_directory(path) {
             return Err(FileError::InvalidInput(format!("{path} is a directory; choose another path for the file")));

@@ -178,11 +178,13 @@ impl Vault {
 
     /// Encrypts the queued edits under the current key and saves them, also those of earlier processes.
     ///
-    /// An edit that fails stops no other path. If the bucket cannot be reached at all, the result is an error.
+    /// An edit that fails stops no other path. If the bucket cannot be reached at all, the result is an error. It leaves
+    /// the edits of shared folders to [`crate::Namespace::flush_queue`].
     pub async fn flush_queue(&self) -> Result<Vec<FlushedEdit>> {
         let (mut edits_by_path, mut results) = (BTreeMap::<VaultPath, Vec<QueuedEdit>>::new(), Vec::new());
         for result in self.0.load_edits(None).await? {
             match result {
+                Ok(edit) if self.check_detached(&edit.path).is_err() => {}
                 Ok(edit) => edits_by_path.entry(edit.path.clone()).or_default().push(edit),
                 Err(error) => results.push(FlushedEdit { path: VaultPath::default(), result: Err(error) }),
             }
@@ -197,7 +199,12 @@ impl Vault {
         }
         let flushes = stream::iter(edits_by_path.into_values()).map(|edits| self.flush_path(edits));
         results.extend(flushes.buffered(FLUSH_CONCURRENCY).boxed().concat().await);
+        results.retain(|edit| !matches!(edit.result, Err(FileError::Attached { .. })));
         Ok(results)
+    }
+
+    pub(super) async fn list_queued_paths(&self) -> Result<BTreeSet<VaultPath>> {
+        Ok(self.0.load_edits(None).await?.into_iter().flatten().map(|edit| edit.path).collect())
     }
 
     /// Drops the queued edits of `path`, such as one that can never be saved because `path` has become a directory.
@@ -325,7 +332,10 @@ impl Vault {
             match self.0.find_base(edit) {
                 Some(base) => return self.remove_version(&edit.path, base, Some(edit.id)).await,
                 // The file is gone or has other contents. An earlier edit that is still in flight must not restore it.
-                None => self.cancel_edit(edit.id).await?,
+                None => {
+                    self.check_detached(&edit.path)?;
+                    self.cancel_edit(edit.id).await?
+                }
             }
         }
         // Such an edit may have been saved just before the cancellation.

@@ -62,6 +62,27 @@ pub enum FileError {
         "an import has replaced this bucket with its owner's bucket {bucket_index}; run `bucketlog switch` to use that one"
     )]
     BucketReplaced { bucket_index: u32 },
+    /// The path is in a shared folder, whose files a [`crate::Namespace`] reaches and a [`crate::Vault`] does not.
+    #[error("{path} has become a shared folder; repeat the operation")]
+    Attached { path: VaultPath },
+    /// The folder's owner has deleted it or removed this user, or the archive or network has no such bucket.
+    #[error("the shared folder {path} is no longer accessible: it was unshared or deleted, or is not in this archive")]
+    ShareEnded { path: VaultPath },
+    /// The user may only read the folder.
+    #[error("the shared folder {path} is read-only for this user")]
+    ReadOnlyShare { path: VaultPath },
+    /// A version number names a state of one bucket.
+    #[error("{path} is a shared folder with its own versions; name it to select one of those")]
+    UnversionedShare { path: VaultPath },
+    /// Another account pays for the vault, and has not created the folder's bucket yet.
+    #[error(
+        "the account {payer} pays for this vault, and has not created a bucket for {path}; send it the output of \
+         `bucketlog share --request`, and then repeat this command"
+    )]
+    UnpaidShare { path: VaultPath, payer: bucketlog_proof::PublicKey },
+    /// Other devices changed the folder in each attempt to share or attach it. Its files are still in the vault.
+    #[error("another device keeps changing {path}; repeat the command when it has finished")]
+    ChangingFolder { path: VaultPath },
     /// Other devices repeatedly moved or deleted chunks that the operation uses.
     #[error("another device freed space concurrently in each of {MAX_ATTEMPTS} attempts; retry when it has finished")]
     ConcurrentCollection,
@@ -86,6 +107,12 @@ impl Clone for FileError {
             Self::DeviceRevoked => Self::DeviceRevoked,
             Self::DeletionNotGranted => Self::DeletionNotGranted,
             Self::BucketReplaced { bucket_index } => Self::BucketReplaced { bucket_index },
+            Self::Attached { ref path } => Self::Attached { path: path.clone() },
+            Self::ShareEnded { ref path } => Self::ShareEnded { path: path.clone() },
+            Self::ReadOnlyShare { ref path } => Self::ReadOnlyShare { path: path.clone() },
+            Self::UnversionedShare { ref path } => Self::UnversionedShare { path: path.clone() },
+            Self::ChangingFolder { ref path } => Self::ChangingFolder { path: path.clone() },
+            Self::UnpaidShare { ref path, payer } => Self::UnpaidShare { path: path.clone(), payer },
             Self::ConcurrentCollection => Self::ConcurrentCollection,
         }
     }
@@ -117,6 +144,22 @@ impl FileError {
     /// Returns true if the providers refused one entry, for its size or its writer. Other requests may succeed.
     pub fn is_refusal(&self) -> bool {
         matches!(self, Self::Client(bucketlog_client::Error::Refused { .. }))
+    }
+
+    /// Returns the SDK's error that this is, or else one that wraps it.
+    pub fn into_client_error(self) -> bucketlog_client::Error {
+        match self {
+            Self::Client(error) => error,
+            error => bucketlog_client::InputError::Application(bucketlog_client::Source::new(error)).into(),
+        }
+    }
+
+    /// Returns true if the providers refused the key.
+    pub fn is_unauthorized(&self) -> bool {
+        matches!(
+            self,
+            Self::Client(bucketlog_client::Error::Refused { refusal: bucketlog_client::Refusal::Unauthorized, .. })
+        )
     }
 
     /// Returns true if the bucket is full.

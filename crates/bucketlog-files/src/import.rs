@@ -1,17 +1,16 @@
 //! Imports a bucket with files. An import drops the entries' writers, so it must copy no record that only its writer
 //! keeps from being privileged.
 
-use bucketlog_client::{
-    Archive, Client, CopyProgress, Error, ImportOptions, ImportSource, Imported, InputError, Source,
-};
+use bucketlog_client::{Archive, Client, CopyProgress, Error, ImportOptions, ImportSource, Imported};
+use bucketlog_proof::bucket_index::get_first_index;
 use tokio::sync::OnceCell;
 
 use super::discovery::ReplayDepth;
 use super::error::{FileError, Result};
 use super::{Vault, VaultOptions};
-use crate::Keys;
+use crate::{Keys, derive_bucket_access};
 
-/// Like [`Client::import_archive`], but fails with [`InputError::ForgedEntry`] if a guest has appended another guest's
+/// Like [`Client::import_archive`], but fails with [`bucketlog_client::InputError::ForgedEntry`] if a guest has appended another guest's
 /// record. After [`Archive::allow_damage`], it omits such a record of the archive. `keys` are the owner's.
 pub async fn import_files(
     client: &Client,
@@ -20,7 +19,8 @@ pub async fn import_files(
     options: ImportOptions,
     report_progress: impl FnMut(CopyProgress),
 ) -> Result<Imported, Error> {
-    let (access, extended_vault) = (&keys.derive_owner_access(), &OnceCell::new());
+    let (access, extended_vault) =
+        (&derive_bucket_access(keys, get_first_index(options.replaced_index.unwrap_or(0))), &OnceCell::new());
     let list_forged_records = |source: ImportSource| async move {
         let is_extended = source.get_extension().is_some();
         let open_vault = || Vault::open(source, keys, access, VaultOptions::default());
@@ -29,11 +29,7 @@ pub async fn import_files(
             false => open_vault().await?.list_forged_records().await,
         }
     };
-    let convert_error = |error| match error {
-        FileError::Client(error) => error,
-        error => InputError::Application(Source::new(error)).into(),
-    };
-    let list_entries = |source| async move { list_forged_records(source).await.map_err(convert_error) };
+    let list_entries = |source| async move { list_forged_records(source).await.map_err(FileError::into_client_error) };
     client.import_with_check(archive, keys.signing_key(), options, list_entries, report_progress).await
 }
 

@@ -9,13 +9,16 @@ pub use crate::log::read_entry;
 pub use crate::packs::{ClaimedChunks, Pack, PackBuilder, Upload, add_pack_overhead, fetch_free_bytes, group_chunks};
 pub use crate::vault::Shared;
 pub use crate::window::run_transfers;
-use crate::{Vault, VaultPath};
+use crate::{Attachment, Vault, VaultPath};
 
 /// Keeps other local state consistent with [`Vault::remove_tree`] and [`Vault::delete_tree`].
-pub trait RemovalHooks: Send + Sync {
+pub trait RemovalHooks: std::any::Any + Send + Sync {
     /// Runs before `root` is removed. An error stops the removal.
     fn prepare_removal<'a>(&'a self, vault: &'a Vault, root: &'a VaultPath) -> BoxFuture<'a, Result<()>>;
 
     /// Runs after `root` is removed.
     fn finish_removal<'a>(&'a self, vault: &'a Vault, root: &'a VaultPath) -> BoxFuture<'a, ()>;
+
+    /// Runs when `share` is opened, which is the bucket of `attachment` in `vault`. It gives that its own hooks.
+    fn prepare_share(&self, vault: &Vault, share: &Vault, attachment: &Attachment);
 }

@@ -23,6 +23,7 @@ mod import;
 pub mod internal;
 mod log;
 mod losses;
+mod namespace;
 mod options;
 mod pack_cipher;
 mod packs;
@@ -53,6 +54,7 @@ pub use garbage::{GarbageOptions, GarbageReport};
 #[cfg(not(target_family = "wasm"))]
 pub use import::import_files;
 pub use log::{EntryLog, LogHead};
+pub use namespace::{Member, Mount, Namespace, OwnShare, Partial, ShareStatus, derive_bucket_access};
 pub use options::VaultOptions;
 pub use path::VaultPath;
 pub use record::{Content, EditId, Node, Timestamp};

@@ -122,6 +122,9 @@ fn check_disjoint(source: &VaultPath, destination: &VaultPath) -> Result<()> {
 }
 
 fn check_destination(catalog: &Catalog, path: &VaultPath) -> Result<()> {
+    if let Some(attachment) = catalog.attachments.find_enclosing(path).filter(|attachment| attachment.path != *path) {
+        return Err(FileError::Attached { path: attachment.path.clone() });
+    }
     if path.is_root() || catalog.get_current(path).is_some() {
         let message = format!("{path} already exists; choose another path, or remove it first");
         return Err(FileError::InvalidInput(message));

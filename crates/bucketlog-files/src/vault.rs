@@ -110,6 +110,17 @@ pub struct Shared {
 impl Vault {
     /// Opens the files in `log`, which is a `Bucket` or an `Archive` of the SDK. It reads only the local cache.
     pub async fn open(log: impl EntryLog, keys: &Keys, access: &BucketAccess, options: VaultOptions) -> Result<Self> {
+        let queue = Queue::new(&options, keys, access, log.get_network_id()).filter(|_| !log.is_archive());
+        Self::open_with_queue(log, keys, access, options, queue).await
+    }
+
+    pub(super) async fn open_with_queue(
+        log: impl EntryLog,
+        keys: &Keys,
+        access: &BucketAccess,
+        options: VaultOptions,
+        queue: Option<Queue>,
+    ) -> Result<Self> {
         let bucket = log.get_bucket_id().unwrap_or(access.bucket());
         let mut keyring = match log.get_network_id() {
             Some(network) => Keyring::for_bucket(keys, access, &network, bucket),
@@ -121,7 +132,6 @@ impl Vault {
         let store = if log.is_archive() { None } else { options.open_cache_store().await? };
         let cache = Cache::new(store.clone(), log.get_network_id(), &bucket);
         let version_2_cache = Cache::new_version_2(store.clone(), &bucket);
-        let queue = Queue::new(&options, keys, access, log.get_network_id()).filter(|_| !log.is_archive());
         let (device, has_owner_key) = tokio::join!(load_device(store.as_deref(), keys), cache.has_owner_key());
         let vault = Self(Arc::new(Shared {
             removal_hooks: OnceLock::new(),
@@ -251,6 +261,14 @@ impl Vault {
     /// Lists the shared folders as of the last [`Self::refresh`], also those that are not attached yet.
     pub fn list_shares(&self) -> Vec<Attachment> {
         self.0.state.read().catalog.attachments.list_shares().cloned().collect()
+    }
+
+    /// Fails with [`FileError::Attached`] if `path` is in a shared folder, as of the last replay.
+    #[doc(hidden)]
+    pub fn check_detached(&self, path: &VaultPath) -> Result<()> {
+        let state = self.0.state.read();
+        let attachment = state.catalog.attachments.find_enclosing(path);
+        attachment.map_or(Ok(()), |attachment| Err(FileError::Attached { path: attachment.path.clone() }))
     }
 
     /// Returns the progress of all transfers.

@@ -4,11 +4,13 @@
 
 mod frames;
 mod local;
+mod namespace;
 mod removal_hooks;
 mod tree;
 mod vault;
 
 pub use local::{SkipReason, Skipped};
+pub use namespace::{Namespace, NamespaceSyncSession};
 #[cfg(feature = "fuzzing")]
 pub use tree::decode_sync_state;
 pub use tree::{GetReport, LocalCopy, PutReport, SyncReport, SyncSession, Transfer};

@@ -1,15 +1,28 @@
 //! What the removal of a path changes in the state of `put` and `sync`.
 
+use std::any::Any;
 use std::sync::Arc;
 
-use bucketlog_files::VaultPath;
 use bucketlog_files::internal::{RemovalHooks, Result};
+use bucketlog_files::{Attachment, VaultPath};
 use futures::future::BoxFuture;
 
 use crate::Vault;
-use crate::tree::StateStore;
+use crate::tree::{EarlierLocation, StateStore};
 
-pub(crate) struct Hooks(pub Arc<StateStore>);
+pub(crate) struct Hooks {
+    pub store: Arc<StateStore>,
+    /// For a shared folder, the buckets that have held its path before, latest first.
+    pub earlier_locations: Vec<EarlierLocation>,
+}
+
+impl Hooks {
+    /// `files` must be from a [`Vault`], or a shared folder of one.
+    pub fn from_vault(files: &bucketlog_files::Vault) -> &Self {
+        let hooks = files.0.removal_hooks.get().and_then(|hooks| (&**hooks as &dyn Any).downcast_ref());
+        hooks.expect("opening a vault installs its hooks")
+    }
+}
 
 impl RemovalHooks for Hooks {
     fn prepare_removal<'a>(
@@ -17,11 +30,25 @@ impl RemovalHooks for Hooks {
         files: &'a bucketlog_files::Vault,
         root: &'a VaultPath,
     ) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move { Vault::from_parts(files.clone(), self.0.clone()).cancel_pending_passes(root).await })
+        Box::pin(async move { Vault::from_parts(files.clone(), self.store.clone()).cancel_pending_passes(root).await })
     }
 
     fn finish_removal<'a>(&'a self, files: &'a bucketlog_files::Vault, root: &'a VaultPath) -> BoxFuture<'a, ()> {
-        Box::pin(async move { Vault::from_parts(files.clone(), self.0.clone()).clear_put_state(root).await })
+        Box::pin(async move { Vault::from_parts(files.clone(), self.store.clone()).clear_put_state(root).await })
+    }
+
+    fn prepare_share(&self, vault: &bucketlog_files::Vault, files: &bucketlog_files::Vault, attachment: &Attachment) {
+        let (network, Attachment { share, path, .. }) = (files.0.log.get_network_id(), attachment);
+        let to_location = |store, other_root| EarlierLocation { store, other_root, own_root: VaultPath::default() };
+        let replica = vault.0.state.read();
+        let former = replica.catalog.attachments.list_former().rev();
+        let former = former.filter(|former| former.path == *path && former.share.get_id() != share.get_id());
+        let stores =
+            former.map(|former| self.store.for_share(network, Some(former.share.access.bucket()), &former.share));
+        let locations = stores.map(|store| to_location(store, VaultPath::default()));
+        let earlier_locations = locations.chain([to_location(StateStore::clone(&self.store), path.clone())]).collect();
+        let store = self.store.for_share(network, files.0.log.get_bucket_id(), share).into();
+        files.0.removal_hooks.get_or_init(|| Box::new(Self { store, earlier_locations }));
     }
 }
 

@@ -32,13 +32,19 @@ impl Vault {
         let has_version_2_cache =
             state_directory.is_some_and(|directory| directory.join(get_version_2_name(bucket)).exists());
         let tree_states = Arc::new(StateStore::new(options, &**log, &access.owner, is_owner, has_version_2_cache));
-        removal_hooks.get_or_init(|| Box::new(Hooks(tree_states.clone())));
+        removal_hooks.get_or_init(|| Box::new(Hooks { store: tree_states.clone(), earlier_locations: Vec::new() }));
         Ok(Self::from_parts(files, tree_states))
     }
 
     /// Calls [`bucketlog_files::Vault::close`].
     pub async fn close(self) {
         self.0.files.close().await;
+    }
+
+    /// `files` must be from [`Self::open`], or a shared folder of such a vault.
+    pub(crate) fn from_files(files: bucketlog_files::Vault) -> Self {
+        let tree_states = Hooks::from_vault(&files).store.clone();
+        Self::from_parts(files, tree_states)
     }
 
     pub(crate) fn from_parts(files: bucketlog_files::Vault, tree_states: Arc<StateStore>) -> Self {

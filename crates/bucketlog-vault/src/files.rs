@@ -8,7 +8,8 @@ pub use bucketlog_files::*;
 pub use bucketlog_sync::decode_sync_state;
 #[cfg(target_os = "linux")]
 pub use bucketlog_sync::{
-    GetReport, LocalCopy, PutReport, SkipReason, Skipped, SyncReport, SyncSession, Transfer, Vault,
+    GetReport, LocalCopy, Namespace, NamespaceSyncSession, PutReport, SkipReason, Skipped, SyncReport, SyncSession,
+    Transfer, Vault,
 };
 #[cfg(feature = "fuzzing")]
 pub use bucketlog_vault_core::fuzzing;

@@ -7,6 +7,7 @@ mod document;
 mod files;
 mod network;
 mod session;
+mod shares;
 mod support;
 
 #[wasm_bindgen::prelude::wasm_bindgen(start)]

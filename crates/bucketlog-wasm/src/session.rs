@@ -103,10 +103,12 @@ impl Session {
         to_value(&self.0.list_history(&parse_text("path", path)?).await?)
     }
 
-    /// Returns the proof file that the entry of the version number `version` is saved.
+    /// Returns the proof file that the entry of the version number `version` is saved. A file in a shared folder also
+    /// needs its `path`.
     #[wasm_bindgen(js_name = proveVersion)]
-    pub async fn prove_version(&self, version: Integer) -> Result<String> {
-        Ok(self.0.prove_version(parse_argument("version", version)?).await?)
+    pub async fn prove_version(&self, version: Integer, path: Option<Text>) -> Result<String> {
+        let path = path.map_or(Ok("/".to_owned()), |path| parse_text("path", path))?;
+        Ok(self.0.prove_file_version(&path, parse_argument("version", version)?).await?)
     }
 
     /// Returns the receipt files of this browser's writes that are late or were never saved. The session disputes them by

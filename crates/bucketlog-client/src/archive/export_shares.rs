@@ -12,8 +12,8 @@ use crate::{Bucket, CopyProgress, Error};
 pub struct Exported {
     /// The vault's archive.
     pub summary: ArchiveSummary,
-    /// The bucket of each shared folder. Only [`ExportOptions::allows_lost_entries`] omits one, with its error.
-    pub shares: Vec<(Bucket, Result<ArchiveSummary, Error>)>,
+    /// That of each shared folder, in order. Only [`ExportOptions::allows_lost_entries`] omits one, with its error.
+    pub shares: Vec<Result<ArchiveSummary, Error>>,
 }
 
 impl Bucket {
@@ -43,9 +43,9 @@ impl Bucket {
                 result => Ok(result?),
             };
             parts.extend(result.is_ok().then_some((bucket_index, part_path)));
-            results.push((bucket, result));
+            results.push(result);
         }
-        let is_complete = results.iter().all(|(_, result)| result.as_ref().is_ok_and(|part| part.lost_count == 0));
+        let is_complete = results.iter().all(|result| result.as_ref().is_ok_and(|part| part.lost_count == 0));
         let summary = run_blocking(move || archive.commit(&parts, is_complete)).await?;
         Ok(Exported { summary, shares: results })
     }

@@ -30,6 +30,8 @@ const READ_CONCURRENCY: usize = 16;
 pub(super) struct Queue {
     store: Arc<dyn StateStore>,
     prefix: String,
+    /// This handle has only the edits below this path, and their paths are relative to it.
+    root: VaultPath,
     cipher: Arc<BlobCipher>,
     #[cfg(not(target_family = "wasm"))]
     migration: Option<migration::Migration>,
@@ -83,7 +85,20 @@ impl Queue {
             #[cfg(not(target_family = "wasm"))]
             migration: migration::Migration::new(options, access, &prefix),
             prefix,
+            root: VaultPath::default(),
         })
+    }
+
+    /// Returns the queue of the shared folder `root`, which is a part of this one.
+    pub fn select_subtree(&self, root: &VaultPath) -> Self {
+        Self {
+            store: self.store.clone(),
+            prefix: self.prefix.clone(),
+            root: root.clone(),
+            cipher: self.cipher.clone(),
+            #[cfg(not(target_family = "wasm"))]
+            migration: None,
+        }
     }
 
     /// Adds `edit` durably after all queued edits of its path, in place of the earlier one of its editor.
@@ -95,7 +110,8 @@ impl Queue {
             edit.depth = header.map_or(0, |header| header.depth.saturating_add(1)).max(edit.depth);
         }
         let cipher = self.cipher.clone();
-        let (edit, value) = run_blocking(move || encrypt_edit(&cipher, &edit).map(|value| (edit, value))).await?;
+        let stored = QueuedEdit { path: edit.path.add_prefix(&self.root), ..edit.clone() };
+        let value = run_blocking(move || encrypt_edit(&cipher, &stored)).await?;
         self.insert_value(&key, edit.id.index, value).await.map(|()| edit)
     }
 
@@ -169,11 +185,19 @@ impl Queue {
             let (Header { has_version_2_attempt, .. }, ciphertext) = split_value(&value)?;
             decrypt_edit(&cipher, ciphertext).map(|edit| QueuedEdit { has_version_2_attempt, ..edit })
         };
-        Ok(Some(run_blocking(decode_value).await.ok_or(StateError::Damaged { location: key })?))
+        match run_blocking(decode_value).await {
+            Some(edit) if edit.path.is_within(&self.root) => {
+                Ok(Some(QueuedEdit { path: edit.path.strip_prefix(&self.root), ..edit }))
+            }
+            None if self.root.is_root() => Err(StateError::Damaged { location: key }.into()),
+            _ => Ok(None),
+        }
     }
 
     fn get_prefix(&self, path: Option<&VaultPath>) -> String {
-        path.map_or(self.prefix.clone(), |path| format!("{}{:.16}-", self.prefix, hash_chunk(path.as_bytes())))
+        path.map_or(self.prefix.clone(), |path| {
+            format!("{}{:.16}-", self.prefix, hash_chunk(path.add_prefix(&self.root).as_bytes()))
+        })
     }
 
     fn get_key(&self, edit: &QueuedEdit) -> String {

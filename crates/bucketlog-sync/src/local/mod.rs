@@ -111,6 +111,10 @@ pub enum SkipReason {
     IgnoresLocalPaths,
     /// Only an ignore file in the vault, or above the transferred directory, ignores it.
     IgnoredByOtherRules,
+    /// It is the shared folder with this path, which a [`crate::Namespace`] transfers and a [`crate::Vault`] does not.
+    SharedFolder(VaultPath),
+    /// It is a shared folder to which the user has no access any more.
+    ShareEnded,
     /// Its upload or download failed, with this message.
     Failed(String),
 }
@@ -134,6 +138,8 @@ impl fmt::Display for SkipReason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::UnsupportedType => "it is not a file, directory or symbolic link",
+            Self::SharedFolder(_) => "it is a shared folder",
+            Self::ShareEnded => "it is a shared folder that was unshared or deleted, or that is not in this archive",
             Self::Excluded => "it is the profile directory, which holds the keys",
             Self::Changing => "it changed while it was being read",
             Self::Unmounted => {

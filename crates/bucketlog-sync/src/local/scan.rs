@@ -77,6 +77,8 @@ pub(crate) struct LocalTree {
     skipped: BTreeMap<VaultPath, Option<SkipReason>>,
     selection: Selection,
     rules: IgnoreRules,
+    /// The shared folders, which are not listed.
+    attached_paths: Vec<VaultPath>,
 }
 
 impl LocalTree {
@@ -85,11 +87,20 @@ impl LocalTree {
         mapping: &PathMapping,
         selection: Selection,
         mut rules: IgnoreRules,
+        attached_paths: &[VaultPath],
         excluded_directory: Option<&Path>,
     ) -> Result<Self> {
         rules.includes_editor_rules = matches!(selection, Selection::Unignored { includes_editor_rules: true });
         let (items, skipped, root) = (BTreeMap::new(), BTreeMap::new(), &mapping.local);
-        let mut tree = Self { mapping: mapping.clone(), items, staging_paths: Vec::new(), skipped, selection, rules };
+        let mut tree = Self {
+            mapping: mapping.clone(),
+            items,
+            staging_paths: Vec::new(),
+            skipped,
+            selection,
+            rules,
+            attached_paths: attached_paths.to_vec(),
+        };
         let excluded = excluded_directory.and_then(|path| path.metadata().ok()).map(|item| (item.dev(), item.ino()));
         let reader = DirectoryReader { excluded, start_time: read_clock() };
         let mount = Mount::read(root.parent().unwrap_or(root), None).with_path(root)?;
@@ -127,6 +138,11 @@ impl LocalTree {
             }
         }
         tree.items = items.into_iter().collect();
+        for path in attached_paths {
+            if tree.is_known_absent(path, true) {
+                tree.skip_path(path.clone(), SkipReason::SharedFolder(path.clone()));
+            }
+        }
         tree.check_mounts().map(|()| tree)
     }
 
@@ -214,6 +230,9 @@ impl LocalTree {
                     let is_hidden = matches!(self.selection, Selection::Unignored { .. })
                         && !self.rules.has_local_rule(&path, is_directory);
                     self.skipped.insert(path, is_hidden.then_some(SkipReason::IgnoredByOtherRules));
+                }
+                _ if self.attached_paths.contains(&path) => {
+                    self.skip_path(path.clone(), SkipReason::SharedFolder(path))
                 }
                 Ok(item) if is_directory => directories.push((path, item, mount)),
                 Ok(item) => items.push((path, item)),

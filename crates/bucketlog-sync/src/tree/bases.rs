@@ -147,6 +147,7 @@ pub(super) fn apply_other_log_bases(remote: &Catalog, local: &LocalTree, synced:
 pub(super) fn remove_unknown_bases(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree) {
     let root = &local.mapping.remote;
     let is_unknown = |(path, base): &(&VaultPath, &Base)| match remote.get_current(path) {
+        _ if base.is_moved() => false,
         Some((current, node)) if current.number == base.version => node.content.compute_id() != base.content_id,
         _ => !path.is_root() && find_summary(remote, path, base).is_none(),
     };

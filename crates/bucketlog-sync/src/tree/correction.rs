@@ -24,6 +24,9 @@ impl Trees {
         let replica = shared.state.read();
         let (remote, root) = (&replica.catalog, self.local.mapping.remote.clone());
         self.state.tree.has_history = replica.has_history;
+        if self.command != Command::GetVersion {
+            self.skip_attached_paths(remote);
+        }
         // This comes first, because another disk shows nothing about the intents below it.
         let mut copies = self.find_copies(remote)?;
         self.remove_ignored_bases();
@@ -93,6 +96,7 @@ impl Trees {
         {
             synced.set_base(&VaultPath::default(), Some(Base::new(0, item.node.to_summary(), item)));
         }
+        self.apply_moved_bases(remote);
         Ok(())
     }
 

@@ -5,6 +5,7 @@ use std::path::Path;
 use bucketlog_files::internal::{IoContext, Result};
 use bucketlog_files::{Conflict, FileError, VaultPath};
 
+use super::attached::list_attached_paths;
 use super::bases::{find_content_version, has_content};
 use super::pass::{Pass, Trees};
 use super::plan::plan_restore;
@@ -84,9 +85,11 @@ impl Vault {
         let command = if version.is_some() { Command::GetVersion } else { Command::Get };
         let state = Pass::open_state(self, command, &mapping, is_directory).await?;
         // The bases may be later than the first list.
-        let items = self.0.state.read().list_tree(remote, version)?;
+        let mut items = self.0.state.read().list_tree(remote, version)?;
         let selection = Selection::Paths(items.iter().map(|item| item.path.clone()).collect());
-        let pass = Pass::start(self, command, mapping, state, selection).await?;
+        let pass = Pass::start(self, command, mapping, state, selection, version).await?;
+        let attached_paths = list_attached_paths(&self.0.state.read().catalog, remote, version);
+        items.retain(|item| !attached_paths.iter().any(|path| item.path.is_within(path)));
         pass.prepare_trees().await?;
         let mut plan = pass
             .run_step(|trees, shared| {

@@ -4,6 +4,7 @@
 //! A pass scans the disk, corrects the synced tree (`correction`), decides (`plan`), and executes (`push`, `pull`). It stores
 //! an intent before each change, so it can stop anywhere. See `journal/sync-three-trees.md`.
 
+mod attached;
 mod bases;
 mod copies;
 mod correction;
@@ -35,6 +36,7 @@ mod synced;
 use bucketlog_files::FileError;
 use bucketlog_files::internal::Result;
 
+pub(super) use self::attached::EarlierLocation;
 pub use self::get::GetReport;
 #[cfg(feature = "fuzzing")]
 pub use self::migration::decode_sync_state;

@@ -10,6 +10,7 @@ use bucketlog_files::{ContentId, FileError, VaultPath};
 use itertools::{EitherOrBoth, merge_join_by};
 use parking_lot::Mutex;
 
+use super::attached::{MovedBases, list_attached_paths};
 use super::bases::has_content;
 use super::migration::{describes_log, find_other_bucket_file, find_version_1_file, migrate_state};
 use super::plan::{Plan, plan_changes};
@@ -45,6 +46,7 @@ pub(super) struct Trees {
     /// The stored ignore files that the scan has accounted for, and the targets of their links.
     pub known_ignore_files: BTreeSet<(VaultPath, ContentId)>,
     pub state: SyncState,
+    pub moved: MovedBases,
     pub report: SyncReport,
     /// The first error of an upload or download.
     pub error: Option<FileError>,
@@ -87,7 +89,12 @@ impl Pass {
         mapping: PathMapping,
         mut state: SyncState,
         selection: Selection,
+        version: Option<u64>,
     ) -> Result<Self> {
+        let attached_paths = list_attached_paths(&vault.0.state.read().catalog, &mapping.remote, version);
+        if let Some(path) = attached_paths.iter().find(|path| mapping.remote.is_within(path)) {
+            return Err(FileError::Attached { path: path.clone() });
+        }
         let scan_log_size = vault.0.state.read().log_size;
         let (rules, known_ignore_files) = match selection {
             Selection::Unignored { .. } => vault.load_ignore_rules(&state, &mapping, command).await?,
@@ -107,6 +114,7 @@ impl Pass {
                     &mapping,
                     selection.clone(),
                     rules.clone(),
+                    &attached_paths,
                     shared.options.excluded_directory.as_deref(),
                 )
             };
@@ -128,6 +136,7 @@ impl Pass {
                 deferred_removals,
                 known_ignore_files,
                 state,
+                moved: MovedBases::default(),
                 report,
                 error: None,
                 cancellation_refusal: None,
@@ -156,6 +165,7 @@ impl Pass {
     /// Reads the local files that may equal a version, and corrects the synced tree. Planning can follow.
     pub async fn prepare_trees(&self) -> Result<()> {
         self.cancel_pending_commits().await?;
+        self.run_step(Trees::load_moved_bases).await?;
         if self.run_step(|trees, shared| trees.needs_history(shared)).await {
             self.load_history().await?;
         }
@@ -173,7 +183,9 @@ impl Pass {
     /// Plans `sync` or `put`, and records the paths that are equal on both sides.
     pub async fn plan_changes(&self) -> Plan {
         self.run_step(|trees, shared| {
-            let mut plan = plan_changes(&shared.state.read().catalog, &trees.local, &trees.state.tree, trees.command);
+            let remote = &shared.state.read().catalog;
+            trees.skip_attached_paths(remote);
+            let mut plan = plan_changes(remote, &trees.local, &trees.state.tree, trees.command);
             plan.bases.drain(..).for_each(|(path, base)| trees.state.tree.set_base(&path, base));
             plan
         })
@@ -218,6 +230,7 @@ impl Trees {
     /// Saves the state, and returns the results. `skipped` is from the last plan.
     pub fn finish(&mut self, skipped: Vec<(VaultPath, SkipReason)>) -> Result<(SyncReport, Option<FileError>)> {
         self.state.finish_pass()?;
+        self.remove_moved_bases()?;
         self.state.remove_nested_bases(&self.report.removed_remotely)?;
         self.needs_next_pass |= self.displacer.has_returned_file && self.command == Command::Sync;
         self.report.kept.append(&mut self.displacer.kept_files);
@@ -257,7 +270,12 @@ impl Trees {
         let replica = shared.state.read();
         let has_history = |path: &VaultPath| {
             !replica.catalog.list_summaries(path).is_empty()
-                || self.state.tree.get_base(path).is_some_and(|base| base.version < replica.catalog.lost_history_size)
+                || self.moved.contains(path)
+                || self
+                    .state
+                    .tree
+                    .get_base(path)
+                    .is_some_and(|base| base.is_moved() || base.version < replica.catalog.lost_history_size)
         };
         let needs_hash = |(path, item): &(&VaultPath, &LocalItem)| item.is_unread() && has_history(path);
         Ok(self.local.items.iter().filter(needs_hash).map(|(path, _)| path.clone()).collect())

@@ -58,7 +58,7 @@ impl Vault {
         }
         let selection = Selection::Unignored { includes_editor_rules: false };
         let state = Pass::open_state(self, Command::Put, &mapping, is_directory).await?;
-        let pass = Pass::start(self, Command::Put, mapping, state, selection).await?;
+        let pass = Pass::start(self, Command::Put, mapping, state, selection, None).await?;
         let other_count = pass.run_step(Trees::check_source).await?;
         pass.prepare_trees().await?;
         let (plan, summary) = pass.push_changes(&mut space).await?;

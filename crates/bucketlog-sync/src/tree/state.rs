@@ -224,6 +224,27 @@ impl SyncState {
         Ok(state)
     }
 
+    /// Returns the name of the state that has the bases of `mapping`, without opening it. The flag is false if those are from
+    /// another source of `put`.
+    pub fn find_name(store: &StateStore, mapping: &PathMapping, command: Command) -> Result<Option<(String, bool)>> {
+        let Ok(metadata) = mapping.local.symlink_metadata() else { return Ok(None) };
+        let mut roots = vec![StateRoot::read(mapping.clone(), metadata.is_dir())?];
+        for parent in std::iter::successors(mapping.parent(), PathMapping::parent) {
+            roots.push(StateRoot::read(parent, true)?);
+        }
+        for root in roots.iter().rev() {
+            if store.contains(&root.get_name())? {
+                return Ok(Some((root.get_name(), true)));
+            }
+        }
+        let put_tree = store.read_tree(PUT_STATE_NAME)?;
+        let is_source = |root: &StateRoot| {
+            root.is_put_source(&put_tree) || command == Command::Put && root.replaces_put_source(&put_tree)
+        };
+        let is_same_source = roots.iter().any(is_source);
+        Ok((is_same_source || command == Command::Put).then(|| (PUT_STATE_NAME.to_owned(), is_same_source)))
+    }
+
     /// Takes the bases at and below `path` that `put` has stored from `source`.
     fn copy_put_bases(&mut self, put_tree: &SyncedTree, source: &StateRoot, path: &VaultPath) {
         self.tree.copy_tree(put_tree, path);

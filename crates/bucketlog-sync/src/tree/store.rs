@@ -17,9 +17,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_files::internal::{IoContext, Result};
-use bucketlog_files::{EditId, EntryLog, VaultOptions, VaultPath};
+use bucketlog_files::{EditId, EntryLog, Share, VaultOptions, VaultPath};
 use bucketlog_fs::{PRIVATE_MODE, create_private_directory, replace_file, sync_directory};
-use bucketlog_proof::{Digest, PublicKey, encode};
+use bucketlog_proof::{BucketId, Digest, NetworkId, PublicKey, encode};
 use bucketlog_vault_core::record::hash_chunk;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -71,12 +71,18 @@ impl StateStore {
         is_owner: bool,
         has_version_2_cache: bool,
     ) -> Self {
-        let log_hash = hash_chunk(&encode(&(log.get_network_id(), log.get_bucket_id())));
-        let extension = format!("v3-{log_hash:.16}-{:.16}", hash_chunk(&encode(owner)));
+        let extension = format_extension(log.get_network_id(), log.get_bucket_id(), &owner.0);
         let log = LogIdentity { extension, is_owner, has_version_2_cache };
         let default_directory = options.state_directory.as_ref().map(|directory| directory.join("trees"));
         let directory = options.tree_state_directory.clone().or(default_directory);
         directory.map_or_else(|| Self::Memory(Arc::default()), |directory| Self::Directory(directory, log))
+    }
+
+    /// Returns the store of `share`, whose log is `bucket` on `network`. Only its own imports are related to that.
+    pub fn for_share(&self, network: Option<NetworkId>, bucket: Option<BucketId>, share: &Share) -> Self {
+        let Self::Directory(directory, _) = self else { return Self::Memory(Arc::default()) };
+        let extension = format_extension(network, bucket, &share.get_id().0);
+        Self::Directory(directory.clone(), LogIdentity { extension, is_owner: false, has_version_2_cache: false })
     }
 
     pub(super) fn get_lineage_path(&self) -> Option<PathBuf> {
@@ -277,6 +283,11 @@ impl StateStore {
         let path = directory.join(name).with_extension(LOCK_EXTENSION);
         create_private_directory(directory).and_then(|()| open_locked(&path)).map(Some).with_path(&path)
     }
+}
+
+/// `owner` is the vault's owner key, or the ID of a shared folder.
+fn format_extension(network: Option<NetworkId>, bucket: Option<BucketId>, owner: &[u8; 32]) -> String {
+    format!("v3-{:.16}-{:.16}", hash_chunk(&encode(&(network, bucket))), hash_chunk(owner))
 }
 
 /// A sequence of frames, each with the updates of one save.

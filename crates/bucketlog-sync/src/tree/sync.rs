@@ -63,6 +63,11 @@ impl SyncSession {
         Self { vault, directory, remote, is_continuous, space: SpaceCheck::default() }
     }
 
+    /// Takes over what `previous` has learned about the bucket's free space.
+    pub(crate) fn continue_session(&mut self, previous: Self) {
+        self.space = previous.space;
+    }
+
     /// Runs [`Vault::sync_directory`], and also returns the report if some paths failed.
     pub async fn run_sync(&mut self) -> Result<Transfer<SyncReport>> {
         if self.vault.0.options.state_directory.is_none() {
@@ -97,7 +102,7 @@ impl SyncSession {
         }
         let selection = Selection::Unignored { includes_editor_rules: true };
         let state = Pass::open_state(vault, Command::Sync, &mapping, true).await?;
-        let pass = Pass::start(vault, Command::Sync, mapping, state, selection).await?;
+        let pass = Pass::start(vault, Command::Sync, mapping, state, selection, None).await?;
         pass.run_step(move |trees, _| {
             trees.report = SyncReport { skipped: std::mem::take(&mut trees.report.skipped), ..report };
             trees.check_root().map(|()| trees.reset_new_directory(is_new))

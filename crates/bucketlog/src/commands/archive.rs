@@ -1,13 +1,17 @@
 //! `export`, and opening an archive without a network.
 
 use std::path::Path;
+use std::sync::OnceLock;
 
 use anyhow::{Context as _, Result, ensure};
-use bucketlog_client::{Archive, Error, ExportOptions, Source, VerificationCause};
+use bucketlog_client::{Archive, Error, ExportOptions, Exported, Source, VerificationCause};
 use bucketlog_proof::Genesis;
 use bucketlog_proof::file::archive::ArchiveSummary;
+use bucketlog_vault::files::{FileError, OwnShare};
 use bucketlog_vault::{BucketAccess, DeviceCredential, Keys, build_metadata_filter};
 
+use super::files::open_namespace;
+use super::files::shares::describe_own_share;
 use super::switch::{open_current_session, open_selected_session, run_on_current_bucket, warn_if_replaced};
 use crate::context::Context;
 use crate::output::print_diagnostic;
@@ -35,10 +39,18 @@ async fn write_archive(context: &Context, path: &Path, options: ExportOptions) -
     let bar = create_byte_bar("exporting", None);
     let report_progress = |progress| set_copy_progress(&bar, progress);
     let is_metadata = build_metadata_filter(&session.keys, &session.access);
-    let result = session.bucket.export_with_metadata(path, options, is_metadata, report_progress).await;
+    let (namespace, own_shares) = (open_namespace(&session).await?, OnceLock::new());
+    let shares = async {
+        let shares = namespace.list_own_shares(options.is_salvage).await.map_err(FileError::into_client_error)?;
+        let to_part = |OwnShare { access, bucket, .. }: &OwnShare| {
+            (access.bucket_index, bucket.clone(), build_metadata_filter(&session.keys, access))
+        };
+        Ok(own_shares.get_or_init(|| shares).iter().map(to_part).collect())
+    };
+    let result = session.bucket.export_with_shares(path, options, is_metadata, shares, report_progress).await;
     drop(bar);
     let is_local_error = matches!(result, Err(Error::File { .. } | Error::InvalidInput(_)));
-    let summary = result.with_context(|| match is_local_error {
+    let Exported { summary, shares } = result.with_context(|| match is_local_error {
         true => format!("the export to {} is not complete", path.display()),
         false => describe_failure(path, options),
     })?;
@@ -48,7 +60,20 @@ async fn write_archive(context: &Context, path: &Path, options: ExportOptions) -
     }
     let mut json = serde_json::to_value(summary)?;
     json["file"] = path.display().to_string().into();
-    context.print_result(json, &format!("Exported to {}.\n{summary}", path.display()))
+    let (mut text, mut share_values) = (format!("Exported to {}.\n{summary}", path.display()), Vec::new());
+    for (share, result) in own_shares.get().into_iter().flatten().zip(shares) {
+        let (mut value, name) = describe_own_share(share);
+        match result {
+            Ok(summary) => {
+                value["archive"] = serde_json::to_value(summary)?;
+                text += &format!("\nThe {name}: {summary}");
+            }
+            Err(error) => print_diagnostic(&format!("warning: the archive lacks the {name}: {error}")),
+        }
+        share_values.push(value);
+    }
+    json["shares"] = share_values.into();
+    context.print_result(json, &text)
 }
 
 fn describe_failure(path: &Path, options: ExportOptions) -> String {

@@ -14,16 +14,21 @@ use bucketlog_proof::mmr::hash_leaf;
 use bucketlog_proof::{BucketId, NetworkId, ProviderId};
 use bucketlog_vault::Profile;
 use bucketlog_vault::atomic_file::{PRIVATE_MODE, PUBLIC_MODE, replace_file};
+use bucketlog_vault::files::OwnShare;
 use bucketlog_vault::files::devices::load_member_keys;
 use clap::Args;
+use futures::stream::{self, StreamExt};
 use serde::{Deserialize, Serialize};
 
 use super::files::convert_error;
+use super::files::shares::{describe_own_share, list_own_shares};
 use super::switch::open_selected_session;
 use crate::context::Context;
 use crate::output::format_table;
 
 const MAX_SAMPLE_COUNT: i64 = 10_000_000;
+/// The most shared folders that are audited at once.
+const SHARE_CONCURRENCY: usize = 4;
 
 #[derive(Args)]
 pub struct AuditOptions {
@@ -66,39 +71,65 @@ pub struct ProviderSummary {
 
 pub async fn audit_bucket(context: &Context, options: AuditOptions) -> Result<()> {
     let (profile, network) = (context.get_profile()?, context.load_genesis()?.network_id());
-    let bucket = open_audited_bucket(context, options.bucket).await?;
+    let (bucket, shares) = open_audited_buckets(context, options.bucket).await?;
     let scope = if options.full { AuditScope::Full } else { AuditScope::Samples { count: options.samples } };
-    let progress = crate::progress::create_spinner("auditing; a primary that fails has 30 s to answer on the ledger");
-    let report = bucket.audit(scope).await;
-    drop(progress);
-    let report = report?;
-
     let evidence_directory = options.evidence_dir.unwrap_or_else(|| profile.directory().join("evidence"));
-    let providers = report.providers.into_iter().map(|audit| summarize_provider(audit, &evidence_directory));
-    let providers = providers.collect::<Result<Vec<_>>>()?;
-    let summary = AuditSummary {
-        bucket: bucket.id(),
-        time: humantime::format_rfc3339_seconds(SystemTime::now()).to_string(),
-        is_full: options.full,
-        size: report.checkpoint.size,
-        passed: providers.iter().all(|provider| provider.passed),
-        providers,
+    let run_audit = async |bucket: &Bucket| {
+        let report = bucket.audit(scope).await?;
+        let providers = report.providers.into_iter().map(|audit| summarize_provider(audit, &evidence_directory));
+        let providers = providers.collect::<Result<Vec<_>>>()?;
+        let summary = AuditSummary {
+            bucket: bucket.id(),
+            time: humantime::format_rfc3339_seconds(SystemTime::now()).to_string(),
+            is_full: options.full,
+            size: report.checkpoint.size,
+            passed: providers.iter().all(|provider| provider.passed),
+            providers,
+        };
+        let path = get_summary_path(&profile, &network, &summary.bucket)?;
+        replace_file(&path, &serde_json::to_vec(&summary)?, PRIVATE_MODE)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        anyhow::Ok(summary)
     };
-    let path = get_summary_path(&profile, &network, &summary.bucket)?;
-    replace_file(&path, &serde_json::to_vec(&summary)?, PRIVATE_MODE)
-        .with_context(|| format!("cannot write {}", path.display()))?;
-    context.print_result(serde_json::to_value(&summary)?, &summary.format_providers())?;
+    let progress = crate::progress::create_spinner("auditing; a primary that fails has 30 s to answer on the ledger");
+    let share_audits = stream::iter(&shares).map(|share| run_audit(&share.bucket)).buffered(SHARE_CONCURRENCY);
+    let (summary, share_results) = futures::join!(run_audit(&bucket), share_audits.collect::<Vec<_>>());
+    drop(progress);
 
-    let count_providers =
-        |is_counted: fn(&&ProviderSummary) -> bool| summary.providers.iter().filter(is_counted).count();
+    let mut summaries = vec![summary?];
+    let (mut json, mut text) = (serde_json::to_value(&summaries[0])?, summaries[0].format_providers());
+    let (mut share_values, mut first_error) = (Vec::new(), None);
+    for (share, result) in shares.iter().zip(share_results) {
+        let (mut value, name) = describe_own_share(share);
+        match result {
+            Ok(summary) => {
+                (value["audit"], text) =
+                    (serde_json::to_value(&summary)?, format!("{text}\n\nThe {name}:\n{}", summary.format_providers()));
+                summaries.push(summary);
+            }
+            Err(error) => _ = first_error.get_or_insert(error.context(format!("cannot audit the {name}"))),
+        }
+        share_values.push(value);
+    }
+    if !shares.is_empty() {
+        json["shares"] = share_values.into();
+        json["passed"] = (first_error.is_none() && summaries.iter().all(|summary| summary.passed)).into();
+    }
+    context.print_result(json, &text)?;
+
+    let count_providers = |is_counted: fn(&&ProviderSummary) -> bool| {
+        summaries.iter().flat_map(|summary| &summary.providers).filter(is_counted).count()
+    };
+    let total = count_providers(|_| true);
     match (count_providers(|provider| provider.evidence.is_some()), count_providers(|provider| !provider.passed)) {
-        (0, 0) => Ok(()),
+        (0, 0) => first_error.map_or(Ok(()), Err),
         (0, count) => {
-            let reason = format!("{count} of 3 primaries could not be audited");
+            let reason = format!("{count} of {total} primaries could not be audited");
             Err(Error::Unavailable(UnavailableCause::Application(Source::new(reason))).into())
         }
         (count, _) => {
-            let reason = format!("{count} of 3 primaries failed the audit; `bucketlog verify` checks the evidence");
+            let reason =
+                format!("{count} of {total} primaries failed the audit; `bucketlog verify` checks the evidence");
             Err(Error::Verification(VerificationCause::Application(Source::new(reason))).into())
         }
     }
@@ -119,8 +150,16 @@ fn get_summary_path(profile: &Profile, network: &NetworkId, bucket: &BucketId) -
     Ok(profile.create_state_directory(network)?.join(format!("audit-{bucket}.json")))
 }
 
-async fn open_audited_bucket(context: &Context, bucket: Option<BucketId>) -> Result<Bucket> {
-    let Some(bucket) = bucket else { return Ok(open_selected_session(context).await?.bucket) };
+/// Returns `bucket`, or else the profile's with the user's own shared folders.
+async fn open_audited_buckets(context: &Context, bucket: Option<BucketId>) -> Result<(Bucket, Vec<OwnShare>)> {
+    if let Some(bucket) = bucket {
+        return Ok((open_other_bucket(context, bucket).await?, Vec::new()));
+    }
+    let session = open_selected_session(context).await?;
+    Ok((session.bucket.clone(), list_own_shares(&session, true).await?))
+}
+
+async fn open_other_bucket(context: &Context, bucket: BucketId) -> Result<Bucket> {
     let client = context.create_transient_client()?;
     let keys = context.load_keys(client.network_id())?;
     let keys = keys.context("this profile has no key; run `bucketlog key`, or check --profile")?;

@@ -15,7 +15,7 @@ use clap::Subcommand;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::files::{build_vault_options, convert_error};
+use super::files::{build_vault_options, convert_error, open_namespace};
 use super::init::read_password;
 use super::switch::{open_selected_session, run_on_current_bucket};
 use crate::context::{Context, Session};
@@ -117,11 +117,14 @@ async fn revoke_device(context: &Context, name: &str, with_enrolled: bool) -> Re
     let update_bucket = async || {
         let session = open_owner_bucket(context, &client, &keys).await?;
         let granters = if with_enrolled { &revoked_keys[..] } else { &[] };
-        let guests = devices::finish_revocation(&session.bucket, granters).await.map_err(convert_error)?;
+        let namespace = open_namespace(&session).await?;
+        let (guests, members) =
+            tokio::join!(devices::finish_revocation(&session.bucket, granters), namespace.finish_revocation(granters));
+        let guests = [guests.map_err(convert_error)?, members.map_err(convert_error)?].concat();
         Ok((guests, session.bucket.get_grants().await?, session.bucket.id()))
     };
     let (guests, grants, bucket) = run_on_current_bucket(context, update_bucket).await.with_context(|| {
-        format!("the ledger has revoked {names}, but the bucket's file key is not replaced yet; repeat this command")
+        format!("the ledger has revoked {names}, but the vault or a shared folder has no new file key yet; repeat this command")
     })?;
     let mut text = format!("Revoked {names}.");
     guests.iter().for_each(|key| text += &format!("\nRevoked the granted key {key}."));

@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::evidence::collect_receipts;
+use super::files::shares::open_buckets_with_receipts;
 use crate::context::Context;
 use crate::output::print_diagnostic;
 
@@ -24,7 +25,7 @@ const CONCURRENT_QUERY_COUNT: usize = 8;
 
 /// Resolves every kept receipt, and writes all evidence against the bucket's current and former primaries to `directory`.
 pub async fn dispute_receipts(context: &Context, directory: &Path) -> Result<()> {
-    let buckets = context.open_session().await?.bucket.open_buckets_with_receipts().await?;
+    let buckets = open_buckets_with_receipts(&context.open_session().await?).await?;
     let receipts = collect_receipts(&buckets).await?;
     // Only a receipt that this does not release has to wait for its deadline.
     timeout(RELEASE_TIMEOUT, join_all(buckets.iter().map(Bucket::release_saved_receipts))).await.ok();

@@ -1,16 +1,20 @@
 //! `prove`, `verify` and `receipts`.
 
-use std::io::{BufReader, Read};
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 
 use anyhow::{Context as _, Result};
 use bucketlog::files::read_bounded;
 use bucketlog_client::{Bucket, KeptReceipt};
-use bucketlog_proof::file::archive::{is_archive, verify_archive};
+use bucketlog_proof::error::check_field;
+use bucketlog_proof::file::archive::{ArchiveSummary, PartTable, is_archive, verify_archive};
 use bucketlog_proof::limits::MAX_FILE_BYTES;
+use bucketlog_proof::{BucketId, Genesis};
 use futures::future::join_all;
-use serde_json::json;
+use serde_json::{Value, json};
 
+use super::files::shares::open_buckets_with_receipts;
 use super::open_input;
 use super::switch::open_selected_session;
 use crate::context::Context;
@@ -33,12 +37,14 @@ pub fn verify_file(context: &Context, path: &Path) -> Result<()> {
             let summary = bucketlog_proof::file::verify_file(&bytes, &genesis)?;
             return Ok((serde_json::to_value(&summary)?, summary.to_string()));
         }
-        let input = create_byte_bar("verifying", path.metadata().ok().map(|metadata| metadata.len()))
-            .wrap_read(bytes.as_slice().chain(input));
-        let summary = verify_archive(BufReader::with_capacity(ARCHIVE_BUFFER_BYTES, input), &genesis)?;
-        let mut json = serde_json::to_value(summary)?;
-        json["type"] = "archive".into();
-        Ok((json, summary.to_string()))
+        // The table of an archive's shared folders is at its end, so a pipe is stored first.
+        let file = if path != Path::new("-") && path.is_file() {
+            File::open(path)?
+        } else {
+            let mut file = tempfile::tempfile()?;
+            io::copy(&mut bytes.as_slice().chain(input), &mut file).map(|_| file)?
+        };
+        verify_archives(&file, &genesis)
     };
     let (mut json, text) =
         verify().with_context(|| format!("{} is not valid on network {:.12}", path.display(), genesis.network_id()))?;
@@ -46,9 +52,29 @@ pub fn verify_file(context: &Context, path: &Path) -> Result<()> {
     context.print_result(json, &format!("Valid.\n{text}"))
 }
 
+/// Verifies the archive of a vault, and those of its shared folders.
+fn verify_archives(mut file: &File, genesis: &Genesis) -> Result<(Value, String)> {
+    let (bar, mut summaries) = (create_byte_bar("verifying", Some(file.metadata()?.len())), Vec::new());
+    for (bucket_index, range) in PartTable::read(file, false)?.list_parts() {
+        file.seek(SeekFrom::Start(range.start))?;
+        let input = BufReader::with_capacity(ARCHIVE_BUFFER_BYTES, bar.wrap_read(file.take(range.end - range.start)));
+        let Some(&ArchiveSummary { owner, .. }) = summaries.first() else {
+            summaries.push(verify_archive(input, genesis)?);
+            continue;
+        };
+        let summary =
+            verify_archive(input, genesis).with_context(|| format!("the shared folder at offset {}", range.start))?;
+        check_field("bucket of a shared folder", BucketId::derive(&owner, bucket_index), summary.checkpoint.bucket)?;
+        summaries.push(summary);
+    }
+    let mut json = serde_json::to_value(summaries[0])?;
+    (json["type"], json["shares"]) = ("archive".into(), json!(summaries[1..]));
+    Ok((json, Vec::from_iter(summaries.iter().map(ToString::to_string)).join("\nShared folder: ")))
+}
+
 /// Lists the receipts even if the providers are unavailable, which is when they matter.
 pub async fn list_receipts(context: &Context, export_directory: Option<&Path>) -> Result<()> {
-    let buckets = context.open_session().await?.bucket.open_buckets_with_receipts().await?;
+    let buckets = open_buckets_with_receipts(&context.open_session().await?).await?;
     for error in join_all(buckets.iter().map(Bucket::release_saved_receipts)).await.into_iter().filter_map(Result::err)
     {
         print_diagnostic(&format!("warning: cannot check which of these writes are saved by now: {error}"));

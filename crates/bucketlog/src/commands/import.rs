@@ -6,12 +6,14 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result, ensure};
 use bucketlog::files::load_genesis;
 use bucketlog_client::{Archive, DiskStore, Error, ImportConflict, ImportOptions, InputError};
-use bucketlog_proof::NetworkId;
+use bucketlog_proof::bucket_index::get_first_index;
+use bucketlog_proof::{BucketId, NetworkId};
 use bucketlog_vault::files::{FileError, Vault, VaultOptions, import_files};
 use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::archive::{ArchiveSession, check_archive, warn_unless_fresh};
+use super::files::{convert_error, open_namespace};
 use super::init::enroll_profile;
 use super::market::{RequestOptions, print_import_request};
 use super::switch::adopt_bucket;
@@ -68,6 +70,11 @@ pub async fn import_archive(
     }
 
     warn_unless_fresh(context, &summary);
+    let options =
+        ImportOptions { max_cost: options.max_cost.map(|limit| limit.saturating_sub(imported.cost)), ..options };
+    let (shares, share_text) =
+        import_shares(&session, &archive, options).await.map_err(|error| add_advice(error, path))?;
+    json["shares"] = shares;
     (json["later_count"], json["replaced_bucket_index"]) =
         (imported.later_count.into(), json!(imported.replaced_index));
     (json["size"], json["root"]) = (checkpoint.size.into(), json!(checkpoint.root));
@@ -100,7 +107,62 @@ pub async fn import_archive(
             summary.network
         ));
     }
-    context.print_result(json, &text)
+    context.print_result(json, &(text + &share_text))
+}
+
+/// Imports each shared folder of `archive` that the imported vault has. A repeat skips those that are complete.
+async fn import_shares(session: &Session, archive: &Archive, mut options: ImportOptions) -> Result<(Value, String)> {
+    let (mut values, mut text) = (Vec::new(), String::new());
+    if archive.list_share_indexes().is_empty() {
+        return Ok((values.into(), text));
+    }
+    let namespace = open_namespace(session).await?;
+    namespace.vault().refresh().await.map_err(convert_error)?;
+    for index in archive.list_share_indexes() {
+        let id = BucketId::derive(&session.access.owner, get_first_index(index));
+        let Some(attachment) = namespace.vault().list_shares().into_iter().find(|item| item.share.get_id() == id)
+        else {
+            continue;
+        };
+        let (path, bar) = (attachment.path.to_string(), create_byte_bar("importing", None));
+        let import_share = async {
+            let (share, options) =
+                (archive.open_share(index)?, ImportOptions { replaced_index: Some(index), ..options });
+            import_files(session.bucket.client(), &share, &session.keys, options, |progress| {
+                set_copy_progress(&bar, progress)
+            })
+            .await
+        };
+        let imported = import_share
+            .await
+            .with_context(|| format!("the vault is imported, but its shared folder {path} is not"))?;
+        drop(bar);
+        // This records the new bucket in the vault.
+        namespace.refresh_path(&attachment.path).await.map_err(convert_error)?;
+        options.max_cost = options.max_cost.map(|limit| limit.saturating_sub(imported.cost));
+        if !imported.ungranted_keys.is_empty() {
+            print_diagnostic(&format!(
+                "warning: {path} has no members, because any may have been removed after the export; repeat its `bucketlog share`"
+            ));
+        }
+        if !imported.omitted_ranges.is_empty() {
+            print_diagnostic(&format!("warning: {path} lacks the entries that are lost or damaged in the archive"));
+        }
+        text += &format!(
+            "\nImported the shared folder {path} into bucket {}, for {} credits.",
+            imported.bucket.id(),
+            imported.cost
+        );
+        values.push(json!({
+            "path": path,
+            "bucket": imported.bucket.id(),
+            "replaced_bucket": imported.replaced_index.map(|index| BucketId::derive(&session.access.owner, index)),
+            "cost": imported.cost,
+            "ungranted_keys": imported.ungranted_keys,
+            "omitted_ranges": imported.omitted_ranges,
+        }));
+    }
+    Ok((values.into(), text))
 }
 
 /// Returns the keys that import `archive`. If they are not the profile's, it also returns their phrase, with which the

@@ -8,17 +8,17 @@ use bucketlog_state::faults::FaultyStore;
 
 use crate::harness::{LONG_TIMEOUT, TestCluster, block_on, generate_bytes};
 
-fn open_network(cluster: &TestCluster, store: Arc<dyn StateStore>) -> Network {
+pub fn open_network(cluster: &TestCluster, store: Arc<dyn StateStore>) -> Network {
     let config = ClientConfig { append_timeout: LONG_TIMEOUT, read_timeout: LONG_TIMEOUT, ..ClientConfig::default() };
     Network::new(&std::fs::read_to_string(cluster.cluster.network_file()).unwrap(), config, store).unwrap()
 }
 
-fn create_device(cluster: &TestCluster) -> Network {
+pub fn create_device(cluster: &TestCluster) -> Network {
     open_network(cluster, Arc::new(MemoryStore::default()))
 }
 
 /// Checks `is_reached` only after each new status, as an application does.
-async fn wait_for_state(session: &Session, is_reached: impl AsyncFn(&Status) -> bool) {
+pub async fn wait_for_state(session: &Session, is_reached: impl AsyncFn(&Status) -> bool) {
     let wait_for_revisions = async {
         let mut status = session.get_status();
         while !is_reached(&status).await {
@@ -29,7 +29,7 @@ async fn wait_for_state(session: &Session, is_reached: impl AsyncFn(&Status) -> 
     result.unwrap_or_else(|_| panic!("the last status is {:?}", session.get_status()));
 }
 
-async fn wait_until_saved(session: &Session, path: &str, text: &str) {
+pub async fn wait_until_saved(session: &Session, path: &str, text: &str) {
     let is_saved = async |_: &Status| {
         let document = session.open_document(path).await.unwrap();
         document.get_contents().await.as_deref() == Some(text.as_bytes())
@@ -43,7 +43,7 @@ async fn wait_until_saved(session: &Session, path: &str, text: &str) {
     wait_for_state(session, is_saved).await;
 }
 
-async fn set_text(session: &Session, path: &str, text: &str) {
+pub async fn set_text(session: &Session, path: &str, text: &str) {
     session.open_document(path).await.unwrap().set_contents(text.into()).await.unwrap();
 }
 
@@ -56,7 +56,7 @@ async fn read_to_end(reader: ByteReader) -> Result<Vec<u8>> {
     Ok(contents)
 }
 
-async fn export_archive(session: &Session, path: &std::path::Path) {
+pub async fn export_archive(session: &Session, path: &std::path::Path) {
     std::fs::write(path, read_to_end(session.export_archive().await.unwrap()).await.unwrap()).unwrap();
 }
 
@@ -201,7 +201,7 @@ fn company_pays_for_a_bucket_that_its_user_audits_and_moves() {
         let mut audits = session.audit_providers(true).await.unwrap();
         audits.sort_by(|left, right| left.provider.cmp(&right.provider));
         others.sort();
-        let pass = |provider| AuditResult { provider, failure: None, evidence: None };
+        let pass = |provider| AuditResult { provider, folder: None, failure: None, evidence: None };
         assert_eq!(audits, Vec::from_iter(others.into_iter().map(pass)));
     });
 }

@@ -34,6 +34,7 @@ mod relay;
 mod repair;
 mod replacement;
 mod salvage;
+mod shares;
 mod stored_formats;
 mod trees;
 mod unreadable_archive;

@@ -4,41 +4,43 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use bucketlog_vault::files::devices::get_writer_name;
-use bucketlog_vault::files::{Content, Item, Node, Timestamp, Vault, VaultPath, Version, VersionState};
+use bucketlog_vault::files::{
+    Content, FileError, Item, Namespace, Node, Partial, Timestamp, VaultPath, Version, VersionState,
+};
 use serde_json::{Value, json};
 
 use super::{convert_error, format_path};
 use crate::commands::devices::list_known_devices;
 use crate::context::Context;
-use crate::output::{format_table, print_json, print_line};
+use crate::output::{format_table, print_diagnostic, print_json, print_line};
 
 /// The start of the year 10000, which RFC 3339 cannot express.
 const MAX_FORMATTED_SECONDS: u64 = 253_402_300_800;
 
 pub async fn list_tree(
     context: &Context,
-    vault: &Vault,
+    namespace: &Namespace,
     root: &VaultPath,
     depth: Option<usize>,
     version: Option<u64>,
 ) -> Result<()> {
-    let mut items = vault.list_tree(root, version).await.map_err(convert_error)?;
+    let Partial { value: mut items, mut failures } = namespace.list_tree(root, version).await.map_err(convert_error)?;
     let max_depth = depth.map_or(usize::MAX, |depth| count_names(root).saturating_add(depth));
     items.retain(|item| count_names(&item.path) <= max_depth && !(item.path == *root && item.node.is_directory()));
+    failures.retain(|(path, _)| count_names(path) < max_depth);
     if context.json {
-        return print_json_list(
-            "files",
-            items.iter().map(|item| describe_item(&item.path, item.version, Some(&item.node))),
-        );
+        print_json_list("files", items.iter().map(|item| describe_item(&item.path, item.version, Some(&item.node))))?;
+        return check_shares(failures);
     }
     let to_row = |Item { path, node, .. }: &Item| {
         [format!("{:03o}", node.mode), node.size().to_string(), format_time(node.modified), format_name(path, node)]
     };
-    print_line(&format_table(["MODE", "BYTES", "MODIFIED", "PATH"], items.iter().map(to_row)))
+    print_line(&format_table(["MODE", "BYTES", "MODIFIED", "PATH"], items.iter().map(to_row)))?;
+    check_shares(failures)
 }
 
-pub async fn list_history(context: &Context, vault: &Vault, root: &VaultPath) -> Result<()> {
-    let history = vault.list_history(root).await.map_err(convert_error)?;
+pub async fn list_history(context: &Context, namespace: &Namespace, root: &VaultPath) -> Result<()> {
+    let Partial { value: history, failures } = namespace.list_history(root).await.map_err(convert_error)?;
     let devices = list_known_devices(context).await;
     let get_state_name = |version: &Version| match version.state {
         VersionState::Stored(_) => "stored",
@@ -54,7 +56,7 @@ pub async fn list_history(context: &Context, vault: &Vault, root: &VaultPath) ->
             json["device_name"] = get_writer_name(&devices, version.device).into();
             json
         };
-        return print_json_list("versions", history.iter().map(to_json));
+        return print_json_list("versions", history.iter().map(to_json)).and_then(|()| check_shares(failures));
     }
     let to_row = |(path, version): &(VaultPath, Version)| {
         let (size, name) = match version.node() {
@@ -64,7 +66,16 @@ pub async fn list_history(context: &Context, vault: &Vault, root: &VaultPath) ->
         let device = get_writer_name(&devices, version.device);
         [version.number.to_string(), format_time(version.time), device, get_state_name(version).to_owned(), size, name]
     };
-    print_line(&format_table(["VERSION", "TIME", "DEVICE", "STATE", "BYTES", "PATH"], history.iter().map(to_row)))
+    print_line(&format_table(["VERSION", "TIME", "DEVICE", "STATE", "BYTES", "PATH"], history.iter().map(to_row)))?;
+    check_shares(failures)
+}
+
+/// Names the shared folders that a listing lacks, and fails unless the user has no access to them.
+fn check_shares(failures: Vec<(VaultPath, FileError)>) -> Result<()> {
+    for (path, error) in &failures {
+        print_diagnostic(&format!("warning: the files in {} are not listed: {error}", format_path(path)));
+    }
+    Partial { value: (), failures }.into_result().map_err(convert_error)
 }
 
 /// Serializes one element at a time, because a tree of `Value`s takes ten times the memory of its text.

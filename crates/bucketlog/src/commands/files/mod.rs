@@ -1,6 +1,7 @@
 //! `put`, `get`, `ls`, `history`, `mv`, `rm`, `gc`, `sync` and `serve`.
 
 mod listing;
+pub mod shares;
 mod streams;
 mod sync;
 mod transfer;
@@ -14,7 +15,7 @@ use anyhow::{Context as _, Result, ensure};
 use bucketlog_client::{Source, UnavailableCause};
 use bucketlog_proof::{BucketId, NetworkId};
 use bucketlog_vault::Profile;
-use bucketlog_vault::files::{Conflict, FileError, LocalCopy, Skipped, Vault, VaultOptions, VaultPath};
+use bucketlog_vault::files::{Conflict, FileError, LocalCopy, Namespace, Skipped, Vault, VaultOptions, VaultPath};
 use clap::Subcommand;
 use clap::builder::{OsStringValueParser, TypedValueParser};
 use serde_json::{Value, json};
@@ -122,6 +123,8 @@ pub enum FileCommand {
         #[arg(long)]
         watch: bool,
     },
+    #[command(flatten)]
+    Share(shares::ShareCommand),
     /// Serve the files to other programs on this machine, until interrupted
     #[command(subcommand)]
     Serve(ServeCommand),
@@ -154,7 +157,10 @@ fn parse_put_target(text: OsString) -> Result<PutTarget> {
     Ok(PutTarget { is_directory: text.as_encoded_bytes().ends_with(b"/"), path: parse_path(text)? })
 }
 
-pub async fn run_file_command(context: &Context, command: FileCommand) -> Result<()> {
+pub async fn run_file_command(context: &Context, mut command: FileCommand) -> Result<()> {
+    if let FileCommand::Share(command) = &mut command {
+        command.read_stdin()?;
+    }
     let is_watching = matches!(command, FileCommand::Sync { watch: true, .. } | FileCommand::Serve(_));
     let result =
         run_on_current_bucket(context, async || run_on_vault(context, command.clone(), is_watching).await).await;
@@ -163,19 +169,21 @@ pub async fn run_file_command(context: &Context, command: FileCommand) -> Result
 
 async fn run_on_vault(context: &Context, command: FileCommand, is_watching: bool) -> Result<()> {
     let mut opened_archive = None;
-    let vault = match &context.archive {
+    let namespace = match &context.archive {
         Some(path) => {
             let session = open_archive(context, path)?;
             let archive = opened_archive.insert(session.archive.allow_damage()).clone();
-            open_archived_vault(context, ArchiveSession { archive, ..session }).await?
+            let keys = session.keys.clone();
+            let vault = open_archived_vault(context, ArchiveSession { archive: archive.clone(), ..session }).await?;
+            Namespace::from_archive(vault, archive, keys)
         }
         None if is_watching && context.opened_bucket.get().is_some() => {
             SignalGuard::install()?.run_until_signal(sync::open_successor(context)).await?
         }
-        None => open_vault(&context.open_session().await?).await?,
+        None => open_namespace(&context.open_session().await?).await?,
     };
-    let result = SignalGuard::install()?.run_until_signal(dispatch_command(context, &vault, command)).await;
-    let unreadable = vault.list_unreadable_entries();
+    let result = SignalGuard::install()?.run_until_signal(dispatch_command(context, &namespace, command)).await;
+    let unreadable = namespace.list_unreadable_entries();
     if !unreadable.is_empty() {
         print_diagnostic(&format!(
             "warning: an import omitted or an application deleted possible file metadata in entries {unreadable:?}; \
@@ -183,7 +191,7 @@ async fn run_on_vault(context: &Context, command: FileCommand, is_watching: bool
              `bucketlog gc --allow-missing`"
         ));
     }
-    tokio::time::timeout(CLEANUP_TIMEOUT, vault.close()).await.ok();
+    tokio::time::timeout(CLEANUP_TIMEOUT, namespace.close()).await.ok();
     if let [first, others @ ..] = &opened_archive.map(|archive| archive.list_skipped_entries()).unwrap_or_default()[..]
     {
         result.unwrap_or_else(|error| print_diagnostic(&format!("error: {error:#}")));
@@ -194,46 +202,52 @@ async fn run_on_vault(context: &Context, command: FileCommand, is_watching: bool
     result
 }
 
-async fn dispatch_command(context: &Context, vault: &Vault, command: FileCommand) -> Result<()> {
+async fn dispatch_command(context: &Context, namespace: &Namespace, command: FileCommand) -> Result<()> {
     if let FileCommand::Rm { allow_missing: true, .. } | FileCommand::Gc { allow_missing: true, .. } = command {
-        vault.allow_lost_entries();
+        namespace.allow_lost_entries();
     }
     match command {
+        FileCommand::Share(command) => shares::run_share_command(context, namespace, command).await,
         FileCommand::Put { local, remote } if local == Path::new("-") => {
             let remote = remote.filter(|remote| !remote.is_directory);
-            streams::put_stdin(context, vault, &remote.context("pass REMOTE, the file to store stdin as")?.path).await
+            streams::put_stdin(context, namespace, &remote.context("pass REMOTE, the file to store stdin as")?.path)
+                .await
         }
         FileCommand::Put { local, remote } => {
             let to_path = |PutTarget { path, is_directory }| match local.file_name() {
                 Some(name) if is_directory && local.is_file() => path.join(name.as_encoded_bytes()),
                 _ => Ok(path),
             };
-            transfer::put_tree(context, vault, &local, remote.map(to_path).transpose()?).await
+            transfer::put_tree(context, namespace, &local, remote.map(to_path).transpose()?).await
         }
         FileCommand::Get { remote, local, version, offset, length } => {
             let start = offset.unwrap_or(0);
             let range = offset.or(length).map(|_| start..start.saturating_add(length.unwrap_or(u64::MAX)));
             if local == Path::new("-") {
-                return streams::print_file(vault, &remote, version, range).await;
+                return streams::print_file(namespace, &remote, version, range).await;
             }
             ensure!(range.is_none(), "--offset and --length print to stdout; pass `-` as LOCAL");
-            transfer::get_tree(context, vault, &remote, &local, version).await
+            transfer::get_tree(context, namespace, &remote, &local, version).await
         }
-        FileCommand::Mv { source, destination } => transfer::rename_tree(context, vault, &source, destination).await,
-        FileCommand::Ls { remote, depth, version } => listing::list_tree(context, vault, &remote, depth, version).await,
-        FileCommand::History { remote } => listing::list_history(context, vault, &remote).await,
+        FileCommand::Mv { source, destination } => {
+            transfer::rename_tree(context, namespace, &source, destination).await
+        }
+        FileCommand::Ls { remote, depth, version } => {
+            listing::list_tree(context, namespace, &remote, depth, version).await
+        }
+        FileCommand::History { remote } => listing::list_history(context, namespace, &remote).await,
         FileCommand::Rm { remote, keep_history, .. } => {
-            transfer::remove_tree(context, vault, &remote, keep_history).await
+            transfer::remove_tree(context, namespace, &remote, keep_history).await
         }
         FileCommand::Gc { remote, keep, unfinished, .. } => {
-            transfer::collect_garbage(context, vault, remote, keep, unfinished).await
+            transfer::collect_garbage(context, namespace, remote, keep, unfinished).await
         }
-        FileCommand::Serve(ServeCommand::Webdav(options)) => webdav::serve_webdav(context, vault, options).await,
+        FileCommand::Serve(ServeCommand::Webdav(options)) => webdav::serve_webdav(context, namespace, options).await,
         FileCommand::Sync { directory, remote, watch: false } => {
-            sync::sync_once(context, vault, &directory, &remote).await
+            sync::sync_once(context, namespace, &directory, &remote).await
         }
         FileCommand::Sync { directory, remote, watch: true } => {
-            sync::sync_continuously(context, vault, &directory, &remote).await
+            sync::sync_continuously(context, namespace, &directory, &remote).await
         }
     }
 }
@@ -241,6 +255,10 @@ async fn dispatch_command(context: &Context, vault: &Vault, command: FileCommand
 pub async fn open_vault(session: &Session) -> Result<Vault> {
     let options = build_vault_options(&session.profile, &session.network, session.bucket.id())?;
     Vault::open(session.bucket.clone(), &session.keys, &session.access, options).await.map_err(convert_error)
+}
+
+pub async fn open_namespace(session: &Session) -> Result<Namespace> {
+    Ok(Namespace::new(open_vault(session).await?, session.bucket.client().clone(), session.keys.clone()))
 }
 
 pub fn build_vault_options(profile: &Profile, network: &NetworkId, bucket: BucketId) -> Result<VaultOptions> {
@@ -268,7 +286,7 @@ pub fn convert_error(error: FileError) -> anyhow::Error {
         FileError::Client(error) => error.into(),
         FileError::Store(error) => bucketlog_client::Error::from(error).into(),
         FileError::Cipher(error) => error.into(),
-        FileError::ConcurrentCollection => {
+        FileError::ConcurrentCollection | FileError::ChangingFolder { .. } | FileError::Attached { .. } => {
             bucketlog_client::Error::Unavailable(UnavailableCause::Application(Source::new(error))).into()
         }
         error => error.into(),
@@ -277,16 +295,16 @@ pub fn convert_error(error: FileError) -> anyhow::Error {
 
 /// Runs `operation` with a progress bar, which appears once it has bytes to transfer.
 async fn show_progress<T>(
-    vault: &Vault,
+    namespace: &Namespace,
     action: &'static str,
     operation: impl Future<Output = Result<T, FileError>>,
 ) -> Result<T> {
-    let start = vault.get_progress();
+    let start = namespace.get_progress();
     let update_bar = async {
         let mut bar = None;
         loop {
             tokio::time::sleep(PROGRESS_INTERVAL).await;
-            let progress = vault.get_progress();
+            let progress = namespace.get_progress();
             if progress.total_bytes > start.total_bytes {
                 let bar = bar.get_or_insert_with(|| create_byte_bar(action, None));
                 bar.set_length(progress.total_bytes - start.total_bytes);

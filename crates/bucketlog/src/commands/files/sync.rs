@@ -5,11 +5,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bucketlog_client::{Error as ClientError, ErrorKind, StoreError};
-use bucketlog_vault::files::{FileError, SyncReport, SyncSession, Transfer, Vault, VaultPath};
+use bucketlog_vault::files::{FileError, Namespace, NamespaceSyncSession, SyncReport, Transfer, VaultPath};
 use serde_json::json;
 use tokio::time::sleep;
 
-use super::{check_skipped, describe_conflicts, format_path, open_vault, report_kept, report_skipped, show_progress};
+use super::{
+    check_skipped, describe_conflicts, format_path, open_namespace, report_kept, report_skipped, show_progress,
+};
 use crate::context::Context;
 use crate::output::print_diagnostic;
 
@@ -20,21 +22,26 @@ const SCAN_INTERVAL_FACTOR: u32 = 10;
 /// The most paths that the text output lists.
 const MAX_LISTED_PATHS: usize = 20;
 
-pub async fn sync_once(context: &Context, vault: &Vault, directory: &Path, remote: &VaultPath) -> Result<()> {
-    let mut session = SyncSession::new(vault, directory, remote, false);
-    let Transfer { report, error } = show_progress(vault, "Syncing", session.run_sync()).await?;
+pub async fn sync_once(context: &Context, namespace: &Namespace, directory: &Path, remote: &VaultPath) -> Result<()> {
+    let mut session = NamespaceSyncSession::new(namespace, directory, remote, false);
+    let Transfer { report, error } = show_progress(namespace, "Syncing", session.run_sync()).await?;
     print_report(context, &report)?;
     check_skipped(&report.skipped, error)
 }
 
 /// Prints the first pass and each later one that changes something. Each pass retries the paths that failed.
-pub async fn sync_continuously(context: &Context, vault: &Vault, directory: &Path, remote: &VaultPath) -> Result<()> {
-    let mut session = SyncSession::new(vault, directory, remote, true);
+pub async fn sync_continuously(
+    context: &Context,
+    namespace: &Namespace,
+    directory: &Path,
+    remote: &VaultPath,
+) -> Result<()> {
+    let mut session = NamespaceSyncSession::new(namespace, directory, remote, true);
     let mut idle_report = None;
     loop {
         let start = Instant::now();
         let mut scan_interval = MIN_SCAN_INTERVAL;
-        match show_progress(vault, "Syncing", session.run_sync()).await.map(|transfer| transfer.report) {
+        match show_progress(namespace, "Syncing", session.run_sync()).await.map(|transfer| transfer.report) {
             Ok(report) if idle_report.as_ref() == Some(&report) => {
                 scan_interval = (start.elapsed() * SCAN_INTERVAL_FACTOR).clamp(MIN_SCAN_INTERVAL, MAX_SCAN_INTERVAL);
             }
@@ -51,7 +58,7 @@ pub async fn sync_continuously(context: &Context, vault: &Vault, directory: &Pat
             }
         }
         let wait_for_remote_change = async {
-            if vault.wait_for_change().await.is_err() {
+            if namespace.wait_for_change(remote).await.is_err() {
                 std::future::pending().await
             }
         };
@@ -63,10 +70,10 @@ pub async fn sync_continuously(context: &Context, vault: &Vault, directory: &Pat
 }
 
 /// Opens the bucket by which an import has replaced a watched one. That needs the ledger, so it waits for it.
-pub async fn open_successor(context: &Context) -> Result<Vault> {
+pub async fn open_successor(context: &Context) -> Result<Namespace> {
     loop {
-        match async { open_vault(&context.open_session().await?).await }.await {
-            Ok(vault) => return Ok(vault),
+        match async { open_namespace(&context.open_session().await?).await }.await {
+            Ok(namespace) => return Ok(namespace),
             Err(error) => wait_before_retry(error).await?,
         }
     }

@@ -4,7 +4,9 @@ use std::path::Path;
 
 use anyhow::{Context as _, Result};
 use bucketlog_client::{Error as ClientError, Refusal};
-use bucketlog_vault::files::{GarbageOptions, GarbageReport, LocalCopy, PutReport, Transfer, Vault, VaultPath};
+use bucketlog_vault::files::{
+    FileError, GarbageOptions, GarbageReport, LocalCopy, Namespace, PutReport, Transfer, VaultPath,
+};
 use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
@@ -15,7 +17,7 @@ use super::{
 use crate::context::Context;
 use crate::output::format_count;
 
-pub async fn put_tree(context: &Context, vault: &Vault, local: &Path, remote: Option<VaultPath>) -> Result<()> {
+pub async fn put_tree(context: &Context, namespace: &Namespace, local: &Path, remote: Option<VaultPath>) -> Result<()> {
     let remote = match remote {
         Some(remote) => remote,
         None => {
@@ -26,7 +28,7 @@ pub async fn put_tree(context: &Context, vault: &Vault, local: &Path, remote: Op
         }
     };
     let Transfer { report, error } =
-        show_progress(vault, "Storing", vault.run_put(local, &remote)).await.map_err(explain_resumption)?;
+        show_progress(namespace, "Storing", namespace.run_put(local, &remote)).await.map_err(explain_resumption)?;
     let skipped = report_skipped(&report.skipped);
     if error.is_none() || report.version.is_some() {
         print_put_report(context, &report, skipped)?;
@@ -81,12 +83,13 @@ fn print_put_report(context: &Context, report: &PutReport, skipped: Value) -> Re
 
 pub async fn get_tree(
     context: &Context,
-    vault: &Vault,
+    namespace: &Namespace,
     remote: &VaultPath,
     local: &Path,
     version: Option<u64>,
 ) -> Result<()> {
-    let Transfer { report, error } = show_progress(vault, "Restoring", vault.run_get(remote, local, version)).await?;
+    let Transfer { report, error } =
+        show_progress(namespace, "Restoring", namespace.run_get(remote, local, version)).await?;
     let mut text = format!("Restored {}, {}.", format_count(report.file_count, "file"), HumanBytes(report.byte_count));
     let mut copies = Vec::new();
     for LocalCopy { path, copy } in &report.copies {
@@ -106,14 +109,20 @@ pub async fn get_tree(
     check_skipped(&report.skipped, error)
 }
 
-pub async fn rename_tree(context: &Context, vault: &Vault, source: &VaultPath, target: PutTarget) -> Result<()> {
-    vault.refresh().await.map_err(convert_error)?;
-    let is_directory = target.is_directory || vault.get_item(&target.path).is_some_and(|item| item.node.is_directory());
+pub async fn rename_tree(
+    context: &Context,
+    namespace: &Namespace,
+    source: &VaultPath,
+    target: PutTarget,
+) -> Result<()> {
+    namespace.refresh_path(&target.path).await.map_err(convert_error)?;
+    let is_directory =
+        target.is_directory || namespace.get_item(&target.path).is_some_and(|item| item.node.is_directory());
     let destination = match is_directory && !source.is_root() {
         true => target.path.join(source.name_bytes())?,
         false => target.path,
     };
-    let report = vault.rename_tree(source, &destination).await.map_err(convert_error)?;
+    let report = namespace.rename_tree(source, &destination).await.map_err(convert_error)?;
     let (conflicts, conflict_text) = describe_conflicts(&report.conflicts);
     let mut text =
         format!("Renamed {} to {} as version {}.", format_path(source), format_path(&destination), report.version);
@@ -130,13 +139,27 @@ pub async fn rename_tree(context: &Context, vault: &Vault, source: &VaultPath, t
     context.print_result(json, &(text + &conflict_text))
 }
 
-pub async fn remove_tree(context: &Context, vault: &Vault, remote: &VaultPath, keeps_history: bool) -> Result<()> {
+pub async fn remove_tree(
+    context: &Context,
+    namespace: &Namespace,
+    remote: &VaultPath,
+    keeps_history: bool,
+) -> Result<()> {
     if keeps_history {
-        let removed_count = vault.remove_tree(remote).await.map_err(convert_error)?;
+        let removed_count = namespace.remove_tree(remote).await.map_err(convert_error)?;
         let text = format!("Removed {}. `bucketlog history` lists the versions.", format_count(removed_count, "path"));
-        return context.print_result(json!({ "removed_count": removed_count }), &text);
+        return context.print_result(json!({ "removed_count": removed_count, "keeps_history": true }), &text);
     }
-    let (removed_count, report) = show_progress(vault, "Rewriting", vault.delete_tree(remote)).await?;
+    let (removed_count, report) = match show_progress(namespace, "Rewriting", namespace.delete_tree(remote)).await {
+        // In another user's folder, the history is that user's.
+        Err(error)
+            if matches!(error.downcast_ref(), Some(FileError::DeletionNotGranted))
+                && namespace.find_attachment(remote).is_some() =>
+        {
+            return Box::pin(remove_tree(context, namespace, remote, true)).await;
+        }
+        result => result?,
+    };
     let (mut json, text) = describe_garbage(&report);
     json["removed_count"] = removed_count.into();
     context
@@ -146,13 +169,13 @@ pub async fn remove_tree(context: &Context, vault: &Vault, remote: &VaultPath, k
 
 pub async fn collect_garbage(
     context: &Context,
-    vault: &Vault,
+    namespace: &Namespace,
     path: VaultPath,
     keep_count: Option<u32>,
     includes_unfinished: bool,
 ) -> Result<()> {
     let options = GarbageOptions { path, keep_count, includes_unfinished };
-    let report = show_progress(vault, "Rewriting", vault.collect_garbage(&options)).await?;
+    let report = show_progress(namespace, "Rewriting", namespace.collect_garbage(&options)).await?;
     let (json, mut text) = describe_garbage(&report);
     if keep_count.is_none() {
         text += "\nAll old versions are kept; `--keep 0` deletes them.";

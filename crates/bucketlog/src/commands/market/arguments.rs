@@ -23,8 +23,14 @@ pub enum MarketCommand {
         #[arg(long)]
         publish: bool,
     },
-    /// Extend the bucket's paid term, or change its quota or write allowance
-    Fund(FundOptions),
+    /// Extend the paid term of the vault and its shared folders, or change a quota or write allowance
+    Fund {
+        #[command(flatten)]
+        options: FundOptions,
+        /// Pay only for this shared folder, whose plan is separate from the vault's
+        #[arg(long, value_name = "REMOTE")]
+        folder: Option<bucketlog_vault::files::VaultPath>,
+    },
     /// Show, set or revoke the account that may move, audit and renew the bucket
     Manager {
         #[command(subcommand)]

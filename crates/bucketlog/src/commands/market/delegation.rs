@@ -7,6 +7,7 @@ use bucketlog_proof::{BucketId, Primaries, PublicKey, SigningKey};
 use serde_json::json;
 
 use super::arguments::{ManagerCommand, OperatorOptions, RequestOptions};
+use crate::commands::files::shares::list_own_shares;
 use crate::commands::switch::{check_no_concurrent_commit, open_ledger_session, run_on_current_bucket};
 use crate::context::Context;
 use crate::output::{format_count, print_diagnostic};
@@ -23,7 +24,10 @@ pub async fn run_manager_command(context: &Context, command: Option<ManagerComma
             Some(ManagerCommand::Revoke) => None,
             None => return Ok(bucket),
         };
-        client.set_delegation(session.keys.signing_key(), bucket, delegation).await?;
+        client.set_delegation(session.keys.signing_key(), bucket, delegation.clone()).await?;
+        for share in list_own_shares(&session, false).await? {
+            client.set_delegation(session.keys.signing_key(), share.bucket.id(), delegation.clone()).await?;
+        }
         check_no_concurrent_commit(&session).await.map(|()| bucket)
     };
     let bucket = run_on_current_bucket(context, update_delegation).await?;
@@ -64,7 +68,8 @@ async fn is_current_bucket(client: &Client, owner: &SigningKey, bucket: BucketId
     if state.is_unfinished_import {
         return Ok(client.open_bucket(bucket, owner).await?.holds_complete_import(&state).await);
     }
-    Ok(client.find_current_bucket_index(owner).await?.is_some_and(has_index))
+    Ok(client.list_share_indexes(&owner.account_key()).await?.into_iter().any(has_index)
+        || client.find_current_bucket_index(owner).await?.is_some_and(has_index))
 }
 
 /// Prints the owner's consent to its first bucket, which a payer submits.
@@ -77,15 +82,16 @@ pub async fn print_bucket_request(
     let (primaries, delegation) = resolve_options(&client, primaries, 0, &options).await?;
     let keys = context.load_or_create_keys()?;
     let bucket_index = keys.derive_owner_access().bucket_index;
-    print_request(
+    print_requests(
         context,
         keys.signing_key(),
-        &SignUpRequest::sign(keys.signing_key(), client.network_id(), bucket_index, primaries, delegation),
+        &[SignUpRequest::sign(keys.signing_key(), client.network_id(), bucket_index, primaries, delegation)],
         "init",
     )
 }
 
-/// Prints the consent of `owner` to a further bucket that is large enough for `archive`.
+/// Prints the consent of `owner` to a further bucket that is large enough for `archive`, and to one for each of
+/// its shared folders.
 pub async fn print_import_request(
     context: &Context,
     owner: &SigningKey,
@@ -94,13 +100,22 @@ pub async fn print_import_request(
     options: &RequestOptions,
 ) -> Result<()> {
     let client = context.create_transient_client()?;
-    let plan = client.plan_import(archive, owner, import_options).await?;
-    let quota_bytes = plan.get_request_quota_bytes();
-    let (primaries, delegation) = resolve_options(&client, import_options.primaries, quota_bytes, options).await?;
-    let bucket_index = client.find_unused_bucket_index(&owner.account_key()).await?;
-    let request =
-        SignUpRequest::sign(owner, client.network_id(), bucket_index, primaries, delegation.or(plan.delegation));
-    print_request(context, owner, &SignUpRequest { quota_bytes, ..request }, "import")
+    let sign_request = async |archive: &Archive, import_options: ImportOptions| {
+        let plan = client.plan_import(archive, owner, import_options).await?;
+        let quota_bytes = plan.get_request_quota_bytes();
+        let (primaries, delegation) = resolve_options(&client, import_options.primaries, quota_bytes, options).await?;
+        let replaced_index = import_options.replaced_index.unwrap_or(0);
+        let bucket_index = client.find_next_bucket_index(&owner.account_key(), replaced_index).await?;
+        let request =
+            SignUpRequest::sign(owner, client.network_id(), bucket_index, primaries, delegation.or(plan.delegation));
+        anyhow::Ok(SignUpRequest { quota_bytes, ..request })
+    };
+    let mut requests = vec![sign_request(archive, import_options).await?];
+    for index in archive.list_share_indexes() {
+        let import_options = ImportOptions { replaced_index: Some(index), ..import_options };
+        requests.push(sign_request(&archive.open_share(index)?, import_options).await?);
+    }
+    print_requests(context, owner, &requests, "import")
 }
 
 pub fn describe_delegation(delegation: Option<&Delegation>) -> String {
@@ -109,11 +124,15 @@ pub fn describe_delegation(delegation: Option<&Delegation>) -> String {
     format!("{manager}, which may move the bucket to {operators}")
 }
 
-fn print_request(context: &Context, owner: &SigningKey, request: &SignUpRequest, command: &str) -> Result<()> {
+/// The first of `requests` is for the vault.
+fn print_requests(context: &Context, owner: &SigningKey, requests: &[SignUpRequest], command: &str) -> Result<()> {
     print_diagnostic(&format!(
         "Send this request to the payer. After its `account create-buckets`, run `bucketlog {command}` without --request."
     ));
-    let (bucket, text) = (BucketId::derive(&owner.account_key(), request.creation.bucket_index), request.to_string());
+    let (bucket, text) = (
+        BucketId::derive(&owner.account_key(), requests[0].creation.bucket_index),
+        Vec::from_iter(requests.iter().map(ToString::to_string)).join("\n"),
+    );
     context.print_result(json!({ "bucket": bucket, "request": text }), &text)
 }
 

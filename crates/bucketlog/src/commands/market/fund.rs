@@ -8,12 +8,14 @@ use bucketlog_proof::file::format_time;
 use bucketlog_proof::market::{MONTH_MS, Plan, Purchase, Renewal, RenewalQuote};
 use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{BucketId, Credits, SigningKey};
+use bucketlog_vault::files::VaultPath;
 use bytesize::ByteSize;
 use serde::Serialize;
 use serde_json::json;
 
 use super::arguments::FundOptions;
 use super::failures::Failures;
+use crate::commands::files::shares::{find_own_share, list_own_shares};
 use crate::commands::switch::{check_no_concurrent_commit, open_ledger_session, run_on_current_bucket};
 use crate::context::Context;
 use crate::output::{format_count, print_diagnostic};
@@ -77,7 +79,8 @@ impl FundOptions {
     }
 }
 
-pub async fn fund_own_bucket(context: &Context, options: &FundOptions) -> Result<()> {
+/// Pays for the shared folder `folder`, or else for the vault and for the term of all of the user's shared folders.
+pub async fn fund_own_bucket(context: &Context, options: &FundOptions, folder: Option<&VaultPath>) -> Result<()> {
     let total_cost = Cell::new(Credits::ZERO);
     let fund_bucket = async || {
         let session = open_ledger_session(context).await?;
@@ -89,8 +92,24 @@ pub async fn fund_own_bucket(context: &Context, options: &FundOptions) -> Result
         }
         let options =
             FundOptions { max_cost: options.max_cost.map(|limit| limit.saturating_sub(earlier_cost)), ..*options };
-        let (renewal, totals) =
-            pay_buckets(context, session.keys.signing_key(), vec![session.bucket.id()], &options).await?;
+        let (mut buckets, mut shares) = (vec![session.bucket.id()], Vec::new());
+        match folder {
+            Some(folder) => buckets = vec![find_own_share(&session, folder).await?],
+            None if options.get_term_ms().is_none() => {}
+            None => shares.extend(list_own_shares(&session, false).await?.iter().map(|share| share.bucket.id())),
+        }
+        // A plan is for one bucket.
+        if options.get_min_plan() == Plan::default() {
+            buckets.append(&mut shares);
+        }
+        let key = session.keys.signing_key();
+        let (mut renewal, mut totals) = pay_buckets(context, key, buckets, &options, Totals::default()).await?;
+        if !shares.is_empty() {
+            let max_cost = options.max_cost.map(|limit| limit.saturating_sub(totals.cost));
+            let options = FundOptions { quota: None, writes: None, lower: false, max_cost, ..options };
+            renewal.purchase.buckets.extend(&shares);
+            totals = pay_buckets(context, key, shares, &options, totals).await?.1;
+        }
         if options.dry_run {
             return Ok((renewal, totals));
         }
@@ -109,7 +128,13 @@ pub async fn fund_buckets(
     unaccepted_buckets: &[BucketId],
     options: &FundOptions,
 ) -> Result<()> {
-    print_payment(context, pay_buckets(context, key, buckets, options).await?, unaccepted_buckets, options).await
+    print_payment(
+        context,
+        pay_buckets(context, key, buckets, options, Totals::default()).await?,
+        unaccepted_buckets,
+        options,
+    )
+    .await
 }
 
 async fn pay_buckets(
@@ -117,11 +142,11 @@ async fn pay_buckets(
     key: &SigningKey,
     mut buckets: Vec<BucketId>,
     options: &FundOptions,
+    mut totals: Totals,
 ) -> Result<(Renewal, Totals)> {
     buckets.sort_unstable();
     buckets.dedup();
     let client = context.create_transient_client()?;
-    let mut totals = Totals::default();
     if options.lower {
         buckets = lower_plans(&client, key, &buckets, options.get_max_plan(), &mut totals).await?;
     }

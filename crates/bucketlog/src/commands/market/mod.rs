@@ -31,7 +31,7 @@ pub async fn run_market_command(context: &Context, command: MarketCommand) -> Re
     match command {
         MarketCommand::Providers => providers::list_providers(context).await,
         MarketCommand::Status { publish } => status::print_status(context, publish).await,
-        MarketCommand::Fund(options) => fund::fund_own_bucket(context, &options).await,
+        MarketCommand::Fund { options, folder } => fund::fund_own_bucket(context, &options, folder.as_ref()).await,
         MarketCommand::Manager { command } => delegation::run_manager_command(context, command).await,
         MarketCommand::DeleteBucket { bucket, current } => delegation::delete_bucket(context, bucket, current).await,
         MarketCommand::Account { key_file, command } => {

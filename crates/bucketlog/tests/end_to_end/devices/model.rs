@@ -1,7 +1,9 @@
-//! Seeded sequences of pairing, revocation, import, migration and offline edits by several devices, with interruptions.
+//! Seeded sequences of pairing, revocation, sharing, import, migration and offline edits by several devices, with interruptions.
 //!
 //! Each operation runs on its own runtime, whose end stops it like a kill. Nothing saved or queued on a current device
 //! may be lost, and a revoked device may neither change anything nor decrypt a later entry.
+
+mod shares;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,7 +27,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::harness::{LONG_TIMEOUT, TestCluster, block_on};
 
-const STEP_COUNT: usize = 30;
+const STEP_COUNT: usize = 40;
 const MAX_DEVICE_COUNT: usize = 4;
 
 /// A device, or the recovery phrase.
@@ -48,6 +50,7 @@ struct Model {
     revoked: Vec<(Device, u64)>,
     saved_files: BTreeMap<String, String>,
     step_number: usize,
+    sharing: shares::Sharing,
 }
 
 impl Device {
@@ -76,14 +79,27 @@ impl Device {
     }
 
     async fn flush_queue(&self) -> Result<()> {
-        let edits = self.open_vault().await?.flush_queue().await?;
+        let edits = self.open_namespace().await?.flush_queue().await?;
         Ok(edits.into_iter().try_for_each(|edit| edit.result.map(drop))?)
     }
 
     async fn revoke_device(&self, name: &str) -> Result<()> {
         let bucket = self.open_bucket().await?.0;
         devices::revoke_device(bucket.client(), &self.keys, name, false).await?;
-        Ok(devices::finish_revocation(&bucket, &[]).await.map(drop)?)
+        devices::finish_revocation(&bucket, &[]).await?;
+        Ok(self.open_namespace().await?.finish_revocation(&[]).await.map(drop)?)
+    }
+
+    fn read_all_files(&self) -> BTreeMap<String, String> {
+        block_on(async {
+            let (namespace, mut files) = (self.open_namespace().await.unwrap(), BTreeMap::new());
+            let items = namespace.list_tree(&Default::default(), None).await.unwrap().into_result().unwrap();
+            for item in items.iter().filter(|item| !item.node.is_directory()) {
+                let (contents, _) = namespace.read_versioned_file(&item.path, None).await.unwrap();
+                files.insert(item.path.to_string(), String::from_utf8(contents).unwrap());
+            }
+            files
+        })
     }
 }
 
@@ -93,7 +109,17 @@ impl Model {
         let phrase = Device::new("phrase".into(), Keys::derive(&RecoveryPhrase::generate()), cluster.cluster.genesis());
         block_on(async { phrase.create_client().create_bucket(phrase.keys.signing_key(), 0, None).await.unwrap() });
         let (devices, revoked, saved_files) = Default::default();
-        Self { cluster, random: StdRng::seed_from_u64(seed), phrase, devices, revoked, saved_files, step_number: 0 }
+        let sharing = shares::Sharing::start(&phrase.genesis);
+        Self {
+            sharing,
+            cluster,
+            random: StdRng::seed_from_u64(seed),
+            phrase,
+            devices,
+            revoked,
+            saved_files,
+            step_number: 0,
+        }
     }
 
     /// Interrupts half of the operations at a random time, and then repeats them.
@@ -108,7 +134,8 @@ impl Model {
     fn run_step(&mut self) {
         self.step_number += 1;
         self.devices.shuffle(&mut self.random);
-        match (self.random.random_range(0..12), self.devices.len()) {
+        self.load_member_keys();
+        match (self.random.random_range(0..16), self.devices.len()) {
             (_, 0) | (0, ..MAX_DEVICE_COUNT) => self.enroll_device(false),
             (_, 1) | (1, ..MAX_DEVICE_COUNT) => self.enroll_device(true),
             (2, _) => self.revoke_device(self.devices[0].clone()),
@@ -117,6 +144,7 @@ impl Model {
             (5, _) => self.import_archive(),
             (6, _) => self.migrate_bucket(),
             (7 | 8, _) => self.edit_offline(),
+            (12.., _) => self.run_sharing_step(),
             _ => {
                 self.edit_offline();
                 self.flush_queue(0);
@@ -168,6 +196,7 @@ impl Model {
 
     fn record_revocation(&mut self, device: Device) {
         let size = block_on(async { self.phrase.open_bucket().await.unwrap().0.head().await.unwrap().checkpoint.size });
+        self.record_share_revocation(&device);
         self.revoked.push((device, size));
     }
 
@@ -176,7 +205,12 @@ impl Model {
         let (device, directory) = (self.devices[0].clone(), tempfile::tempdir().unwrap());
         let path = directory.path().join("archive");
         self.run_operation(&format!("{} exports", device.name), async || {
-            Ok(device.open_bucket().await?.0.export_archive(&path, ExportOptions::default(), |_| ()).await?)
+            let (bucket, is_metadata) = (device.open_bucket().await?.0, |_: &[u8]| false);
+            let shares = device.open_namespace().await?.list_own_shares(false).await?.into_iter();
+            let shares = futures::future::ok(
+                shares.map(|share| (share.access.bucket_index, share.bucket, is_metadata)).collect(),
+            );
+            Ok(bucket.export_with_shares(&path, ExportOptions::default(), is_metadata, shares, |_| ()).await?)
         });
         match self.random.random_range(0..3) {
             0 => self.flush_queue(1),
@@ -186,7 +220,13 @@ impl Model {
         let (archive, options) =
             (Archive::open(&path).unwrap(), ImportOptions { replaced_index: Some(0), ..Default::default() });
         self.run_operation(&format!("{} imports", device.name), async || {
-            Ok(import_files(&device.create_client(), &archive, &device.keys, options, |_| ()).await.map(drop)?)
+            import_files(&device.create_client(), &archive, &device.keys, options, |_| ()).await?;
+            for index in archive.list_share_indexes() {
+                let options = ImportOptions { replaced_index: Some(index), ..options };
+                import_files(&device.create_client(), &archive.open_share(index)?, &device.keys, options, |_| ())
+                    .await?;
+            }
+            Ok(())
         });
     }
 
@@ -197,12 +237,17 @@ impl Model {
         providers.shuffle(&mut self.random);
         let primaries = Primaries(*providers.first_chunk().unwrap());
         self.run_operation(&format!("{} migrates", device.name), async || {
+            for share in device.open_namespace().await?.list_own_shares(false).await? {
+                share.bucket.migrate(primaries, |_| ()).await?;
+            }
             Ok(device.open_bucket().await?.0.migrate(primaries, |_| ()).await.map(drop)?)
         });
     }
 
     fn edit_offline(&mut self) {
-        let (path, contents) = (format!("note-{}", self.step_number), format!("text {}", self.random.random::<u64>()));
+        let directory = self.select_directory();
+        let (path, contents) =
+            (format!("{directory}note-{}", self.step_number), format!("text {}", self.random.random::<u64>()));
         let device = &mut self.devices[0];
         eprintln!("step {}: {} edits {path}", self.step_number, device.name);
         block_on(async {
@@ -219,17 +264,7 @@ impl Model {
     }
 
     fn assert_saved_files(&self, device: &Device) {
-        let mut actual = BTreeMap::new();
-        block_on(async {
-            let vault = device.open_vault().await.unwrap();
-            for item in
-                vault.list_tree(&Default::default(), None).await.unwrap().iter().filter(|item| !item.path.is_root())
-            {
-                let contents = vault.read_file(&item.path, None).await.unwrap();
-                actual.insert(item.path.to_string(), String::from_utf8(contents).unwrap());
-            }
-        });
-        assert_eq!(actual, self.saved_files, "on {}", device.name);
+        assert_eq!(device.read_all_files(), self.saved_files, "on {}", device.name);
     }
 
     /// It tries the current bucket and each replaced one.
@@ -283,6 +318,9 @@ fn run_model(seed: u64) {
     let mut model = Model::start(seed);
     (0..STEP_COUNT).for_each(|_| model.run_step());
     model.step_number += 1;
+    model.assert_shares_exclude_revoked_devices();
+    // The check of the vault's log needs an entry there.
+    model.write_file(&model.devices[0].clone(), "private", "last");
     model.edit_offline();
     (0..model.devices.len()).for_each(|index| model.flush_queue(index));
     // The primaries must have the devices on their disks.
@@ -291,6 +329,7 @@ fn run_model(seed: u64) {
     model.enroll_device(false);
     model.devices.iter().chain([&model.phrase]).for_each(|device| model.assert_saved_files(device));
     model.revoked.iter().for_each(|(device, _)| model.assert_no_access(device));
+    model.assert_peer_files();
     model.assert_later_entries_are_secret();
 }
 

@@ -46,7 +46,7 @@ impl Download {
         let range = self.offset..self.offset.saturating_add(remaining_bytes);
         let mut chunks = match self.chunks.get_mut().take() {
             Some(chunks) => chunks,
-            None => self.file_system.vault.read_item_range(self.item.clone(), range.clone())?.chunks,
+            None => self.file_system.namespace.read_item_range(self.item.clone(), range.clone())?.chunks,
         };
         let to_error = || FileError::ContentDeleted { path: self.item.path.clone(), version: self.item.version };
         let chunk = chunks.try_next().await?.ok_or_else(to_error)?;
@@ -68,8 +68,9 @@ impl Upload {
             let piece = receiver.recv().await.ok_or_else(|| FileError::InvalidInput("the request has ended".into()));
             Ok(piece?.map(|piece| (piece, receiver)))
         });
-        let (vault, modified) = (file_system.vault.clone(), file_system.modified);
-        let write_file = async move { vault.write_dated_stream(&path, pieces, expected_bytes, base, modified).await };
+        let (namespace, modified) = (file_system.namespace.clone(), file_system.modified);
+        let write_file =
+            async move { namespace.write_dated_stream(&path, pieces, expected_bytes, base, modified).await };
         let task = AbortOnDropHandle::new(tokio::spawn(write_file));
         Self { file_system, sender, task, byte_count: 0, expected_bytes }
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::http::Method;
-use bucketlog_vault::files::{Content, FileError, FileVersion, Item, Node, Timestamp, Vault, VaultPath};
+use bucketlog_vault::files::{Content, FileError, FileVersion, Item, Namespace, Node, Timestamp, VaultPath};
 use dav_server::davpath::DavPath;
 use dav_server::fs::{
     DavDirEntry, DavFile, DavFileSystem, DavMetaData, FsError, FsFuture, FsResult, FsStream, OpenOptions, ReadDirMeta,
@@ -20,10 +20,10 @@ use super::contents::{Download, Upload};
 /// The end of the year 9999, which is the last time that HTTP can express.
 const MAX_SECONDS: i64 = 253_402_300_799;
 
-/// Lookups send no request, so the vault must be refreshed first.
+/// Lookups send no request, so the paths must be refreshed first.
 #[derive(Clone)]
 pub struct VaultFileSystem {
-    pub vault: Vault,
+    pub namespace: Namespace,
     method: Method,
     /// The time that the client has sent for the file that it uploads.
     pub modified: Option<Timestamp>,
@@ -42,8 +42,8 @@ pub fn parse_path(path: &DavPath) -> Result<VaultPath, FileError> {
 }
 
 impl VaultFileSystem {
-    pub fn new(vault: Vault, method: Method, modified: Option<Timestamp>) -> Self {
-        Self { vault, method, modified, items: Arc::default(), error: Arc::default() }
+    pub fn new(namespace: Namespace, method: Method, modified: Option<Timestamp>) -> Self {
+        Self { namespace, method, modified, items: Arc::default(), error: Arc::default() }
     }
 
     /// Returns the first error of the vault.
@@ -71,7 +71,7 @@ impl VaultFileSystem {
             let node = Node { content: Content::Directory, mode: 0, modified: Timestamp::default() };
             return Some(Item { path: path.clone(), version: 0, node: node.into() });
         }
-        self.items.lock().entry(path.clone()).or_insert_with(|| self.vault.get_item(path)).clone()
+        self.items.lock().entry(path.clone()).or_insert_with(|| self.namespace.get_item(path)).clone()
     }
 
     /// WebDAV creates no ancestors.
@@ -106,7 +106,7 @@ impl VaultFileSystem {
     /// Fails if another device's change keeps `path`.
     async fn remove_tree(&self, path: &DavPath) -> FsResult<()> {
         let path = self.parse_path(path)?;
-        self.finish_change(self.vault.remove_tree(&path).await)?;
+        self.finish_change(self.namespace.remove_tree(&path).await)?;
         self.find_item(&path).map_or(Ok(()), |_| Err(FsError::Exists))
     }
 }
@@ -120,7 +120,7 @@ impl DavFileSystem for VaultFileSystem {
         // These methods list a directory only to remove its children, which `remove_dir` does in one record.
         let is_removal = self.method == Method::DELETE || self.method == "MOVE";
         let list_entries = |path| {
-            let items = if is_removal { Vec::new() } else { self.vault.list_children(&path) };
+            let items = if is_removal { Vec::new() } else { self.namespace.list_children(&path) };
             let entries = items.into_iter().map(Entry).filter(|entry| !DavMetaData::is_symlink(entry));
             stream::iter(entries.map(|entry| Ok(Box::new(entry) as Box<dyn DavDirEntry>))).boxed()
         };
@@ -143,9 +143,9 @@ impl DavFileSystem for VaultFileSystem {
             if self.find_item(&path).is_some() {
                 return Err(FsError::Exists);
             }
-            match self.vault.create_directory(&path).await {
+            match self.namespace.create_directory(&path).await {
                 // A parallel request has created it.
-                Err(FileError::InvalidInput(_)) if self.vault.get_item(&path).is_some() => Err(FsError::Exists),
+                Err(FileError::InvalidInput(_)) if self.namespace.get_item(&path).is_some() => Err(FsError::Exists),
                 result => self.finish_change(result),
             }
         })
@@ -161,13 +161,17 @@ impl DavFileSystem for VaultFileSystem {
 
     fn rename<'a>(&'a self, source: &'a DavPath, destination: &'a DavPath) -> FsFuture<'a, ()> {
         Box::pin(async {
-            self.finish_change(self.vault.rename_tree(&self.parse_path(source)?, &self.parse_path(destination)?).await)
+            self.finish_change(
+                self.namespace.rename_tree(&self.parse_path(source)?, &self.parse_path(destination)?).await,
+            )
         })
     }
 
     fn copy<'a>(&'a self, source: &'a DavPath, destination: &'a DavPath) -> FsFuture<'a, ()> {
         Box::pin(async {
-            self.finish_change(self.vault.copy_tree(&self.parse_path(source)?, &self.parse_path(destination)?).await)
+            self.finish_change(
+                self.namespace.copy_tree(&self.parse_path(source)?, &self.parse_path(destination)?).await,
+            )
         })
     }
 

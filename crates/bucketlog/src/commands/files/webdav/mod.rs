@@ -16,7 +16,7 @@ use axum::response::{IntoResponse, Response};
 use axum::serve::ListenerExt;
 use bucketlog::files::read_text_file;
 use bucketlog_client::{Error as ClientError, ErrorKind, Refusal};
-use bucketlog_vault::files::{FileError, Timestamp, Vault, VaultPath};
+use bucketlog_vault::files::{FileError, Namespace, Timestamp, VaultPath};
 use clap::Args;
 use dav_server::DavHandler;
 use dav_server::davpath::DavPath;
@@ -45,7 +45,7 @@ pub struct WebDavOptions {
 }
 
 struct Server {
-    vault: Vault,
+    namespace: Namespace,
     /// Comparing hashes takes constant time.
     password_hash: blake3::Hash,
     locks: Box<MemLs>,
@@ -59,7 +59,7 @@ fn parse_loopback_address(text: &str) -> Result<SocketAddr> {
     Ok(address)
 }
 
-pub async fn serve_webdav(context: &Context, vault: &Vault, options: WebDavOptions) -> Result<()> {
+pub async fn serve_webdav(context: &Context, namespace: &Namespace, options: WebDavOptions) -> Result<()> {
     let password_hash = blake3::hash(read_password(&options.password_file)?.as_bytes());
     let listener =
         TcpListener::bind(options.listen).await.with_context(|| format!("cannot listen on {}", options.listen))?;
@@ -67,7 +67,7 @@ pub async fn serve_webdav(context: &Context, vault: &Vault, options: WebDavOptio
     let text = format!("Serving the files at {url} for the user {USER_NAME}. Ctrl-C stops the server.");
     context.print_result(json!({ "url": url }), &text)?;
     let (replacement, mut replacements) = mpsc::channel(1);
-    let server = Arc::new(Server { vault: vault.clone(), password_hash, locks: MemLs::new(), replacement });
+    let server = Arc::new(Server { namespace: namespace.clone(), password_hash, locks: MemLs::new(), replacement });
     let router = axum::Router::new().fallback(handle_request).with_state(server);
     // Dropping the sender also closes the idle connections.
     let (_stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
@@ -111,11 +111,20 @@ async fn handle_request(State(server): State<Arc<Server>>, request: Request) -> 
 
 /// Starts from a fresh checkpoint, so the response reflects every write that any device saw saved.
 async fn run_request(server: &Server, request: Request) -> Result<Response, FileError> {
-    check_destination(&request)?;
-    server.vault.refresh().await?;
+    let destination = parse_destination(&request)?;
+    let path = parse_uri(request.uri()).unwrap_or_default();
+    server.namespace.refresh_path(&path).await?;
+    let is_shallow = request.headers().get("depth").is_some_and(|depth| depth == "0" || depth == "1");
+    let is_recursive = !is_shallow && (request.method() == "COPY" || request.method() == "PROPFIND");
+    let shares = if is_recursive { server.namespace.list_attachments(&path) } else { Vec::new() };
+    for path in shares.into_iter().map(|attachment| attachment.path).chain(destination) {
+        if server.namespace.find_attachment(&path).is_some() {
+            server.namespace.refresh_path(&path).await?;
+        }
+    }
     let seconds = request.headers().get("x-oc-mtime").and_then(|value| value.to_str().ok()?.parse().ok());
     let modified = seconds.map(|seconds| Timestamp { seconds, nanoseconds: 0 });
-    let file_system = VaultFileSystem::new(server.vault.clone(), request.method().clone(), modified);
+    let file_system = VaultFileSystem::new(server.namespace.clone(), request.method().clone(), modified);
     let config = DavHandler::builder().filesystem(Box::new(file_system.clone())).locksystem(server.locks.clone());
     // Without a limit, the library asks for each range whole, and so shows where the download should end.
     let handler = config.read_buf_size(usize::MAX).hide_symlinks(true).autoindex(false).build_handler();
@@ -124,16 +133,21 @@ async fn run_request(server: &Server, request: Request) -> Result<Response, File
 }
 
 /// Fails if a copy or move is between a tree and a part of it. The library would first remove the destination.
-fn check_destination(request: &Request) -> Result<(), FileError> {
-    let Some(destination) = request.headers().get("destination") else { return Ok(()) };
-    let to_path = |uri: &Uri| -> Option<VaultPath> { parse_path(&DavPath::from_uri(uri).ok()?).ok() };
+fn parse_destination(request: &Request) -> Result<Option<VaultPath>, FileError> {
+    let Some(destination) = request.headers().get("destination") else { return Ok(None) };
     let destination = Uri::try_from(destination.as_bytes()).ok();
-    match to_path(request.uri()).zip(destination.as_ref().and_then(to_path)) {
-        Some((source, destination)) if !source.is_within(&destination) && !destination.is_within(&source) => Ok(()),
+    match parse_uri(request.uri()).zip(destination.as_ref().and_then(parse_uri)) {
+        Some((source, destination)) if !source.is_within(&destination) && !destination.is_within(&source) => {
+            Ok(Some(destination))
+        }
         _ => {
             Err(FileError::InvalidInput("Destination must be a valid path outside the source and not above it".into()))
         }
     }
+}
+
+fn parse_uri(uri: &Uri) -> Option<VaultPath> {
+    parse_path(&DavPath::from_uri(uri).ok()?).ok()
 }
 
 fn select_status(error: &FileError) -> StatusCode {
@@ -144,10 +158,14 @@ fn select_status(error: &FileError) -> StatusCode {
         | FileError::Client(ClientError::Refused { refusal: Refusal::Limit(_), .. }) => {
             StatusCode::INSUFFICIENT_STORAGE
         }
-        FileError::InvalidInput(_) | FileError::MissingKey { .. } | FileError::Client(ClientError::Refused { .. }) => {
-            StatusCode::FORBIDDEN
+        FileError::InvalidInput(_)
+        | FileError::MissingKey { .. }
+        | FileError::ShareEnded { .. }
+        | FileError::ReadOnlyShare { .. }
+        | FileError::Client(ClientError::Refused { .. }) => StatusCode::FORBIDDEN,
+        FileError::BucketReplaced { .. } | FileError::ConcurrentCollection | FileError::Attached { .. } => {
+            StatusCode::SERVICE_UNAVAILABLE
         }
-        FileError::BucketReplaced { .. } | FileError::ConcurrentCollection => StatusCode::SERVICE_UNAVAILABLE,
         FileError::Client(error) if error.kind() == ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         _ => StatusCode::INTERNAL_SERVER_ERROR,
     }

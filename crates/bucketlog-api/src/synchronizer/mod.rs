@@ -1,5 +1,7 @@
 //! The background task of a session. It saves queued edits, receives changes, and follows an import.
 
+mod shares;
+
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +31,7 @@ pub(crate) struct Synchronizer {
     current: Mutex<OpenBucket>,
     pub status: watch::Sender<Status>,
     flush_request: Notify,
+    share_flush_request: watch::Sender<()>,
     /// Each running upload holds a receiver.
     uploads: watch::Sender<()>,
     upload_start: Notify,
@@ -48,8 +51,16 @@ impl Synchronizer {
                 account.select_bucket(bucket_index.ok_or_else(report_absence)?).await?
             }
         };
-        let (flush_request, uploads, upload_start) = Default::default();
-        Ok(Self { account, current: Mutex::new(current), status, flush_request, uploads, upload_start })
+        let (flush_request, share_flush_request, uploads, upload_start) = Default::default();
+        Ok(Self {
+            account,
+            current: Mutex::new(current),
+            status,
+            flush_request,
+            share_flush_request,
+            uploads,
+            upload_start,
+        })
     }
 
     pub fn get_current(&self) -> OpenBucket {
@@ -65,7 +76,7 @@ impl Synchronizer {
             };
             Some(DocumentInfo { path: to_text(&path)?, content_id: content_id.map(|id| hex::encode(id.0)), state })
         };
-        let documents = self.get_current().vault.list_document_states(root).await?;
+        let documents = self.get_current().namespace.list_document_states(root).await?;
         Ok(documents.into_iter().filter_map(describe_document).collect())
     }
 
@@ -77,6 +88,7 @@ impl Synchronizer {
 
     pub fn request_flush(&self) {
         self.flush_request.notify_one();
+        self.share_flush_request.send_replace(());
     }
 
     /// Until the result is dropped, the task polls for changes, because a subscription would download the upload again.
@@ -97,6 +109,7 @@ impl Synchronizer {
             biased;
             _ = status.wait_for(|status| status.is_closed).map(drop) => {}
             never = self.follow_other_tabs() => match never {},
+            never = self.follow_shares() => match never {},
             never = self.exchange_changes() => match never {},
         }
     }
@@ -181,7 +194,12 @@ impl Synchronizer {
             }
         }
         let has_failed_edit = !failed_edits.is_empty();
-        update_status(&self.status, |status| (status.error, status.failed_edits) = (None, failed_edits));
+        let shares = self.get_current().namespace.list_attachments(&VaultPath::default());
+        update_status(&self.status, |status| {
+            status.error = None;
+            status.failed_edits.retain(|edit| shares.iter().any(|share| shares::is_within(edit, &share.path)));
+            status.failed_edits.extend(failed_edits);
+        });
         Ok(has_failed_edit)
     }
 

@@ -1,0 +1,122 @@
+//! Copies a tree from one bucket to another. It transfers only the tree's current chunks, so the target learns nothing else.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use super::reads::allow_absence;
+use crate::commit::{Change, MAX_RECORD_CHANGES, locate_uploaded_chunks};
+use crate::error::{FileError, Result};
+use crate::packs::group_chunks;
+use crate::{Conflict, EditId, Node, Vault, VaultPath};
+
+/// The current paths of a tree, relative to its root.
+pub(super) type Tree = BTreeMap<VaultPath, TreeItem>;
+
+pub(super) struct TreeItem {
+    pub version: u64,
+    pub node: Arc<Node>,
+    /// A copy keeps it, so that an open editor continues there without a conflict.
+    edit: Option<EditId>,
+}
+
+impl Vault {
+    /// Returns the tree `root` as of the last refresh.
+    pub(super) fn capture_tree(&self, root: &VaultPath) -> Tree {
+        capture_tree(&self.0.state.read().catalog, root)
+    }
+
+    /// Makes the tree `root`, which was `current`, equal to `expected`, which is a tree of `source`.
+    ///
+    /// Returns the last record's number and the conflicts, or `None` if the two were equal.
+    pub(super) async fn mirror_tree(
+        &self,
+        root: &VaultPath,
+        current: &Tree,
+        source: &Vault,
+        expected: &Tree,
+    ) -> Result<Option<(u64, Vec<Conflict>)>> {
+        let changes = list_changes(root, current, expected)?;
+        let chunks = self.list_missing_chunks(source, &changes)?;
+        self.0.total_bytes.fetch_add(chunks.iter().map(|chunk| u64::from(chunk.1.length)).sum(), Ordering::Relaxed);
+        let groups = group_chunks(chunks.into_iter(), |chunk| chunk.1.length as usize);
+        let upload = self.upload_packs(groups.map(|group| source.clone().copy_chunks(group))).await?;
+        upload.refusal.map_or(Ok(()), |refusal| Err(FileError::clone(&refusal)))?;
+        let (uploaded, mut index, mut result) = (locate_uploaded_chunks(&upload.operations), upload.operations, None);
+        for batch in changes.chunks(MAX_RECORD_CHANGES) {
+            let operations: Option<Vec<_>> = {
+                let catalog = &self.0.state.read().catalog;
+                batch.iter().map(|(change, edit)| change.clone().into_operation(catalog, &uploaded, *edit)).collect()
+            };
+            let mut operations = operations.ok_or(FileError::ConcurrentCollection)?;
+            operations.append(&mut index);
+            let (number, outcome) = self.append_record(operations).await?;
+            let is_write = |index: &usize| matches!(batch.get(*index), Some((Change::Write { .. }, _)));
+            if outcome.rejected_indexes.iter().any(is_write) {
+                return self.check_detached(root).and(Err(FileError::ConcurrentCollection));
+            }
+            let conflicts = result.map_or(Vec::new(), |(_, conflicts)| conflicts);
+            result = Some((number, [conflicts, outcome.conflicts].concat()));
+        }
+        self.store_snapshot_if_due().await;
+        Ok(result)
+    }
+
+    /// Lists the chunks of `changes` that this bucket lacks, with their locations in `source`, in the order of those.
+    fn list_missing_chunks(
+        &self,
+        source: &Vault,
+        changes: &[(Change, Option<EditId>)],
+    ) -> Result<Vec<(bucketlog_proof::Digest, crate::catalog::ChunkLocation)>> {
+        let mut missing = Vec::new();
+        for (change, _) in changes {
+            let catalog = &self.0.state.read().catalog;
+            let hashes = change.chunks().iter().filter(|hash| !catalog.chunks.is_reusable(hash));
+            missing.extend(hashes.map(|hash| (*hash, change.path())));
+        }
+        let (catalog, mut chunks) = (&source.0.state.read().catalog, BTreeMap::new());
+        for (hash, path) in missing {
+            let to_error =
+                || FileError::InvalidInput(format!("the contents of {path} are lost; remove it or store it again"));
+            let location = catalog.chunks.get_location(&hash).ok_or_else(to_error)?;
+            chunks.insert((location.pack, location.offset), (hash, location));
+        }
+        Ok(chunks.into_values().collect())
+    }
+
+    /// Returns true if `path` exists, as of a fresh checkpoint.
+    pub(super) async fn has_path(&self, path: &VaultPath) -> Result<bool> {
+        Ok(allow_absence(self.list_tree(path, None).await)?.is_some())
+    }
+}
+
+pub(super) fn capture_tree(catalog: &crate::catalog::Catalog, root: &VaultPath) -> Tree {
+    let capture_item = |(path, versions): (&VaultPath, &Vec<crate::Version>)| {
+        let version = versions.last()?;
+        let item = TreeItem { version: version.number, node: version.node()?.clone(), edit: version.edit };
+        Some((path.strip_prefix(root), item))
+    };
+    catalog.walk_tree(root).filter_map(capture_item).collect()
+}
+
+/// Lists the removals, children first, and then the writes.
+fn list_changes(root: &VaultPath, current: &Tree, expected: &Tree) -> Result<Vec<(Change, Option<EditId>)>> {
+    let (mut changes, to_target) = (Vec::new(), |path: &VaultPath| path.rebase(&VaultPath::default(), root));
+    for (path, item) in current.iter().rev().filter(|(path, _)| !expected.contains_key(path)) {
+        changes.push((Change::Remove { path: to_target(path)?, base: item.version }, None));
+    }
+    for (relative_path, TreeItem { node, edit, .. }) in expected {
+        let (path, stored) = (to_target(relative_path)?, current.get(relative_path));
+        match stored {
+            // A bucket's root has no attributes.
+            _ if path.is_root() => {}
+            Some(stored) if stored.node == *node => {}
+            Some(&TreeItem { version: base, node: ref stored, .. }) if stored.content == node.content => {
+                changes.push((Change::SetAttributes { path, base, mode: node.mode, modified: node.modified }, None));
+            }
+            _ => changes
+                .push((Change::Write { path, base: stored.map(|item| item.version), node: Node::clone(node) }, *edit)),
+        }
+    }
+    Ok(changes)
+}

@@ -1,0 +1,264 @@
+//! Moves a folder into a bucket of its own.
+//!
+//! The vault first records the share, so that any device can continue or cancel it. The files are then copied while the vault
+//! still holds them. One record finally attaches the share, unless the folder has changed since the copy.
+
+use bucketlog_client::{Bucket, Error};
+use bucketlog_proof::bucket_index::get_first_index;
+use bucketlog_proof::market::{MONTH_MS, Plan, Purchase, SignUpRequest};
+use bucketlog_proof::{Credits, Digest};
+
+use super::copy::capture_tree;
+use super::keys::derive_bucket_access;
+use super::{Mount, Namespace};
+use crate::catalog::{AttachmentChange, Catalog, MAX_SHARE_COUNT};
+use crate::error::{FileError, Result};
+use crate::packs::add_pack_overhead;
+use crate::record::Operation;
+use crate::{Attachment, Share, VaultPath};
+
+/// How often a step is repeated because another device has changed the folder or the shares meanwhile.
+const MAX_ATTEMPTS: usize = 16;
+/// A bound on the records and snapshots of one path, besides its name.
+const PATH_METADATA_BYTES: u64 = 512;
+
+impl Namespace {
+    /// Makes the directory `path` a shared folder without members, unless it is one. A repeat continues an interrupted call.
+    ///
+    /// The new bucket gets the vault's providers, manager and term. If another account pays for the vault, this fails with
+    /// [`FileError::UnpaidShare`] until that account has submitted the result of [`Self::create_share_request`].
+    pub async fn create_share(&self, path: &VaultPath) -> Result<Attachment> {
+        let attachment = self.add_share(path).await?;
+        if attachment.number.is_some() {
+            return Ok(attachment);
+        }
+        let bucket = self.create_bucket(&attachment).await?;
+        // A log without a policy entry has a key that a revoked device may know.
+        if bucket.head().await?.checkpoint.size == 0 {
+            bucket.revoke_keys(&[]).await?;
+        }
+        bucket.update_devices().await?;
+        for _ in 0..MAX_ATTEMPTS {
+            match self.run_in_share(&attachment, |mount| self.move_files(mount)).await {
+                Ok(None) | Err(FileError::ConcurrentCollection) => {}
+                Ok(Some(attached)) => {
+                    // Another device may have begun to share the same folder.
+                    for other in self.list_pending_shares(path) {
+                        self.remove_share(&other).await?;
+                    }
+                    return Ok(attached);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Err(FileError::ChangingFolder { path: path.clone() })
+    }
+
+    /// Returns the user's consent to the bucket of the shared folder `path`, which the vault's payer submits like a sign-up.
+    pub async fn create_share_request(&self, path: &VaultPath) -> Result<SignUpRequest> {
+        let (attachment, client) = (self.add_share(path).await?, self.get_client()?);
+        let status = client.get_bucket_status(self.vault().0.bucket).await?;
+        let (primaries, delegation) = (status.summary.record.primaries, status.delegation.as_deref().cloned());
+        let bucket_index = attachment.share.access.bucket_index;
+        let request =
+            SignUpRequest::sign(self.0.keys.signing_key(), client.network_id(), bucket_index, primaries, delegation);
+        Ok(SignUpRequest { quota_bytes: self.estimate_quota(path), ..request })
+    }
+
+    /// Detaches or cancels a share. If it is the user's own, its bucket is deleted.
+    pub(super) async fn remove_share(&self, attachment: &Attachment) -> Result<()> {
+        let (id, is_attached) = (attachment.share.get_id(), attachment.number.is_some());
+        let removal = [AttachmentChange::Remove { id, is_attached }];
+        // Until this record, another device may attach the share. An attached one stays visible until its bucket is deleted.
+        if !is_attached && !self.change_attachments(removal.clone()).await? {
+            return Ok(());
+        }
+        if self.is_own(attachment) {
+            let (client, owner) = (self.get_client()?, self.get_identity());
+            let first_index = get_first_index(attachment.share.access.bucket_index);
+            for index in first_index..client.find_next_bucket_index(&owner, first_index).await? {
+                let bucket = bucketlog_proof::BucketId::derive(&owner, index);
+                if !client.get_agreement(bucket).await?.is_closed {
+                    client.delete_bucket(self.0.keys.signing_key(), bucket).await?;
+                }
+            }
+        }
+        if is_attached { self.change_attachments(removal).await.map(drop) } else { Ok(()) }
+    }
+
+    /// Attaches `share` at `path`, which must be absent or an empty directory. With `is_new`, it adds the share first.
+    pub(super) async fn attach_empty_directory(&self, share: &Share, path: &VaultPath, is_new: bool) -> Result<()> {
+        let check_directory = || {
+            let catalog = &self.vault().0.state.read().catalog;
+            check_location(catalog, path)?;
+            let message = || format!("{path} is not empty; choose a new path for the shared folder");
+            if catalog.has_children(path) { Err(FileError::InvalidInput(message())) } else { Ok(()) }
+        };
+        check_directory()?;
+        let tree_hash = Catalog::default().hash_descendants(path);
+        let (id, addition) = (share.get_id(), AttachmentChange::Add { share: share.clone(), path: path.clone() });
+        let changes = [addition, AttachmentChange::Attach { id, path: path.clone(), tree_hash }];
+        match self.change_attachments(changes.into_iter().skip(usize::from(!is_new))).await? {
+            true => Ok(()),
+            false => check_directory()
+                .and(self.check_share_count())
+                .and(Err(FileError::ChangingFolder { path: path.clone() })),
+        }
+    }
+
+    /// Appends `changes` in one record. Returns false if one has no effect.
+    pub(super) async fn change_attachments(&self, changes: impl IntoIterator<Item = AttachmentChange>) -> Result<bool> {
+        let (vault, operations) = (self.vault(), changes.into_iter().map(Operation::ChangeAttachment).collect());
+        let (_, outcome) = vault.append_record(operations).await?;
+        vault.cache_saved_write().await;
+        Ok(outcome.rejected_indexes.is_empty())
+    }
+
+    /// Fails for a guest of another user's vault.
+    pub(super) fn check_own_vault(&self) -> Result<()> {
+        let message = "this profile is a guest in another user's vault, and only its owner can attach shared folders";
+        let is_own = self.vault().0.initial_keyring.is_owner(&self.get_identity());
+        if is_own { Ok(()) } else { Err(FileError::InvalidInput(message.into())) }
+    }
+
+    /// Returns the user's share for the directory `path`, after adding one to the vault if necessary.
+    async fn add_share(&self, path: &VaultPath) -> Result<Attachment> {
+        self.check_own_vault()?;
+        self.vault().refresh().await?;
+        for _ in 0..MAX_ATTEMPTS {
+            if let Some(attachment) = self.find_attachment(path).filter(|attachment| attachment.path == *path) {
+                return self.check_ownership(attachment);
+            }
+            check_location(&self.vault().0.state.read().catalog, path)?;
+            if let Some(attachment) = self.list_pending_shares(path).into_iter().next() {
+                return Ok(attachment);
+            }
+            self.vault().get_item(path).ok_or_else(|| FileError::NotFound { path: path.clone() })?;
+            self.check_share_count()?;
+            let own = self.vault().list_shares().into_iter().filter(|attachment| self.is_own(attachment));
+            let reserved = Vec::from_iter(own.map(|attachment| get_first_index(attachment.share.access.bucket_index)));
+            let bucket_index = self.get_client()?.find_unused_share_index(&self.get_identity(), &reserved).await?;
+            let to_error =
+                || FileError::InvalidInput("this user has created the most shared folders that one can".into());
+            let access = derive_bucket_access(&self.0.keys, bucket_index.ok_or_else(to_error)?);
+            let share = Share { access, file_keys: Vec::new() };
+            self.change_attachments([AttachmentChange::Add { share, path: path.clone() }]).await?;
+        }
+        Err(FileError::ChangingFolder { path: path.clone() })
+    }
+
+    pub(super) fn check_ownership(&self, attachment: Attachment) -> Result<Attachment> {
+        let Attachment { path, share, .. } = &attachment;
+        let message = || format!("{path} belongs to {}, and only that user changes its members", share.access.owner);
+        if self.is_own(&attachment) { Ok(attachment) } else { Err(FileError::InvalidInput(message())) }
+    }
+
+    fn check_share_count(&self) -> Result<()> {
+        let message =
+            || format!("the vault has {MAX_SHARE_COUNT} shared folders, which is the limit; remove one first");
+        if self.vault().list_shares().len() < MAX_SHARE_COUNT {
+            Ok(())
+        } else {
+            Err(FileError::InvalidInput(message()))
+        }
+    }
+
+    /// Lists the user's shares for `path` that are not attached yet.
+    pub(super) fn list_pending_shares(&self, path: &VaultPath) -> Vec<Attachment> {
+        let mut shares = self.vault().list_shares();
+        shares.retain(|attachment| attachment.number.is_none() && attachment.path == *path && self.is_own(attachment));
+        shares
+    }
+
+    /// Creates the bucket unless it exists, and if the user pays for the vault, makes its plan fit the folder.
+    async fn create_bucket(&self, Attachment { share, path, .. }: &Attachment) -> Result<Bucket> {
+        let (client, key, id) = (self.get_client()?, self.0.keys.signing_key(), share.access.bucket());
+        let [vault, existing] =
+            client.get_bucket_statuses(&[self.vault().0.bucket, id]).await?.try_into().expect("two IDs");
+        let vault = vault.ok_or(Error::BucketNotFound { bucket: self.vault().0.bucket })?;
+        if vault.summary.agreement.payer != self.get_identity() {
+            let payer = vault.summary.agreement.payer;
+            existing.ok_or_else(|| FileError::UnpaidShare { path: path.clone(), payer })?;
+            return Ok(client.open_bucket(id, key).await?);
+        }
+        let (bucket_index, quota_bytes) = (share.access.bucket_index, self.estimate_quota(path));
+        let primaries = existing.is_none().then_some(vault.summary.record.primaries);
+        let bucket = match client.create_bucket(key, bucket_index, primaries).await {
+            // One of the vault's providers takes no further bucket.
+            Err(Error::LedgerRejected(_)) => client.create_bucket(key, bucket_index, None).await?,
+            result => result?,
+        };
+        let status = client.get_bucket_status(id).await?;
+        if vault.delegation.is_some() && status.summary.delegation_version == 0 {
+            client.set_delegation(key, id, vault.delegation.as_deref().cloned()).await?;
+        }
+        let (agreement, mut min_paid_until_ms) =
+            (status.summary.agreement, vault.summary.agreement.limits.paid_until_ms);
+        let mut min_plan = Plan::default();
+        if agreement.plan.quota_bytes < quota_bytes {
+            (min_plan, min_paid_until_ms) =
+                (Plan::for_quota(quota_bytes), min_paid_until_ms.max(agreement.time_ms + MONTH_MS));
+        } else if min_paid_until_ms <= agreement.limits.paid_until_ms {
+            return Ok(bucket);
+        }
+        let purchase = Purchase { buckets: vec![id], min_plan, min_paid_until_ms, max_cost: Credits(u128::MAX) };
+        Ok(client.fund_buckets(key, &purchase).await.map(|()| bucket)?)
+    }
+
+    /// Returns a quota that holds the tree `path`, and leaves a quarter of that for its members.
+    fn estimate_quota(&self, path: &VaultPath) -> u64 {
+        let catalog = &self.vault().0.state.read().catalog;
+        let estimate_bytes = |(path, versions): (&VaultPath, &Vec<crate::Version>)| {
+            Some(
+                add_pack_overhead(versions.last()?.node()?.size()) + path.as_bytes().len() as u64 + PATH_METADATA_BYTES,
+            )
+        };
+        let byte_count = catalog.walk_tree(path).filter_map(estimate_bytes).fold(0, u64::saturating_add);
+        byte_count.saturating_add(byte_count / 4)
+    }
+
+    /// Makes the share equal to the vault's folder, and attaches it. Returns `None` if either has changed meanwhile.
+    async fn move_files(&self, mount: Mount) -> Result<Option<Attachment>> {
+        let (vault, share, path, root) = (self.vault(), &mount.vault, mount.get_root(), VaultPath::default());
+        let id = mount.attachment.as_ref().expect("the mount is a share's").share.get_id();
+        // In this order, `current` has no member's edit, even if another device attaches the share first.
+        share.refresh().await?;
+        let current = share.capture_tree(&root);
+        vault.refresh().await?;
+        if let Some(attachment) = self.find_attachment(&path).filter(|attachment| attachment.path == path) {
+            return self.check_ownership(attachment).map(Some);
+        }
+        let (expected, tree_hash): (_, Digest) = {
+            let catalog = &vault.0.state.read().catalog;
+            check_location(catalog, &path)?;
+            let is_cancelled = catalog.attachments.get_share(&id).is_none() || catalog.get_current(&path).is_none();
+            if is_cancelled {
+                return Err(FileError::NotFound { path: root });
+            }
+            (capture_tree(catalog, &path), catalog.hash_descendants(&path))
+        };
+        share.mirror_tree(&root, &current, vault, &expected).await?;
+        let copied = share.capture_tree(&root);
+        let expected = expected.iter().filter(|(path, _)| !path.is_root()).map(|(path, item)| (path, &item.node));
+        if copied.iter().map(|(path, item)| (path, &item.node)).eq(expected) {
+            share.cache_saved_write().await;
+            self.change_attachments([AttachmentChange::Attach { id, path: path.clone(), tree_hash }]).await?;
+        }
+        Ok(self.find_attachment(&path).filter(|attachment| attachment.share.get_id() == id))
+    }
+}
+
+/// Fails unless a share can be attached at `path`.
+fn check_location(catalog: &Catalog, path: &VaultPath) -> Result<()> {
+    let file = path.list_ancestors().find(|path| catalog.get_current(path).is_some() && !catalog.is_directory(path));
+    let message = match (file, catalog.attachments.find_overlap(path)) {
+        _ if path.is_root() => {
+            "the root cannot be a shared folder; name a directory, or use `bucketlog grant`".to_owned()
+        }
+        (Some(file), _) => format!("{file} is not a directory, and only a directory can be a shared folder"),
+        (_, Some(other)) if other.path == *path => format!("{path} is another shared folder; choose a new path"),
+        (_, Some(other)) => format!("{path} overlaps the shared folder {}, and one cannot contain another", other.path),
+        (None, None) => return Ok(()),
+    };
+    Err(FileError::InvalidInput(message))
+}

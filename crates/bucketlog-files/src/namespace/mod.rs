@@ -1,0 +1,196 @@
+//! A vault together with its shared folders, as one tree of paths. `docs/sharing.md` describes the behavior.
+//!
+//! [`Namespace::route`] is the only code that selects the bucket of a path. An operation on a tree runs once in the bucket
+//! of its root, and once in each shared folder below that.
+
+mod changes;
+mod copy;
+mod creation;
+mod documents;
+mod keys;
+mod mount;
+mod opening;
+mod reads;
+mod sharing;
+mod writes;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bucketlog_client::Client;
+use bucketlog_proof::BucketId;
+use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
+
+pub use self::keys::derive_bucket_access;
+pub use self::mount::Mount;
+use self::opening::{ShareSlot, ShareSource};
+pub use self::sharing::{Member, OwnShare, ShareStatus};
+use crate::error::{FileError, Result};
+use crate::{Attachment, Keys, Progress, Vault, VaultPath};
+
+/// The most shared folders that one operation uses at once.
+const SHARE_CONCURRENCY: usize = 16;
+/// The timeout of a ledger request without whose answer the caller can continue.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The files of a [`Vault`] and of the shared folders that are attached to it. Clones share their state.
+///
+/// Its methods are those of a vault. In the user's own shared folder, version numbers continue those that the folder had
+/// in the vault.
+#[derive(Clone)]
+pub struct Namespace(Arc<Inner>);
+
+struct Inner {
+    vault: Vault,
+    keys: Keys,
+    source: ShareSource,
+    slots: Mutex<BTreeMap<BucketId, Arc<ShareSlot>>>,
+}
+
+/// The result of an operation on a tree, of which a shared folder may have failed.
+#[derive(Debug)]
+#[must_use]
+pub struct Partial<T> {
+    /// The result for the rest of the tree.
+    pub value: T,
+    /// The path of each shared folder that has failed, and the cause.
+    pub failures: Vec<(VaultPath, FileError)>,
+}
+
+impl<T> Partial<T> {
+    /// Returns the value, unless a shared folder has failed to which the user still has access.
+    pub fn into_result(self) -> Result<T> {
+        let mut errors = self.failures.into_iter().map(|(_, error)| error);
+        errors.find(|error| !matches!(error, FileError::ShareEnded { .. })).map_or(Ok(self.value), Err)
+    }
+}
+
+impl Namespace {
+    /// `keys` are those with which `vault` was opened. A shared folder is opened at its first use, with the vault's options.
+    pub fn new(vault: Vault, client: Client, keys: Keys) -> Self {
+        Self::with_source(vault, keys, ShareSource::Network(client))
+    }
+
+    /// For a `vault` that reads `archive`, which has the user's own shared folders and no others.
+    #[cfg(not(target_family = "wasm"))]
+    pub fn from_archive(vault: Vault, archive: bucketlog_client::Archive, keys: Keys) -> Self {
+        Self::with_source(vault, keys, ShareSource::Archive(archive))
+    }
+
+    fn with_source(vault: Vault, keys: Keys, source: ShareSource) -> Self {
+        Self(Arc::new(Inner { vault, keys, source, slots: Mutex::default() }))
+    }
+
+    /// Returns the user's own vault, in which each shared folder is an empty directory.
+    pub fn vault(&self) -> &Vault {
+        &self.0.vault
+    }
+
+    /// Runs `operation` in the bucket that holds `path`, as of the version number `version` or now.
+    ///
+    /// It repeats a failed `operation` if the path has meanwhile moved into a shared folder, an import has replaced that
+    /// folder's bucket, or the user's key for it has changed.
+    pub async fn route<T, Operation: Future<Output = Result<T>>>(
+        &self,
+        path: &VaultPath,
+        version: Option<u64>,
+        operation: impl Fn(Mount) -> Operation,
+    ) -> Result<T> {
+        let find_attachment = || self.find_attachment(path).filter(|item| self.is_share_version(item, version));
+        if find_attachment().is_some() {
+            self.vault().refresh().await?;
+        }
+        if let Some(attachment) = find_attachment() {
+            return self.run_in_share(&attachment, operation).await;
+        }
+        match (operation(self.get_root_mount()).await, find_attachment()) {
+            (Err(_), Some(attachment)) => self.run_in_share(&attachment, operation).await,
+            (result, _) => result,
+        }
+    }
+
+    /// Returns the shared folder that holds `path`, as of the last refresh.
+    pub fn find_attachment(&self, path: &VaultPath) -> Option<Attachment> {
+        self.vault().0.state.read().catalog.attachments.find_enclosing(path).cloned()
+    }
+
+    /// Lists the shared folders at and below `root`, as of the last refresh.
+    pub fn list_attachments(&self, root: &VaultPath) -> Vec<Attachment> {
+        let mut attachments =
+            Vec::from_iter(self.vault().0.state.read().catalog.attachments.list_within(root).cloned());
+        attachments.sort_by(|left, right| left.path.cmp(&right.path));
+        attachments
+    }
+
+    /// Returns true if the user owns the shared folder, and false if the user is a member.
+    pub fn is_own(&self, attachment: &Attachment) -> bool {
+        attachment.share.access.owner == self.get_identity()
+    }
+
+    /// Returns the sum of [`Vault::get_progress`] over the open buckets.
+    pub fn get_progress(&self) -> Progress {
+        let add_progress = |sum: Progress, Progress { completed_bytes, total_bytes }| Progress {
+            completed_bytes: sum.completed_bytes + completed_bytes,
+            total_bytes: sum.total_bytes + total_bytes,
+        };
+        self.list_open_shares()
+            .iter()
+            .map(|mount| mount.vault.get_progress())
+            .fold(self.vault().get_progress(), add_progress)
+    }
+
+    /// Like [`Vault::allow_lost_entries`], also for the shared folders that are opened afterwards.
+    pub fn allow_lost_entries(&self) {
+        self.vault().allow_lost_entries();
+    }
+
+    /// Lists the [`Vault::list_unreadable_entries`] of the open buckets, as version numbers.
+    pub fn list_unreadable_entries(&self) -> Vec<u64> {
+        let mounts = [self.get_root_mount()].into_iter().chain(self.list_open_shares());
+        mounts
+            .flat_map(|mount| {
+                mount.vault.list_unreadable_entries().into_iter().map(move |entry| mount.to_outer_number(entry))
+            })
+            .collect()
+    }
+
+    /// Calls [`Vault::close`] for each open bucket.
+    pub async fn close(self) {
+        let (vault, shares) = (self.vault().clone(), self.list_open_shares());
+        drop(self);
+        for mount in shares {
+            mount.vault.close().await;
+        }
+        vault.close().await;
+    }
+
+    fn get_root_mount(&self) -> Mount {
+        Mount::for_vault(self.vault().clone())
+    }
+
+    /// Returns false for a version that the user's own folder had before it was shared.
+    fn is_share_version(&self, attachment: &Attachment, version: Option<u64>) -> bool {
+        version.is_none_or(|version| version >= self.get_version_offset(attachment))
+    }
+
+    fn get_version_offset(&self, attachment: &Attachment) -> u64 {
+        attachment.number.filter(|_| self.is_own(attachment)).unwrap_or(0)
+    }
+
+    /// Runs `operation` in each of `attachments`.
+    async fn run_in_shares<T: Send, Operation: Future<Output = Result<T>> + Send>(
+        &self,
+        attachments: Vec<Attachment>,
+        operation: impl Fn(Mount) -> Operation + Sync,
+    ) -> Partial<Vec<T>> {
+        let operation = &operation;
+        let run_operation = |attachment: Attachment| async move {
+            self.run_in_share(&attachment, operation).await.map_err(|error| (attachment.path, error))
+        };
+        let results = stream::iter(attachments).map(run_operation).buffered(SHARE_CONCURRENCY).boxed();
+        let (value, failures) = itertools::Itertools::partition_result(results.collect::<Vec<_>>().await.into_iter());
+        Partial { value, failures }
+    }
+}
