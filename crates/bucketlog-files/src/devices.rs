@@ -10,7 +10,7 @@ use bucketlog_vault_core::device::{DeviceSecrets, GroupSecrets, NameRequest, See
 use bucketlog_vault_core::{BucketAccess, DataKey, DeviceCredential, DeviceName, Keys};
 
 use crate::error::{FileError, Result};
-use crate::{Vault, VaultOptions};
+use crate::{Namespace, Vault, VaultOptions};
 
 /// How often a request is signed again because another device has changed the devices meanwhile.
 const MAX_CHANGE_ATTEMPTS: usize = 8;
@@ -80,11 +80,19 @@ pub async fn enroll_device(
     options: VaultOptions,
 ) -> Result<Enrolled> {
     let consent = DeviceConsent::sign(&SigningKey::from_seed(&seed), client.network_id(), keys.owner_key());
-    let Admitted { secrets, name, read_error } =
-        admit_device(client, keys, bucket_index, (consent, name), options).await?;
+    let Admitted { secrets, name, mut read_error } =
+        admit_device(client, keys, bucket_index, (consent, name), options.clone()).await?;
     let credential = DeviceCredential { seed, secrets };
     if read_error.is_none() {
         client.open_owned_bucket(credential.to_keys().signing_key(), bucket_index).await?.wait_for_enrollment().await;
+        let admit_to_shares = async {
+            let access = BucketAccess { bucket_index, ..keys.derive_owner_access() };
+            let bucket = client.open_bucket(access.bucket(), keys.signing_key()).await?;
+            let vault =
+                Vault::open(bucket, keys, &access, VaultOptions { allows_replaced_bucket: true, ..options }).await?;
+            Namespace::new(vault, client.clone(), keys.clone()).admit_devices().await
+        };
+        read_error = Box::pin(admit_to_shares).await.err();
     }
     Ok(Enrolled { credential, name, read_error })
 }

@@ -107,6 +107,10 @@ impl Namespace {
             };
             let share_result = match local.symlink_metadata() {
                 _ if version.is_some() => Err(FileError::UnversionedShare { path: path.clone() }),
+                // The root's folder was shared during the first pass. The root may be a file.
+                _ if path == remote => {
+                    self.run_in_share(&attachment, |mount| run_mount(mount, local.clone(), path.clone())).await
+                }
                 Err(_) if !is_download => continue,
                 // The path is canonical below the transfer's root, so a link would lead out of that.
                 metadata

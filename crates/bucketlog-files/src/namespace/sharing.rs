@@ -234,6 +234,30 @@ impl Namespace {
         own.into_iter().flatten_ok().collect()
     }
 
+    /// Gives the user's current devices the keys of every shared folder. They have them already, unless the recovery phrase
+    /// has just enrolled the first device on this network, or a stolen device has locked the others out.
+    pub async fn admit_devices(&self) -> Result<()> {
+        self.vault().refresh().await?;
+        let admit_devices = |Mount { vault, bucket, attachment, .. }| async move {
+            let (bucket, attachment) = bucket.zip(attachment).expect("the share is on the network");
+            match self.is_own(&attachment) {
+                true => bucket.update_devices().await?,
+                false => self.update_share_keys(&attachment).await?,
+            }
+            match vault.share_file_key().await {
+                // A read-only member, or any user of a full bucket, appends no key entry.
+                Err(error) if error.is_refusal() && vault.refresh().await.is_ok() => {
+                    let Attachment { share, path, .. } = attachment;
+                    let share = Share { file_keys: vault.seal_file_keys().await?.into(), ..share };
+                    self.change_attachments([AttachmentChange::Add { share, path }]).await.map(drop)
+                }
+                result => result,
+            }
+        };
+        self.get_client()?;
+        self.run_in_shares(self.list_attachments(&VaultPath::default()), admit_devices).await.into_result().map(drop)
+    }
+
     /// Makes the user's current group key its delegate in another user's folder, unless its access there has ended.
     pub(super) async fn update_share_keys(&self, attachment: &Attachment) -> Result<()> {
         let (client, access) = (self.get_client()?, &attachment.share.access);

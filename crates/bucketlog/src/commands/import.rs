@@ -137,8 +137,6 @@ async fn import_shares(session: &Session, archive: &Archive, mut options: Import
             .await
             .with_context(|| format!("the vault is imported, but its shared folder {path} is not"))?;
         drop(bar);
-        // This records the new bucket in the vault.
-        namespace.refresh_path(&attachment.path).await.map_err(convert_error)?;
         options.max_cost = options.max_cost.map(|limit| limit.saturating_sub(imported.cost));
         if !imported.ungranted_keys.is_empty() {
             print_diagnostic(&format!(
@@ -162,6 +160,12 @@ async fn import_shares(session: &Session, archive: &Archive, mut options: Import
             "omitted_ranges": imported.omitted_ranges,
         }));
     }
+    // This also records the new buckets in the vault.
+    namespace
+        .admit_devices()
+        .await
+        .map_err(convert_error)
+        .context("the import is complete, but not the new keys of its shared folders")?;
     Ok((values.into(), text))
 }
 

@@ -169,6 +169,25 @@ fn revoking_a_device_ends_its_access_to_own_accepted_and_left_folders() {
 }
 
 #[test]
+fn first_device_of_a_profile_that_kept_its_phrase_gets_every_folder() {
+    let cluster = TestCluster::start_minimal();
+    let (alice, bob) = (cluster.create_user(), cluster.create_owner().user);
+    let phrase = alice.get_json(&["init", "--keep-phrase"])["recovery_phrase"].as_str().unwrap().to_owned();
+    alice.put_text("Own/a.md", "text");
+    alice.share_folder("Own", &bob, "Own", &[]);
+    for (path, options) in [("Writable", &[][..]), ("Readable", &["--read-only"])] {
+        bob.put_text(&format!("{path}/a.md"), "text");
+        bob.share_folder(path, &alice, path, options);
+    }
+    let phone = cluster.recover_user(&phrase);
+    for device in [&phone, &alice] {
+        assert_eq!(["Own", "Writable", "Readable"].map(|path| device.get_text(&format!("{path}/a.md"))), ["text"; 3]);
+    }
+    phone.put_text("Writable/b.md", "phone");
+    assert_eq!(bob.get_text("Writable/b.md"), "phone");
+}
+
+#[test]
 fn revoking_with_enrolled_removes_the_members_that_the_device_added() {
     let cluster = TestCluster::start_minimal();
     let (alice, [bob, stranger]) = (cluster.create_owner(), [(); 2].map(|()| cluster.create_owner().user));
