@@ -52,6 +52,8 @@ at the end, which a browser can stream. The table is stored twice, 8 KiB apart. 
 
 - A deleted bucket was expected to fail quickly. No primary answers for one, so each command waited for its whole timeout. The ledger is now asked after 0.5 s.
 - A member who leaves was expected to need no further record. It cannot remove its own grant, so a device that is revoked later would keep its access. Revocations therefore cover the former attachments too.
+- A new device was expected to get each folder's keys through the user's group key. The first device on a network has no such key in any folder yet, so its enrollment and `import` now add it.
+- A transfer's own root can become shared during its first pass. That was first handled like a shared subdirectory, which failed for a single file.
 
 ## Not built
 

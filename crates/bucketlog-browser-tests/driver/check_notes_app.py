@@ -311,6 +311,49 @@ def check_devices(app: App, browser: Browser) -> None:
         expect(phone.locator("#device-list li")).to_have_count(2)
 
 
+def check_sharing(browser: Browser) -> None:
+    """Two further users, for whom the company pays, edit one notebook until its owner stops sharing it."""
+    with browser.start_other_browser() as first, browser.start_other_browser() as second:
+        owner, member = open_app(first).page, open_app(second).page
+        for page in [owner, member]:
+            click_button(page, "Create an account")
+            click_button(page, "I have written them down")
+        for title in ["Private", "Trip/Plan"]:
+            owner.get_by_label("Title of a new note").fill(title)
+            owner.keyboard.press("Enter")
+            expect_state(owner, title, "Saved")
+        owner.locator("#attachment-input").set_input_files(
+            {"name": "map.txt", "mimeType": "text/plain", "buffer": b"map"}
+        )
+        expect(owner.locator("#attachments")).to_contain_text("map.txt")
+
+        for page in [owner, member]:
+            click_button(page, "Sharing")
+        owner.locator("#shared-name").fill("Trip")
+        owner.locator("#member").fill(member.locator("#identity").inner_text())
+        click_button(owner, "Create the invitation")
+        expect(owner.locator("#shares")).to_contain_text("can edit")
+        take_screenshots(owner, "sharing")
+        member.locator("#invitation").fill(owner.locator("#new-invitation").input_value())
+        member.locator("#accepted-name").fill("Ours")
+        click_button(member, "Accept")
+        expect(member.locator("#sharing-result")).to_contain_text(owner.locator("#identity").inner_text())
+        member.keyboard.press("Escape")
+
+        find_note(member, "Ours/Plan").click()
+        expect(member.locator("#attachments")).to_contain_text("map.txt")
+        expect(member.locator("#notes li")).to_have_count(1)
+        expect(member.locator("#text")).to_be_editable()
+        member.locator("#text").fill("from the member")
+        expect(owner.locator("#text")).to_have_value("from the member")
+
+        click_button(owner, "Stop sharing")
+        expect(owner.locator("#shares li")).to_have_count(1)
+        member.locator("#text").fill("too late")
+        expect(member.locator("#alerts")).to_contain_text("no longer accessible")
+        expect(owner.locator("#text")).to_have_value("from the member")
+
+
 def check_eviction(app: App, tab: Tab) -> None:
     text_area = app.expect_text(tab.page, "Plan")
     tab.send_storage_command("clearDataForOrigin", storageTypes="indexeddb")
@@ -392,6 +435,8 @@ def run_scenario(app: App, browser: Browser) -> None:
         check_evidence(app, pages[0])
     with run_step(browser, "devices"):
         check_devices(app, browser)
+    with run_step(browser, "sharing"):
+        check_sharing(browser)
     with run_step(browser, "eviction"):
         check_eviction(app, open_app(browser))
     with run_step(browser, "one version per edit"):

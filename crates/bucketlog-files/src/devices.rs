@@ -92,7 +92,10 @@ pub async fn enroll_device(
                 Vault::open(bucket, keys, &access, VaultOptions { allows_replaced_bucket: true, ..options }).await?;
             Namespace::new(vault, client.clone(), keys.clone()).admit_devices().await
         };
-        read_error = Box::pin(admit_to_shares).await.err();
+        // A later device has the keys through its group, so an outage of a folder does not concern it.
+        if list_devices(client, keys).await?.iter().filter(|device| !device.is_revoked).count() == 1 {
+            read_error = Box::pin(admit_to_shares).await.err();
+        }
     }
     Ok(Enrolled { credential, name, read_error })
 }

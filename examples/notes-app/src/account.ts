@@ -1,7 +1,7 @@
 // Sign-up and sign-in. The browser keeps a revocable device key in `localStorage`, and never the recovery phrase.
 
 import type { Network, Session } from "bucketlog";
-import { bindButton, bindForm, getElement, showError } from "./dom.js";
+import { bindButton, bindForm, getElement, getValue, showError } from "./dom.js";
 
 const DEVICE_KEY = "device-key";
 
@@ -15,12 +15,8 @@ export function showScreen(id: "welcome" | "new-account" | "workspace"): void {
   document.querySelectorAll("main").forEach((screen) => (screen.hidden = screen.id !== id));
 }
 
-function getValue(id: string): string {
-  return getElement(id, HTMLInputElement).value;
-}
-
 /** Returns the body of the company's answer to a request. */
-async function callServer(path: string, body?: string): Promise<string> {
+export async function callServer(path: string, body?: string): Promise<string> {
   const response = await fetch(path, body === undefined ? {} : { method: "POST", body });
   const text = await response.text();
   if (!response.ok) {

@@ -4,7 +4,7 @@ import type { DocumentInfo, Session } from "bucketlog";
 import { bindButton, createButton, createRow, describeError, getElement, showError, updateChildren } from "./dom.js";
 import { downloadFile } from "./downloads.js";
 import { watchListing } from "./listing.js";
-import { ATTACHMENTS_ROOT, getAttachmentPrefix } from "./paths.js";
+import { getAttachmentPrefix } from "./paths.js";
 
 function createAttachmentRow(session: Session, path: string, name: string): HTMLElement {
   const downloadAttachment = async (): Promise<void> => downloadFile(name, (await session.openFile(path)).stream);
@@ -59,7 +59,7 @@ export function bindAttachments(session: Session): (notePath: string | undefined
     "beforeunload",
     (event) => getElement("uploads", HTMLElement).hasChildNodes() && event.preventDefault(),
   );
-  void watchListing(session, ATTACHMENTS_ROOT, (documents) => {
+  void watchListing(session, "/", (documents) => {
     attachments = documents;
     showRows();
   });

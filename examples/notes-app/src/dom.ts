@@ -8,6 +8,10 @@ export function getElement<T extends HTMLElement>(id: string, type: new () => T)
   return element;
 }
 
+export function getValue(id: string): string {
+  return getElement(id, HTMLInputElement).value;
+}
+
 export function createElement<K extends keyof HTMLElementTagNameMap>(
   tag: K,
   ...children: (Node | string)[]

@@ -31,7 +31,7 @@ export async function showHistory(
 
   const createVersionRow = (version: VersionInfo): HTMLElement => {
     const downloadProof = async (): Promise<void> =>
-      downloadFile(`proof-${version.number}.json`, await session.proveVersion(version.number));
+      downloadFile(`proof-${version.number}.json`, await session.proveVersion(version.number, path));
     const restoreVersion = async (): Promise<void> => {
       const text = await readText(session, version);
       // The user may have closed the dialog, and opened another note.

@@ -4,6 +4,7 @@ import { showStatus } from "./alerts.js";
 import { bindDeviceDialog } from "./devices.js";
 import { showError } from "./dom.js";
 import { bindNotes } from "./notes.js";
+import { bindSharingDialog } from "./sharing.js";
 import { bindStorageDialog, showEvidence } from "./storage.js";
 
 /** What `server.ts` serves as `/config.json`. */
@@ -21,6 +22,7 @@ async function runApp(): Promise<void> {
   bindNotes(session);
   bindStorageDialog(session);
   bindDeviceDialog(session);
+  bindSharingDialog(session);
   addEventListener("online", () => session.retryNow());
   addEventListener("offline", () => showStatus(session, session.getStatus()));
   for (let status = session.getStatus(); !status.isClosed; status = await session.waitForStatus(status.revision)) {

@@ -7,7 +7,7 @@ import { bindButton, bindForm, createElement, getElement, showError, updateChild
 import { Editor } from "./editor.js";
 import { showHistory } from "./history.js";
 import { watchListing } from "./listing.js";
-import { getSelectedPath, getTitle, NOTES_ROOT, toFragment, toNotePath } from "./paths.js";
+import { getSelectedPath, getTitle, isNotePath, NOTES_ROOT, toFragment, toNotePath } from "./paths.js";
 
 const STATE_LABELS: Record<SaveState, [string, string]> = {
   unsaved: ["Unsaved", "The last edit is only in this browser."],
@@ -127,7 +127,7 @@ export function bindNotes(session: Session): void {
     await (current && showHistory(session, current.path, restoreText));
   });
   void watchListing(session, NOTES_ROOT, (documents) => {
-    notes = documents;
+    notes = documents.filter(({ path }) => isNotePath(path));
     showNotes();
     editor?.refreshNote().catch((error: unknown) => showStorageError("editor", error));
   });

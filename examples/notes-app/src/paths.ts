@@ -1,7 +1,9 @@
 // A note is a file below `notes`, and its attachments are below `attachments/NAME`, so the command line sees plain files.
+// The attachments of a note in a notebook are in that directory, so that they are shared with it.
 
 export const NOTES_ROOT = "notes";
-export const ATTACHMENTS_ROOT = "attachments";
+const ATTACHMENTS_ROOT = "attachments";
+const NOTEBOOK_ATTACHMENTS = "/.attachments/";
 
 export function toNotePath(title: string): string {
   return `${NOTES_ROOT}/${title}.md`;
@@ -12,7 +14,14 @@ export function getTitle(notePath: string): string {
 }
 
 export function getAttachmentPrefix(notePath: string): string {
-  return `${ATTACHMENTS_ROOT}${notePath.slice(NOTES_ROOT.length)}/`;
+  const index = notePath.lastIndexOf("/");
+  const directory =
+    index === NOTES_ROOT.length ? `${ATTACHMENTS_ROOT}/` : notePath.slice(0, index) + NOTEBOOK_ATTACHMENTS;
+  return `${directory}${notePath.slice(index + 1)}/`;
+}
+
+export function isNotePath(path: string): boolean {
+  return !path.includes(NOTEBOOK_ATTACHMENTS);
 }
 
 export function toFragment(notePath: string): string {

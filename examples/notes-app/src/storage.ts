@@ -15,12 +15,13 @@ function createProviderRow({ id, isPrimary, isHealthy }: ProviderInfo): HTMLElem
   return createElement("li", createElement("label", checkbox, createElement("code", shortenId(id)), remarks));
 }
 
-function createAuditRow({ provider, failure, evidence }: AuditResult): HTMLElement {
+function createAuditRow({ provider, folder, failure, evidence }: AuditResult): HTMLElement {
+  const name = shortenId(provider) + (folder === undefined ? "" : ` for ${folder}`);
   if (evidence !== undefined) {
     const button = createDownloadButton("Evidence", `audit-${shortenId(provider)}.json`, evidence);
-    return createRow(`${shortenId(provider)} failed: ${failure ?? ""}`, button);
+    return createRow(`${name} failed: ${failure ?? ""}`, button);
   }
-  return createRow(`${shortenId(provider)} ${failure === undefined ? "passed" : `was not checked: ${failure}`}`);
+  return createRow(`${name} ${failure === undefined ? "passed" : `was not checked: ${failure}`}`);
 }
 
 /** `files` only grows during a session. */

@@ -135,7 +135,7 @@ async fn import_shares(session: &Session, archive: &Archive, mut options: Import
         };
         let imported = import_share
             .await
-            .with_context(|| format!("the vault is imported, but its shared folder {path} is not"))?;
+            .with_context(|| format!("the vault is imported, but its shared folder {path} is not; repeat the command, with --use-phrase if a key is missing"))?;
         drop(bar);
         options.max_cost = options.max_cost.map(|limit| limit.saturating_sub(imported.cost));
         if !imported.ungranted_keys.is_empty() {

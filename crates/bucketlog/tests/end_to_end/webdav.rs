@@ -160,3 +160,24 @@ fn server_follows_an_import_and_ends_writes_with_a_revocation() {
     assert_eq!(server.send_request("PUT /file", "", b"refused").status, 403);
     assert_eq!(owner.get_stdout(&["get", "file", "-"], b""), b"second");
 }
+
+#[test]
+fn server_reads_writes_and_moves_through_shared_folders() {
+    let cluster = TestCluster::start_minimal();
+    let (owner, member) = (cluster.create_owner().user, cluster.create_owner().user);
+    for (path, options) in [("Writable", &[][..]), ("Readable", &["--read-only"])] {
+        owner.put_text(&format!("{path}/a.md"), "owner");
+        owner.share_folder(path, &member, path, options);
+    }
+    let server = Server::start(&member, &[]);
+    assert_eq!(server.send_request("GET /Readable/a.md", "Range: bytes=1-2\r\n", b"").body, b"wn");
+    let listing = server.send_request("PROPFIND /Writable/", "Depth: 1\r\n", b"").body;
+    assert!(String::from_utf8(listing).unwrap().contains("/Writable/a.md"));
+    assert_eq!(server.send_request("PUT /Readable/b.md", "", b"member").status, 403);
+    assert_eq!(server.send_request("PUT /Writable/b.md", "", b"member").status, 201);
+    assert_eq!(server.send_request("MOVE /Writable/b.md", "Destination: /Writable/c.md\r\n", b"").status, 201);
+    assert_eq!(owner.get_text("Writable/c.md"), "member");
+    assert_eq!(server.send_request("MOVE /Writable/c.md", "Destination: /private.md\r\n", b"").status, 201);
+    assert_eq!(member.get_text("private.md"), "member");
+    assert_eq!(server.send_request("GET /Writable/c.md", "", b"").status, 404);
+}

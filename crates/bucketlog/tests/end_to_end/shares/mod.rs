@@ -17,7 +17,7 @@ impl User {
     }
 
     /// Shares `path` with `member`, who attaches it at `member_path`. Returns the invitation.
-    fn share_folder(&self, path: &str, member: &User, member_path: &str, options: &[&str]) -> String {
+    pub(crate) fn share_folder(&self, path: &str, member: &User, member_path: &str, options: &[&str]) -> String {
         let result = self.get_json(&[&["share", path, &member.get_identity()], options].concat());
         let invitation = result["invitation"].as_str().unwrap();
         member.get_json(&["accept", invitation, member_path]);
@@ -31,12 +31,12 @@ impl User {
     }
 
     #[track_caller]
-    fn put_text(&self, path: &str, text: &str) {
+    pub(crate) fn put_text(&self, path: &str, text: &str) {
         self.get_stdout(&["put", "-", path], text.as_bytes());
     }
 
     #[track_caller]
-    fn get_text(&self, path: &str) -> String {
+    pub(crate) fn get_text(&self, path: &str) -> String {
         String::from_utf8(self.get_stdout(&["get", path, "-"], b"")).unwrap()
     }
 
