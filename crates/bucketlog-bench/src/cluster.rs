@@ -1,6 +1,7 @@
 //! A temporary cluster whose nodes are processes of this executable.
 
-use std::path::PathBuf;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,6 +96,9 @@ impl TestCluster {
             cluster_options.market.repair_delay_ms = delay.as_millis() as u64;
         }
         let mut cluster = Cluster::open_or_create(directory.path(), &cluster_options)?;
+        if let Some(parent) = &options.bulk_disks {
+            cluster.get_nodes(Role::Provider).try_for_each(|node| add_bulk_disks(node, &parent.join(&node.name)))?;
+        }
         let node_names = list_node_names(provider_count, options);
         let has_faults = !faults.is_empty();
         if has_faults {
@@ -128,6 +132,16 @@ impl TestCluster {
         drop(self.directory);
         Ok(())
     }
+}
+
+/// Configures the subdirectories of `parent` as the extra data directories of `node`.
+fn add_bulk_disks(node: &Node, parent: &Path) -> Result<()> {
+    let entries = std::fs::read_dir(std::path::absolute(parent)?).with_context(|| format!("cannot list {parent:?}"))?;
+    let paths = entries.map(|entry| Ok(entry?.path())).collect::<Result<BTreeSet<_>>>()?;
+    let config_path = node.config_file();
+    let mut config: toml::Table = std::fs::read_to_string(&config_path)?.parse()?;
+    config.insert("extra_data_directories".into(), toml::Value::try_from(paths)?);
+    Ok(std::fs::write(config_path, config.to_string())?)
 }
 
 fn get_fault_setup(node: &Node, name: NodeName, faults: &[Fault]) -> FaultSetup {

@@ -42,6 +42,9 @@ pub struct CommonOptions {
     /// A TOML setting for every provider, such as threads=4; repeatable
     #[arg(long, value_name = "KEY=VALUE")]
     pub provider_setting: Vec<toml::Table>,
+    /// Make the subdirectories of DIR/provider-N the bulk disks of provider N
+    #[arg(long, value_name = "DIR")]
+    pub bulk_disks: Option<PathBuf>,
     /// A TOML setting for every ledger node; repeatable
     #[arg(long, value_name = "KEY=VALUE")]
     pub ledger_setting: Vec<toml::Table>,

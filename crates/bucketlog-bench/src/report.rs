@@ -48,6 +48,8 @@ pub struct Report {
 pub struct RunDetails {
     pub bucket_count: usize,
     pub bucket_creation_seconds: f64,
+    /// Time 0 of the load.
+    pub start_unix_ms: u64,
     pub retry_count: u64,
     pub invalid_reply_count: u64,
     /// Operations that were verified without the signature cache that the simulated clients share.

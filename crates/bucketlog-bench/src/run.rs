@@ -108,7 +108,7 @@ async fn run_phases(
         buckets.delegate_buckets().await?;
     }
     let mut operations = match &plan.migrations.preload {
-        Some(preload) => preload.fill_bucket(&buckets).await?,
+        Some(preload) => preload.fill_buckets(&buckets).await?,
         None => Vec::new(),
     };
     let device_plan = plan.get_device_plan();
@@ -215,6 +215,7 @@ async fn run_phases(
         details: RunDetails {
             bucket_count,
             bucket_creation_seconds,
+            start_unix_ms,
             retry_count: statistics.retry_count,
             invalid_reply_count: statistics.invalid_reply_count,
             uncached_verification_count: statistics.uncached_verification_count,
@@ -227,7 +228,7 @@ async fn run_phases(
         handoff: None,
         migration: MigrationReport::from_operations(&operations, &measurement.samples, plan.warm_up_us),
         detection: injection.detection,
-        repair,
+        repair: repair.map(|report| report.add_operations(&operations)),
         manager: manager.map(|report| report.add_latencies(&operations)),
         audits,
         timeline: build_timeline(&operations, &measurement.samples),

@@ -16,7 +16,7 @@ use crate::history::{Operation, OperationKind};
 use crate::load::trace::Placement;
 use crate::load::workload::{Arrival, OperationMix, Workload, sample_blob_length};
 use crate::migration::manager::{ManagerPlan, ManagerTask, TACTICS};
-use crate::migration::{MigrationPlan, MigrationScenario};
+use crate::migration::{MigrationPlan, MigrationScenario, Preload};
 use crate::node::discard::Discard;
 use crate::options::{CommonOptions, MAX_DURATION, parse_bounded};
 use crate::plan::{Network, Plan, create_window};
@@ -51,6 +51,10 @@ const REPAIR_BUCKET_COUNT: f64 = 50_000.0;
 const REPAIR_PASS_MS: f64 = 20_000.0;
 /// The run fails if the repair has not finished after this many passes.
 const MAX_REPAIR_PASS_COUNT: u64 = 40;
+/// For this many buckets of the destroyed provider, there is one on other providers.
+const REPAIR_OTHER_BUCKET_DIVISOR: u64 = 5;
+/// A prime above any number of buckets.
+const REPAIR_STRIDE: u64 = 1_000_003;
 const REPAIR_DELAY: Duration = Duration::from_secs(10);
 
 const MANAGER_BUCKET_COUNT: f64 = 3_000_000.0;
@@ -81,6 +85,9 @@ pub struct ScenarioOptions {
     /// Number of providers
     #[arg(long, value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u16).range(3..=60))]
     providers: u16,
+    /// The entries that each of the destroyed provider's buckets has before the load of scenario repair
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u64).range(0..=1_000_000))]
+    bucket_entries: u64,
     #[command(flatten)]
     migration: MigrationScenario,
     #[command(flatten)]
@@ -331,8 +338,7 @@ impl ScenarioOptions {
         let recovery_time = format!("{}ms", self.scale_count(EVASIVE_RECOVERY_MS, 5_000));
         plan.common.ledger_setting.push(toml::Table::from_iter([("max_recovery_time".into(), recovery_time.into())]));
         for number in first_number..first_number + first_number.div_ceil(10) {
-            let indexes = rand::seq::index::sample(&mut random, usize::from(self.providers) - 1, 3);
-            plan.placement.insert(number, [0, 1, 2].map(|position| indexes.index(position) as u16 + 1));
+            plan.placement.insert(number, self.draw_other_providers(&mut random));
             plan.bucket_numbers.push(number);
         }
         let detection_timeout = Duration::from_millis(self.get_detection_timeout_ms()) * AVOIDANCE_HIT_COUNT;
@@ -374,15 +380,28 @@ impl ScenarioOptions {
         let (bucket_count, pass_ms) =
             (self.scale_count(REPAIR_BUCKET_COUNT, 1), self.scale_count(REPAIR_PASS_MS, 4_000));
         let mut random = SmallRng::seed_from_u64(self.common.seed);
-        let build_arrival =
-            |index| build_append(&mut random, index * pass_ms * 1000 / bucket_count, index % bucket_count);
-        let arrivals = (0..MAX_REPAIR_PASS_COUNT * bucket_count).map(build_arrival).collect();
+        let total_count = bucket_count + bucket_count.div_ceil(REPAIR_OTHER_BUCKET_DIVISOR);
+        // The stride spreads the other buckets' writes over each pass.
+        let build_arrival = |index| {
+            build_append(&mut random, index * pass_ms * 1000 / total_count, index * REPAIR_STRIDE % total_count)
+        };
+        let arrivals = (0..MAX_REPAIR_PASS_COUNT * total_count).map(build_arrival).collect();
         let faults = [Action::Kill, Action::WipeDisk].map(|action| Fault::new(pass_ms, action, NodeName::Provider(0)));
-        let mut plan = self.assemble_plan(Default::default(), bucket_count, arrivals, faults.into());
+        let mut plan = self.assemble_plan(Default::default(), total_count, arrivals, faults.into());
         plan.placement = self.place_on_first_provider(bucket_count, &mut random);
+        plan.placement
+            .extend((bucket_count..total_count).map(|number| (number, self.draw_other_providers(&mut random))));
+        let (entry_count, blob_size) = (self.bucket_entries, self.migration.blob_size.clone());
+        plan.migrations.preload = Some(Preload { bucket_count: bucket_count as u32, entry_count, blob_size });
         plan.migrations.destruction_us = Some(pass_ms * 1000);
         plan.common.repair_delay.get_or_insert(REPAIR_DELAY);
         Ok(plan)
+    }
+
+    /// Returns three random providers other than provider 0.
+    fn draw_other_providers(&self, random: &mut SmallRng) -> [u16; 3] {
+        let indexes = rand::seq::index::sample(random, usize::from(self.providers) - 1, 3);
+        [0, 1, 2].map(|position| indexes.index(position) as u16 + 1)
     }
 
     /// Places each bucket on provider 0 and two random others.

@@ -1,10 +1,10 @@
-//! Fills a bucket before the load starts.
+//! Fills buckets before the load starts.
 
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
 use bucketlog_client::{Bucket, Saved};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -16,29 +16,43 @@ use crate::progress::create_progress_bar;
 const MAX_BATCH_ENTRIES: u64 = 1024;
 const MAX_BATCH_BYTES: u64 = 16 << 20;
 const MAX_CONCURRENT_BATCHES: usize = 4;
+/// With several buckets, a batch has the entries of one extent of a full provider's bulk disk.
+const EXTENT_ENTRY_COUNT: u64 = 8;
+const MAX_CONCURRENT_EXTENTS: usize = 256;
 const DEVICE: u32 = u32::MAX - 1;
 
-/// The entries that bucket 0 has at time 0.
+/// The entries that each of the first `bucket_count` buckets has at time 0.
 #[derive(Clone, Debug)]
 pub struct Preload {
+    pub bucket_count: u32,
     pub entry_count: u64,
     pub blob_size: RangeInclusive<u32>,
 }
 
 impl Preload {
     /// Returns the writes as operations that ended at time 0, so that they are checked like all others.
-    pub async fn fill_bucket(&self, table: &BucketTable) -> Result<Vec<Operation>> {
-        let progress = create_progress_bar("filling the bucket", self.entry_count as usize);
-        let batch_length = (MAX_BATCH_BYTES / u64::from(*self.blob_size.end()).max(1)).min(MAX_BATCH_ENTRIES);
-        let spawn_batch = |start: u64| {
+    pub async fn fill_buckets(&self, table: &BucketTable) -> Result<Vec<Operation>> {
+        let total_count = self.entry_count as usize * self.bucket_count as usize;
+        let progress = create_progress_bar("filling the buckets", total_count);
+        let (batch_length, batch_count) = match self.bucket_count {
+            1 => (
+                (MAX_BATCH_BYTES / u64::from(*self.blob_size.end()).max(1)).min(MAX_BATCH_ENTRIES),
+                MAX_CONCURRENT_BATCHES,
+            ),
+            _ => (EXTENT_ENTRY_COUNT, MAX_CONCURRENT_EXTENTS),
+        };
+        let spawn_batch = |(start, bucket_index): (u64, u32)| {
             let count = batch_length.min(self.entry_count - start);
-            tokio::spawn(append_random_blobs(table.attach_bucket(0, None), count, self.blob_size.clone()))
+            let batch = append_random_blobs(table.attach_bucket(bucket_index, None), count, self.blob_size.clone());
+            let set_bucket = move |operation| Operation { bucket_index, ..operation };
+            tokio::spawn(batch.map_ok(move |operations| operations.into_iter().map(set_bucket)))
         };
         let starts = (0..self.entry_count).step_by(batch_length as usize);
-        let mut batches = stream::iter(starts).map(spawn_batch).buffer_unordered(MAX_CONCURRENT_BATCHES);
-        let mut operations = Vec::with_capacity(self.entry_count as usize);
+        let batches = starts.flat_map(|start| (0..self.bucket_count).map(move |index| (start, index)));
+        let mut batches = stream::iter(batches).map(spawn_batch).buffer_unordered(batch_count);
+        let mut operations = Vec::with_capacity(total_count);
         while let Some(batch) = batches.next().await {
-            operations.extend(batch?.context("cannot fill the bucket")?);
+            operations.extend(batch?.context("cannot fill a bucket")?);
             progress.set_position(operations.len() as u64);
         }
         Ok(operations)

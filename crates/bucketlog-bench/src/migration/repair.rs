@@ -1,5 +1,6 @@
 //! Measures how the ledger replaces provider 0, which the fault schedule destroys.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,9 @@ use bucketlog_client::Client;
 use bucketlog_proof::ProviderId;
 use serde::Serialize;
 
+use crate::history::Operation;
 use crate::load::generator::Generator;
+use crate::report::Latencies;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The load continues for this long after the repair.
@@ -24,6 +27,39 @@ pub struct RepairReport {
     pub activated_seconds: f64,
     /// Until every replacement has confirmed its copy and passed a storage challenge.
     pub verified_seconds: f64,
+    /// The blobs that those buckets held when the first repair began.
+    pub repaired_bytes: u64,
+    /// Their rate from then until `activated_seconds`.
+    pub repaired_bytes_per_second: f64,
+    /// The p99 of the other buckets' writes in the second half of the time before the destruction, and during the repairs.
+    pub before_p99_ms: f64,
+    pub other_buckets_p99_ms: f64,
+    /// From the start of the load.
+    pub destruction_us: u64,
+}
+
+impl RepairReport {
+    /// Adds the figures that follow from `operations`. The destroyed provider's buckets have the lowest indexes.
+    pub fn add_operations(self, operations: &[Operation]) -> Self {
+        let [start_us, end_us] =
+            [self.start_seconds, self.activated_seconds].map(|seconds| self.destruction_us + (seconds * 1e6) as u64);
+        let (repaired, others) = operations.split_at(
+            operations.partition_point(|operation| u64::from(operation.bucket_index) < self.repaired_bucket_count),
+        );
+        let saved = repaired.iter().filter(|operation| operation.is_saved() && operation.end_us <= start_us);
+        let repaired_bytes = saved.map(|operation| u64::from(operation.blob_length)).sum();
+        let get_p99_ms = |period_us: Range<u64>| {
+            Latencies::from_operations(others.iter().filter(|operation| period_us.contains(&operation.start_us)))
+                .saved_p99_ms
+        };
+        Self {
+            repaired_bytes,
+            repaired_bytes_per_second: repaired_bytes as f64 * 1e6 / (end_us - start_us).max(1) as f64,
+            before_p99_ms: get_p99_ms(self.destruction_us / 2..self.destruction_us),
+            other_buckets_p99_ms: get_p99_ms(start_us..end_us),
+            ..self
+        }
+    }
 }
 
 /// Waits until no bucket depends on `provider`, which is destroyed at `destruction_us`, and then ends the load.
@@ -56,6 +92,8 @@ pub async fn watch_repair(
                 start_seconds,
                 activated_seconds,
                 verified_seconds: seconds,
+                destruction_us,
+                ..Default::default()
             });
         }
         ensure!(now_us < generator.get_end_us(), "the load ended before the repair, with {custody:?}");

@@ -19,7 +19,9 @@ pub struct MigrationReport {
     /// From the request until the owner has verified the new epoch.
     pub duration_p50_ms: f64,
     pub duration_max_ms: f64,
-    /// From the first request until the last result.
+    /// The time of the first request.
+    pub start_us: u64,
+    /// From then until the last result.
     pub total_seconds: f64,
     /// The entries and blob bytes at the seals, each counted once.
     pub moved_entry_count: u64,
@@ -80,6 +82,7 @@ impl MigrationReport {
             unfinished_count: list_by_outcome(Outcome::Unavailable).count(),
             duration_p50_ms: get_percentile_ms(&mut durations_us, 500),
             duration_max_ms: get_percentile_ms(&mut durations_us, 1000),
+            start_us,
             total_seconds,
             moved_entry_count: list_by_outcome(Outcome::Ok).map(|operation| operation.size).sum(),
             moved_bytes,

@@ -26,9 +26,9 @@ const WARM_UP_US: u64 = 1_000_000;
 #[derive(Args, Debug)]
 #[command(next_help_heading = "Options of scenario migration")]
 pub struct MigrationScenario {
-    /// Blob size in bytes, log-uniform
+    /// Size of the blobs in bytes, log-uniform. In scenario repair, that of --bucket-entries
     #[arg(long, value_name = "MIN..MAX", default_value = "64..256", value_parser = parse_size_range)]
-    blob_size: RangeInclusive<u32>,
+    pub blob_size: RangeInclusive<u32>,
     /// Use the running network of this genesis file instead of starting a cluster
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
@@ -52,7 +52,11 @@ impl MigrationScenario {
             read_fraction: f64::from(READ_RATE) / f64::from(WRITE_RATE + READ_RATE),
             blob_size: self.blob_size.clone(),
         };
-        let preload = Preload { entry_count: (ENTRY_COUNT * scale).ceil() as u64, blob_size: self.blob_size.clone() };
+        let preload = Preload {
+            bucket_count: 1,
+            entry_count: (ENTRY_COUNT * scale).ceil() as u64,
+            blob_size: self.blob_size.clone(),
+        };
         let arrivals = vec![build_migration(WARM_UP_US + MARGIN_US, 0, Some([3, 4, 5]))];
         Ok(Plan {
             network,
