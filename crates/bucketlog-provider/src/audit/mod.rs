@@ -5,6 +5,7 @@ mod answer;
 mod auditor;
 mod challenges;
 mod commitment;
+mod declarations;
 mod deletions;
 mod escalation;
 mod fetch_authorization;
@@ -35,7 +36,8 @@ pub(crate) use self::fetch_authorization::{limit_fetch, limit_fetch_locally, wit
 pub(crate) use self::hook::limit_read;
 pub use self::hook::{BlobHook, RepairMode};
 pub(crate) use self::possession::is_payer_or_manager;
-pub(crate) use self::recovery::{declare_entry_loss, report_refused_fetch};
+pub(crate) use self::recovery::report_refused_fetch;
+pub(crate) use self::repair::repair_entry;
 pub(crate) use self::responder::{PeerAudit, answer_peer_audit};
 use crate::metrics::Counter;
 use crate::reader::{ReadError, ReadThreads};
@@ -52,8 +54,10 @@ pub(crate) struct Audits {
     pub claims: possession::PendingClaims,
     ages: ages::EntryAges,
     attempts: challenges::Attempts,
+    declarations: declarations::Declarations,
     leases: fetch_authorization::Leases,
     recovery: recovery::RecoveryState,
+    transfers: repair::Transfers,
 }
 
 #[derive(Default)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::audit::{AuditOperation, ByteRange, Loss, Recovery, RecoveryKind};
-use bucketlog_proof::{BucketId, DirectVerifier, HashedRange, SignedCheckpoint};
+use bucketlog_proof::{DirectVerifier, HashedRange, SignedCheckpoint};
 use bucketlog_protocol::api::{FetchRequest, FetchResponse, Refusal};
 use bucketlog_protocol::storage::BucketState;
 use foldhash::HashMap;
@@ -12,9 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::answer::is_entry_lost;
 use super::hook::is_evasive;
-use super::repair::{MAX_DECLARED_ENTRY_COUNT, declare_disk_damage};
 use super::{TICK_INTERVAL, create_ticker, submit_audit};
 use crate::error::SessionError;
 use crate::node::run_blocking;
@@ -32,14 +30,10 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_REFUSAL_COUNT: usize = 1024;
 /// How long entries that no peer supplies prolong the recovery from a disk loss.
 const MISSING_ENTRY_TIMEOUT: Duration = Duration::from_hours(1);
-/// More than [`MAX_DECLARED_ENTRY_COUNT`] lost entries within this time are declared as a damaged disk.
-const LOSS_WINDOW: Duration = Duration::from_mins(10);
 const FOREIGN_SEGMENT_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct RecoveryState {
-    /// When each entry within the last [`LOSS_WINDOW`] was declared lost.
-    loss_times: Mutex<HashMap<(BucketId, u64), Instant>>,
     pub period_change: Notify,
     period: Mutex<Option<Recovery>>,
     refusals: Mutex<HashMap<FetchRequest, RefusedFetch>>,
@@ -56,14 +50,6 @@ struct RefusedFetch {
 impl RecoveryState {
     pub fn has_lost_disk(&self) -> bool {
         self.period.lock().is_some_and(|period| period.kind == RecoveryKind::DiskLoss)
-    }
-
-    /// Counts a lost entry once. Returns true, and restarts the count, if it exceeds [`MAX_DECLARED_ENTRY_COUNT`].
-    fn count_loss(&self, bucket: BucketId, sequence: u64) -> bool {
-        let mut times = self.loss_times.lock();
-        times.retain(|_, time| time.elapsed() < LOSS_WINDOW);
-        times.insert((bucket, sequence), Instant::now());
-        (times.len() > MAX_DECLARED_ENTRY_COUNT).then(|| times.clear()).is_some()
     }
 
     /// Removes and returns the fetches that are still refused.
@@ -192,26 +178,4 @@ async fn report_refused_range(session: &Arc<Session>, request: FetchRequest, sig
         let result = submit_audit(session, AuditOperation::ReportUndelivered(Loss { bucket, bytes })).await;
         tracing::warn!(%bucket, ?bytes, ?result, "reported entries that no peer supplies");
     }
-}
-
-/// Declares that entry `sequence` is lost, unless it may be intact.
-pub(crate) async fn declare_entry_loss(session: &Arc<Session>, bucket: BucketId, sequence: u64) {
-    let find_range = move |session: &Session, state: BucketState| {
-        let bytes = session.store.get_entry_bytes(&bucket, sequence)?;
-        Ok(is_entry_lost(session, &state.checkpoint, sequence)?.then_some(bytes))
-    };
-    let result = session.reader.background_threads.read_bucket(session, bucket, find_range).await;
-    // Peers supply empty blobs freely.
-    let Some(bytes) = result.ok().flatten().filter(|bytes| bytes.get_length() > 0) else { return };
-    // Reads find a large damage entry by entry, and can be faster than the scrub.
-    let state = &session.audits.recovery;
-    if !state.has_lost_disk() && state.count_loss(bucket, sequence) {
-        declare_disk_damage(session).await;
-        if state.has_lost_disk() {
-            return;
-        }
-    }
-    let result = submit_audit(session, AuditOperation::DeclareLoss(Loss { bucket, bytes })).await;
-    tracing::warn!(%bucket, ?bytes, ?result, "declared a loss on the ledger");
-    session.audits.counters.declared_losses.add(result.is_ok().into());
 }

@@ -1,195 +1,236 @@
-//! Copies the entries that the store lacks from peers, whether a sector, a segment or a disk has held them.
+//! Copies the entries that the store lacks from peers, whether a read, the scrub or a start has found them missing.
+//!
+//! A [`Transfer`] asks the other primaries, [declares](super::declarations) the loss if they refuse, and asks them again. An
+//! entry starts one transfer at a time. That outlives the read that began it, which may time out first on a slow link.
 
+use std::collections::hash_map;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::audit::AuditOperation;
-use bucketlog_proof::{BucketId, Entry};
+use bucketlog_proof::{BucketId, ProviderId};
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_protocol::storage::Role;
 use bucketlog_protocol::{LogReader, Storage, StorageError};
 use bucketlog_store::Store;
-use foldhash::{HashMap, HashSet};
-use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, sleep, timeout};
+use foldhash::HashMap;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
+use super::declarations::{declare_entry_loss, declare_large_damage};
 use super::scrub::run_disk_step;
-use super::{RepairMode, TICK_INTERVAL, submit_audit};
+use super::{RepairMode, TICK_INTERVAL};
 use crate::error::SessionError;
 use crate::node::run_blocking;
 use crate::peer;
 use crate::session::Session;
 
-/// Up to this many missing entries are declared one by one, for a fee. More start a recovery period.
-pub(super) const MAX_DECLARED_ENTRY_COUNT: usize = 32;
-const CONCURRENT_FETCH_COUNT: usize = 16;
-/// Each declaration costs a fee or a part of the allowance, so one that did not help is repeated ever more rarely.
-const DECLARATION_BACKOFF: Backoff = Backoff::new(Duration::from_secs(15), Duration::from_hours(7 * 24));
-const DECLARATION_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_REMEMBERED_COUNT: usize = 4096;
-const FETCH_TIMEOUT: Duration = Duration::from_mins(5);
+const CONCURRENT_TRANSFER_COUNT: usize = 16;
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(15), Duration::from_mins(5));
+const SOURCE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The check of the store continues without a transfer that takes longer.
+const TRANSFER_TIMEOUT: Duration = Duration::from_mins(5);
 const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-type EntryRange = (BucketId, Range<u64>);
-
-/// When each entry, or with `None` the whole disk, may be declared again.
+/// By first entry. Each receiver gets the number of repaired entries.
 #[derive(Default)]
-struct Declarations(HashMap<Option<(BucketId, u64)>, (Instant, Backoff)>);
+pub(super) struct Transfers(Mutex<HashMap<(BucketId, u64), watch::Receiver<u64>>>);
 
-impl Declarations {
-    fn take_permit(&mut self, subject: Option<(BucketId, u64)>) -> bool {
-        let now = Instant::now();
-        if self.0.len() >= MAX_REMEMBERED_COUNT && subject.is_some() && !self.0.contains_key(&subject) {
-            return false;
-        }
-        let (time, backoff) = self.0.entry(subject).or_insert((now, DECLARATION_BACKOFF));
-        (*time <= now).then(|| *time = now + backoff.take_delay()).is_some()
-    }
+/// The repair of as many of `sequences` as one response holds.
+struct Transfer {
+    session: Arc<Session>,
+    bucket: BucketId,
+    sequences: Range<u64>,
+    /// True if a read waits for it, which may be that of a challenge.
+    is_awaited: bool,
 }
 
+struct Source {
+    peer: ProviderId,
+    /// Held during a fetch, so that the second pass repeats none that is in transit.
+    fetch_lock: tokio::sync::Mutex<()>,
+}
+
+/// The number of repaired entries and the length of their blobs, unless there is none.
+type CopyResult = Result<Option<(u64, usize)>, StorageError>;
+
+/// Repairs an entry that a read has found damaged. Returns false if no peer supplies it.
+pub(crate) async fn repair_entry(session: &Arc<Session>, bucket: BucketId, sequence: u64) -> bool {
+    Transfer { session: session.clone(), bucket, sequences: sequence..sequence + 1, is_awaited: true }.run().await > 0
+}
+
+/// Repairs all that the store lists as missing.
 pub(super) async fn repair_damage(session: Arc<Session>) -> Result<(), SessionError> {
-    let (hook, mut declarations) = (session.node.config.blob_hook.as_ref(), Declarations::default());
-    // The first entry of each range that no peer has supplied during a recovery period.
-    let mut failures = HashSet::default();
     loop {
         let step = run_disk_step(&session, Store::check_damage).await?;
-        let Some(step) = step.filter(|_| hook.is_none_or(|hook| hook.get_repair_mode() != RepairMode::None)) else {
+        let Some(mut step) = step.filter(|_| get_repair_mode(&session) != RepairMode::None) else {
             if session.store.get_repair_progress().incomplete_range_count == 0 {
-                (declarations, failures) = Default::default();
+                session.audits.declarations.reset_permits();
             }
             sleep(TICK_INTERVAL).await;
             continue;
         };
-        if step.damaged.is_empty() {
-            continue;
-        }
-        // The scrub finds a large damage in many steps.
-        let new_count = step.damaged.iter().filter(|entry| !declarations.0.contains_key(&Some(**entry))).count();
-        let is_large = declarations.0.len() + new_count > MAX_DECLARED_ENTRY_COUNT || step.is_disk_lost;
-        if is_large && !session.audits.recovery.has_lost_disk() && declarations.take_permit(None) {
-            declare_disk_damage(&session).await;
-        }
-        // A second transfer would share a slow link with the first. A later check finds the entry if that one fails.
-        let mut damaged = step.damaged;
-        damaged.retain(|&(bucket, sequence)| !session.reader.is_repairing(bucket, sequence));
-        if damaged.is_empty() {
-            sleep(TICK_INTERVAL).await;
-            continue;
-        }
-        let remaining = copy_entries(&session, damaged).await?;
+        declare_large_damage(&session, &step).await;
         if session.peers.count_connected() == 0 {
             continue;
         }
-        if session.audits.recovery.has_lost_disk() {
-            // Peers refuse a copy that was confirmed after the period began, until there is a new period.
-            let is_repeated =
-                remaining.iter().any(|(bucket, sequences)| failures.contains(&(*bucket, sequences.start)));
-            if is_repeated && declarations.take_permit(None) {
-                declare_disk_damage(&session).await;
-                copy_entries(&session, list_entries(remaining).collect()).await?;
-                continue;
-            }
-            if failures.len() >= MAX_REMEMBERED_COUNT {
-                failures.clear();
-            }
-            failures.extend(remaining.iter().map(|(bucket, sequences)| (*bucket, sequences.start)));
-            continue;
-        }
-        for (bucket, sequence) in list_entries(remaining).take(MAX_DECLARED_ENTRY_COUNT) {
-            if declarations.take_permit(Some((bucket, sequence)))
-                && !matches!(session.reader.background_threads.repair_entry(&session, bucket, sequence).await, Ok(true))
-            {
-                tracing::error!(%bucket, sequence, "no peer supplied a damaged entry; the repair retries");
-            }
-        }
+        step.damaged.sort_unstable();
+        step.damaged.dedup();
+        let groups = step.damaged.chunk_by(|left, right| (left.0, left.1 + 1) == *right);
+        let ranges = Vec::from_iter(groups.map(|group| (group[0].0, group[0].1..group[0].1 + group.len() as u64)));
+        let repair = |(bucket, sequences)| repair_range(&session, bucket, sequences);
+        stream::iter(ranges).for_each_concurrent(CONCURRENT_TRANSFER_COUNT, repair).await;
     }
 }
 
-fn list_entries(ranges: Vec<EntryRange>) -> impl Iterator<Item = (BucketId, u64)> {
-    ranges.into_iter().flat_map(|(bucket, sequences)| sequences.map(move |sequence| (bucket, sequence)))
-}
-
-pub(super) async fn declare_disk_damage(session: &Session) {
-    let result = timeout(DECLARATION_TIMEOUT, submit_audit(session, AuditOperation::DeclareDiskDamage)).await;
-    tracing::warn!(?result, "declared a damaged disk on the ledger");
-    if let Ok(Ok(_)) = result {
-        timeout(DECLARATION_TIMEOUT, super::recovery::update_period(session)).await.ok();
-    }
-}
-
-/// Copies the entries that peers supply without a further declaration, and returns the others.
-async fn copy_entries(
-    session: &Arc<Session>,
-    mut entries: Vec<(BucketId, u64)>,
-) -> Result<Vec<EntryRange>, StorageError> {
-    entries.sort_unstable();
-    entries.dedup();
-    let groups = entries.chunk_by(|left, right| (left.0, left.1 + 1) == *right);
-    let ranges = Vec::from_iter(groups.map(|group| (group[0].0, group[0].1..group[0].1 + group.len() as u64)));
-    let copies = stream::iter(ranges).map(|range| copy_range(session, range));
-    copies.buffer_unordered(CONCURRENT_FETCH_COUNT).try_concat().await
-}
-
-/// Takes each entry from the first peer that has it, and returns the entries that remain.
-async fn copy_range(
-    session: &Arc<Session>,
-    (bucket, mut sequences): EntryRange,
-) -> Result<Vec<EntryRange>, StorageError> {
-    let store = session.store.clone();
-    let Some(state) = run_blocking(move || store.load_bucket(&bucket)).await? else { return Ok(Vec::new()) };
-    let record = if let Role::Joining { source } = state.info.role { source } else { state.info.record };
-    let mut peers = record.primaries.0.to_vec();
-    peers.retain(|peer| *peer != session.id() && session.peers.get_outbox(peer).is_some());
-    let (shift, mut remaining) = (rand::random_range(0..peers.len().max(1)), Vec::new());
-    peers.rotate_left(shift);
-    // An entry that both peers lack must not hide the later ones. After two in a row they probably refuse all, so
-    // the copy jumps ahead at random, and the next check has another chance at the entries between.
+/// A later check lists the entries that remain.
+async fn repair_range(session: &Arc<Session>, bucket: BucketId, mut sequences: Range<u64>) {
     let mut is_previous_skipped = false;
-    while !sequences.is_empty() {
-        let start = sequences.start;
-        for peer in &peers {
-            while !session.store.has_copy_capacity() && session.store.has_free_space() {
-                sleep(CAPACITY_POLL_INTERVAL).await;
-            }
-            if sequences.is_empty() || !session.store.has_reserve() {
-                break;
-            }
-            let Ok(Some(entries)) =
-                timeout(FETCH_TIMEOUT, peer::fetch_entries(session, peer, bucket, sequences.clone())).await
-            else {
-                continue;
-            };
-            let (store, range) = (session.store.clone(), sequences.clone());
-            let (count, byte_count) = run_blocking(move || store_entries(&store, &bucket, range, &entries)).await?;
-            session.counters.repaired_entries.add(count);
-            session.counters.repaired_bytes.add(byte_count);
-            sequences.start += count as u64;
+    while !sequences.is_empty() && session.store.has_reserve() {
+        while !session.store.has_copy_capacity() && session.store.has_free_space() {
+            sleep(CAPACITY_POLL_INTERVAL).await;
         }
-        let is_skipped = sequences.start == start;
-        if is_skipped {
-            sequences.start =
-                if is_previous_skipped { rand::random_range(start + 1..=sequences.end) } else { start + 1 };
-            remaining.push((bucket, start..sequences.start));
-        }
-        is_previous_skipped = is_skipped;
+        let transfer = Transfer { session: session.clone(), bucket, sequences: sequences.clone(), is_awaited: false };
+        let count = timeout(TRANSFER_TIMEOUT, transfer.run()).await.unwrap_or(0);
+        // An entry that both peers lack must not hide the later ones. After two in a row they probably refuse all, so the
+        // repair jumps ahead at random.
+        sequences.start = match count {
+            0 if is_previous_skipped => rand::random_range(sequences.start + 1..=sequences.end),
+            _ => sequences.start + count.max(1),
+        };
+        is_previous_skipped = count == 0;
     }
-    Ok(remaining)
 }
 
-/// Stores `entries` at `sequences` up to the first one that the log does not have there. Returns their number and length. Blocks.
-fn store_entries(
-    store: &Store,
-    bucket: &BucketId,
-    sequences: Range<u64>,
-    entries: &[Entry],
-) -> Result<(usize, usize), StorageError> {
-    let (mut count, mut byte_count) = (0, 0);
-    for (sequence, entry) in sequences.zip(entries) {
-        if !store.repair_entry(bucket, sequence, entry)? {
-            break;
+fn get_repair_mode(session: &Session) -> RepairMode {
+    session.node.config.blob_hook.as_ref().map_or(RepairMode::DeclareAndFetch, |hook| hook.get_repair_mode())
+}
+
+impl Transfer {
+    /// Starts the transfer, unless one from the same entry is running. Returns the number of entries that it repairs.
+    async fn run(self) -> u64 {
+        let (session, key) = (self.session.clone(), (self.bucket, self.sequences.start));
+        let (sender, mut receiver) = watch::channel(0);
+        match session.audits.transfers.0.lock().entry(key) {
+            hash_map::Entry::Occupied(entry) => receiver = entry.get().clone(),
+            hash_map::Entry::Vacant(entry) => {
+                entry.insert(receiver.clone());
+                session.spawn_task("repair", async move {
+                    let result = self.copy_from_primaries().await;
+                    self.session.audits.transfers.0.lock().remove(&key);
+                    // The store itself ends the session if it cannot continue.
+                    sender.send_replace(
+                        result.inspect_err(|error| tracing::warn!(%error, "a repair failed")).unwrap_or(0),
+                    );
+                    Ok(())
+                });
+            }
         }
-        (count, byte_count) = (count + 1, byte_count + entry.blob.len());
+        receiver.changed().await.map_or(0, |()| *receiver.borrow())
     }
-    Ok((count, byte_count))
+
+    async fn copy_from_primaries(&self) -> Result<u64, StorageError> {
+        let (session, bucket, sequence) = (&self.session, self.bucket, self.sequences.start);
+        let (store, hook) = (session.store.clone(), session.node.config.blob_hook.as_ref());
+        // An earlier transfer may have ended since the failed read. A hook only simulates damage.
+        let may_be_intact = self.is_awaited && hook.is_none();
+        let load_state = move || {
+            let is_intact = may_be_intact && store.read_entries(&bucket, sequence..sequence + 1, 0).is_ok();
+            store.load_bucket(&bucket).map(|state| (state, is_intact))
+        };
+        let (state, is_intact) = run_blocking(load_state).await?;
+        let Some(state) = state.filter(|_| !is_intact && get_repair_mode(session) != RepairMode::None) else {
+            return Ok(is_intact.into());
+        };
+        let record = if let Role::Joining { source } = state.info.role { source } else { state.info.record };
+        let peers = record.primaries.0.into_iter().filter(|peer| *peer != session.id());
+        let mut sources = Vec::from_iter(peers.map(|peer| Source { peer, fetch_lock: Default::default() }));
+        if !self.is_awaited {
+            rand::seq::SliceRandom::shuffle(&mut sources[..], &mut rand::rng());
+            sources.sort_by_key(|source| session.peers.get_outbox(&source.peer).is_none());
+        }
+        let result = tokio::select! {
+            result = self.run_passes(&sources) => result,
+            result = self.retry_idle_sources(&sources) => result,
+        };
+        let Some((count, byte_count)) = result? else { return Ok(0) };
+        tracing::debug!(%bucket, sequence, count, "repaired damaged entries");
+        session.counters.repaired_entries.add(count as usize);
+        session.counters.repaired_bytes.add(byte_count);
+
+        hook.inspect(|hook| hook.handle_repair(&bucket, sequence));
+        Ok(count)
+    }
+
+    /// Unless the entries are recent, peers supply them only after their loss is declared.
+    async fn run_passes(&self, sources: &[Source]) -> CopyResult {
+        let second_pass = async {
+            if get_repair_mode(&self.session) != RepairMode::DeclareAndFetch {
+                return Ok(None);
+            }
+            declare_entry_loss(&self.session, self.bucket, self.sequences.start, self.is_awaited).await;
+            self.try_sources(sources, async { Ok(None) }.boxed()).await
+        };
+        self.try_sources(sources, second_pass.boxed()).await
+    }
+
+    /// Asks the sources that have failed again, for as long as a slow one keeps the transfer running.
+    async fn retry_idle_sources(&self, sources: &[Source]) -> CopyResult {
+        let is_idle = |source: &&Source| {
+            source.fetch_lock.try_lock().is_ok() && self.session.peers.get_outbox(&source.peer).is_some()
+        };
+        let mut backoff = RETRY_BACKOFF;
+        let mut delay = backoff.take_delay();
+        loop {
+            sleep(delay).await;
+            delay = match sources.iter().find(is_idle) {
+                Some(source) if let Some(counts) = self.run_passes(std::slice::from_ref(source)).await? => {
+                    return Ok(Some(counts));
+                }
+                Some(_) => backoff.take_delay(),
+                None => SOURCE_POLL_INTERVAL,
+            };
+        }
+    }
+
+    /// Tries each source and then `fallback`. One that is overdue continues beside the later ones.
+    fn try_sources<'a>(
+        &'a self,
+        sources: &'a [Source],
+        fallback: BoxFuture<'a, CopyResult>,
+    ) -> BoxFuture<'a, CopyResult> {
+        let Some((source, other_sources)) = sources.split_first() else { return fallback };
+        Box::pin(async move {
+            let mut first = self.copy_entries(source).boxed();
+            let others = self.try_sources(other_sources, fallback);
+            let (result, remaining) = tokio::select! {
+                result = &mut first => (result, others),
+                () = peer::wait_until_overdue(&self.session, &source.peer) => {
+                    futures::future::select(first, others).await.into_inner()
+                }
+            };
+            if let Ok(None) = result { remaining.await } else { result }
+        })
+    }
+
+    /// Stores the source's copies, up to the first one that differs from the log's entry.
+    async fn copy_entries(&self, source: &Source) -> CopyResult {
+        let (store, bucket, sequences) = (self.session.store.clone(), self.bucket, self.sequences.clone());
+        let _fetch_lock = source.fetch_lock.lock().await;
+        let entries = peer::fetch_entries(&self.session, &source.peer, bucket, sequences.clone()).await;
+        let store_entries = move || {
+            let (mut count, mut byte_count) = (0, 0);
+            for (sequence, entry) in sequences.zip(entries.iter().flatten()) {
+                if !store.repair_entry(&bucket, sequence, entry)? {
+                    break;
+                }
+                (count, byte_count) = (count + 1, byte_count + entry.blob.len());
+            }
+            Ok((count > 0).then_some((count, byte_count)))
+        };
+        run_blocking(store_entries).await
+    }
 }

@@ -1,6 +1,4 @@
-//! Reads the store off the shards' threads, and repairs damaged entries from peers.
-
-mod repair;
+//! Reads the store off the shards' threads.
 
 use std::sync::Arc;
 
@@ -12,12 +10,10 @@ use bucketlog_protocol::{LogReader, StorageError};
 use bucketlog_store::Store;
 use tokio::sync::Semaphore;
 
-use self::repair::Repairs;
 use crate::node::run_blocking;
 use crate::session::Session;
 
 /// The most threads that read for each purpose. Each has its own, so that none can starve another.
-const CLIENT_THREAD_COUNT: usize = 4;
 const PEER_THREAD_COUNT: usize = 4;
 const CHALLENGE_THREAD_COUNT: usize = 4;
 const BACKGROUND_THREAD_COUNT: usize = 2;
@@ -25,23 +21,18 @@ const BACKGROUND_THREAD_COUNT: usize = 2;
 pub(crate) const MAX_REPAIR_COUNT: usize = MAX_SAMPLE_COUNT as usize;
 
 pub(crate) struct Reader {
-    /// Repairs what the reads of clients find damaged.
-    pub client_threads: ReadThreads,
     pub peer_threads: ReadThreads,
     pub challenge_threads: ReadThreads,
     pub background_threads: ReadThreads,
-    repairs: Repairs,
 }
 
 impl Default for Reader {
     fn default() -> Self {
         let create_threads = |count| ReadThreads(Arc::new(Semaphore::new(count)));
         Self {
-            client_threads: create_threads(CLIENT_THREAD_COUNT),
             peer_threads: create_threads(PEER_THREAD_COUNT),
             challenge_threads: create_threads(CHALLENGE_THREAD_COUNT),
             background_threads: create_threads(BACKGROUND_THREAD_COUNT),
-            repairs: Repairs::default(),
         }
     }
 }
@@ -108,7 +99,7 @@ impl ReadThreads {
         for _ in 0..MAX_REPAIR_COUNT {
             match self.read_bucket(session, bucket, read.clone()).await {
                 Err(ReadError::Storage(StorageError::DamagedEntry { sequence, .. }))
-                    if self.repair_entry(session, bucket, sequence).await? => {}
+                    if crate::audit::repair_entry(session, bucket, sequence).await => {}
                 result => return result,
             }
         }

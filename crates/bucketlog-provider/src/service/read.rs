@@ -291,13 +291,7 @@ impl ReadCall {
                 Ok(Some(result)) => return Ok(result),
                 Err(ReadError::Storage(StorageError::DamagedEntry { bucket, sequence }))
                     if repair_count < MAX_REPAIR_COUNT
-                        && self
-                            .session
-                            .reader
-                            .client_threads
-                            .repair_entry(&self.session, bucket, sequence)
-                            .boxed()
-                            .await? =>
+                        && crate::audit::repair_entry(&self.session, bucket, sequence).boxed().await =>
                 {
                     repair_count += 1;
                 }
