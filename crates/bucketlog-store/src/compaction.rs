@@ -146,6 +146,7 @@ impl Shared {
             // The deletions and checkpoints that made records unnecessary must survive a power loss.
             journal.block_until_durable(journal.get_end())?;
             journal.segments.install_compacted(positions.clone(), disk_index, file_bytes)?;
+            journal.segments.write_compacted_parity(&positions);
             self.handle_compaction(positions);
             self.journal_compactor.written_bytes.fetch_add(file_bytes, Ordering::Relaxed);
             Ok(file_bytes)

@@ -331,6 +331,14 @@ impl Shared {
     }
 
     pub fn read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
+        let positions = staged.position..staged.position + u64::from(staged.length);
+        match self.try_read_staged(staged) {
+            Err(_) if self.journal.segments.restore_blocks(positions)? => self.try_read_staged(staged),
+            result => result,
+        }
+    }
+
+    fn try_read_staged(&self, staged: StagedId) -> Result<Vec<SignedEntry>, StorageError> {
         let location = Location { position: staged.position, length: staged.length };
         let bytes = Bytes::from(self.journal.read_bytes(location)?.unwrap_or_default());
         let decode_staged = |offset: usize| {

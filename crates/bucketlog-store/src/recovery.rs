@@ -211,7 +211,13 @@ fn replay_journal<'a>(
 }
 
 fn contains_snapshot_record(segments: &Segments, seed: u64, id: SnapshotId) -> Result<bool, StorageError> {
-    let record = DamagedRecord::read(segments, seed, id.location.position..id.location.get_end())?;
+    let positions = id.location.position..id.location.get_end();
+    let record = match DamagedRecord::read(segments, seed, positions.clone()) {
+        Ok(None) | Err(_) if segments.restore_blocks(positions.clone())? => {
+            DamagedRecord::read(segments, seed, positions)?
+        }
+        result => result?,
+    };
     // A flipped bit leaves the header or the nonce, and either shows that the journal was not replaced.
     if let Some(record) = record {
         return Ok(record.kind == RecordKind::IndexSnapshot

@@ -15,6 +15,7 @@ use crate::identity::DiskIdentity;
 use crate::journal::Journal;
 use crate::journal::frame::RecordKind;
 use crate::journal::listing::{Listing, SegmentFile};
+use crate::journal::parity::JournalParity;
 use crate::journal::segments::Segments;
 use crate::progress::is_disk_full;
 use crate::record::BootRecord;
@@ -89,6 +90,7 @@ impl Store {
         let mut segments = Segments::new(disks, &listing.live_files);
         segments.footers = Footers::list(segments.disks().iter().map(|disk| &disk.root), identity.get_frame_seed());
         segments.footers.discard_files(|_| !listing.conflicts.is_empty());
+        segments.parity = JournalParity::list(&*directory.root);
         let (
             Recovery { mut state, tree, end, truncated_buckets, unknown_buckets, gaps, damaged_ranges, .. },
             has_stored_index,

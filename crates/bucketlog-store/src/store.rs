@@ -401,6 +401,7 @@ impl Workers {
         let mut join_results = threads.drain(..).map(JoinHandle::join);
         // The sync thread is first. Once it has exited, the flush thread must not wait for it.
         join_results.next();
+        self.shared.journal.segments.parity.close_file();
         self.shared.journal.set_failure(io::Error::other("the store is closed").into());
         self.shared.tree.start_close();
         join_results.for_each(drop);

@@ -5,6 +5,7 @@ Needs strace. CONTROL=1 does not block `mkdir`.
 """
 
 import re
+import shutil
 import signal
 import struct
 import subprocess
@@ -28,6 +29,7 @@ def damage_update(data_directory, bucket, index):
     data = bytearray(path.read_bytes())
     data[start + 41 : start + 49] = bytes(byte ^ 0xFF for byte in data[start + 41 : start + 49])
     path.write_bytes(data)
+    shutil.rmtree(data_directory / "journal-parity", ignore_errors=True)
 
 
 def run_test():

@@ -17,8 +17,9 @@ fn damage_pattern(cluster: &Cluster, index: usize, pattern: &[u8]) {
     flip_bits(cluster, index, pattern, 0b11);
 }
 
-/// Flips the bits of `mask` in each copy of `pattern` in the journal of provider `index`, which is stopped.
+/// Flips the bits of `mask` in each copy of `pattern` in the journal of provider `index`, which is stopped, and deletes its parity.
 fn flip_bits(cluster: &Cluster, index: usize, pattern: &[u8], mask: u8) {
+    fs::remove_dir_all(cluster.configs[index].data_directory.join("journal-parity")).unwrap();
     let mut copy_count = 0;
     for segment in fs::read_dir(cluster.configs[index].data_directory.join("journal")).unwrap() {
         let path = segment.unwrap().path();

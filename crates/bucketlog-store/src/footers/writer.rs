@@ -146,6 +146,7 @@ impl Store {
         if end > hole.start {
             builder.items.iter_mut().for_each(|item| item.positions.end = item.positions.end.min(end));
             shared.write_footer(hole.start..end, builder.items, None)?;
+            shared.journal.segments.remove_obsolete_parity();
         }
         Ok(Some(check.step))
     }

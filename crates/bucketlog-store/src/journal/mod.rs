@@ -11,6 +11,7 @@ mod encoded;
 pub(crate) mod frame;
 pub(crate) mod listing;
 mod pacing;
+pub(crate) mod parity;
 mod recent;
 pub(crate) mod restoration;
 pub(crate) mod scan;

@@ -14,7 +14,7 @@ use crate::footers::summary::{copy_record, expand_summary, get_copied_body};
 use crate::footers::{FooterFile, FooterItem};
 use crate::progress::is_device_error;
 
-/// Decodes the record at `location` from the result of its read, or else from its footer. Returns `None` if it is gone.
+/// Decodes the record at `location` from the result of its read, its parity or its footer. Returns `None` if it is gone.
 pub(crate) fn decode_or_restore<T: BorshDeserialize>(
     segments: &Segments,
     seed: u64,
@@ -22,20 +22,26 @@ pub(crate) fn decode_or_restore<T: BorshDeserialize>(
     location: Location,
     read_result: io::Result<Option<Vec<u8>>>,
 ) -> io::Result<Option<T>> {
+    let decode_bytes = |bytes: &[u8]| decode_record(bytes, seed, location.position, kind);
+    let read_result = match read_result {
+        Ok(Some(bytes)) if let Some(record) = decode_bytes(&bytes) => return Ok(Some(record)),
+        Err(error) if !is_device_error(&error) => return Err(error),
+        result => result,
+    };
+    if segments.restore_blocks(location.position..location.get_end())?
+        && let Some(record) = segments.read_bytes(location).ok().and_then(|bytes| decode_bytes(&bytes))
+    {
+        return Ok(Some(record));
+    }
     let find_item = || segments.footers.find_item(kind, location.position);
     match read_result {
-        Ok(bytes) => match decode_record(&bytes.unwrap_or_default(), seed, location.position, kind) {
-            None if !segments.is_removed(location) => {
-                Ok(find_item()?.and_then(|item| borsh::from_slice(&expand_summary(&item.summary)?).ok()))
-            }
-            record => Ok(record),
-        },
+        Ok(_) if segments.is_removed(location) => Ok(None),
+        Ok(_) => Ok(find_item()?.and_then(|item| borsh::from_slice(&expand_summary(&item.summary)?).ok())),
         // The signatures that a summary lacks may still be on the disk.
-        Err(error) if is_device_error(&error) => {
+        Err(error) => {
             let copy = find_item()?.and_then(|item| borsh::from_slice(get_copied_body(&item.summary)?).ok());
             copy.map(Some).ok_or(error)
         }
-        Err(error) => Err(error),
     }
 }
 

@@ -183,6 +183,7 @@ impl Scanner<'_> {
         may_be_torn: bool,
         visit_item: &mut impl FnMut(ScanItem<'_>) -> Result<(), StorageError>,
     ) -> Result<Option<u64>, StorageError> {
+        let mut restored_position = None;
         while position < end {
             let header = self.read_header(position)?;
             if let Some(header) = header
@@ -192,6 +193,16 @@ impl Scanner<'_> {
                 visit_item(ScanItem::Record { kind: header.kind, location, body })?;
                 position = location.get_end();
                 continue;
+            }
+            // Peers hold the second copy of an entry.
+            if header.is_none_or(|header| header.kind != RecordKind::Entry)
+                && restored_position.replace(position) != Some(position)
+            {
+                let length = header.map_or(HEADER_BYTES, Header::get_record_length) as u64;
+                if self.segments.restore_blocks(position..end.min(position + length))? {
+                    (self.window, self.failed_blocks) = Default::default();
+                    continue;
+                }
             }
             // A commit record carries no state. Its padding and the zeros after it would suggest a torn write.
             let seed = self.seed;

@@ -15,9 +15,11 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 
+use super::blocks::BLOCK;
 use super::compacted::ExtentTable;
 use super::frame::Location;
 use super::listing::SegmentFile;
+use super::parity::JournalParity;
 use crate::disks::Disk;
 use crate::footers::Footers;
 use crate::platform::{Caching, Directory, FileReader, FileWriter, ignore_missing};
@@ -44,6 +46,7 @@ pub(crate) struct Segments {
     ended_bytes: AtomicU64,
     open_files: Cache<u64, Arc<SegmentReader>>,
     pub footers: Footers,
+    pub parity: JournalParity,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -79,6 +82,7 @@ impl Segments {
             last_start: u64::MAX.into(),
             open_files: Cache::new(MAX_OPEN_FILES),
             footers: Footers::default(),
+            parity: JournalParity::default(),
         }
     }
 
@@ -90,6 +94,25 @@ impl Segments {
 
     pub fn disks(&self) -> &[Disk] {
         &self.disks
+    }
+
+    /// Returns the directory and the name of the file of the segment at `start`.
+    pub fn find_file(&self, start: u64) -> Option<(&dyn Directory, String)> {
+        self.segments.read().get(&start).map(|segment| (self.get_directory(*segment), segment.get_name(start)))
+    }
+
+    /// Returns the start of the segment with `positions`, and their offsets in its file, unless compaction has removed them.
+    pub fn locate_positions(&self, positions: Range<u64>) -> io::Result<Option<(u64, Range<u64>)>> {
+        let (reader, offset) = self.open_reader(positions.start)?;
+        let offsets = offset..offset + (positions.end - positions.start);
+        let offsets = match &reader.table {
+            // A scan's read of one block of positions fails together with either of its blocks in the file.
+            Some(table) => table
+                .locate_range(&*reader.file, offsets)?
+                .map(|(start, length)| start.saturating_sub(BLOCK)..start + u64::from(length) + BLOCK),
+            None => Some(offsets),
+        };
+        Ok(offsets.map(|offsets| (positions.start - offset, offsets)))
     }
 
     pub fn get_disk_index(&self, start: u64) -> Option<usize> {
@@ -263,6 +286,7 @@ impl Segments {
     pub fn install_compacted(&self, positions: Range<u64>, disk_index: usize, byte_count: u64) -> io::Result<()> {
         let compacted = Segment { disk_index, compacted_bytes: Some(byte_count), end: Some(positions.end) };
         let (directory, name) = (self.get_directory(compacted), compacted.get_name(positions.start));
+        self.parity.remove_files(|start| positions.contains(&start))?;
         directory.rename(&get_temporary_name(positions.start), &name)?;
         let mut segments = self.segments.write();
         let replaced = self.change_segments(&mut segments, positions.start..=positions.end, |segments| {
@@ -285,6 +309,7 @@ impl Segments {
 
     /// Removes the bytes of the last segment from position `end` on.
     pub fn truncate(&self, end: u64) -> io::Result<()> {
+        self.parity.remove_files(|start| start >= end)?;
         let mut segments = self.segments.write();
         let Some((&start, &segment)) = segments.last_key_value() else { return Ok(()) };
         let (directory, name) = (self.get_directory(segment), segment.get_name(start));

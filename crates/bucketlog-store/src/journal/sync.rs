@@ -202,6 +202,7 @@ impl SyncWorker {
         journal.progress.set_durable_sequence(batch.get_end());
         journal.queue.lock().closed_batch = None;
         journal.sync_completed.notify_all();
+        journal.segments.parity.add_batch(&*journal.segments.disks()[0].root, &batch);
         if batch.get_end() >= self.space_check_position + SPACE_CHECK_BYTES
             || self.get_time() - self.space_check_time >= SYNC_INTERVAL
         {
@@ -260,8 +261,9 @@ impl SyncWorker {
         Ok(())
     }
 
-    /// Updates the flags of the free space, and stops the store if the path of its directory has changed.
+    /// Writes the parity, updates the flags of the free space, and stops the store if the path of its directory has changed.
     fn check_disk(&mut self, journal: &Journal) {
+        journal.segments.parity.write_slots();
         if let Err(error) = journal.segments.disks()[0].check_paths(&*self.config.platform) {
             journal.set_failure(io::Error::other(error).into());
         }

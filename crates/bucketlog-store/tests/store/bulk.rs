@@ -371,6 +371,7 @@ fn salvage_reads_the_moved_blobs_after_a_lost_update_even_once_their_disk_is_dra
             .for_each(|offset| machine.platform.corrupt_file(&path, |bytes| bytes[offset..][..8].fill(0)));
     }
     machine.remove_index();
+    machine.platform.open_directory("/fast/data".as_ref()).unwrap().remove_entry("journal-parity").unwrap();
     let store = Store::open(machine.config.clone()).unwrap();
     assert_eq!(store.get_checkpoint(&bucket.id).unwrap().unwrap().checkpoint.size, 10);
     ["/bulk-1", "/bulk-2"].into_iter().for_each(|path| set_draining(&machine.platform, path.as_ref(), true).unwrap());

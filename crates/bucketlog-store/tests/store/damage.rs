@@ -8,7 +8,7 @@ use bucketlog_store::{Loss, Store};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::disk::{TestDisk, flip_bit, flip_two_bits, wait_until};
+use crate::disk::{TestDisk, flip_bit, flip_two_bits, remove_parity, wait_until};
 use crate::model::{ModelBucket, fill_buckets, verify_buckets};
 
 /// Returns a closed disk with several segments, a flushed index and an unflushed tail.
@@ -221,6 +221,7 @@ fn zeros_from_any_byte_of_an_update_on_never_leave_its_bucket_unreported() {
         let path = &disk.list_files("journal")[0];
         let mut bytes = fs::read(path).unwrap();
         bytes[body_start + intact_count..body_start + 400].fill(0);
+        remove_parity(path);
         fs::write(path, bytes).unwrap();
         let loss = disk.open_store().get_loss();
         assert!(!matches!(&loss, Loss::Buckets(lost) if !lost.contains(&bucket.id)), "{intact_count}: {loss:?}");
@@ -288,6 +289,7 @@ fn zeroed_sector_in_the_last_batch_before_a_close_is_lost_state() {
     let path = &disk.list_files("journal")[0];
     let mut bytes = fs::read(path).unwrap();
     bytes[end - 1500..end].fill(0);
+    remove_parity(&path);
     fs::write(path, bytes).unwrap();
     assert!(disk.open_store().has_lost_state());
 }
@@ -422,6 +424,7 @@ fn flipped_bit_in_the_last_commit_record_before_a_power_loss_is_no_rollback() {
     let path = &disk.list_files("journal")[0];
     let mut bytes = fs::read(path).unwrap();
     bytes[commit_end..].fill(0);
+    remove_parity(&path);
     fs::write(path, bytes).unwrap();
     let backup = disk.back_up("");
     for offset in (commit_start..commit_start + 25).chain([commit_end - 1000, commit_end - 1]) {

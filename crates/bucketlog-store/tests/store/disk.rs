@@ -225,8 +225,15 @@ pub fn flip_two_bits(path: &Path, offset: usize, first_bit: u8) {
     [first_bit, (first_bit + 1) % 8].into_iter().for_each(|bit| flip_bit(path, offset, bit));
 }
 
+/// Deletes the parity of the store that has a file at `path`, so that damage to its journal has no second copy.
+pub fn remove_parity(path: &Path) {
+    let directories = path.ancestors().take(4).flat_map(|parent| fs::read_dir(parent.join("data/journal-parity")));
+    directories.flatten().for_each(|entry| _ = fs::remove_file(entry.unwrap().path()));
+}
+
 pub fn flip_bit(path: &Path, offset: usize, bit: u8) {
     use std::os::unix::fs::FileExt;
+    remove_parity(path);
     let file = fs::File::options().read(true).write(true).open(path).unwrap();
     let mut byte = [0];
     file.read_exact_at(&mut byte, offset as u64).unwrap();

@@ -15,7 +15,7 @@ use bucketlog_store::{BackgroundTask, Store, StoreConfig};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::disk::{TestDisk, wait_until};
+use crate::disk::{TestDisk, remove_parity, wait_until};
 use crate::model::ModelBucket;
 use crate::random_operations::run_seeds;
 use crate::read_faults::ReadFault;
@@ -161,6 +161,7 @@ fn deleted_log_whose_packs_are_removed_before_their_references_is_not_lost_state
     wait_until(|| store.get_statistics().journal_file_bytes < 100 * BLOB_BYTES as u64);
     drop(store);
     assert!(!disk.contains_pattern(&packed_hash.0));
+    remove_parity(&first_path);
     fs::write(first_path, references).unwrap();
     let store = disk.reopen_without_index(disk.open_store());
     assert!(!store.has_lost_state());

@@ -1,11 +1,12 @@
 //! Damage to a store with footers, which is repaired while it serves. On simulated disks.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bucketlog_proof::{BatchPosition, BucketId, encode};
-use bucketlog_protocol::LogReader;
+use bucketlog_protocol::{LogReader, Storage};
 use bucketlog_store::platform::{Fault, Platform, SimulatedPlatform};
 use bucketlog_store::{BackgroundTask, Loss, RepairProgress, Store, StoreConfig};
 use rand::rngs::StdRng;
@@ -150,6 +151,20 @@ impl Provider {
         }
     }
 
+    /// Requires that each of `entries` overlaps `sector` of a file with `bytes`.
+    fn assert_in_sector(&self, entries: &[(BucketId, u64)], bytes: &[u8], sector: &Range<usize>) {
+        for (id, sequence) in entries {
+            let entry = &self.get_bucket(id).entries[*sequence as usize];
+            // A record is a frame, the header, the blob and the writer's signature.
+            let nearby = &bytes[sector.start.saturating_sub(entry.blob.len() + 300)..bytes.len().min(sector.end + 200)];
+            let header = encode(&entry.header);
+            assert!(
+                nearby.windows(header.len()).any(|window| window == header),
+                "entry {sequence} is not in the sector"
+            );
+        }
+    }
+
     /// Requires that the journal alone has everything again.
     pub fn verify_journal(&self, store: Store) {
         drop(store);
@@ -194,13 +209,7 @@ fn run_sector_trial(original: &Provider, seed: u64) -> (String, usize) {
         assert_eq!(store.get_checkpoint(&bucket.id).unwrap().as_ref(), bucket.checkpoints.last());
     }
     let copied_entries = provider.scrub_and_repair(&store);
-    for (id, sequence) in &copied_entries {
-        let entry = &provider.get_bucket(id).entries[*sequence as usize];
-        // A record is a frame, the header, the blob and the writer's signature.
-        let nearby = &bytes[sector.start.saturating_sub(entry.blob.len() + 300)..bytes.len().min(sector.end + 200)];
-        let header = encode(&entry.header);
-        assert!(nearby.windows(header.len()).any(|window| window == header), "entry {sequence} is not in the sector");
-    }
+    provider.assert_in_sector(&copied_entries, bytes, &sector);
     provider.verify_store(&store);
     // A start cannot tell whether an unreadable sector after the journal's end has records, and fails.
     if !is_unreadable || (path.iter().any(|name| name == "journal") && bytes[sector].iter().any(|byte| *byte != 0)) {
@@ -233,6 +242,73 @@ fn damaged_sector_of_the_only_disk_stops_nothing_and_costs_only_its_entries() {
 #[test]
 fn damaged_sector_of_any_of_four_disks_stops_nothing_and_costs_only_its_entries() {
     run_sector_trials(3);
+}
+
+/// Damages one sector of the records that have no footer yet.
+fn run_tail_trial(original: &Provider, seed: u64) {
+    let (mut provider, mut random) = (original.copy_disks(seed), StdRng::seed_from_u64(seed));
+    let (old_files, config) =
+        (provider.list_files("journal"), StoreConfig { segment_bytes: 600 << 10, ..provider.build_config() });
+    let mut store = Store::open(config).unwrap();
+    for _ in 0..random.random_range(1..200) {
+        apply_random_step(&mut store, &mut provider.buckets[random.random_range(0..5)], &mut random, 1).unwrap();
+        if random.random_bool(0.3) {
+            store.run_task(BackgroundTask::FlushIndex).and_then(|_| store.sync_journal()).unwrap();
+        }
+    }
+    store.sync_journal().unwrap();
+    provider.position =
+        BatchPosition { boot_id: store.boot_id(), journal_sequence: store.get_durable_sequence(), ..provider.position };
+    let phase = *[Phase::Running, Phase::Running, Phase::Stopped, Phase::Rebuilding].choose(&mut random).unwrap();
+    if phase != Phase::Running && random.random_bool(0.5) {
+        // An idle store writes its parity within half a second.
+        while store.run_task(BackgroundTask::SyncJournal).unwrap() {}
+        provider.platform.kill_process();
+    }
+    let store = (phase == Phase::Running).then_some(store);
+
+    let mut files = provider.list_files("journal");
+    files.retain(|path, _| !old_files.contains_key(path));
+    let sectors = files.iter().flat_map(|(path, bytes)| {
+        (0..).step_by(SECTOR_BYTES).zip(bytes.chunks(SECTOR_BYTES)).map(move |sector| (path, sector))
+    });
+    let sectors = Vec::from_iter(sectors.filter(|(_, (_, bytes))| bytes.iter().any(|byte| *byte != 0)));
+    let &(path, (start, _)) = sectors.choose(&mut random).unwrap();
+    // A start reads the identity in the first sector of the last segment before it knows the parity.
+    let is_unreadable = random.random_bool(0.3) && (phase == Phase::Running || start > 0);
+    println!("seed {seed}: {phase:?}, offset {start} of {path:?}, is_unreadable {is_unreadable}");
+    match is_unreadable {
+        true => provider.platform.add_bad_sectors(path, start..start + SECTOR_BYTES),
+        false => provider.platform.corrupt_file(path, |bytes| bytes[start..][..SECTOR_BYTES].fill(0)),
+    }
+    if phase == Phase::Rebuilding {
+        provider.remove_entry("/first/data/index");
+    }
+    let store = store.unwrap_or_else(|| provider.open_store());
+    if random.random_bool(0.5) {
+        store.write_footers().unwrap();
+    }
+    for bucket in &provider.buckets {
+        assert_eq!(store.get_checkpoint(&bucket.id).unwrap().as_ref(), bucket.checkpoints.last());
+        let pending = store.load_bucket(&bucket.id).unwrap().unwrap().pending;
+        pending
+            .iter()
+            .flat_map(|pending| pending.list_staged())
+            .for_each(|staged| _ = store.read_staged(*staged).unwrap());
+    }
+    provider.assert_in_sector(&provider.scrub_and_repair(&store), &files[path], &(start..start + SECTOR_BYTES));
+    provider.verify_store(&store);
+    assert!(provider.list_files("journal-parity").len() <= 1, "footers have not replaced the parity");
+    provider.verify_journal(store);
+}
+
+#[test]
+fn damaged_sector_without_a_footer_stops_nothing_and_loses_no_state() {
+    let trial_count = std::env::var("STORE_TEST_SEEDS").map_or(100, |count| count.parse().unwrap());
+    for seeds in Vec::from_iter(0..trial_count).chunks(20) {
+        let provider = Provider::new(seeds[0], seeds[0] as usize / 20 % 2 * 3);
+        seeds.iter().for_each(|&seed| run_tail_trial(&provider, seed));
+    }
 }
 
 #[test]

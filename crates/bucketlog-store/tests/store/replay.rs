@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::disk::{TestDisk, flip_bit, wait_until};
+use crate::disk::{TestDisk, flip_bit, remove_parity, wait_until};
 use crate::model::ModelBucket;
 use crate::random_operations::run_seeds;
 use crate::read_faults::ReadFault;
@@ -82,6 +82,7 @@ impl Primary {
 fn invert_bytes(path: &Path, offsets: Range<usize>) {
     let bytes = fs::read(path).unwrap();
     let inverted = Vec::from_iter(bytes[offsets.start..offsets.end.min(bytes.len())].iter().map(|byte| !byte));
+    remove_parity(path);
     fs::File::options().write(true).open(path).unwrap().write_all_at(&inverted, offsets.start as u64).unwrap();
 }
 

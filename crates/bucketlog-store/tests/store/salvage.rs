@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bucketlog_protocol::{LogReader, StorageError};
-use bucketlog_store::platform::SimulatedPlatform;
+use bucketlog_store::platform::{Platform, SimulatedPlatform};
 use bucketlog_store::{Store, StoreConfig};
 
 use crate::crashes::{DISK_NAMES, build_config};
@@ -19,7 +19,8 @@ fn open_read_only(platform: &SimulatedPlatform) -> Store {
     Store::open_read_only(config).unwrap()
 }
 
-/// Saves rounds of one entry as a primary does, and kills the process. Returns the only segment and its length.
+/// Saves rounds of one entry as a primary does, kills the process and deletes the parity. Returns the only segment and
+/// its length.
 fn fill_journal(is_commit_synced: bool) -> (SimulatedPlatform, ModelBucket, PathBuf, usize) {
     let (platform, mut bucket) = (SimulatedPlatform::new(0, &DISK_NAMES), ModelBucket::new(0));
     let mut store = open_read_only(&platform);
@@ -35,6 +36,7 @@ fn fill_journal(is_commit_synced: bool) -> (SimulatedPlatform, ModelBucket, Path
     }
     store.sync_journal().unwrap();
     platform.kill_process();
+    platform.open_directory("/first/data".as_ref()).unwrap().remove_entry("journal-parity").unwrap();
     let (path, bytes) =
         platform.read_files().into_iter().find(|(path, _)| path.extension() == Some("segment".as_ref())).unwrap();
     (platform, bucket, path, bytes.len())

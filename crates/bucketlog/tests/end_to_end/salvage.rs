@@ -18,8 +18,9 @@ fn get_data_directory(cluster: &TestCluster, provider: &str) -> PathBuf {
     cluster.cluster.get_node(provider).unwrap().data_directory()
 }
 
-/// Flips two bits, which no CRC corrects, in each copy of `pattern` in the journal of `provider`.
+/// Flips two bits, which no CRC corrects, in each copy of `pattern` in the journal of `provider`, and deletes its parity.
 pub fn damage_pattern(cluster: &TestCluster, provider: &str, pattern: &[u8]) {
+    fs::remove_dir_all(get_data_directory(cluster, provider).join("journal-parity")).ok();
     cluster.waive_disk_consent(provider);
     let mut copy_count = 0;
     for path in list_files(&get_data_directory(cluster, provider).join("journal")) {
