@@ -5,6 +5,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use bucketlog::cluster::Node;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -24,12 +25,22 @@ pub fn get_allocated_bytes(directory: &Path) -> u64 {
     list_files(directory).map(|(_, metadata)| metadata.blocks() * 512).sum()
 }
 
-/// Leaves `directory` existing and empty.
+/// Leaves `directory`, which may be a mount point, existing and empty.
 pub fn clear_directory(directory: &Path) -> Result<()> {
-    if directory.exists() {
-        fs::remove_dir_all(directory)?;
+    fs::create_dir_all(directory)?;
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
     }
-    Ok(fs::create_dir_all(directory)?)
+    Ok(())
+}
+
+/// Empties the data directory of `node`, and its bulk disks.
+pub fn wipe_disks(node: &Node) -> Result<()> {
+    let mut config: toml::Table = fs::read_to_string(node.config_file())?.parse()?;
+    let paths: Option<Vec<PathBuf>> = config.remove("extra_data_directories").map(toml::Value::try_into).transpose()?;
+    paths.into_iter().flatten().try_for_each(|path| clear_directory(&node.directory.join(path)))?;
+    clear_directory(&node.data_directory())
 }
 
 /// Makes `destination` a copy of `source`.

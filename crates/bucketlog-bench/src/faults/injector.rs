@@ -14,7 +14,7 @@ use rand::rngs::StdRng;
 use tokio::task::JoinSet;
 
 use super::detection::{DetectionReport, wait_for_eviction};
-use super::disk::{clear_directory, copy_directory, flip_bits};
+use super::disk::{clear_directory, copy_directory, flip_bits, wipe_disks};
 use super::outages::Outages;
 use super::schedule::{Action, Fault, Isolation, NodeName, Target};
 use crate::checker::{ViolationKind, Violations};
@@ -245,7 +245,7 @@ impl<'a> Injector<'a> {
                 match action {
                     Action::FlipBits { bit_count } => flip_bits(&node.data_directory(), bit_count, &mut self.random)?,
                     Action::RestoreDisk => copy_directory(&directory.get_snapshot_directory(), &node.data_directory())?,
-                    _ => clear_directory(&node.data_directory())?,
+                    _ => wipe_disks(node)?,
                 }
                 clear_directory(&directory.get_undo_directory())?;
                 condition.is_paused = false;
