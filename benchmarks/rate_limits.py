@@ -112,7 +112,7 @@ def print_usage(report: dict[str, Any], samples: list[Sample], megabits_per_seco
             f"each of {len(disks)} disks, per second: {reads:.1f} reads of {read_bytes / 1e6:.1f} MB, "
             f"{writes:.1f} writes of {written_bytes / 1e6:.1f} MB, {share:.0%} of its limit"
         )
-    links = [(end - start) * 8e-6 / seconds for start, end in zip(first.links, last.links, strict=True)]
+    links = [(end - start) * 8e-6 / seconds for start, end in zip(first.links, last.links, strict=False)]
     if links:
         print("links:", ", ".join(f"{rate / megabits_per_second:.0%}" for rate in links))
 
@@ -140,17 +140,22 @@ def main() -> None:
             for provider in range(options.providers)
             for index in range(options.disks)
         ]
-        command = ["sh", "-c", 'echo $$ > "$0" && exec "$@"', cgroup / "cgroup.procs", options.bench]
+        command: list[str | Path] = ["sh", "-c", 'echo $$ > "$0" && exec "$@"', cgroup / "cgroup.procs", options.bench]
         command += [*options.arguments, "--json", "--dir", root, "--providers", str(options.providers)]
         report_file = stack.enter_context((root / "report.json").open("w+"))
-        process = subprocess.Popen(command + (["--bulk-disks", root] if disks else []), stdout=report_file)
+        log_path = root / "progress.log"
+        command += ["--bulk-disks", root] if disks else []
+        process = subprocess.Popen(command, stdout=report_file, stderr=stack.enter_context(log_path.open("w")))
         stack.callback(process.wait)
         stack.callback(process.terminate)
-        samples, has_links = [take_sample(disks)], False
-        while process.poll() is None:
+        log_file, samples, has_links = stack.enter_context(log_path.open()), [take_sample(disks)], False
+        while process.returncode is None:
             time.sleep(SAMPLE_INTERVAL_SECONDS)
-            if options.link_mbit and not has_links and (path := next(root.glob("*/cluster.json"), None)):
-                limit_links(path, options.link_mbit)
+            process.poll()
+            sys.stderr.write(progress := log_file.read())
+            # Filling the buckets is not limited.
+            if options.link_mbit and not has_links and "saved/s" in progress:
+                limit_links(next(root.glob("*/cluster.json")), options.link_mbit)
                 has_links = True
             samples.append(take_sample(disks))
         report_file.seek(0)

@@ -35,7 +35,7 @@ The first three are counts on [simulated disks](store-simulation.md), from `carg
 | S3 | 4,000 such entries. The data directory is lost just after a move. | 1.24% of the bulk bytes read. 6.0 MB copied: the last seconds, and that move, which had no footer yet. | 2%; only what the SSD held |
 | Rebuild | 2,100 such entries on one disk | 1.8% of the journal read, in two passes, instead of 200% | |
 
-S2 covers only records that have footers. Damage to an update before then still stops the store, and so does a lost index table. The trials sign no position within the journal's last, empty batch, whose loss looks like a rollback.
+These trials of S2 cover only records that have footers; [parity](journal-parity.md) covers the others. A lost index table still stops the store. The trials sign no position within the journal's last, empty batch, whose loss looks like a rollback.
 
 Real processes, one run each on a loaded machine: `bucketlog-bench run --providers 4 --ledger-nodes 1 --buckets 300 --rate 400 --blob-size 4096..32768 --read-fraction 0.2 --max-live-blobs 40 --migrations 30 --duration 70s`,
 with a script that damages files meanwhile.
@@ -63,9 +63,17 @@ Each run saved all 22,662 writes and its checker found no violation. Only the la
 | A recovery period permits every fetch. | On real processes, one migrated bucket stayed unrepaired: its copy was confirmed just after the declaration. | The provider renews the period. |
 | Small files do not matter. | A zeroed `disks` or `disk-id` refused the start. | Both are restored. |
 
+## One path for reads and checks
+
+A read that found damage had its own repair: it asked the peers in another order, hedged a slow one, and counted its own declarations. The check of the store had a second copy of each of those steps. Both now start the same transfer
+of a range, in `audit/repair.rs`, and one count decides between fees and a damaged disk.
+
+A read cannot simply wait for the check. A challenge has 30 s, while the check may be hours into a lost disk. So one flag remains: a transfer that a read waits for may declare its entry during a backoff or a recovery period.
+
 ## Not done
 
-- **The two passes and the salvage's replay remain.** The last seconds have no footer, and a lone survivor must still be salvaged after damage there. Both now read footers, so they cost about 2% instead of 200%.
+- **The two passes remain.** They are not only for damage: a pack or a run replaces updates that precede it by any distance, so a replay must know the later record first. Both passes read footers, which costs about 2% instead of 200%.
+- **The salvage's replay remains.** A store of an earlier release has neither footers nor parity when it is first opened, and parity restores one block of a stripe. In both cases a lone survivor would lose every entry after the damage.
 - **A rebuild is offline and has one thread.** At 0.5 million entries a second, 1.5 billion take 50 minutes (extrapolated). The ledger starts to move buckets after 30. `restore-journal` also reads its disks one after another.
 - **An index table that is damaged beyond its parity stops the provider for that rebuild.** Serving meanwhile needs shards that can suspend one bucket, since they treat each storage error as fatal.
 - After `restore-journal`, old checkpoints have no signatures, so the other two primaries must answer the disputes of the last 7 days.

@@ -24,10 +24,11 @@ def damage_update(data_directory, bucket, index):
         data = path.read_bytes()
         for start in (match.start() for match in re.compile(re.escape(bucket)).finditer(data, 16)):
             if struct.unpack_from("<I", data, start - 16)[0] >> 28 == UPDATE_KIND:
-                locations += [(path, start)] * (data[start + 36 : start + 41] == b"\0\1\0\0\0")
+                # The flags of an update with entries and without info.
+                locations += [(path, start)] * (data[start + 34] & 0x8C == 0x88)
     path, start = locations[index]
     data = bytearray(path.read_bytes())
-    data[start + 41 : start + 49] = bytes(byte ^ 0xFF for byte in data[start + 41 : start + 49])
+    data[start + 48 : start + 56] = bytes(byte ^ 0xFF for byte in data[start + 48 : start + 56])
     path.write_bytes(data)
     shutil.rmtree(data_directory / "journal-parity", ignore_errors=True)
 

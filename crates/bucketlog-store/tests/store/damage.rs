@@ -289,7 +289,7 @@ fn zeroed_sector_in_the_last_batch_before_a_close_is_lost_state() {
     let path = &disk.list_files("journal")[0];
     let mut bytes = fs::read(path).unwrap();
     bytes[end - 1500..end].fill(0);
-    remove_parity(&path);
+    remove_parity(path);
     fs::write(path, bytes).unwrap();
     assert!(disk.open_store().has_lost_state());
 }
@@ -424,7 +424,7 @@ fn flipped_bit_in_the_last_commit_record_before_a_power_loss_is_no_rollback() {
     let path = &disk.list_files("journal")[0];
     let mut bytes = fs::read(path).unwrap();
     bytes[commit_end..].fill(0);
-    remove_parity(&path);
+    remove_parity(path);
     fs::write(path, bytes).unwrap();
     let backup = disk.back_up("");
     for offset in (commit_start..commit_start + 25).chain([commit_end - 1000, commit_end - 1]) {
