@@ -36,7 +36,9 @@ The primaries get the old price for one more day, as after a deletion. Otherwise
 | Refund at once, and charge after the reports | Rejected. The balance can be transferred in between. |
 | **Hold the write share until two primaries report** | Chosen. Without reports the owner gets everything after 10 minutes, so a failure never costs the owner. |
 
-A migration still does not settle used allowance. An owner that moves its bucket to three free providers of different operators, and then deletes it, pays only for time.
+That left a way around: an owner moved its bucket to three free providers, which refunded the whole escrow. A migration has a final seal, so it needs no reports.
+Paying the old primaries for all bytes written in advance was rejected, because every repair would then shorten an honest user's term. They get only what the new write prices save on those bytes.
+A move at equal prices still shifts that income to the new primaries, which averages out, and gains the owner nothing.
 
 ## The grace period under a lapsed plan
 

@@ -1,6 +1,6 @@
 # An accepted ledger loss undoes a change of the nodes, while callers keep it
 
-Status: open. Rank 3.
+Status: fixed. Rank 3.
 
 **Found by** an [independent model-run test](../company-and-membership-check.md) of the ledger's membership.
 
@@ -15,7 +15,10 @@ If the log predates the replacement of two of the three nodes, `resume` exits 1,
 **Cause.** The roster and the membership state come from the log. Callers and nodes keep the latest signed chain that they have seen, and nothing makes the log follow it.
 A current genesis file hides the bug only if the log has no change at all.
 
-**Fix.** None yet. A leader that knows a later chain than its state would have to adopt each signed link as a change, without consent, and refuse other changes until then.
-That needs a new command and a case in the rejoin model. Repeating the lost change repaired each run in which it was tried. The case without a majority resumed once every node had the current genesis file, but that log had no change at all.
+**Fix.** The first attempt still failed the script, because no node remembered the chain. So a caller now reports a later one: a provider within a minute, and `resume` from its profile. A leader that knows a later chain than its state commits `Restore`, which approves the last configuration without consent. The usual steps follow, and the chain takes the place of new signatures.
+Only the last configuration's addresses are known, so several lost changes become one joint consensus. The second attempt failed the script too: `resume` returned, and a node was stopped, while the new one was still a learner. It now waits for up to a minute.
+Until the change begins, the operators can override it with their own change.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-protocol/resume-undoes-change-of-nodes.py). Its control repeats the change.
+The case without a majority remains, as a limit that the runbook states: such a log cannot elect a leader. The rejoin model has the rosters of one lost change, but not of several at once.
+
+**Test.** [The script](../../tests/known-bugs/fixed/resume-undoes-change-of-nodes.py), which failed before, and `restoration_of_two_lost_changes_*`.

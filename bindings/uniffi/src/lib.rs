@@ -1,5 +1,6 @@
 //! Exports [`bucketlog_api`] to Python, Kotlin and Swift. It only converts values, and moves each call to its own threads.
 
+mod devices;
 mod error;
 mod network;
 mod records;

@@ -11,7 +11,7 @@ use crate::session::Session;
 
 /// One network, as this device reaches it.
 #[derive(uniffi::Object)]
-pub struct Network(api::Network);
+pub struct Network(pub api::Network);
 
 /// Returns the 24 words of a new recovery phrase.
 #[uniffi::export]
@@ -50,7 +50,7 @@ export_calls!(Network {
     fn create_sign_up_request(phrase: String, manager: Option<String>) -> String = (&phrase, manager.as_deref());
     /// Creates the owner's first bucket with the owner's own credits, and signs in.
     fn sign_up(phrase: String) -> Session = (&phrase);
-    /// Opens the owner's vault. Only the first sign-in on a device needs the network.
+    /// Opens the owner's vault with a device key or the phrase. Only the first sign-in on a device needs the network.
     fn sign_in(secret: String) -> Session = (&secret);
     /// Opens the bucket of an `invitation`. `owner` is the expected owner's key, from a source that the user trusts.
     fn join_bucket(phrase: String, invitation: String, owner: String) -> Session = (&phrase, &invitation, &owner);

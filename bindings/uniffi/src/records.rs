@@ -1,8 +1,8 @@
 //! The records of [`bucketlog_api`], which documents their fields. The compiler checks each list against its definition.
 
 use bucketlog_api::{
-    Access, AuditResult, DocumentInfo, ErrorKind, FailedEdit, FileContents, FileVersion, Goal, Grant, ProviderInfo,
-    SaveState, Status, VersionInfo, VersionKind, WrittenFile,
+    Access, AuditResult, Device, DocumentInfo, ErrorKind, FailedEdit, FileContents, FileVersion, Goal, Grant,
+    ProviderInfo, SaveState, Status, VersionInfo, VersionKind, WrittenFile,
 };
 
 type ErrorInfo = bucketlog_api::Error;
@@ -74,6 +74,16 @@ struct Grant {
     access: Access,
 }
 
+/// One of the user's devices. `enrolled_by` is the key of the device that has paired it, if any.
+#[uniffi::remote(Record)]
+struct Device {
+    name: String,
+    key: String,
+    enrolled_by: Option<String>,
+    time_ms: u64,
+    is_this_device: bool,
+}
+
 /// The version of a file that a write is based on.
 #[uniffi::remote(Record)]
 struct FileVersion {
@@ -98,6 +108,7 @@ struct VersionInfo {
     path: String,
     number: u64,
     time_ms: i64,
+    device_name: String,
     kind: VersionKind,
     byte_count: u64,
 }

@@ -13,7 +13,7 @@ use crate::streams::{ByteReader, FileWriter, OpenFile};
 
 /// A vault on this device. Until `end_session`, a background task saves its edits and receives those of other devices.
 #[derive(uniffi::Object)]
-pub struct Session(api::Session);
+pub struct Session(pub api::Session);
 
 /// A file in one editor. If another editor changes the file meanwhile, both versions are kept.
 #[derive(uniffi::Object)]

@@ -8,7 +8,17 @@ import sys
 from collections.abc import Awaitable, Iterator
 from pathlib import Path
 
-from bucketlog import BucketlogError, ByteReader, ErrorKind, Network, SaveState, Session, generate_phrase
+from bucketlog import (
+    BucketlogError,
+    ByteReader,
+    ErrorKind,
+    Network,
+    SaveState,
+    Session,
+    create_recovery_key,
+    decrypt_recovery_key,
+    generate_phrase,
+)
 
 network_file, state_directory, phrase, *process_ids = sys.argv[1:]
 genesis = Path(network_file).read_text()
@@ -85,6 +95,21 @@ async def check_offline_edit() -> None:
     await assert_error(session.wait_until_saved("/"), BucketlogError.InvalidInput, "python")
 
 
+async def check_devices(network: Network) -> None:
+    recovery_key = await create_recovery_key(phrase, "a long enough password")
+    await assert_error(decrypt_recovery_key(recovery_key, "another long password"), BucketlogError.InvalidInput, "")
+    recovered_phrase = await decrypt_recovery_key(recovery_key, "a long enough password")
+    tablet = await network.sign_in(await network.enroll_device(recovered_phrase, "tablet"))
+    pairing, phone_network = await tablet.start_pairing(), Network(genesis, f"{state_directory}/phone", 120_000)
+    key, name = await asyncio.gather(phone_network.pair_device(pairing.get_code(), "phone"), pairing.wait_for_device())
+    phone = await phone_network.sign_in(key)
+    await phone.write_file("python/phone", b"paired")
+    assert (await tablet.list_history("python/phone"))[-1].device_name == name == "phone"
+    assert await tablet.revoke_device("phone") == ["phone"]
+    assert [device.name for device in await tablet.list_devices()][1:] == ["tablet"]
+    await assert_error(phone.write_file("python/revoked", b""), BucketlogError.Refused, "")
+
+
 async def main() -> None:
     network = Network(genesis, f"{state_directory}/online", timeout_ms=120_000)
     await assert_error(network.sign_in("no phrase"), BucketlogError.InvalidInput, "is invalid")
@@ -96,6 +121,7 @@ async def main() -> None:
     assert [result.failure for result in await session.audit_providers()] == [None] * 3
     await check_streams(session)
     await check_cancellation(session)
+    await check_devices(network)
     await check_offline_edit()
 
 

@@ -90,15 +90,23 @@ impl Node {
         change: Option<MembershipChange>,
     ) -> Result<(), LedgerError> {
         let replica = self.get_leader_replica()?;
+        self.initialize_membership(&replica).await?;
+        replica.propose_command(Command::Membership(MembershipCommand::Consent { sender, change })).await?.1?;
+        Ok(())
+    }
+
+    /// Stores the configuration with which Raft runs, unless the state has one.
+    async fn initialize_membership(&self, replica: &Replica) -> Result<(), LedgerError> {
         self.configure_ledger().await?;
         if replica.publisher.get_state().summary.membership.is_none() {
-            let membership = self.peers.get_known().membership.clone();
+            let known = self.peers.get_known().membership.clone();
+            let is_running = replica.get_roles().nodes == NodeSet::from_members(&known.nodes);
+            let membership = if is_running { known } else { self.genesis.get_membership() };
             let retired_keys =
                 membership.list_retired_nodes(&self.genesis).into_iter().map(|node| (node.index, node.key));
             let command = MembershipCommand::Initialize { membership, retired_keys: retired_keys.collect() };
             replica.propose_command(Command::Membership(command)).await?.1?;
         }
-        replica.propose_command(Command::Membership(MembershipCommand::Consent { sender, change })).await?.1?;
         Ok(())
     }
 
@@ -106,6 +114,7 @@ impl Node {
     pub(super) async fn sign_change(&self, replica: &Replica, applied_index: u64) -> io::Result<Signature> {
         wait_until_applied(&replica.raft, applied_index).await?;
         let state = replica.publisher.get_state().summary.membership.clone();
+        let state = state.filter(|state| state.restored.is_none());
         let change = state.and_then(|state| Some((state.get_begun_change()?, state.current.get_number() + 1)));
         let (change, number) = change.ok_or_else(|| io::Error::other("no change of the ledger's nodes has begun"))?;
         Ok(self.key.sign_digest(&change.hash_message(&self.network, number)))
@@ -142,20 +151,30 @@ pub async fn reconfigure_ledger(node: &Node, replica: &Replica) -> Infallible {
     loop {
         sleep(STEP_INTERVAL).await;
         let applied = replica.publisher.get_state();
-        let Some(state) = applied.summary.membership.clone() else { continue };
-        node.peers.adopt_membership(&state.current);
+        let state = applied.summary.membership.clone();
+        state.iter().for_each(|state| node.peers.adopt_membership(&state.current));
         let (applied_id, vote) = (applied.id, replica.log.get_bounds().0.vote);
         let [(roster_id, roster)] = &replica.list_rosters_of(&applied)[..] else { continue };
         drop(applied);
         if !replica.is_leader() || (applied_id.term, applied_id.leader) != (vote.term, vote.candidate) {
             continue;
         }
-        let Some(step) = plan_step(&state, roster, node.get_index()) else { continue };
+        // This leader has applied every committed change, so a later one is from a log that was lost.
+        let known = node.peers.get_known();
+        let Some(state) = state else {
+            if known.membership.get_number() > 0 {
+                _ = timeout(STEP_TIMEOUT, node.initialize_membership(replica)).await;
+            }
+            continue;
+        };
+        let restoration = state.can_restore(&known.membership).then_some(Step::Restore);
+        let Some(step) = restoration.or_else(|| plan_step(&state, roster, node.get_index())) else { continue };
         let take_step = async {
             match &step {
                 Step::AppendRoster(next) => append_roster(node, replica, (*roster_id, roster), next, applied_id).await,
                 Step::Begin(nodes) => begin_change(node, replica, &state, nodes).await,
                 Step::Certify => certify_change(node, replica, &state, applied_id.index).await,
+                Step::Restore => propose_step(replica, MembershipCommand::Restore(known.membership.clone())).await,
                 Step::Resign => resign_leadership(replica).await,
             }
         };
@@ -211,6 +230,9 @@ async fn begin_change(node: &Node, replica: &Replica, state: &MembershipState, n
 
 async fn certify_change(node: &Node, replica: &Replica, state: &MembershipState, applied_index: u64) -> io::Result<()> {
     let change = state.get_begun_change().expect("the step is planned only after the change has begun");
+    if state.restored.is_some() {
+        return propose_step(replica, MembershipCommand::Certify(change)).await;
+    }
     let digest = change.hash_message(&node.network, state.current.get_number() + 1);
     let request_signature = async |member: &Member| {
         let signature = match member.key == node.key.public_key() {

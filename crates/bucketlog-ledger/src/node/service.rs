@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{
-    BucketId, BucketLookup, Digest, ProgressQuery, ProviderId, ProviderRecord, RecordProof, SignedProgress, Transaction,
+    BucketId, BucketLookup, Digest, Membership, ProgressQuery, ProviderId, ProviderRecord, RecordProof, SignedProgress,
+    Transaction,
 };
 use bucketlog_rpc::ledger::AuditStatus;
 use bucketlog_rpc::ledger::{LedgerStatus, MembershipStatus};
@@ -299,5 +300,14 @@ impl LedgerService for Service {
 
     fn get_membership(&self) -> MembershipStatus {
         self.node.create_membership_status()
+    }
+
+    /// A node that has not started would take a later configuration for that of a log without a roster.
+    fn handle_membership_report(&self, membership: &Membership) {
+        if self.node.get_current_replica().is_ok()
+            && let Err(error) = self.node.peers.learn_membership(membership)
+        {
+            tracing::debug!(%error, "a caller reported an invalid configuration");
+        }
     }
 }

@@ -16,6 +16,8 @@ pub enum Step {
     /// Begins the change to these nodes once they are ready.
     Begin(Vec<Member>),
     Certify,
+    /// Approves the latest configuration that the leader knows, which the log lacks.
+    Restore,
     /// The leader is leaving, and another node must remove it.
     Resign,
 }
@@ -30,6 +32,7 @@ impl Step {
             },
             Self::Begin(_) => "begin",
             Self::Certify => "certify",
+            Self::Restore => "restore",
             Self::Resign => "resign",
         }
     }
@@ -64,7 +67,7 @@ pub fn may_append_roster(roles: &Roles, leader: NodeIndex) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use bucketlog_proof::membership::ConfigurationChange;
+    use bucketlog_proof::membership::{ConfigurationChain, ConfigurationChange};
     use bucketlog_proof::{Membership, PublicKey, SigningKey, decode, encode};
     use bucketlog_rpc::ledger::MembershipChange;
     use rand::rngs::StdRng;
@@ -170,10 +173,42 @@ mod tests {
                         );
                         change_count += 1;
                     }
-                    Some(Step::Resign) | None => {}
+                    Some(Step::Restore | Step::Resign) | None => {}
                 }
             }
         }
         assert!(change_count > 400, "{change_count} changes");
+    }
+
+    #[test]
+    fn restoration_of_two_lost_changes_passes_through_joint_consensus_and_keeps_their_chain() {
+        let get_key = |index: u8| SigningKey::from_seed(&[index; 32]).public_key();
+        let build_node =
+            |index: u8| Member { index, key: get_key(index), address: format!("a:{index}"), address_version: 0 };
+        let [first, second, third] = [[0, 1, 2, 3, 4], [0, 1, 2, 3, 5], [0, 1, 2, 5, 6]].map(|all| all.map(build_node));
+        let changes = [&second, &third].map(|nodes| ConfigurationChange::from_members(nodes));
+        let latest = Membership { nodes: third.to_vec(), changes: ConfigurationChain(changes.into()) };
+        let (mut ledger, mut roster) =
+            (Ledger::open(MemoryStore::default()).unwrap(), Roster::from_voters(first.to_vec()));
+        let membership = Membership { nodes: first.to_vec(), ..Membership::default() };
+        apply_command(&mut ledger, MembershipCommand::Initialize { membership, retired_keys: Vec::new() });
+        apply_command(&mut ledger, MembershipCommand::Restore(latest.clone()));
+        let mut step_names = Vec::new();
+        while let Some(state) = ledger.view().summary.membership.clone()
+            && let Some(step) = plan_step(&state, &roster, 0)
+        {
+            step_names.push(step.get_name());
+            if state.has_begun {
+                assert!(!apply_command(&mut ledger, MembershipCommand::Consent { sender: get_key(0), change: None }));
+            }
+            match step {
+                Step::AppendRoster(next) => roster = next,
+                Step::Begin(nodes) => _ = apply_command(&mut ledger, MembershipCommand::Begin(nodes)),
+                _ => _ = apply_command(&mut ledger, MembershipCommand::Certify(state.get_begun_change().unwrap())),
+            }
+        }
+        assert_eq!(step_names, ["add a learner", "begin", "enter joint consensus", "certify", "keep only the voters"]);
+        let state = ledger.view().summary.membership.clone().unwrap();
+        assert!(state.current == latest && !state.can_restore(&latest) && roster == Roster::from_voters(latest.nodes));
     }
 }

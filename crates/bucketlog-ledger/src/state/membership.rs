@@ -27,6 +27,9 @@ pub enum MembershipCommand {
     Begin(Vec<Member>),
     /// Has no effect unless it is the change that has begun.
     Certify(ConfigurationChange),
+    /// Approves the change to a later configuration, which was certified in a part of the log that is lost. The leader has
+    /// verified it. Has no effect while another change is approved.
+    Restore(Membership),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,6 +40,8 @@ pub struct MembershipState {
     /// The nodes after the approved change.
     pub target: Option<Vec<Member>>,
     pub has_begun: bool,
+    /// The configuration of `target`, if [`MembershipCommand::Restore`] has approved it.
+    pub restored: Option<Membership>,
     /// The index of each key that has ever been approved, and whether it has been in a configuration.
     keys: BTreeMap<PublicKey, (u8, bool)>,
 }
@@ -67,7 +72,7 @@ impl MembershipState {
     fn new(current: Membership, retired_keys: &[(u8, PublicKey)]) -> Self {
         let keys = current.nodes.iter().map(|node| (node.index, node.key)).chain(retired_keys.iter().copied());
         let keys = keys.map(|(index, key)| (key, (index, true))).collect();
-        Self { current, consents: BTreeMap::new(), target: None, has_begun: false, keys }
+        Self { current, consents: BTreeMap::new(), target: None, has_begun: false, restored: None, keys }
     }
 
     /// Returns the change to which a majority consents.
@@ -83,17 +88,34 @@ impl MembershipState {
             return Ok(());
         }
         let index = self.current.find_node(sender).ok_or(MembershipRejection::UnknownNode { key: *sender })?.index;
-        if self.has_begun && change != self.find_approved_change() {
+        if self.has_begun && (self.restored.is_some() || change != self.find_approved_change()) {
             return Err(MembershipRejection::ChangeInProgress.into());
         }
         change.map(|change| self.build_target(change)).transpose()?;
         self.consents.remove(&index);
         self.consents.extend(change.map(|change| (index, change.clone())));
+        // The operators can thus override a restoration whose nodes no longer exist.
+        self.restored = None;
         self.target = self.find_approved_change().map(|change| self.build_target(change)).transpose()?;
         for node in self.target.iter().flatten() {
             self.keys.entry(node.key).or_insert((node.index, false));
         }
         Ok(())
+    }
+
+    /// Returns true if `membership` continues the current configuration, and no change is approved.
+    pub fn can_restore(&self, membership: &Membership) -> bool {
+        let (current, later) = (&self.current.changes.0, &membership.changes.0);
+        let is_shared = current.iter().zip(later.iter()).all(|(old, new)| old.addresses_hash == new.addresses_hash);
+        self.target.is_none() && current.len() < later.len() && is_shared
+    }
+
+    fn approve_restoration(&mut self, membership: &Membership) {
+        if self.can_restore(membership) {
+            let nodes = membership.changes.0.iter().flat_map(|change| &change.nodes);
+            self.keys.extend(nodes.map(|node| (node.key, (node.index, true))));
+            (self.target, self.restored) = (Some(membership.nodes.clone()), Some(membership.clone()));
+        }
     }
 
     fn build_target(&self, change: &MembershipChange) -> Result<Vec<Member>, Rejection> {
@@ -139,7 +161,7 @@ impl MembershipState {
         let Some(nodes) = self.target.take_if(|_| is_begun) else { return };
         self.keys.extend(nodes.iter().map(|node| (node.key, (node.index, true))));
         let changes = self.current.changes.0.iter().chain([change]).cloned().collect();
-        self.current = Membership { nodes, changes: ConfigurationChain(changes) };
+        self.current = self.restored.take().unwrap_or(Membership { nodes, changes: ConfigurationChain(changes) });
         (self.consents, self.has_begun) = (BTreeMap::new(), false);
     }
 }
@@ -157,6 +179,7 @@ impl<S: Store> Ledger<S> {
             MembershipCommand::Initialize { .. } => {}
             MembershipCommand::Consent { sender, change } => state.record_consent(sender, change.as_ref())?,
             MembershipCommand::Begin(nodes) => state.has_begun |= state.target.as_ref() == Some(nodes),
+            MembershipCommand::Restore(membership) => state.approve_restoration(membership),
             MembershipCommand::Certify(change) => state.certify_change(change),
         }
         MEMBERSHIP.put(&mut self.store, &(), &state);

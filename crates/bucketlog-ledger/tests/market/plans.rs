@@ -120,6 +120,28 @@ fn deletion_pays_the_primaries_for_the_write_allowance_that_was_used_in_advance(
 }
 
 #[test]
+fn move_to_cheaper_primaries_pays_those_who_leave_for_the_write_allowance_that_was_used_in_advance() {
+    // Each case has the destinations' price factor, the target, the written GiB, and each former primary's millicredits.
+    for (factor, target, written_gib, expected) in [
+        (0, [3, 4, 5], 100, [500, 500, 500]),
+        (0, [0, 4, 5], 100, [0, 500, 500]),
+        (0, [3, 4, 5], 0, [0; 3]),
+        (1, [3, 4, 5], 100, [0; 3]),
+        (2, [3, 4, 5], 100, [0; 3]),
+    ] {
+        let mut harness = Harness::with_bucket();
+        harness.pay_until(3000).unwrap();
+        (3..6).for_each(|index| harness.publish_offer(index, create_offer(factor, 10)).unwrap());
+        harness.request_migration(1, Some(target)).unwrap();
+        harness.activate_with_usage(1, 0, written_gib * GIB);
+        harness.apply_command(&bucketlog_ledger::state::Command::Tick).unwrap();
+        let earnings = [0, 1, 2].map(|index| harness.get_listing(index).finances.earnings);
+        assert_eq!(earnings, expected.map(Credits::from_millis), "{factor} {target:?} {written_gib}");
+        assert!(factor == 2 || harness.get_agreement(0).limits.paid_until_ms >= START_TIME_MS + 3000 * DAY_MS);
+    }
+}
+
+#[test]
 fn refund_is_complete_if_the_primaries_never_report() {
     let mut harness = Harness::with_bucket();
     harness.close_bucket(OWNER, 0).unwrap();

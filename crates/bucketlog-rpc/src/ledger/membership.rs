@@ -224,7 +224,13 @@ impl NodeConnections {
     async fn fetch_status(&self, mut node: NodeClient) -> Result<MembershipStatus, LedgerError> {
         let response = timeout(FETCH_TIMEOUT, node.get_membership(proto::Empty {})).await;
         let response = response.map_err(|_| LedgerError::Unavailable(format!("no answer in {FETCH_TIMEOUT:?}")))??;
-        self.accept_status(response.into_inner()).await
+        let status = self.accept_status(response.into_inner()).await?;
+        let known = self.directory.get_membership();
+        if status.is_current && status.membership.get_number() < known.get_number() {
+            let report = proto::MembershipReport { membership: crate::encode_bytes(&*known) };
+            _ = timeout(FETCH_TIMEOUT, node.report_membership(report)).await;
+        }
+        Ok(status)
     }
 
     pub async fn accept_status(&self, response: proto::MembershipResponse) -> Result<MembershipStatus, LedgerError> {

@@ -10,8 +10,8 @@ use bucketlog_proof::error::check_limit;
 use bucketlog_proof::lookup::MAX_PROGRESS_QUERIES;
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{
-    BucketId, BucketLookup, Digest, ProgressQuery, ProviderId, ProviderRecord, Record, RecordProof, SignedProgress,
-    Transaction, decode,
+    BucketId, BucketLookup, Digest, Membership, ProgressQuery, ProviderId, ProviderRecord, Record, RecordProof,
+    SignedProgress, Transaction, decode,
 };
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, StreamExt};
@@ -127,6 +127,9 @@ pub trait LedgerService: Send + Sync + 'static {
     fn get_membership(&self) -> MembershipStatus {
         MembershipStatus::default()
     }
+
+    /// `membership` is not verified.
+    fn handle_membership_report(&self, _membership: &Membership) {}
 }
 
 /// Returns the gRPC service for [`crate::Routes`].
@@ -320,6 +323,11 @@ impl<S: LedgerService> Ledger for Adapter<S> {
 
     async fn get_membership(&self, _: Request<proto::Empty>) -> Reply<proto::MembershipResponse> {
         Ok(Response::new(proto::MembershipResponse { status: encode_bytes(&self.0.get_membership()) }))
+    }
+
+    async fn report_membership(&self, request: Request<proto::MembershipReport>) -> Reply<proto::Empty> {
+        self.0.handle_membership_report(&decode_argument(&request.get_ref().membership)?);
+        Ok(Response::new(proto::Empty {}))
     }
 }
 

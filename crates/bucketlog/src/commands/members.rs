@@ -24,6 +24,7 @@ use crate::output::{print_diagnostic, write_stdout};
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A current node that lacks a committed consent for this long does not merely lag.
 const MAX_NODE_LAG: Duration = Duration::from_secs(5);
+const RESTORATION_TIMEOUT: Duration = Duration::from_secs(60);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn list_members(context: &Context) -> Result<()> {
@@ -107,6 +108,30 @@ pub async fn withdraw_consent(context: &Context, config_file: &Path) -> Result<(
     let NodeSetup { key, genesis, .. } = NodeSetup::<LedgerConfig>::load(config_file)?;
     bucketlog_ledger::consent_to_change(&key, &genesis, None).await.map_err(ClientError::from)?;
     context.print_result(json!({ "key": key.public_key() }), "This node consents to no change.")
+}
+
+/// Tells the ledger of any later nodes that the profile has stored. Providers do the same once a minute.
+///
+/// It then waits until the ledger runs with them, because it may tolerate no failure before that.
+pub(super) async fn restore_stored_nodes(context: &Context, genesis: &Genesis) -> Result<()> {
+    let ledger = create_ledger_client(context, genesis)?;
+    ledger.get_status().await.map_err(ClientError::from)?;
+    let start_time = Instant::now();
+    loop {
+        ledger.confirm_membership().await;
+        let is_complete = |status: MembershipStatus| {
+            let nodes = &ledger.get_membership().nodes;
+            status.participants.iter().map(|node| node.key).eq(nodes.iter().map(|node| node.key))
+        };
+        if ledger.fetch_membership_status().await.is_ok_and(is_complete) {
+            return Ok(());
+        }
+        ensure!(
+            start_time.elapsed() < RESTORATION_TIMEOUT,
+            "a change of the nodes is unfinished; keep all nodes of `bucketlog ledger members` running"
+        );
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 fn create_ledger_client(context: &Context, genesis: &Genesis) -> Result<LedgerClient> {

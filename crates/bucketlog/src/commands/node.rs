@@ -97,6 +97,9 @@ pub async fn resume_ledger(context: &Context, config_file: &Path, is_data_loss_a
     let NodeSetup { key, genesis, .. } = NodeSetup::<LedgerConfig>::load(config_file)?;
     let Resumption { leader_index, absent_indexes, addresses } =
         bucketlog_ledger::resume_ledger(&key, &genesis, is_data_loss_accepted).await?;
+    if is_data_loss_accepted && let Err(error) = super::members::restore_stored_nodes(context, &genesis).await {
+        crate::output::print_diagnostic(&format!("warning: {error}"));
+    }
     let describe_node = |index: usize| format!("node {index} ({})", addresses.get(&index).map_or("", String::as_str));
     let mut text = format!("The ledger is running. Its leader is {}.", describe_node(leader_index));
     let next_step =

@@ -249,20 +249,26 @@ impl<S: Store> Ledger<S> {
     /// Ends the migration from `source`, after which the bucket is on `primaries`.
     ///
     /// If those are the target, the escrow now pays them, for as many periods as it covers at their prices. If
-    /// `requester` is the payer, it has accepted the joining primaries' prices for its renewals too.
+    /// `requester` is the payer, it has accepted the joining primaries' prices for its renewals too. `written_bytes`
+    /// is the `byte_count` of the seal.
     pub(in crate::state) fn move_agreement(
         &mut self,
         source: &BucketRecord,
         primaries: &Primaries,
         requester: Option<PublicKey>,
+        written_bytes: u64,
     ) -> Result<(), StoreError> {
-        let (mut batch, mut row, escrow) = self.view().reopen_agreement(source)?;
-        let old_row = row.clone();
+        let (mut batch, mut row, mut escrow) = self.view().reopen_agreement(source)?;
+        let (old_row, mut payments) = (row.clone(), [Credits::ZERO; 3]);
         if let Some(target) = row.target.take().filter(|target| target.0 == *primaries) {
             // A purchase during the migration may have changed the continuing primaries' prices.
             row.prices = self.merge_prices(source, &row.prices, &target);
             self.reprice_payer_terms(source, &old_row, &(*primaries, row.prices), requester == Some(row.payer))?;
             let (view, config) = (self.view(), &self.summary.market.config);
+            if self.summary.rules >= RulesVersion::V4 {
+                payments = view.price_advance_writes((source, &old_row), (primaries, &row.prices), written_bytes);
+                escrow -= payments.into_iter().sum();
+            }
             let max_period_count = count_periods(config, MAX_TERM_MS);
             let period_count = match escrow.0.checked_div(row.get_rate(config).0) {
                 Some(count) => u64::try_from(count).unwrap_or(u64::MAX).min(max_period_count),
@@ -281,7 +287,11 @@ impl<S: Store> Ledger<S> {
                 retention_period.min(row.end_period + row.count_paid_periods(view.summary) * (MAX_PRICE_FACTOR - 1));
         }
         let is_shortened = retention_period > row.end_period && requester != Some(source.owner);
-        batch.replace_agreement(&view, (source, &old_row), (*primaries, row), old_row.payer)?;
+        if payments == [Credits::ZERO; 3] {
+            batch.replace_agreement(&view, (source, &old_row), (*primaries, row), old_row.payer)?;
+        } else {
+            batch.reduce_agreement(&view, (source, &old_row), (*primaries, row), payments)?;
+        }
         if is_shortened && self.summary.rules >= RulesVersion::V2 {
             let stored_period = RETENTION_PERIODS.get(&self.store, &source.bucket)?.unwrap_or(0);
             RETENTION_PERIODS.put(&mut self.store, &source.bucket, &stored_period.max(retention_period));

@@ -97,12 +97,12 @@ impl EscrowBatch {
     }
 
     /// Replaces `old_row`, the removed agreement of `record`, with the cheaper `row`. Of the difference, the primaries
-    /// get `payments`, and the rest returns to the accounts that paid it.
+    /// of `record` get `payments`, and the rest returns to the accounts that paid it.
     pub(super) fn reduce_agreement(
         &mut self,
         view: &View<'_, impl Store>,
         (record, old_row): (&BucketRecord, &AgreementRow),
-        row: AgreementRow,
+        (primaries, row): (Primaries, AgreementRow),
         payments: [Credits; 3],
     ) -> Result<(), StoreError> {
         let (mut shares, escrow) = (view.load_shares(record, old_row)?, row.get_escrow(view.summary));
@@ -112,7 +112,7 @@ impl EscrowBatch {
         }
         let refund = old_row.get_escrow(view.summary) - escrow - payments.into_iter().sum();
         self.refund_shares(record, &row, shares, refund);
-        self.add_agreement(view, record.bucket, record.primaries, row, escrow)
+        self.add_agreement(view, record.bucket, primaries, row, escrow)
     }
 
     /// Takes `amount` from the refunds in proportion, and returns each account's part. It stays in the escrow.

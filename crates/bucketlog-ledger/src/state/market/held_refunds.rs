@@ -1,4 +1,4 @@
-//! Pays a deleted bucket's primaries for the write allowance that it used in advance.
+//! Pays the primaries of a deleted or moved bucket for the write allowance that it used in advance.
 //!
 //! A term's whole allowance is available at its start, and an owner could present an old checkpoint. So the price of the
 //! unearned allowance is held until two primaries have reported their last checkpoint. See journal/plan-changes.md.
@@ -92,6 +92,29 @@ impl<S: Store> Ledger<S> {
 }
 
 impl<S: Store> View<'_, S> {
+    /// Returns what each primary of `source` gets when its bucket moves to `primaries` after `written_bytes`.
+    ///
+    /// The rest of the term pays for the bytes written in advance at the new `prices`. Those who leave get what that saves.
+    pub(super) fn price_advance_writes(
+        &self,
+        (source, row): (&BucketRecord, &AgreementRow),
+        (primaries, prices): (&Primaries, &[Prices; 3]),
+        written_bytes: u64,
+    ) -> [Credits; 3] {
+        let mut unpaid_row = row.clone();
+        unpaid_row.set_term(self.summary, row.plan, 0);
+        let earned_bytes = unpaid_row.get_limits(&self.summary.market.config).write_limit_bytes;
+        let used = Plan { quota_bytes: 0, monthly_write_bytes: written_bytes.saturating_sub(earned_bytes) };
+        let [mut old_costs, new_costs] =
+            [&row.prices, prices].map(|all| all.map(|prices| prices.get_monthly_cost(&used)));
+        let savings = old_costs.into_iter().sum::<Credits>().saturating_sub(new_costs.into_iter().sum());
+        for (cost, _) in old_costs.iter_mut().zip(source.primaries.0).filter(|(_, id)| primaries.0.contains(id)) {
+            *cost = Credits::ZERO;
+        }
+        let mut payments = split_amount(savings.min(row.get_escrow(self.summary)), old_costs.into());
+        std::array::from_fn(|_| payments.next().unwrap_or_default())
+    }
+
     /// Returns the credits that wait for the primaries' reports.
     pub(super) fn get_held_refund(&self, bucket: &BucketId) -> Result<Credits, StoreError> {
         let held = HELD_REFUNDS.get(self.store, bucket)?;

@@ -93,7 +93,7 @@ impl<S: Store> Ledger<S> {
         row.set_term(view.summary, plan, period_count);
         // The end of the migration publishes the limits.
         batch.is_silent = true;
-        batch.reduce_agreement(&view, (record, &old_row), row, notice_payments)?;
+        batch.reduce_agreement(&view, (record, &old_row), (record.primaries, row), notice_payments)?;
         self.lower_payer_plan(&record.bucket, plan)?;
         self.commit_escrow(batch)
     }

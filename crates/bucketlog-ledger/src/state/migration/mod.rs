@@ -157,7 +157,10 @@ impl<S: Store> Ledger<S> {
         let result = update(self, &mut migration)?;
         if let Some(open) = previous.row.open.filter(|_| migration.row.open.is_none()) {
             let requester = open.cause.get_requester(previous.active.owner);
-            self.move_agreement(&previous.active, &migration.active.primaries, requester)?;
+            let is_moved = migration.active.primaries != previous.active.primaries;
+            let first_checkpoint = if is_moved { self.find_first_checkpoint(&migration)? } else { None };
+            let written_bytes = first_checkpoint.map_or(0, |signed| signed.checkpoint.byte_count);
+            self.move_agreement(&previous.active, &migration.active.primaries, requester, written_bytes)?;
         }
         if migration.row.is_sealed
             && migration.row.open.is_none()

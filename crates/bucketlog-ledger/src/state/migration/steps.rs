@@ -130,12 +130,19 @@ impl<S: Store> Ledger<S> {
         let record = MigrationRecord::Confirmed { bucket, epoch, provider: *provider };
         self.append_record(Record::Migration(record), Audience::Provider(*provider));
         if migration.row.unproven.contains(provider)
-            && let Record::Migration(MigrationRecord::Activated { first_checkpoint, .. }) =
-                get_record(&self.store, migration.active_index + 1)?.record
+            && let Some(first_checkpoint) = self.find_first_checkpoint(migration)?
         {
-            self.open_release_challenge(*provider, *first_checkpoint, migration.row.retained.len())?;
+            self.open_release_challenge(*provider, first_checkpoint, migration.row.retained.len())?;
         }
         Ok(())
+    }
+
+    /// Returns the checkpoint that activated the active epoch, which must not be the bucket's first.
+    pub(super) fn find_first_checkpoint(&self, migration: &Migration) -> Result<Option<SignedCheckpoint>, StoreError> {
+        Ok(match get_record(&self.store, migration.active_index + 1)?.record {
+            Record::Migration(MigrationRecord::Activated { first_checkpoint, .. }) => Some(*first_checkpoint),
+            _ => None,
+        })
     }
 
     /// Notes that `provider` has passed its storage challenge in `epoch`, which may release the former primaries.
