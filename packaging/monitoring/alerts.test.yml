@@ -171,3 +171,16 @@ tests:
           - exp_labels: {job: bucketlog-nodes, severity: warning}
             exp_annotations:
               summary: The balance covers under 7 days of the budget.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_save_latency_seconds_bucket{job="bucketlog-nodes", le="1.0"}', values: '0+1000x39 39980+980x40'}
+      - {series: 'bucketlog_save_latency_seconds_bucket{job="bucketlog-nodes", le="2.5"}', values: '0+1000x80'}
+      - {series: 'bucketlog_save_latency_seconds_bucket{job="bucketlog-nodes", le="+Inf"}', values: '0+1000x80'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogSavesSlow}
+      - eval_time: 79m
+        alertname: BucketlogSavesSlow
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: warning}
+            exp_annotations:
+              summary: Over 1% of the saves take more than a second. The /health page names a limit that the provider has reached.

@@ -43,6 +43,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A peer is slow or down, so writes are slower and this provider pays decision fees.
+      - alert: BucketlogSavesSlow
+        expr: histogram_quantile(0.99, rate(bucketlog_save_latency_seconds_bucket[5m])) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of the saves take more than a second. The /health page names a limit that the provider has reached.
       - alert: BucketlogVerdictIssued
         expr: increase(bucketlog_verdicts_total[1h]) > 0
         labels: {severity: critical}

@@ -38,10 +38,14 @@ pub(crate) const ADDRESS_LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), MAX_BACKOFF);
 pub(crate) const MAX_BACKOFF: Duration = Duration::from_millis(MAX_RETRY_AFTER_MS as u64);
 
-/// Returns the pause before retry number `retry_index`. The jitter depends on the bucket, which keeps its order.
+/// Returns the pause before retry number `retry_index`.
 pub fn get_backoff(retry_index: u32, bucket: &BucketId) -> Duration {
-    let backoff = RETRY_BACKOFF.get_delay(retry_index);
-    backoff / 2 + backoff / 2 * u32::from(bucket.0[31]) / 255
+    add_jitter(RETRY_BACKOFF.get_delay(retry_index), bucket)
+}
+
+/// Returns from half of `delay` to all of it. The result depends on the bucket, whose operations so keep their order.
+pub(crate) fn add_jitter(delay: Duration, bucket: &BucketId) -> Duration {
+    delay / 2 + delay / 2 * u32::from(bucket.0[31]) / 255
 }
 
 pub(crate) fn get_transfer_time(byte_count: u64, bytes_per_second: u64) -> Duration {

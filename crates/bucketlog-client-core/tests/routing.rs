@@ -36,6 +36,15 @@ fn run_unauthorized_append(mut drop_counts: [u32; 3]) -> Result<Answer, Operatio
 /// Returns the first result.
 fn run_appends(
     append_count: u8,
+    answer_append: impl FnMut(usize, Duration) -> Option<Refusal>,
+) -> Result<Answer, OperationError> {
+    run_connections(append_count, |_, _| true, answer_append)
+}
+
+/// Like [`run_appends`]. A primary refuses a handshake if `accept_connection` returns false.
+fn run_connections(
+    append_count: u8,
+    mut accept_connection: impl FnMut(usize, Duration) -> bool,
     mut answer_append: impl FnMut(usize, Duration) -> Option<Refusal>,
 ) -> Result<Answer, OperationError> {
     let genesis = Genesis::default();
@@ -60,6 +69,10 @@ fn run_appends(
         core.handle_timeout(now);
         while let Some(output) = core.poll_output() {
             match output {
+                Output::Connect { connection, provider } if !accept_connection(provider.0[0].into(), now.elapsed) => {
+                    core.handle_refused(connection, now);
+                }
+                Output::LookUpBucket { .. } => assert!(!connections.is_empty(), "overload causes a lookup"),
                 Output::Connect { connection, provider } => {
                     connections.insert(connection, (usize::from(provider.0[0]), FrameDecoder::new(MAX_REQUEST_BYTES)));
                     core.handle_opened(connection, [0; _], now);
@@ -153,4 +166,33 @@ fn unanswered_attempts_do_not_keep_other_appends_waiting_after_an_overload() {
     });
     assert!(matches!(result, Err(OperationError::Timeout(_))), "{result:?}");
     assert!(send_count >= APPEND_COUNT.into(), "{send_count} requests");
+}
+
+#[test]
+fn refused_connections_pause_all_appends_together() {
+    let mut connect_times = Vec::new();
+    let refuse_connection = |_, time| {
+        connect_times.push(time);
+        false
+    };
+    let error = run_connections(8, refuse_connection, |_, _| None).unwrap_err();
+    assert!(error.to_string().contains("accepts few new devices"), "{error}");
+    assert!((4..=7).contains(&connect_times.len()), "{connect_times:?}");
+}
+
+#[test]
+fn only_two_refused_connections_delay_the_next_one() {
+    for (refusal_count, expected_ms) in [(1, 0..50), (2, 1000..2050)] {
+        let (mut connect_count, mut send_time) = (0, None);
+        let accept_connection = |_, _| {
+            connect_count += 1;
+            connect_count > refusal_count
+        };
+        let answer_append = |_, time| {
+            send_time.get_or_insert(time);
+            Some(Refusal::Unauthorized)
+        };
+        run_connections(1, accept_connection, answer_append).unwrap_err();
+        assert!(expected_ms.contains(&send_time.unwrap().as_millis()), "{refusal_count} refusals: {send_time:?}");
+    }
 }

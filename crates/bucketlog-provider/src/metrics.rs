@@ -80,6 +80,7 @@ impl Monitor for ProviderMonitor {
     fn collect_metrics(&self, metrics: &mut Metrics) {
         let Some(session) = self.session.lock().upgrade() else { return };
         crate::ledger::collect_listing_metrics(&session, metrics);
+        session.clients.admission.collect_metrics(metrics);
         let shards = session.shards.list_statistics();
         let sum = |get_value: fn(&ShardStatistics) -> u64| shards.iter().map(get_value).sum();
         let (audits, repair) = (&session.audits.counters, session.store.get_repair_progress());

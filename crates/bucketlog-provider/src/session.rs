@@ -94,7 +94,7 @@ pub(crate) async fn run_session(
         store: store.clone(),
         shards: ShardRouter::new(node.config.threads),
         peers: PeerTable::new(node.key.public_key()),
-        clients: Clients::default(),
+        clients: Clients::new(node.config.threads),
         reader: Reader::default(),
         audits: Audits::default(),
         feed: FeedState::default(),

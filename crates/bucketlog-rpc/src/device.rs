@@ -30,6 +30,8 @@ impl DeviceConnector {
     }
 
     /// Performs the handshake on `stream`, whose other end must prove the identity `provider`. It has no timeout.
+    ///
+    /// The error has the kind [`io::ErrorKind::ResourceBusy`] if the provider is overloaded.
     pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         stream: S,

@@ -10,6 +10,7 @@ use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::{
     Digest, DirectVerifier, NetworkId, PublicKey, Signature, SignatureVerifier, SignedDigest, decode,
 };
+use bucketlog_protocol::device::OverloadCause;
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, verify_tls13_signature};
@@ -131,6 +132,9 @@ pub(crate) async fn connect_tls<S: AsyncRead + AsyncWrite + Unpin>(
             Some(Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => io::Error::other(
                 "the node runs a release with another protocol version; if that is before 0.4, its operator must upgrade it",
             ),
+            Some(Error::AlertReceived(AlertDescription::AccessDenied)) => {
+                io::Error::new(io::ErrorKind::ResourceBusy, OverloadCause::NewDevices.to_string())
+            }
             _ => error,
         }
     })

@@ -12,6 +12,8 @@ pub struct CpuCosts {
     pub packet_us: u64,
     /// For each signature in a peer's packet, each append that is not refused, and each answered read.
     pub signature_us: u64,
+    /// For each handshake that is not refused.
+    pub handshake_us: u64,
 }
 
 impl CpuCosts {
@@ -27,12 +29,15 @@ impl CpuCosts {
     }
 
     pub(crate) fn get_output_cost_us(&self, sent: &[Outgoing]) -> u64 {
-        self.sum_costs_us(sent.iter().map(|outgoing| &outgoing.envelope), |packet| match packet {
-            Packet::AppendReply { reply: AppendReply::Acknowledged(_), .. }
-            | Packet::ReadReply { result: Ok(_), .. } => 1,
-            Packet::Submit(_) => 2,
-            _ => 0,
-        })
+        let is_handshake =
+            |outgoing: &&Outgoing| matches!(outgoing.envelope.packet, Packet::Pong { is_handshake: true, .. });
+        self.handshake_us * sent.iter().filter(is_handshake).count() as u64
+            + self.sum_costs_us(sent.iter().map(|outgoing| &outgoing.envelope), |packet| match packet {
+                Packet::AppendReply { reply: AppendReply::Acknowledged(_), .. }
+                | Packet::ReadReply { result: Ok(_), .. } => 1,
+                Packet::Submit(_) => 2,
+                _ => 0,
+            })
     }
 
     fn sum_costs_us<'a>(

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bucketlog_proof::lookup::ProgressQuery;
 use bucketlog_proof::{BatchPosition, BucketId, ProviderId};
-use bucketlog_protocol::api::{FetchRequest, FetchResponse, authorize_fetch, read_range};
+use bucketlog_protocol::admission::{AdmissionController, Ticket, Work};
+use bucketlog_protocol::api::{AppendReply, FetchRequest, FetchResponse, Refusal, authorize_fetch, read_range};
 use bucketlog_protocol::feed::{FeedStep, plan_steps};
 use bucketlog_protocol::relay::{RelayInput, RelayOutput};
 use bucketlog_protocol::storage::JournalSequence;
@@ -50,6 +51,10 @@ pub struct Process {
     fetches: BTreeMap<u64, Fetch>,
     fetch_count: u64,
     reads: ReadService,
+    /// Each client is one source.
+    admission: AdmissionController<usize>,
+    /// Those of the appends that have no final reply yet.
+    tickets: BTreeMap<RequestToken, Ticket<usize>>,
     /// By bucket and read ID. The answer to a call of an earlier process does not reach this one.
     ledger_calls: BTreeMap<(BucketId, u64), ProgressQuery>,
     feed_cursor: u64,
@@ -104,6 +109,8 @@ impl Process {
             fetches: BTreeMap::new(),
             fetch_count: u64::from(boot_id) << 32,
             reads: ReadService::default(),
+            admission: AdmissionController::new(1, env.now_us),
+            tickets: BTreeMap::new(),
             ledger_calls: BTreeMap::new(),
             feed_cursor: image.feed_cursor,
             feed_steps: VecDeque::new(),
@@ -271,19 +278,28 @@ impl Process {
             }
             (_, Packet::FetchReply { request_id, response }) => self.receive_fetched(request_id, Some(response))?,
             (Node::Client(client), Packet::Append { request_id, entry, authenticators, is_takeover }) => {
+                let token = RequestToken { connection_id: client as u64, request_id };
+                if !self.admit_append(token, entry.entry.blob.len(), env.now_us) {
+                    let reply = AppendReply::Refused(Refusal::Overloaded);
+                    return Some((Node::Client(client), Packet::AppendReply { request_id, reply }, 0));
+                }
                 if is_takeover {
                     self.inputs.push(build_delegation(env.topology.get_provider_id(self.index), &entry));
                 }
-                Input::Append {
-                    token: RequestToken { connection_id: client as u64, request_id },
-                    entry,
-                    authenticators,
-                }
+                Input::Append { token, entry, authenticators }
             }
-            (Node::Client(client), Packet::Read { request_id, query, mode }) => {
+            (sender @ Node::Client(client), Packet::Read { request_id, query, mode }) => {
+                if !self.admission.try_admit_read(Work::from_read(client, false), env.now_us) {
+                    return Some((sender, Packet::ReadReply { request_id, result: Err(Refusal::Overloaded) }, 0));
+                }
                 self.reads.start_read(RequestToken { connection_id: client as u64, request_id }, query, mode)?
             }
-            (sender, Packet::Ping { request_id }) => return Some((sender, Packet::Pong { request_id }, 0)),
+            (sender, Packet::Ping { request_id, is_handshake }) => {
+                return Some(match if is_handshake { self.admission.try_admit_device(env.now_us) } else { Some(0) } {
+                    Some(wait_us) => (sender, Packet::Pong { request_id, is_handshake }, wait_us),
+                    None => (sender, Packet::HandshakeRefusal { request_id }, 0),
+                });
+            }
             (_, Packet::Checkpoint(signed)) => Input::Checkpoint(signed),
             (_, Packet::ProgressReply { read_id, query, signed }) => {
                 self.ledger_calls.get(&(query.bucket, read_id)).filter(|expected| **expected == query)?;
@@ -300,6 +316,17 @@ impl Process {
         None
     }
 
+    /// The network may repeat the packet of an append that is already admitted.
+    fn admit_append(&mut self, token: RequestToken, blob_length: usize, now_us: u64) -> bool {
+        let [first, last] = [0, u64::MAX].map(|request_id| RequestToken { request_id, ..token });
+        let work =
+            Work::from_append(token.connection_id as usize, blob_length, self.tickets.range(first..=last).count());
+        if !self.tickets.contains_key(&token) {
+            self.tickets.extend(self.admission.try_admit_append(work, now_us).map(|ticket| (token, ticket)));
+        }
+        self.tickets.contains_key(&token)
+    }
+
     fn receive_fetched(&mut self, request_id: u64, response: Option<Box<FetchResponse>>) -> Option<Input> {
         let Some(Fetch { peer, request, .. }) = self.fetches.remove(&request_id) else {
             self.downlink.as_mut()?.receive_response(request_id, response);
@@ -314,6 +341,12 @@ impl Process {
         match output {
             Output::Reply { token: crate::collapse::COLLAPSER_TOKEN, .. } => None,
             Output::Reply { token, reply } => {
+                if !matches!(reply, AppendReply::Acknowledged(_))
+                    && let Some(ticket) = self.tickets.remove(&token)
+                {
+                    self.admission
+                        .finish_work(ticket, matches!(reply, AppendReply::Saved { .. }).then_some(env.now_us));
+                }
                 Some((get_client(token), Packet::AppendReply { request_id: token.request_id, reply }, 0))
             }
             Output::RoundReached { token, result } => {

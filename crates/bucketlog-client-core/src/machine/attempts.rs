@@ -30,6 +30,7 @@ impl ClientCore {
             }
         }
         let mut retry_at = self.get_retry_time(operation).max(self.get_lookup_deadline(operation));
+        retry_at = retry_at.max(self.find_next_connect_time(operation).unwrap_or_default().0);
         let is_append = operation.get_class() == RequestClass::Append;
         let deadline =
             operation.progress_at + if is_append { self.config.append_timeout } else { self.config.read_timeout };
@@ -264,7 +265,10 @@ impl ClientCore {
             self.providers[provider_index].health.record_fault(Fault::Degraded, self.now);
         }
         let now = self.now;
-        if let (Failure::Overloaded(_), Some(throttle)) = (&failure, self.get_throttle(operation, provider_index)) {
+        // A refused connection has its own backoff.
+        let overload = if let Failure::Overloaded(overload) = failure { Some(overload) } else { None };
+        let overload = overload.filter(|_| phase != Phase::Connecting);
+        if let (Some(_), Some(throttle)) = (overload, self.get_throttle(operation, provider_index)) {
             throttle.record_refusal(now);
         }
         self.check_epoch_after_failure(operation, provider_index, &failure);
@@ -275,14 +279,14 @@ impl ClientCore {
         let candidate_count = operation.list_candidates().len();
         let age = self.now - operation.started_at;
         let retries = &mut operation.retries;
-        let mut pause = match failure {
-            Failure::Overloaded(overload) => {
+        let mut pause = match overload {
+            Some(overload) => {
                 // Of two overloaded primaries one is honest. Refusing all devices each second would take its capacity.
                 let is_confirmed = retries.failures.is_another_overloaded(&provider);
                 let min_pause = if is_confirmed { age.min(MAX_ATTEMPT_TIMEOUT) } else { Duration::ZERO };
                 Some(Duration::from_millis(overload.retry_after_ms.into()).min(MAX_BACKOFF).max(min_pause))
             }
-            _ => (failure.suggests_migration() || retries.attempt_count as usize >= candidate_count)
+            None => (failure.suggests_migration() || retries.attempt_count as usize >= candidate_count)
                 .then_some(Duration::ZERO),
         };
         if let Some(pause) = &mut pause {

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use bucketlog_proof::ProviderId;
 use bucketlog_proof::authenticator::SessionBinding;
-use bucketlog_protocol::device::{Request, Response};
+use bucketlog_protocol::device::{MAX_RETRY_AFTER_MS, Overload, OverloadCause, Request, Response};
 
+use super::connection_backoff::RefusedConnections;
 use super::operation::{Phase, to_operation_id, to_request_id};
 use super::throttle::Throttle;
 use super::{ClientCore, Timer, set_timer};
@@ -20,6 +21,7 @@ pub(super) struct Provider {
     /// By [`crate::health::RequestClass`].
     pub throttles: [Throttle; 2],
     pub connection: Option<Box<Connection>>,
+    pub refused_connections: RefusedConnections,
     /// The earliest time of the next lookup of its address.
     pub address_lookup_at: Duration,
 }
@@ -115,6 +117,14 @@ impl ClientCore {
         }
     }
 
+    /// Reports that the provider has refused the handshake of `connection` because of overload.
+    pub fn handle_refused(&mut self, connection: ConnectionId, now: Now) {
+        if let Some(provider_index) = self.find_connection(connection, now) {
+            let overload = Overload { cause: OverloadCause::NewDevices, retry_after_ms: MAX_RETRY_AFTER_MS };
+            self.fail_connection(provider_index, Failure::Overloaded(overload));
+        }
+    }
+
     /// Measures one round trip to `provider` on an open connection. The operation ends with [`Answer::RoundTrip`] or
     /// with the connection, and has no timeout of its own.
     pub fn start_ping(&mut self, id: OperationId, provider: ProviderId, now: Now) {
@@ -147,6 +157,7 @@ impl ClientCore {
                 health,
                 throttles: Default::default(),
                 connection: None,
+                refused_connections: RefusedConnections::default(),
                 address_lookup_at,
             });
             self.providers.len() - 1
@@ -180,7 +191,8 @@ impl ClientCore {
 
     /// Pings an avoided provider if that is due. Only requests cause probes, so an idle client sends none.
     pub(super) fn probe_provider(&mut self, provider_index: usize) {
-        if self.providers[provider_index].health.take_probe(self.now) {
+        let provider = &mut self.providers[provider_index];
+        if !provider.refused_connections.is_recent(self.now) && provider.health.take_probe(self.now) {
             self.send_ping(provider_index);
         }
     }
@@ -271,8 +283,10 @@ impl ClientCore {
     /// Fails every request of a connection, after handling the responses that it delivered.
     fn fail_connection(&mut self, provider_index: usize, failure: Failure) {
         self.process_responses();
-        // A provider closes an idle connection without being at fault.
-        if !self.get_connection(provider_index).is_idle() {
+        if matches!(failure, Failure::Overloaded(_)) {
+            self.providers[provider_index].refused_connections.record_refusal(self.now);
+        } else if !self.get_connection(provider_index).is_idle() {
+            // A provider closes an idle connection without being at fault.
             let fault = if matches!(failure, Failure::Invalid(_)) { Fault::Degraded } else { Fault::Unreachable };
             self.providers[provider_index].health.record_fault(fault, self.now);
         }

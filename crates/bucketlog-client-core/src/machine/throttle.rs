@@ -82,11 +82,17 @@ impl ClientCore {
     ///
     /// A provider may only pretend to be busy, so an operation waits for one provider alone for at most [`MAX_BACKOFF`].
     pub(super) fn reserve_attempt(&mut self, operation: &mut PendingOperation) -> Option<usize> {
-        let (preferred, now) = (self.select_provider(operation), self.now);
+        let (mut preferred, now) = (self.select_provider(operation), self.now);
+        if self.get_connect_time(operation, preferred) > now {
+            preferred = self.find_next_connect_time(operation).map_or(preferred, |(_, index)| index);
+        }
         let may_change =
             self.now >= operation.get_ready_time() + MAX_BACKOFF && self.find_predecessor_provider(operation).is_none();
         let is_alternative = |index: &usize| may_change && operation.find_attempt(*index).is_none();
         for index in [preferred].into_iter().chain(operation.list_candidates().iter().copied().filter(is_alternative)) {
+            if index != preferred && self.get_connect_time(operation, index) > now {
+                continue;
+            }
             let Some(throttle) = self.get_throttle(operation, index) else { return Some(index) };
             throttle.relax_limit(now);
             if throttle.has_capacity() && throttle.waiting.first().is_none_or(|first| *first >= operation.id) {

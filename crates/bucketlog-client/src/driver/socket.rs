@@ -39,6 +39,8 @@ pub(super) enum SocketEvent {
     Opened(SessionBinding),
     /// Dropping the permit allows a further read.
     Received(Vec<u8>, OwnedSemaphorePermit),
+    /// The provider has refused the handshake because of overload.
+    Refused,
     Closed(String),
 }
 
@@ -58,16 +60,16 @@ impl Socket {
         let (sender, receiver) = mpsc::unbounded_channel();
         let task = bucketlog_runtime::spawn(async move {
             // Boxed, so that an open connection does not keep the memory of the handshake's future.
-            let reason = match Box::pin(open_stream(&*dialer, provider, &report_event)).await {
+            let event = match Box::pin(open_stream(&*dialer, provider, &report_event)).await {
                 Ok((stream, binding)) => {
                     report_event(SocketEvent::Opened(binding));
                     let Err(error) =
                         tokio::try_join!(write_bytes(&stream, receiver), read_bytes(&stream, &report_event));
-                    format!("the connection ended: {}", error.kind())
+                    SocketEvent::Closed(format!("the connection ended: {}", error.kind()))
                 }
-                Err(reason) => reason,
+                Err(event) => event,
             };
-            report_event(SocketEvent::Closed(reason));
+            report_event(event);
         });
         Self { sender, _task: AbortOnDropHandle::new(task) }
     }
@@ -81,8 +83,11 @@ async fn open_stream<D: Dialer>(
     dialer: &D,
     provider: ProviderId,
     report_event: &(dyn Fn(SocketEvent) + Sync),
-) -> Result<(Box<Mutex<impl AsyncBufRead + AsyncWrite + Unpin + use<D>>>, SessionBinding), String> {
-    let address = dialer.find_address(&provider).await.map_err(|reason| format!("its address is unknown: {reason}"))?;
+) -> Result<(Box<Mutex<impl AsyncBufRead + AsyncWrite + Unpin + use<D>>>, SessionBinding), SocketEvent> {
+    let address = dialer
+        .find_address(&provider)
+        .await
+        .map_err(|reason| SocketEvent::Closed(format!("its address is unknown: {reason}")))?;
     let handshake = async {
         let (connector, tls) = dialer.get_connectors();
         let stream = open_socket(connector, &address).await?;
@@ -92,7 +97,10 @@ async fn open_stream<D: Dialer>(
         let binding = stream.get_ref().1.export_keying_material([0; _], SESSION_BINDING_LABEL, None);
         io::Result::Ok((Box::new(Mutex::new(stream)), binding.map_err(io::Error::other)?))
     };
-    handshake.await.map_err(|error| format!("cannot connect to {address}: {error}"))
+    handshake.await.map_err(|error| match error.kind() {
+        io::ErrorKind::ResourceBusy => SocketEvent::Refused,
+        _ => SocketEvent::Closed(format!("cannot connect to {address}: {error}")),
+    })
 }
 
 async fn write_bytes(

@@ -187,6 +187,7 @@ impl<H: Host> CoreTask<H> {
             SocketEvent::Connected => self.core.handle_handshake_progress(id, now),
             SocketEvent::Opened(binding) => self.core.handle_opened(id, binding, now),
             SocketEvent::Received(bytes, _permit) => self.core.handle_bytes(id, &bytes, now),
+            SocketEvent::Refused => self.core.handle_refused(id, now),
             SocketEvent::Closed(reason) => self.core.handle_closed(id, reason, now),
         }
     }

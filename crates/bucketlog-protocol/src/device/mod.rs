@@ -153,10 +153,12 @@ pub enum OverloadCause {
     Disk,
     #[error("the provider's quota of ledger reads is used up")]
     LedgerQuota,
+    #[error("the provider is saturated, and accepts few new devices")]
+    NewDevices,
 }
 
 impl OverloadCause {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Connections,
         Self::SourceRate,
         Self::Memory,
@@ -164,6 +166,7 @@ impl OverloadCause {
         Self::ReadQueue,
         Self::Disk,
         Self::LedgerQuota,
+        Self::NewDevices,
     ];
 
     /// Returns the name that gRPC refusals, `/health` and the metrics use.
@@ -176,6 +179,7 @@ impl OverloadCause {
             Self::ReadQueue => "read_queue",
             Self::Disk => "disk",
             Self::LedgerQuota => "ledger_quota",
+            Self::NewDevices => "new_devices",
         }
     }
 }

@@ -13,9 +13,8 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
-use super::overload::AppendLimiter;
+use super::admission::SharedController;
 use super::read_queue::ReadQueue;
-use super::read_quota::ReadQuota;
 use super::relay::LedgerQueries;
 use super::subscribe::Subscriptions;
 use crate::session::Session;
@@ -30,35 +29,31 @@ type Waiters<T> = Registry<oneshot::Sender<Result<T, Refusal>>>;
 
 pub(crate) struct Clients {
     pub subscriptions: Subscriptions,
-    pub(super) read_quota: ReadQuota,
+    pub admission: Arc<SharedController>,
     pub(super) small_reads: ReadQueue,
     pub(super) bulk_reads: ReadQueue,
     pub(super) ledger_queries: LedgerQueries,
-    pub(super) append_limiter: AppendLimiter,
     pub(super) bucket_lookups: Semaphore,
     pub(super) append_streams: Arc<Registry<ResponseSender>>,
     round_waits: Arc<Waiters<()>>,
     relayed_reads: Arc<Waiters<Box<FreshnessProof>>>,
 }
 
-impl Default for Clients {
-    fn default() -> Self {
+impl Clients {
+    pub fn new(thread_count: usize) -> Self {
         Self {
             subscriptions: Subscriptions::default(),
-            read_quota: ReadQuota::default(),
+            admission: SharedController::new(thread_count),
             small_reads: ReadQueue::for_small_reads(),
             bulk_reads: ReadQueue::for_bulk_reads(),
             ledger_queries: LedgerQueries::default(),
-            append_limiter: AppendLimiter::default(),
             bucket_lookups: Semaphore::new(MAX_BUCKET_LOOKUPS),
             append_streams: Registry::new(),
             round_waits: Registry::new(),
             relayed_reads: Registry::new(),
         }
     }
-}
 
-impl Clients {
     /// Discards the responses if the stream has ended.
     pub fn send_responses(&self, stream_id: u64, responses: Vec<AppendResponse>) {
         if let Some(sender) = self.append_streams.values.lock().get(&stream_id) {

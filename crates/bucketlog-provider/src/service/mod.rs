@@ -1,14 +1,13 @@
 //! The service for clients. `device` and `grpc` are its two transports, and share everything else.
 
+mod admission;
 mod append;
 mod clients;
 mod costs;
 mod device;
 mod grpc;
-mod overload;
 mod read;
 mod read_queue;
-mod read_quota;
 mod relay;
 mod replies;
 mod source_queue;
@@ -21,7 +20,7 @@ use bucketlog_proof::{BucketId, PublicKey};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::device::Overload;
 use bucketlog_rpc::{CallerClass, ConnectionHandler, DeviceSocket, LinkStream};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 pub(crate) use self::clients::{Clients, wait_for_round};
 pub(crate) use self::grpc::create_server;
@@ -46,8 +45,12 @@ impl ConnectionHandler for Session {
         if self.peers.is_registered(caller) { CallerClass::Provider } else { CallerClass::Client }
     }
 
-    fn is_overloaded(&self) -> bool {
-        self.clients.append_limiter.is_refusing_devices(Instant::now())
+    fn try_admit_device(&self) -> Option<Duration> {
+        self.clients.admission.try_admit_device()
+    }
+
+    fn cancel_device(&self) {
+        self.clients.admission.cancel_device();
     }
 
     fn accept_link(self: Arc<Self>, link: LinkStream) {

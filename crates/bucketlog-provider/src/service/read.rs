@@ -10,6 +10,7 @@ use bucketlog_proof::{
     BucketId, CachingVerifier, Checkpoint, Policy, ProgressQuery, PublicKey, ReadGrant, ReadNonce, SignatureVerifier,
     SignedDigest,
 };
+use bucketlog_protocol::admission::Work;
 use bucketlog_protocol::api::{Refusal, load_later_peaks, prove_entry, read_limited_range};
 use bucketlog_protocol::device::OverloadCause;
 use bucketlog_protocol::storage::{BucketState, Role};
@@ -25,7 +26,6 @@ use tokio::time::Instant;
 
 use super::clients::{relay_read, wait_for_round};
 use super::read_queue::ReadQueue;
-use super::read_quota::admit_read;
 use super::{RequestError, costs, wait_for_bucket};
 use crate::audit;
 use crate::reader::{MAX_REPAIR_COUNT, ReadError};
@@ -80,7 +80,7 @@ impl ReadCall {
         nonce: ReadNonce,
     ) -> ReadResult<(ReadResponse, Box<FreshnessProof>)> {
         let access = Access { is_fresh: false, ..self.build_log_access(&request, max_bytes)? };
-        self.admit_read(&access).await?;
+        self.admit_read(&access)?;
         let query = ProgressQuery { nonce, bucket: request.bucket };
         let (min_round, is_head) = (request.min_round, request.max_count == 0);
         let read = build_range_read(request, max_bytes);
@@ -221,7 +221,7 @@ impl ReadCall {
         access: Access,
         read: impl FnOnce(&Session, &BucketState) -> Result<T, ReadError> + Clone + Send + 'static,
     ) -> ReadResult<T> {
-        self.admit_read(&access).await?;
+        self.admit_read(&access)?;
         let mut is_fresh = access.is_fresh;
         if !is_fresh {
             let (reader, read) = (access.reader, read.clone());
@@ -282,7 +282,13 @@ impl ReadCall {
                 }
                 None => {
                     let (call, job_access) = (self.clone(), access.clone());
-                    let job = move |verifier: &CachingVerifier| call.read_store(&job_access, verifier, read);
+                    let work = Work::from_read(self.budget.source(), access.is_bulk);
+                    let slot = self.session.clients.admission.start_disk_read(work);
+                    let job = move |verifier: &CachingVerifier| {
+                        let result = call.read_store(&job_access, verifier, read);
+                        slot.record_completion(Instant::now());
+                        result
+                    };
                     queue.run_read(self.budget.source(), access.grant, job).await
                 }
             };
@@ -334,10 +340,9 @@ impl ReadCall {
         result.map_err(|error| self.record_refusal(error.into()))?
     }
 
-    async fn admit_read(&self, access: &Access) -> Result<(), RequestError> {
-        let source = self.budget.source();
-        let is_admitted = access.is_admitted
-            || (!self.get_queue(access).is_full(source, Instant::now()) && admit_read(&self.session, source).await);
+    fn admit_read(&self, access: &Access) -> Result<(), RequestError> {
+        let work = Work::from_read(self.budget.source(), access.is_bulk);
+        let is_admitted = access.is_admitted || self.session.clients.admission.try_admit_read(work);
         if is_admitted { Ok(()) } else { Err(self.record_refusal(Refusal::Overloaded)) }
     }
 

@@ -4,22 +4,16 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bucketlog_proof::{CachingVerifier, SignedDigest};
 use bucketlog_rpc::Source;
 use bucketlog_store::platform::read_from_memory;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 
 use super::source_queue::SourceQueue;
 
 const CACHED_GRANT_COUNT: usize = 8192;
-/// New reads of a source are refused while its oldest queued one, or the next source to be served, has waited this long.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
-/// The reads that may be queued whatever their delay. A pause of the process must not look like a full queue.
-const MIN_QUEUE_LENGTH: usize = 256;
 
 type Job = Box<dyn FnOnce(&CachingVerifier) + Send>;
 
@@ -54,11 +48,6 @@ impl ReadQueue {
     fn new(max_thread_count: usize, jobs_per_thread: usize) -> Self {
         let grant_verifier = CachingVerifier::new(CACHED_GRANT_COUNT);
         Self(Arc::new(Shared { state: Mutex::default(), grant_verifier, max_thread_count, jobs_per_thread }))
-    }
-
-    pub fn is_full(&self, source: Source, now: Instant) -> bool {
-        let jobs = &self.0.state.lock().jobs;
-        jobs.len() >= MIN_QUEUE_LENGTH && jobs.get_wait_start(source).is_some_and(|time| now > time + MAX_QUEUE_DELAY)
     }
 
     /// Runs `read` on the calling thread, unless it needs the disk or a signature check for `grant`.
@@ -128,7 +117,7 @@ mod tests {
     use crate::service::source_queue::build_source;
 
     #[test]
-    fn backlog_of_one_source_neither_refuses_nor_delays_another() {
+    fn backlog_of_one_source_does_not_delay_another() {
         // No thread takes the jobs.
         let (queue, (sender, receiver)) = (ReadQueue::new(0, 0), std::sync::mpsc::channel());
         let push_job = |index| {
@@ -140,11 +129,7 @@ mod tests {
             receiver.recv().unwrap()
         };
         (0..1000).for_each(|_| push_job(1));
-        std::thread::sleep(Duration::from_millis(1));
-        let now = Instant::now() + MAX_QUEUE_DELAY;
-        assert!(queue.is_full(build_source(2), now), "no source is being served");
         run_job();
-        assert!(queue.is_full(build_source(1), now) && !queue.is_full(build_source(2), now));
         push_job(2);
         assert_eq!([run_job(), run_job(), run_job()], [1, 2, 1]);
     }

@@ -7,17 +7,16 @@ use std::time::Duration;
 use bucketlog_proof::{NetworkId, PublicKey};
 use bucketlog_protocol::device::{FrameEncoder, Overload, OverloadCause, Response};
 use futures::FutureExt;
-use parking_lot::Mutex;
 use rustls::{ServerConfig, ServerConnection};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_rustls::server::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::connection::HANDSHAKE_TIMEOUT;
 use crate::device::DEVICE_PROTOCOL;
-use crate::native::admission::{Pacer, Resource};
+use crate::native::admission::Resource;
 use crate::native::channel::{Socket, buffer_socket};
 use crate::native::link::LINK_PROTOCOL;
 use crate::native::outdated::OUTDATED_DEVICE_PROTOCOL;
@@ -29,12 +28,8 @@ use crate::{ConnectionBudget, ConnectionHandler, LinkStream, Permit, Stream, Tls
 
 /// The estimated CPU time of accepting and closing one connection.
 const HANDSHAKE_COST: Duration = Duration::from_micros(200);
-/// The share of the threads for the handshakes of all devices, so that rounds continue when all reconnect at once.
-const DEVICE_HANDSHAKE_SHARE: f64 = 0.3;
-/// The share while the node is overloaded. A device that is not admitted costs less than refusing its requests.
-const OVERLOADED_HANDSHAKE_SHARE: f64 = 0.05;
-/// A device that would wait longer is refused, well before it gives up by itself.
-const MAX_DEVICE_DELAY: Duration = Duration::from_secs(2);
+/// The TLS record of the fatal alert `access_denied` (RFC 8446, section 6), which a device takes for overload.
+const OVERLOAD_ALERT: [u8; 7] = [21, 3, 3, 0, 2, 2, 49];
 /// How much of a refused device's input is read, so that closing the socket does not discard the refusal.
 const MAX_DISCARDED_BYTES: u64 = 64 << 10;
 
@@ -47,6 +42,7 @@ pub(crate) enum Accepted {
     /// It needs [`Acceptor::finish_device`].
     Device {
         start: Box<StartHandshake<TcpStream>>,
+        delay: Duration,
         permit: Permit,
     },
     Http2 {
@@ -60,7 +56,6 @@ pub(crate) struct Acceptor<H> {
     network: NetworkId,
     device_config: Arc<ServerConfig>,
     default_config: Arc<ServerConfig>,
-    device_pacer: Mutex<Pacer>,
     handler: Arc<H>,
 }
 
@@ -70,7 +65,6 @@ impl<H: ConnectionHandler> Acceptor<H> {
             network: identity.network(),
             device_config: Arc::new(identity.build_device_server_config()),
             default_config: Arc::new(identity.build_server_config()),
-            device_pacer: Mutex::default(),
             handler,
         }
     }
@@ -133,13 +127,21 @@ impl<H: ConnectionHandler> Acceptor<H> {
         certificate.map(|certificate| Ok(parse_binding(certificate, &self.network)?.signer)).transpose()
     }
 
-    async fn accept_device(&self, start: StartHandshake<TcpStream>, budget: &ConnectionBudget) -> HandshakeResult {
+    async fn accept_device(&self, mut start: StartHandshake<TcpStream>, budget: &ConnectionBudget) -> HandshakeResult {
+        let Some(delay) = self.handler.try_admit_device() else {
+            let overload = budget.admission().record_refusal(OverloadCause::NewDevices, Duration::ZERO);
+            start.io.write_all(&OVERLOAD_ALERT).await?;
+            return Err(overload.into());
+        };
         let overload = match budget.reserve_connection() {
-            Ok(permit) => return Ok(Accepted::Device { start: Box::new(start), permit }),
+            Ok(permit) => return Ok(Accepted::Device { start: Box::new(start), delay, permit }),
             Err(overload) => overload,
         };
         // Telling the device the cause takes a handshake, which must not delay those of admitted devices.
-        self.schedule_device(self.get_device_share(budget), Duration::ZERO).ok_or(overload)?;
+        if !delay.is_zero() {
+            self.handler.cancel_device();
+            return Err(overload.into());
+        }
         let mut stream = start.into_stream(self.device_config.clone()).await?;
         let (mut encoder, mut frame) = (FrameEncoder::default(), Vec::new());
         encoder.push_message(0, &Response::Overloaded(overload));
@@ -151,44 +153,24 @@ impl<H: ConnectionHandler> Acceptor<H> {
         Err(overload.into())
     }
 
-    /// Completes the handshake of an [`Accepted::Device`] in its turn.
+    /// Completes the handshake of an [`Accepted::Device`] after its `delay`.
     ///
     /// The device waits as a connection. Among the unfinished handshakes, whose oldest is closed for a new one, a backlog
     /// would always close the device that is next.
     pub async fn finish_device(
         &self,
         start: Box<StartHandshake<TcpStream>>,
-        budget: &ConnectionBudget,
+        delay: Duration,
     ) -> Result<TlsStream<TcpStream>, Box<dyn Error + Send + Sync>> {
-        let share = self.get_device_share(budget);
-        let Some(delay) = self.schedule_device(share, MAX_DEVICE_DELAY) else {
-            let overload = budget.admission().record_refusal(OverloadCause::Connections, MAX_DEVICE_DELAY);
-            // Without a handshake the device cannot be told to wait, and it reconnects as soon as the socket closes.
-            sleep(MAX_DEVICE_DELAY).await;
-            return Err(overload.into());
-        };
         wait_unless_zero(delay).await;
         if !delay.is_zero() && matches!(start.io.peek(&mut [0]).now_or_never(), Some(Ok(0) | Err(_))) {
-            self.device_pacer.lock().remove_work(HANDSHAKE_COST, share);
+            self.handler.cancel_device();
             return Err("the device closed the connection while it waited".into());
         }
         // A small response can overtake only those bytes of a download that are not yet in the kernel.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&start.io).set_tcp_notsent_lowat(16 << 10)?;
         Ok(timeout(HANDSHAKE_TIMEOUT, start.into_stream(self.device_config.clone())).await??)
-    }
-
-    /// Returns the delay of one more handshake, unless it exceeds `max_delay`.
-    fn schedule_device(&self, share: f64, max_delay: Duration) -> Option<Duration> {
-        let (mut pacer, now) = (self.device_pacer.lock(), Instant::now());
-        let delay = Some(pacer.get_delay(now)).filter(|delay| *delay <= max_delay)?;
-        pacer.add_work(HANDSHAKE_COST, share, now);
-        Some(delay)
-    }
-
-    fn get_device_share(&self, budget: &ConnectionBudget) -> f64 {
-        let share = if self.handler.is_overloaded() { OVERLOADED_HANDSHAKE_SHARE } else { DEVICE_HANDSHAKE_SHARE };
-        share * budget.admission().thread_count() as f64
     }
 }
 

@@ -28,7 +28,7 @@ pub use handshake::wait_unless_zero;
 pub use link::LinkStream;
 #[cfg(unix)]
 pub use monitoring::wait_for_termination;
-pub use monitoring::{Metrics, Monitor, serve_monitoring};
+pub use monitoring::{Histogram, Metrics, Monitor, serve_monitoring};
 pub use paced_stream::{SOCKET_BYTE_COST, SOCKET_READ_COST};
 pub use proxy_header::encode_proxy_header;
 pub use raft::{RaftClient, RaftService, create_raft_server};

@@ -17,6 +17,7 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
+pub use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::time::Instant;
@@ -75,6 +76,10 @@ impl Metrics {
 
     pub fn add_gauge(&mut self, name: &str, help: &str, value: u64) {
         self.0.register(name, help, ConstGauge::new(value));
+    }
+
+    pub fn add_histogram(&mut self, name: &str, help: &str, histogram: &Histogram) {
+        self.0.register(name, help, histogram.clone());
     }
 
     /// Adds the gauge `bucketlog_{name}_credits`.

@@ -56,10 +56,13 @@ pub trait ConnectionHandler: Send + Sync + 'static {
         CallerClass::Client
     }
 
-    /// Returns true while the node cannot serve the devices that it has. It then accepts few further ones.
-    fn is_overloaded(&self) -> bool {
-        false
+    /// Returns how long the handshake of a new device must wait, or `None` to refuse the device without one.
+    fn try_admit_device(&self) -> Option<Duration> {
+        Some(Duration::ZERO)
     }
+
+    /// Runs if an admitted device has left while it waited.
+    fn cancel_device(&self) {}
 
     fn accept_link(self: Arc<Self>, _link: LinkStream) {}
 
@@ -127,8 +130,8 @@ pub async fn serve_callers(
             Some((address, result)) = handshakes.join_next() => match result {
                 Ok(Accepted::Link(link)) => handler.clone().accept_link(link),
                 Ok(Accepted::Tunnel(request)) => handler.clone().accept_tunnel(request),
-                Ok(Accepted::Device { start, permit }) => {
-                    connections.spawn(accept_device(start, permit, acceptor.clone(), handler.clone()));
+                Ok(Accepted::Device { start, delay, permit }) => {
+                    connections.spawn(accept_device(start, delay, permit, acceptor.clone(), handler.clone()));
                 }
                 Ok(Accepted::Http2 { stream, caller, permit }) => {
                     let eviction = watch_eviction(&permit);
@@ -145,13 +148,14 @@ pub async fn serve_callers(
 /// Completes a device's handshake, and passes its connection to `handler`.
 async fn accept_device<H: ConnectionHandler>(
     start: Box<StartHandshake<TcpStream>>,
+    delay: Duration,
     permit: Permit,
     acceptor: Arc<Acceptor<H>>,
     handler: Arc<H>,
 ) {
-    let (is_outdated, budget) = (!offers_protocol(&start, DEVICE_PROTOCOL), permit.budget().clone());
+    let is_outdated = !offers_protocol(&start, DEVICE_PROTOCOL);
     let handshake = pin!(async {
-        let stream = acceptor.finish_device(start, &budget).await?;
+        let stream = acceptor.finish_device(start, delay).await?;
         if is_outdated {
             Box::pin(refuse_device(stream)).await;
             return Err("the device runs an earlier release".into());
@@ -284,10 +288,48 @@ async fn serve_calls(
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use bucketlog_proof::NetworkId;
+    use bucketlog_protocol::admission::AdmissionController;
     use futures::future::try_join_all;
 
     use super::*;
     use crate::DeviceConnector;
+
+    /// Has the controller of an idle provider with one thread.
+    struct PacingHandler(Mutex<AdmissionController<Source>>, tokio::time::Instant);
+
+    impl ConnectionHandler for PacingHandler {
+        fn try_admit_device(&self) -> Option<Duration> {
+            self.0.lock().try_admit_device(self.1.elapsed().as_micros() as u64).map(Duration::from_micros)
+        }
+    }
+
+    struct RefusingHandler;
+
+    impl ConnectionHandler for RefusingHandler {
+        fn try_admit_device(&self) -> Option<Duration> {
+            None
+        }
+    }
+
+    #[tokio::test]
+    async fn refused_device_learns_of_the_overload_and_a_link_is_still_accepted() {
+        let (identity, listener) =
+            (TlsIdentity::generate(NetworkId([1; 32])), bind_listener(([127, 0, 0, 1], 0).into()).unwrap());
+        let (address, admission) = (listener.local_addr().unwrap(), Admission::new(&AdmissionConfig::default(), 1));
+        let connect = async {
+            let stream = TcpStream::connect(address).await.unwrap();
+            let result = DeviceConnector::new(identity.network()).connect(stream, identity.public_key()).await;
+            assert_eq!(result.unwrap_err().kind(), io::ErrorKind::ResourceBusy);
+            assert_eq!(admission.list_recent_causes(), ["new_devices"]);
+            assert!(LinkStream::connect(&identity, &address.to_string(), identity.public_key()).await.is_ok());
+        };
+        let serve =
+            serve_callers(&listener, &identity, Routes::default(), admission.clone(), Arc::new(RefusingHandler));
+        tokio::select! {
+            () = connect => {}
+            never = serve => match never {},
+        }
+    }
 
     /// With 2,048 descriptors, 268 handshakes may be unfinished. Time stands still while 900 devices arrive, so 600
     /// wait for their turn.
@@ -300,9 +342,8 @@ mod tests {
         let limit = rustix::process::Rlimit { current: limit.maximum, ..limit };
         rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
         let admission = Admission::with_descriptor_limit(&AdmissionConfig::default(), 1, 2048);
-        tokio::spawn(
-            async move { serve_callers(&listener, &identity, Routes::default(), admission, Arc::new(())).await },
-        );
+        let handler = Arc::new(PacingHandler(AdmissionController::new(1, 0).into(), tokio::time::Instant::now()));
+        tokio::spawn(async move { serve_callers(&listener, &identity, Routes::default(), admission, handler).await });
         // A paused clock advances only while no task is runnable.
         let busy_task = tokio::spawn(async {
             loop {

@@ -153,10 +153,12 @@ impl Device {
         let is_receipt = matches!(packet, Packet::AppendReply { reply: AppendReply::Acknowledged(_), .. });
         let call = if is_receipt { self.calls.get(&request_id).cloned() } else { self.calls.remove(&request_id) };
         match (call, packet) {
-            (Some(Call::Handshake(connection)), _) => {
+            (Some(Call::Handshake(connection)), packet) => {
                 let handshake = self.links.get_mut(&connection).and_then(|link| link.handshake_us.take());
-                if handshake.is_some() {
-                    self.core.handle_opened(connection, [0; _], now);
+                match packet {
+                    _ if handshake.is_none() => {}
+                    Packet::HandshakeRefusal { .. } => self.core.handle_refused(connection, now),
+                    _ => self.core.handle_opened(connection, [0; _], now),
                 }
             }
             (Some(Call::LedgerLookup(bucket, _)), Packet::LookupReply { lookup, .. }) => {
@@ -227,7 +229,7 @@ impl Device {
                 }
                 Request::Locate { bucket, epoch } => Packet::Lookup { request_id, bucket, epoch },
                 Request::Checkpoint(signed) => Packet::Checkpoint(signed),
-                Request::Ping => Packet::Ping { request_id },
+                Request::Ping => Packet::Ping { request_id, is_handshake: false },
                 request => unreachable!("no simulated operation sends {request:?}"),
             };
             self.send_packet(recipient, packet, env);
@@ -265,7 +267,7 @@ impl Device {
         }
         for (connection, recipient) in due {
             let request_id = self.add_call(Call::Handshake(connection));
-            self.send_packet(recipient, Packet::Ping { request_id }, env);
+            self.send_packet(recipient, Packet::Ping { request_id, is_handshake: true }, env);
         }
     }
 

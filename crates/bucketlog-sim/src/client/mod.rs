@@ -146,7 +146,8 @@ impl Clients {
         let (Packet::AppendReply { request_id, .. }
         | Packet::ReadReply { request_id, .. }
         | Packet::LookupReply { request_id, .. }
-        | Packet::Pong { request_id }) = packet
+        | Packet::HandshakeRefusal { request_id }
+        | Packet::Pong { request_id, .. }) = packet
         else {
             unreachable!("clients get only replies")
         };

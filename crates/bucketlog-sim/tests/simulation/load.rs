@@ -1,9 +1,11 @@
 //! Many devices and buckets on providers with limited CPU, or in distant sites. All times are simulated.
 
+use std::collections::BTreeMap;
+
 use bucketlog_proof::{Digest, RoundValue, WindowConfig};
 use bucketlog_protocol::{Input, ShardConfig};
 use bucketlog_sim::Cluster;
-use bucketlog_sim::client::WriteOptions;
+use bucketlog_sim::client::{Operation, WriteOptions};
 use bucketlog_sim::cpu::CpuCosts;
 use bucketlog_sim::packet::{Node, Packet};
 use bucketlog_sim::random::Random;
@@ -91,7 +93,7 @@ fn three_times_the_capacity_costs_only_the_excess() {
     const CAPACITY: u64 = 200;
     let mut cluster = start_cluster(ShardConfig { max_queued_entries: 32, ..ShardConfig::default() });
     for provider in &mut cluster.providers {
-        provider.conditions.cpu = CpuCosts { packet_us: 50, signature_us: 2_000 };
+        provider.conditions.cpu = CpuCosts { packet_us: 50, signature_us: 2_000, handshake_us: 0 };
     }
     run_load(&mut cluster, CAPACITY, 4);
     assert!(finish_requests(&mut cluster, 3 * SECOND_US));
@@ -102,12 +104,62 @@ fn three_times_the_capacity_costs_only_the_excess() {
     assert!(finish_requests(&mut cluster, 30 * SECOND_US));
 }
 
+/// Starts `rate` new devices per second. Each reads a fresh head, and writes 4 times, one second apart.
+///
+/// Returns the counts of the last half, and the longest that a write with a receipt was unfinished, in seconds.
+fn run_sessions(rate: usize, duration_s: usize) -> (Counts, usize) {
+    let topology = Topology::new(3, &[[0, 1, 2]; BUCKET_COUNT], WindowConfig::default());
+    let mut cluster = Cluster::start(topology, ShardConfig::default(), Random::from_seed(0));
+    for provider in &mut cluster.providers {
+        provider.conditions.cpu = CpuCosts { packet_us: 40, signature_us: 200, handshake_us: 2_000 };
+    }
+    cluster.run_for(SECOND_US);
+    let (mut before, mut receipt_ages_s) = ([0; 3], BTreeMap::<usize, usize>::new());
+    for index in 0..rate * duration_s {
+        let get_bucket = |cluster: &Cluster, client: usize| cluster.env.topology.buckets[client % BUCKET_COUNT].id;
+        cluster.start_read(index, get_bucket(&cluster, index), false);
+        for client in (0..4).filter_map(|age_s| index.checked_sub(age_s * rate)) {
+            let entry = cluster.create_entry(get_bucket(&cluster, client));
+            cluster.start_write(entry, WriteOptions { client, ..WriteOptions::default() });
+        }
+        cluster.run_for(SECOND_US / rate as u64);
+        if index == rate * duration_s / 2 {
+            before = count_rounds(&cluster);
+        }
+        for (request_index, request) in cluster.clients.requests.iter().enumerate().take_while(|_| index % rate == 0) {
+            if request.outcome.is_none()
+                && matches!(&request.operation, Operation::Write(write) if !write.receipts.is_empty())
+            {
+                *receipt_ages_s.entry(request_index).or_default() += 1;
+            }
+        }
+    }
+    let after = count_rounds(&cluster);
+    let [entry_count, round_count, ledger_round_count] = std::array::from_fn(|index| after[index] - before[index]);
+    (Counts { entry_count, round_count, ledger_round_count }, receipt_ages_s.into_values().max().unwrap_or(0))
+}
+
+#[test]
+fn three_times_the_capacity_in_new_devices_costs_only_the_excess() {
+    const SESSION_CAPACITY: usize = 100;
+    for r in [80, 100, 120, 140, 160, 300, 450] {
+        println!("{r} {:?}", run_sessions(r, 16));
+    }
+    let (normal, _) = run_sessions(SESSION_CAPACITY, 8);
+    assert!(normal.entry_count >= 4 * 4 * SESSION_CAPACITY * 95 / 100, "{normal:?}");
+    let (overload, max_receipt_age_s) = run_sessions(3 * SESSION_CAPACITY, 16);
+    assert!(overload.entry_count >= 8 * 4 * SESSION_CAPACITY * 85 / 100, "{overload:?}");
+    assert!(overload.entry_count < 8 * 4 * SESSION_CAPACITY * 2, "SESSION_CAPACITY is too low: {overload:?}");
+    assert!(overload.ledger_round_count * 100 <= overload.round_count, "{overload:?}");
+    assert!(max_receipt_age_s <= 3, "a receipt is {max_receipt_age_s} s old");
+}
+
 #[test]
 fn backlog_of_one_client_causes_fewer_retries_than_writes() {
     const WRITE_COUNT: u64 = 4000;
     let mut cluster = start_cluster(ShardConfig { max_queued_entries: 32, ..ShardConfig::default() });
     for provider in &mut cluster.providers {
-        provider.conditions.cpu = CpuCosts { packet_us: 50, signature_us: 2_000 };
+        provider.conditions.cpu = CpuCosts { packet_us: 50, signature_us: 2_000, handshake_us: 0 };
     }
     for index in 0..WRITE_COUNT as usize {
         let entry = cluster.create_entry(cluster.env.topology.buckets[index % BUCKET_COUNT].id);

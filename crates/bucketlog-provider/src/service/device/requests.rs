@@ -111,7 +111,7 @@ impl Requests {
     fn start_upload(&mut self, id: u64, length: usize, now: Instant) {
         self.add_pause(self.call.budget.charge_work(CONTROL_COST));
         let ReadCall { session, budget, .. } = &self.call;
-        let result = match session.clients.append_limiter.check_upload(budget.source(), length, now) {
+        let result = match session.clients.admission.check_upload(budget.source(), length, now) {
             true => budget.reserve_append(length).map_err(RequestError::from),
             false => Err(costs::record_refusal(session, budget, Refusal::Overloaded, OverloadCause::AppendQueue)),
         };

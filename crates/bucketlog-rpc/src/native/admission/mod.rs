@@ -94,7 +94,6 @@ pub struct Admission {
     rate_limiter: RateLimiter,
     refusals: RefusalLog,
     trusted_proxies: Vec<Source>,
-    thread_count: usize,
 }
 
 #[derive(Debug, Default)]
@@ -128,7 +127,6 @@ impl Admission {
             rate_limiter: RateLimiter::new(f64::from(config.source_cpu_percent) / 100.0 * thread_count as f64),
             refusals: RefusalLog::default(),
             trusted_proxies: config.trusted_proxies.iter().copied().map(Source::from_address).collect(),
-            thread_count,
         })
     }
 
@@ -173,10 +171,6 @@ impl Admission {
 
     pub(crate) fn get_client_limit(&self, resource: Resource) -> usize {
         self.pools[CallerClass::Client as usize].get_limit(resource)
-    }
-
-    pub(crate) fn thread_count(&self) -> usize {
-        self.thread_count
     }
 }
 

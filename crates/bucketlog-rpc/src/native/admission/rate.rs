@@ -35,11 +35,6 @@ impl Pacer {
     pub fn add_work(&mut self, cost: Duration, cpu_share: f64, now: Instant) {
         self.end_time = Some(self.end_time.map_or(now, |time| time.max(now)) + cost.div_f64(cpu_share));
     }
-
-    /// Reverses [`Self::add_work`] for work that was not done.
-    pub(crate) fn remove_work(&mut self, cost: Duration, cpu_share: f64) {
-        self.end_time = self.end_time.and_then(|time| time.checked_sub(cost.div_f64(cpu_share)));
-    }
 }
 
 #[derive(Debug)]

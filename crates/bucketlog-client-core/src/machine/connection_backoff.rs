@@ -1,0 +1,68 @@
+//! Delays new connections to providers that have refused one because of overload.
+//!
+//! The delay applies to all operations together, so a waiting device costs its primaries one refusal every few seconds.
+
+use std::time::Duration;
+
+use bucketlog_protocol::backoff::Backoff;
+
+use super::ClientCore;
+use super::operation::PendingOperation;
+use crate::Target;
+use crate::timing::add_jitter;
+
+const MAX_DELAY: Duration = Duration::from_secs(8);
+const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), MAX_DELAY);
+/// A provider's refusals are forgotten this long after its latest. Meanwhile the other two primaries have had their turns.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(30);
+
+/// The connections that one provider has recently refused.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RefusedConnections {
+    count: u32,
+    refused_at: Duration,
+}
+
+impl RefusedConnections {
+    pub fn record_refusal(&mut self, now: Duration) {
+        *self = Self { count: self.count_recent(now).saturating_add(1), refused_at: now };
+    }
+
+    /// Returns true if no connection should be opened that only improves on another one.
+    pub fn is_recent(&self, now: Duration) -> bool {
+        self.count > 0 && now < self.refused_at + MAX_DELAY
+    }
+
+    fn count_recent(&self, now: Duration) -> u32 {
+        if now < self.refused_at + REFUSAL_LIFETIME { self.count } else { 0 }
+    }
+}
+
+impl ClientCore {
+    /// Returns the earliest time at which `operation` may use a candidate at which it has no attempt, if it has one.
+    pub(super) fn find_next_connect_time(&self, operation: &PendingOperation) -> Option<(Duration, usize)> {
+        let unused = operation.list_candidates().iter().filter(|index| operation.find_attempt(**index).is_none());
+        unused.map(|index| (self.get_connect_time(operation, *index), *index)).min_by_key(|(time, _)| *time)
+    }
+
+    /// Returns the earliest time at which `operation` may use the provider.
+    ///
+    /// One primary may only pretend to be overloaded, so its refusals delay no connection to another.
+    pub(super) fn get_connect_time(&self, operation: &PendingOperation, provider_index: usize) -> Duration {
+        let provider = &self.providers[provider_index];
+        if provider.connection.is_some() || matches!(operation.request.target, Target::Once(_)) {
+            return Duration::ZERO;
+        }
+        let refusals = operation.list_candidates().iter().map(|index| &self.providers[*index].refused_connections);
+        let refusals = refusals.filter(|refusals| refusals.count_recent(self.now) > 0);
+        let is_confirmed = refusals.clone().count() > 1;
+        let latest_at = refusals.clone().map(|refusals| refusals.refused_at).max();
+        latest_at.filter(|_| is_confirmed || provider.refused_connections.count_recent(self.now) > 0).map_or(
+            Duration::ZERO,
+            |refused_at| {
+                let count = refusals.map(|refusals| refusals.count).fold(0, u32::saturating_add);
+                refused_at + add_jitter(BACKOFF.get_delay(count - 1), &operation.request.bucket.id())
+            },
+        )
+    }
+}

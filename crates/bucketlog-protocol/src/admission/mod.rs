@@ -1,0 +1,174 @@
+//! Decides which of its clients' work a provider takes on. `journal/admission-controller.md` has the measurements.
+//!
+//! Work is shed where that costs least. As the queue delay of appends grows, the controller first refuses new devices,
+//! then reads beyond their share, and last the appends of connected clients. It never sees the messages of peers.
+
+mod queue_delay;
+mod rate_gate;
+#[cfg(test)]
+mod tests;
+mod work_limit;
+
+use std::hash::Hash;
+
+use foldhash::HashMap;
+
+use self::queue_delay::QueueDelay;
+use self::rate_gate::RateGate;
+use self::work_limit::WorkLimit;
+
+/// New devices are refused above this queue delay, so an admitted append normally ends before its device repeats it.
+const MAX_DEVICE_DELAY_US: u64 = 100_000;
+/// Reads are limited to their share above this queue delay.
+const MAX_READ_DELAY_US: u64 = 200_000;
+/// The devices that a provider accepts each second in any case.
+const MIN_DEVICE_RATE: f64 = 10.0;
+/// The most for each thread. Their handshakes take about 30% of it, so rounds continue when all devices reconnect at once.
+const MAX_DEVICE_RATE: f64 = 1500.0;
+/// A handshake waits for that rate for at most this long, which is well below a device's timeout.
+const MAX_HANDSHAKE_WAIT_US: u64 = 2_000_000;
+/// The share of reads is this many for each saved append, and at least `MIN_READ_RATE` each second.
+const READS_PER_APPEND: f64 = 0.5;
+const MIN_READ_RATE: f64 = 1000.0;
+const UNLIMITED_RATE: f64 = 1e9;
+/// Beyond that share, each source gets this many reads in each interval, so a busy one cannot take all of it.
+const EXEMPT_READ_COUNT: u32 = 4;
+const EXEMPTION_INTERVAL_US: u64 = 250_000;
+/// A stream with fewer pending appends than this is light, as that of a device is.
+const LIGHT_STREAM_APPEND_COUNT: usize = 16;
+/// Longer blobs have a limit of their own, so uploads and small writes each keep a share.
+const MAX_SMALL_BLOB_BYTES: usize = 128 << 10;
+/// Such a blob counts as one append for each this many bytes.
+const UPLOAD_UNIT_BYTES: usize = 32 << 10;
+
+/// The kinds of work that have separate limits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum WorkClass {
+    Append,
+    Upload,
+    SmallDiskRead,
+    BulkDiskRead,
+}
+
+/// One request, as far as its admission depends on it. `S` identifies the party that shares of a limit apply to.
+#[derive(Clone, Copy, Debug)]
+pub struct Work<S> {
+    source: S,
+    class: WorkClass,
+    weight: usize,
+    is_light: bool,
+}
+
+impl<S> Work<S> {
+    /// Describes an append on a stream that has `stream_append_count` others pending.
+    pub fn from_append(source: S, blob_length: usize, stream_append_count: usize) -> Self {
+        let (class, weight) = match blob_length > MAX_SMALL_BLOB_BYTES {
+            true => (WorkClass::Upload, blob_length / UPLOAD_UNIT_BYTES),
+            false => (WorkClass::Append, 1),
+        };
+        Self { source, class, weight, is_light: stream_append_count < LIGHT_STREAM_APPEND_COUNT }
+    }
+
+    /// Describes a read that may have to wait for a read thread.
+    pub fn from_read(source: S, is_bulk: bool) -> Self {
+        let class = if is_bulk { WorkClass::BulkDiskRead } else { WorkClass::SmallDiskRead };
+        Self { source, class, weight: 1, is_light: false }
+    }
+}
+
+/// Work in progress. It must be passed to [`AdmissionController::finish_work`] exactly once.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket<S> {
+    work: Work<S>,
+    generation: u64,
+    pub start_us: u64,
+}
+
+/// The times of its calls may be slightly out of order.
+pub struct AdmissionController<S> {
+    /// By [`WorkClass`].
+    limits: [WorkLimit<S>; 4],
+    queue_delay: QueueDelay,
+    device_gate: RateGate,
+    max_device_rate: f64,
+    read_gate: RateGate,
+    /// The reads of each source beyond the gate, in the interval with the given index.
+    exempt_reads: (u64, HashMap<S, u32>),
+}
+
+impl<S: Copy + Eq + Hash> AdmissionController<S> {
+    pub fn new(thread_count: usize, now_us: u64) -> Self {
+        Self {
+            limits: [true, true, false, false].map(|is_replicated| WorkLimit::new(is_replicated, now_us)),
+            queue_delay: QueueDelay::new(now_us),
+            device_gate: RateGate::default(),
+            max_device_rate: MAX_DEVICE_RATE * thread_count as f64,
+            read_gate: RateGate::default(),
+            exempt_reads: Default::default(),
+        }
+    }
+
+    /// Returns how long the handshake of a new device must wait, or `None` if the device is refused.
+    pub fn try_admit_device(&mut self, now_us: u64) -> Option<u64> {
+        let delay_us = self.get_queue_delay_us(now_us);
+        // A bulk writer keeps the queue long by itself, and must not keep devices out.
+        let is_closed = delay_us > MAX_DEVICE_DELAY_US && self.limits[WorkClass::Append as usize].is_mostly_light();
+        self.device_gate.try_admit(is_closed, MIN_DEVICE_RATE..self.max_device_rate, MAX_HANDSHAKE_WAIT_US, now_us)
+    }
+
+    /// Reverses [`Self::try_admit_device`] for a device that has left before its handshake.
+    pub fn cancel_device(&mut self) {
+        self.device_gate.return_token();
+    }
+
+    /// Returns false if `read` is refused. It needs a [`Ticket`] only while it waits for the disk.
+    pub fn try_admit_read(&mut self, read: Work<S>, now_us: u64) -> bool {
+        if !self.limits[read.class as usize].check_capacity(&read, now_us) {
+            return false;
+        }
+        let is_closed = self.get_queue_delay_us(now_us) > MAX_READ_DELAY_US;
+        let min_rate = MIN_READ_RATE.max(READS_PER_APPEND * self.queue_delay.get_save_rate());
+        let is_admitted = self.read_gate.try_admit(is_closed, min_rate..UNLIMITED_RATE, 0, now_us).is_some();
+        if self.exempt_reads.0 < now_us / EXEMPTION_INTERVAL_US {
+            self.exempt_reads = (now_us / EXEMPTION_INTERVAL_US, HashMap::default());
+        }
+        is_admitted || {
+            let count = self.exempt_reads.1.entry(read.source).or_default();
+            *count = count.saturating_add(1);
+            *count <= EXEMPT_READ_COUNT
+        }
+    }
+
+    /// Returns false if an append of `length` bytes should be refused before it is received. It leaves a light stream's
+    /// margin unused, so that an accepted upload is rarely refused at its end.
+    pub fn check_upload(&mut self, source: S, length: usize, now_us: u64) -> bool {
+        let work = Work::from_append(source, length, LIGHT_STREAM_APPEND_COUNT);
+        work.class == WorkClass::Append || self.limits[work.class as usize].check_capacity(&work, now_us)
+    }
+
+    pub fn try_admit_append(&mut self, append: Work<S>, now_us: u64) -> Option<Ticket<S>> {
+        self.limits[append.class as usize].check_capacity(&append, now_us).then(|| self.start_work(append, now_us))
+    }
+
+    /// Counts `work` whatever the limit.
+    pub fn start_work(&mut self, work: Work<S>, now_us: u64) -> Ticket<S> {
+        Ticket { work, generation: self.limits[work.class as usize].add_work(&work), start_us: now_us }
+    }
+
+    /// `completion_us` is `None` if the work was refused or cancelled.
+    pub fn finish_work(&mut self, ticket: Ticket<S>, completion_us: Option<u64>) {
+        let latency_us = completion_us.map(|now_us| now_us.saturating_sub(ticket.start_us));
+        let limit = &mut self.limits[ticket.work.class as usize];
+        limit.remove_work(&ticket, latency_us);
+        if let Some((latency_us, now_us)) =
+            latency_us.zip(completion_us).filter(|_| ticket.work.class == WorkClass::Append)
+        {
+            self.queue_delay.record_save(latency_us, limit.count_pending(now_us), now_us);
+        }
+    }
+
+    /// Returns how much longer than on an idle provider an append takes now.
+    pub fn get_queue_delay_us(&mut self, now_us: u64) -> u64 {
+        self.queue_delay.get_delay_us(self.limits[WorkClass::Append as usize].count_pending(now_us))
+    }
+}

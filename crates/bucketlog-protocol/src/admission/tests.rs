@@ -1,0 +1,193 @@
+use std::collections::VecDeque;
+
+use super::work_limit::{INITIAL_LIMIT, STALL_INTERVAL_US};
+use super::*;
+
+const STEP_US: u64 = 10_000;
+const BULK_STREAM: usize = LIGHT_STREAM_APPEND_COUNT;
+
+/// A provider that completes its work in the order of arrival.
+struct Server {
+    controller: AdmissionController<u32>,
+    queue: VecDeque<Ticket<u32>>,
+    now_us: u64,
+    /// The time that work takes without load.
+    min_latency_us: u64,
+}
+
+impl Server {
+    fn new() -> Self {
+        Self { controller: AdmissionController::new(1, 0), queue: VecDeque::new(), now_us: 0, min_latency_us: 0 }
+    }
+
+    /// Offers up to `max_count` appends, and returns how many are admitted.
+    fn add_appends(&mut self, work: Work<u32>, max_count: usize) -> usize {
+        let tickets = std::iter::from_fn(|| self.controller.try_admit_append(work, self.now_us));
+        tickets.take(max_count).map(|ticket| self.queue.push_back(ticket)).count()
+    }
+
+    /// Completes the work of one step at `rate` a second, and returns its count.
+    fn run_step(&mut self, rate: usize) -> usize {
+        self.now_us += STEP_US;
+        let is_due = |ticket: &mut Ticket<u32>| ticket.start_us + self.min_latency_us <= self.now_us;
+        let tickets = std::iter::from_fn(|| self.queue.pop_front_if(is_due)).take(rate / 100);
+        tickets.map(|ticket| self.controller.finish_work(ticket, Some(self.now_us))).count()
+    }
+
+    /// Offers `device_rate` devices a second. Each makes 8 appends, 50 ms after its admission.
+    ///
+    /// Returns the devices admitted, the appends saved, and the longest queue.
+    fn run_devices(&mut self, device_rate: usize, capacity: usize, second_count: usize) -> [usize; 3] {
+        let (mut handshakes, [mut device_count, mut saved_count, mut max_length]) = (VecDeque::from([0; 5]), [0; 3]);
+        for _ in 0..100 * second_count {
+            let count = (0..device_rate / 100).filter_map(|_| self.controller.try_admit_device(self.now_us)).count();
+            handshakes.push_back(count);
+            self.add_appends(Work::from_append(0, 1, 0), 8 * handshakes.pop_front().unwrap());
+            (device_count, max_length) = (device_count + count, max_length.max(self.queue.len()));
+            saved_count += self.run_step(capacity);
+        }
+        [device_count, saved_count, max_length]
+    }
+}
+
+#[test]
+fn excess_devices_are_refused_and_the_others_fill_the_capacity() {
+    for min_latency_us in [0, 200_000] {
+        let mut server = Server { min_latency_us, ..Server::new() };
+        assert_eq!(server.run_devices(100, 1000, 5)[0], 500);
+        server.run_devices(1200, 1000, 5);
+        let [_, saved_count, max_length] = server.run_devices(1200, 1000, 60);
+        assert!(saved_count >= 57_000, "min_latency_us {min_latency_us}: {saved_count} appends are saved");
+        assert!(max_length as u64 <= 400 + 2 * min_latency_us / 1000, "{max_length} appends wait");
+        server.run_devices(100, 1000, 3);
+        assert_eq!(server.run_devices(100, 1000, 5)[0], 500);
+    }
+}
+
+#[test]
+fn lasting_rise_of_the_latency_refuses_devices_only_briefly() {
+    let mut server = Server::new();
+    server.run_devices(500, 100_000, 5);
+    server.min_latency_us = 250_000;
+    server.run_devices(500, 100_000, 15);
+    assert_eq!(server.run_devices(500, 100_000, 5)[0], 2500);
+}
+
+#[test]
+fn burst_of_devices_waits_for_the_handshake_rate() {
+    let mut controller = AdmissionController::<u32>::new(2, 0);
+    let waits_us = Vec::from_iter(std::iter::from_fn(|| controller.try_admit_device(0)));
+    assert_eq!((waits_us.len(), waits_us[599], waits_us[6599]), (6600, 0, MAX_HANDSHAKE_WAIT_US));
+    controller.cancel_device();
+    assert_eq!([(); 2].map(|()| controller.try_admit_device(0)), [Some(MAX_HANDSHAKE_WAIT_US), None]);
+}
+
+#[test]
+fn bulk_writer_restricts_reads_to_their_share_and_keeps_no_device_or_light_reader_out() {
+    let (mut server, mut read_count) = (Server::new(), 0);
+    for step in 0..2000 {
+        server.add_appends(Work::from_append(0, 1, BULK_STREAM), usize::MAX);
+        server.run_step(10_000);
+        let Server { controller, now_us, .. } = &mut server;
+        let count = (0..300).filter(|_| controller.try_admit_read(Work::from_read(0, false), *now_us)).count();
+        read_count += if step >= 1000 { count } else { 0 };
+        assert!(controller.try_admit_read(Work::from_read(1 + step % 10, false), *now_us));
+        assert_eq!(controller.try_admit_device(*now_us), Some(0));
+    }
+    assert!((45_000..55_000).contains(&read_count), "{read_count} reads in 10 s");
+}
+
+#[test]
+fn reads_of_an_idle_provider_have_no_limit() {
+    let mut controller = AdmissionController::new(1, 0);
+    assert!((0..1_000_000).all(|_| controller.try_admit_read(Work::from_read(0, false), 0)));
+}
+
+#[test]
+fn disk_reads_of_one_source_follow_the_disk_and_do_not_refuse_another() {
+    for rate in [0, 100] {
+        let (mut server, read) = (Server::new(), Work::from_read(0, true));
+        for _ in 0..6000 {
+            if server.controller.try_admit_read(read, server.now_us) && server.controller.try_admit_read(read, 0) {
+                server.queue.extend([(); 2].map(|()| server.controller.start_work(read, server.now_us)));
+            }
+            server.run_step(rate);
+        }
+        assert!(server.queue.len() <= if rate == 0 { 1024 } else { 258 }, "{} reads wait", server.queue.len());
+        assert!(server.controller.try_admit_read(Work::from_read(1, true), server.now_us));
+        assert!(server.controller.try_admit_read(Work::from_read(0, false), server.now_us));
+    }
+}
+
+#[test]
+fn light_streams_of_one_source_leave_a_share_for_another() {
+    for blob_length in [0, 1 << 20] {
+        let mut server = Server::new();
+        let first_count = server.add_appends(Work::from_append(1, blob_length, 0), usize::MAX);
+        assert!(server.controller.check_upload(2, blob_length, 0));
+        let second_count = server.add_appends(Work::from_append(2, blob_length, 0), usize::MAX);
+        assert!((first_count / 5..first_count / 3).contains(&second_count), "{second_count}");
+        server.run_step(usize::MAX);
+        assert_eq!(server.add_appends(Work::from_append(1, blob_length, 0), usize::MAX), first_count);
+    }
+}
+
+#[test]
+fn queue_follows_the_rate_at_which_appends_are_saved() {
+    let mut server = Server::new();
+    for rate in [1_000, 40_000, 2_000] {
+        for _ in 0..2000 {
+            server.add_appends(Work::from_append(0, 0, BULK_STREAM), usize::MAX);
+            server.run_step(rate);
+        }
+        let length = server.queue.len();
+        assert!((rate / 5..=rate * 3 / 5).contains(&length), "{length} appends wait at {rate} a second");
+        server.queue.drain(..).for_each(|ticket| server.controller.finish_work(ticket, None));
+    }
+}
+
+#[test]
+fn light_stream_is_admitted_while_a_bulk_writer_is_refused() {
+    let mut server = Server::new();
+    assert_eq!(server.add_appends(Work::from_append(0, 0, BULK_STREAM), usize::MAX), INITIAL_LIMIT);
+    assert_eq!(server.add_appends(Work::from_append(0, 0, 0), 1), 1);
+}
+
+#[test]
+fn uploads_are_limited_by_their_bytes_and_apart_from_small_writes() {
+    let (mut server, upload) = (Server::new(), Work::from_append(0, 1 << 20, 0));
+    while server.controller.check_upload(0, 1 << 20, 0) {
+        assert_eq!(server.add_appends(upload, 1), 1);
+    }
+    assert_eq!((server.queue.len(), server.add_appends(upload, 1)), (128, 1));
+    assert_eq!(server.add_appends(Work::from_append(0, MAX_SMALL_BLOB_BYTES, BULK_STREAM), 1), 1);
+}
+
+/// A quarter of 2,000 appends a second join a queue that saves 50 a second. The others are saved at once.
+#[test]
+fn appends_that_wait_for_an_overloaded_ledger_block_neither_healthy_buckets_nor_devices() {
+    for stream_append_count in [0, BULK_STREAM] {
+        let (mut controller, mut waiting) = (AdmissionController::new(1, 0), VecDeque::new());
+        for index in 0..120_000 {
+            let now_us = 500 * index;
+            let ticket = controller.try_admit_append(Work::from_append(0, 0, stream_append_count), now_us).unwrap();
+            if index % 4 == 0 {
+                waiting.push_back(ticket)
+            } else {
+                controller.finish_work(ticket, Some(now_us))
+            }
+            if index % 40 == 0 {
+                controller.finish_work(waiting.pop_front().unwrap(), Some(now_us));
+                assert_eq!(controller.try_admit_device(now_us), Some(0));
+            }
+        }
+    }
+}
+
+#[test]
+fn appends_that_never_finish_do_not_block_others() {
+    let (mut server, work) = (Server::new(), Work::from_append(0, 0, BULK_STREAM));
+    server.add_appends(work, usize::MAX);
+    server.now_us += STALL_INTERVAL_US;
+    assert_eq!(server.add_appends(work, 1), 1);
+}
