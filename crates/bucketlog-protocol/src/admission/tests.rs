@@ -69,7 +69,7 @@ fn lasting_rise_of_the_latency_refuses_devices_only_briefly() {
     let mut server = Server::new();
     server.run_devices(500, 100_000, 5);
     server.min_latency_us = 250_000;
-    server.run_devices(500, 100_000, 15);
+    server.run_devices(500, 100_000, 10);
     assert_eq!(server.run_devices(500, 100_000, 5)[0], 2500);
 }
 

@@ -142,7 +142,7 @@ fn run_sessions(rate: usize, duration_s: usize) -> (Counts, usize) {
 #[test]
 fn three_times_the_capacity_in_new_devices_costs_only_the_excess() {
     const SESSION_CAPACITY: usize = 100;
-    for r in [80, 100, 120, 140, 160, 300, 450] {
+    for r in [180, 200, 220, 600] {
         println!("{r} {:?}", run_sessions(r, 16));
     }
     let (normal, _) = run_sessions(SESSION_CAPACITY, 8);
