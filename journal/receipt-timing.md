@@ -33,7 +33,7 @@ as it likes, and needs no rate. A receipt precedes its checkpoint only if all of
 
 - The proposal has at most 16 KiB, so it overtakes every blob. If it loses, it is repeated without further entries, and so stays that small.
 - The primary knows no competing proposal or decision.
-- Neither link has a backlog of over 64 KiB, and for 30 s no transfer in either direction has taken over 1 s.
+- Neither link has a backlog of over 32 KiB, and for 30 s no transfer in either direction has taken over 1 s.
 - The shard's first votes take under 0.5 s on average, which covers a lack of CPU time.
 
 A healthy round of under 50 ms already delivered its receipt and its checkpoint in one packet, so most devices see no difference. A leader that signs a receipt and withholds the entry

@@ -6,13 +6,13 @@ No limit, timeout, workload or seed changed. The first two tests asserted rules 
 |---|---|---|
 | `receipts_stop_while_both_links_are_slow_and_one_slow_peer_cannot_stop_them` | Two slow links give no receipt, and one slow link gives one. | Deleted. `receipts_come_with_their_checkpoints_during_and_after_a_slow_transfer_in_either_direction` requires a receipt beside a slow link, and that it is not early. |
 | `late_first_vote_yields_no_receipt_once_another_value_is_decided`, now `proposal_that_has_lost_before_its_sync_yields_no_receipt` | A false decision precedes the first vote. | No receipt is sent at the first vote any more, and the false decision did not stop that round from being saved. The decision now precedes the only time at which an early receipt is sent. |
-| `early_receipts_need_a_backlog_that_the_link_carries_in_time`, now `link_is_congested_with_a_backlog_and_after_a_slow_transfer` | A backlog of 40 to 512 KiB, by the rate. | 64 KiB, and no recent slow transfer. |
+| `early_receipts_need_a_backlog_that_the_link_carries_in_time`, now `link_is_congested_with_a_backlog_and_after_a_slow_transfer` | A backlog of 40 to 512 KiB, by the rate. | 32 KiB, and no recent slow transfer. |
 
 The [admission controller](../admission-controller.md) took over the tests of the limiters that it replaces.
 
 | Test | Before | Now, and why |
 |---|---|---|
 | Six tests of `service/overload.rs` | They used the provider's limiter. | They are in the controller's tests, with the same loads and limits. |
-| `only_the_refusal_of_a_light_stream_restricts_new_devices`, and the two tests of the read quota | A bulk writer restricts no device, and one address's reads refuse no other's. | `bulk_writer_restricts_reads_to_their_share_and_keeps_no_device_or_light_reader_out` and `reads_of_an_idle_provider_have_no_limit` |
+| `only_the_refusal_of_a_light_stream_restricts_new_devices`, and the two tests of the read quota | A bulk writer restricts no device, and one address's reads refuse no other's. | `refusal_of_a_light_stream_restricts_new_devices_although_steps_are_short`, `bulk_writer_restricts_reads_to_their_share_and_keeps_no_device_or_light_reader_out` and `reads_of_an_idle_provider_have_no_limit` |
 | `backlog_of_one_source_neither_refuses_nor_delays_another` | It covered the read queue's order and its limit. | It keeps the order, and `disk_reads_of_one_source_follow_the_disk_and_do_not_refuse_another` has the limit. |
 | `every_device_of_a_reconnection_burst_is_served` | The listener paced the handshakes. | Its handler has a controller with the same rate. |

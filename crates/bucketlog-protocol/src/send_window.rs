@@ -26,7 +26,7 @@ const MEASUREMENT_LIFETIME_US: u64 = 30_000_000;
 /// A proxy's buffer can hide a slow link, so a message is not repeated before it has had this time per byte.
 const MIN_REPEAT_US_PER_BYTE: u64 = 6;
 /// A link with a longer backlog is congested.
-const MAX_UNCONGESTED_BYTES: usize = 64 << 10;
+const MAX_UNCONGESTED_BYTES: usize = 32 << 10;
 const LOCK_ERROR: &str = "no holder of the lock panics";
 
 /// One provider's windows, by peer. Clones share them.

@@ -52,7 +52,7 @@ pub struct Process {
     fetch_count: u64,
     reads: ReadService,
     /// Each client is one source.
-    admission: AdmissionController<usize>,
+    pub(crate) admission: AdmissionController<usize>,
     /// Those of the appends that have no final reply yet.
     tickets: BTreeMap<RequestToken, Ticket<usize>>,
     /// By bucket and read ID. The answer to a call of an earlier process does not reach this one.

@@ -183,6 +183,7 @@ impl Provider {
         let cost_us = input_cost_us + self.conditions.cpu.get_output_cost_us(&envelopes);
         envelopes.iter_mut().for_each(|outgoing| outgoing.hold_us += cost_us);
         self.busy_until_us = env.now_us + cost_us;
+        process.admission.record_step(cost_us);
         if let Some(deadline_us) = process.shard.get_deadline_us() {
             self.schedule_step(deadline_us.saturating_sub(env.now_us).max(1), env);
         }

@@ -1,9 +1,12 @@
 //! Decides which of its clients' work a provider takes on. `journal/admission-controller.md` has the measurements.
 //!
-//! Work is shed where that costs least. As the queue delay of appends grows, the controller first refuses new devices,
-//! then reads beyond their share, and last the appends of connected clients. It never sees the messages of peers.
+//! Work is shed where that costs least. As the workers' steps grow longer, the controller first refuses new devices, and
+//! then reads beyond their share. It refuses the appends of connected clients only once those take half a second. It never
+//! sees the messages of peers.
+//!
+//! A step takes all input that has arrived during the previous one, so its duration is the delay that a lack of CPU time
+//! adds to each hop. Unlike the latency of saves, it does not depend on distance, the ledger or a failed peer.
 
-mod queue_delay;
 mod rate_gate;
 #[cfg(test)]
 mod tests;
@@ -13,14 +16,19 @@ use std::hash::Hash;
 
 use foldhash::HashMap;
 
-use self::queue_delay::QueueDelay;
 use self::rate_gate::RateGate;
 use self::work_limit::WorkLimit;
 
-/// New devices are refused above this queue delay, so an admitted append normally ends before its device repeats it.
-const MAX_DEVICE_DELAY_US: u64 = 100_000;
-/// Reads are limited to their share above this queue delay.
-const MAX_READ_DELAY_US: u64 = 200_000;
+/// New devices are refused while steps take longer. An append takes about five, and so ends before its device repeats it.
+const MAX_DEVICE_STEP_US: u64 = 15_000;
+/// Reads are limited to their share while steps take longer.
+const MAX_READ_STEP_US: u64 = 30_000;
+/// A longer step counts as this long, so that one pause of the process restricts nothing.
+const MAX_STEP_SAMPLE_US: u64 = 50_000;
+/// While at most this many appends are pending, long steps delay too little to restrict anything.
+const MAX_UNQUEUED_COUNT: usize = 32;
+/// A refused append also restricts reads for this long, and new devices if its stream was light.
+const REFUSAL_MEMORY_US: u64 = 500_000;
 /// The devices that a provider accepts each second in any case.
 const MIN_DEVICE_RATE: f64 = 10.0;
 /// The most for each thread. Their handshakes take about 30% of it, so rounds continue when all devices reconnect at once.
@@ -28,8 +36,8 @@ const MAX_DEVICE_RATE: f64 = 1500.0;
 /// A handshake waits for that rate for at most this long, which is well below a device's timeout.
 const MAX_HANDSHAKE_WAIT_US: u64 = 2_000_000;
 /// The share of reads is this many for each saved append, and at least `MIN_READ_RATE` each second.
-const READS_PER_APPEND: f64 = 0.5;
-const MIN_READ_RATE: f64 = 1000.0;
+const READS_PER_APPEND: f64 = 0.3;
+const MIN_READ_RATE: f64 = 200.0;
 const UNLIMITED_RATE: f64 = 1e9;
 /// Beyond that share, each source gets this many reads in each interval, so a busy one cannot take all of it.
 const EXEMPT_READ_COUNT: u32 = 4;
@@ -88,7 +96,10 @@ pub struct Ticket<S> {
 pub struct AdmissionController<S> {
     /// By [`WorkClass`].
     limits: [WorkLimit<S>; 4],
-    queue_delay: QueueDelay,
+    /// A moving average.
+    step_us: u64,
+    /// The ends of the restrictions by refused appends: of any stream, and of a light one.
+    restriction_ends_us: [u64; 2],
     device_gate: RateGate,
     max_device_rate: f64,
     read_gate: RateGate,
@@ -100,7 +111,8 @@ impl<S: Copy + Eq + Hash> AdmissionController<S> {
     pub fn new(thread_count: usize, now_us: u64) -> Self {
         Self {
             limits: [true, true, false, false].map(|is_replicated| WorkLimit::new(is_replicated, now_us)),
-            queue_delay: QueueDelay::new(now_us),
+            step_us: 0,
+            restriction_ends_us: [0; 2],
             device_gate: RateGate::default(),
             max_device_rate: MAX_DEVICE_RATE * thread_count as f64,
             read_gate: RateGate::default(),
@@ -108,11 +120,21 @@ impl<S: Copy + Eq + Hash> AdmissionController<S> {
         }
     }
 
+    /// Records a step of any worker. `duration_us` includes its waits for a CPU, but not those for input or a sync.
+    pub fn record_step(&mut self, duration_us: u64) {
+        self.step_us = (3 * self.step_us + duration_us.min(MAX_STEP_SAMPLE_US)) / 4;
+    }
+
+    pub fn get_step_us(&self) -> u64 {
+        self.step_us
+    }
+
     /// Returns how long the handshake of a new device must wait, or `None` if the device is refused.
     pub fn try_admit_device(&mut self, now_us: u64) -> Option<u64> {
-        let delay_us = self.get_queue_delay_us(now_us);
-        // A bulk writer keeps the queue long by itself, and must not keep devices out.
-        let is_closed = delay_us > MAX_DEVICE_DELAY_US && self.limits[WorkClass::Append as usize].is_mostly_light();
+        // A bulk writer keeps the steps long by itself, and must not keep devices out.
+        let is_closed = now_us < self.restriction_ends_us[1]
+            || (self.is_saturated(MAX_DEVICE_STEP_US, now_us)
+                && self.limits[WorkClass::Append as usize].is_mostly_light());
         self.device_gate.try_admit(is_closed, MIN_DEVICE_RATE..self.max_device_rate, MAX_HANDSHAKE_WAIT_US, now_us)
     }
 
@@ -126,8 +148,9 @@ impl<S: Copy + Eq + Hash> AdmissionController<S> {
         if !self.limits[read.class as usize].check_capacity(&read, now_us) {
             return false;
         }
-        let is_closed = self.get_queue_delay_us(now_us) > MAX_READ_DELAY_US;
-        let min_rate = MIN_READ_RATE.max(READS_PER_APPEND * self.queue_delay.get_save_rate());
+        let is_closed = now_us < self.restriction_ends_us[0] || self.is_saturated(MAX_READ_STEP_US, now_us);
+        let min_rate =
+            MIN_READ_RATE.max(READS_PER_APPEND * self.limits[WorkClass::Append as usize].get_completion_rate());
         let is_admitted = self.read_gate.try_admit(is_closed, min_rate..UNLIMITED_RATE, 0, now_us).is_some();
         if self.exempt_reads.0 < now_us / EXEMPTION_INTERVAL_US {
             self.exempt_reads = (now_us / EXEMPTION_INTERVAL_US, HashMap::default());
@@ -147,7 +170,13 @@ impl<S: Copy + Eq + Hash> AdmissionController<S> {
     }
 
     pub fn try_admit_append(&mut self, append: Work<S>, now_us: u64) -> Option<Ticket<S>> {
-        self.limits[append.class as usize].check_capacity(&append, now_us).then(|| self.start_work(append, now_us))
+        if self.limits[append.class as usize].check_capacity(&append, now_us) {
+            return Some(self.start_work(append, now_us));
+        }
+        if append.class == WorkClass::Append {
+            self.restriction_ends_us[..=usize::from(append.is_light)].fill(now_us + REFUSAL_MEMORY_US);
+        }
+        None
     }
 
     /// Counts `work` whatever the limit.
@@ -158,17 +187,10 @@ impl<S: Copy + Eq + Hash> AdmissionController<S> {
     /// `completion_us` is `None` if the work was refused or cancelled.
     pub fn finish_work(&mut self, ticket: Ticket<S>, completion_us: Option<u64>) {
         let latency_us = completion_us.map(|now_us| now_us.saturating_sub(ticket.start_us));
-        let limit = &mut self.limits[ticket.work.class as usize];
-        limit.remove_work(&ticket, latency_us);
-        if let Some((latency_us, now_us)) =
-            latency_us.zip(completion_us).filter(|_| ticket.work.class == WorkClass::Append)
-        {
-            self.queue_delay.record_save(latency_us, limit.count_pending(now_us), now_us);
-        }
+        self.limits[ticket.work.class as usize].remove_work(&ticket, latency_us);
     }
 
-    /// Returns how much longer than on an idle provider an append takes now.
-    pub fn get_queue_delay_us(&mut self, now_us: u64) -> u64 {
-        self.queue_delay.get_delay_us(self.limits[WorkClass::Append as usize].count_pending(now_us))
+    fn is_saturated(&mut self, max_step_us: u64, now_us: u64) -> bool {
+        self.step_us > max_step_us && self.limits[WorkClass::Append as usize].count_pending(now_us) > MAX_UNQUEUED_COUNT
     }
 }

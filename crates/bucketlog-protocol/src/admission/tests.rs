@@ -29,6 +29,9 @@ impl Server {
     /// Completes the work of one step at `rate` a second, and returns its count.
     fn run_step(&mut self, rate: usize) -> usize {
         self.now_us += STEP_US;
+        // An append takes five steps.
+        let due_count = self.queue.partition_point(|ticket| ticket.start_us + self.min_latency_us <= self.now_us);
+        self.controller.record_step((200_000 * due_count / rate.max(1)) as u64);
         let is_due = |ticket: &mut Ticket<u32>| ticket.start_us + self.min_latency_us <= self.now_us;
         let tickets = std::iter::from_fn(|| self.queue.pop_front_if(is_due)).take(rate / 100);
         tickets.map(|ticket| self.controller.finish_work(ticket, Some(self.now_us))).count()
@@ -65,12 +68,20 @@ fn excess_devices_are_refused_and_the_others_fill_the_capacity() {
 }
 
 #[test]
-fn lasting_rise_of_the_latency_refuses_devices_only_briefly() {
-    let mut server = Server::new();
-    server.run_devices(500, 100_000, 5);
-    server.min_latency_us = 250_000;
-    server.run_devices(500, 100_000, 10);
-    assert_eq!(server.run_devices(500, 100_000, 5)[0], 2500);
+fn neither_latency_without_load_nor_one_long_step_refuses_a_device() {
+    let mut server = Server { min_latency_us: 400_000, ..Server::new() };
+    assert_eq!(server.run_devices(500, 100_000, 10)[0], 5000);
+    server.controller.record_step(10_000_000);
+    assert_eq!(server.run_devices(500, 100_000, 1)[0], 500);
+}
+
+#[test]
+fn refusal_of_a_light_stream_restricts_new_devices_although_steps_are_short() {
+    for (stream_append_count, expected_count) in [(BULK_STREAM, 100), (0, 2)] {
+        let mut server = Server::new();
+        server.add_appends(Work::from_append(0, 1, stream_append_count), usize::MAX);
+        assert_eq!((0..100).filter_map(|_| server.controller.try_admit_device(0)).count(), expected_count);
+    }
 }
 
 #[test]
@@ -94,7 +105,7 @@ fn bulk_writer_restricts_reads_to_their_share_and_keeps_no_device_or_light_reade
         assert!(controller.try_admit_read(Work::from_read(1 + step % 10, false), *now_us));
         assert_eq!(controller.try_admit_device(*now_us), Some(0));
     }
-    assert!((45_000..55_000).contains(&read_count), "{read_count} reads in 10 s");
+    assert!((27_000..33_000).contains(&read_count), "{read_count} reads in 10 s");
 }
 
 #[test]

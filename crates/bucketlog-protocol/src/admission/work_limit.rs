@@ -32,6 +32,8 @@ pub(super) struct WorkLimit<S> {
     /// The pending work of each source that has any, whatever its age.
     source_counts: HashMap<S, usize>,
     interval: Interval,
+    /// Per second, in the previous interval.
+    completion_rate: f64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -59,6 +61,7 @@ impl<S: Copy + Eq + Hash> WorkLimit<S> {
             generation: 0,
             generation_start_us: now_us,
             source_counts: HashMap::default(),
+            completion_rate: 0.0,
             interval: Interval { start_us: now_us, ..Interval::default() },
         }
     }
@@ -109,6 +112,10 @@ impl<S: Copy + Eq + Hash> WorkLimit<S> {
         self.pending[0].total + self.pending[1].total
     }
 
+    pub fn get_completion_rate(&self) -> f64 {
+        self.completion_rate
+    }
+
     /// Returns true if light streams have more than half of the pending work.
     pub fn is_mostly_light(&self) -> bool {
         let [current, previous] = self.pending;
@@ -122,6 +129,7 @@ impl<S: Copy + Eq + Hash> WorkLimit<S> {
         if duration_us < if completed_count == 0 { STALL_INTERVAL_US } else { ADJUSTMENT_INTERVAL_US } {
             return;
         }
+        self.completion_rate = 1e6 * completed_count as f64 / duration_us as f64;
         let [is_near_target, is_above_target] = slow_counts.map(|count| 2 * count > completed_count);
         // If no append completes, the limit grows instead, because buckets without a quorum then hold it.
         let is_disk_stalled = completed_count == 0 && !self.is_replicated;

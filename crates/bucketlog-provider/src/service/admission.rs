@@ -36,8 +36,12 @@ impl SharedController {
     pub fn collect_metrics(&self, metrics: &mut Metrics) {
         let help = "Time from the admission of an append until it is saved";
         metrics.add_histogram("save_latency_seconds", help, &self.save_latency);
-        let delay_us = self.controller.lock().get_queue_delay_us(self.get_time_us(Instant::now()));
-        metrics.add_gauge("queue_delay_microseconds", "What load adds to the median time of a save", delay_us);
+        let help = "Recent duration of the workers' steps, up to 50 ms";
+        metrics.add_gauge("step_microseconds", help, self.controller.lock().get_step_us());
+    }
+
+    pub fn record_step(&self, duration: Duration) {
+        self.controller.lock().record_step(duration.as_micros() as u64);
     }
 
     pub(super) fn try_admit_device(&self) -> Option<Duration> {

@@ -130,7 +130,7 @@ impl Worker {
         if let Some((busy_time, elapsed)) = self.pacer.take_load(step_time) {
             self.pool.report_load(busy_time, elapsed, step_time);
         }
-        let worker_count = self.pool.get_worker_count();
+        let (worker_count, earlier_idle_time) = (self.pool.get_worker_count(), self.pacer.get_idle_time());
         if !self.is_holding_outputs() {
             self.exchange_partitions(worker_count).map_err(RunError::from)?;
         }
@@ -145,6 +145,8 @@ impl Worker {
             self.dispatch_outputs(step_time);
         }
         self.write_connections();
+        let idle_time = self.pacer.get_idle_time() - earlier_idle_time;
+        self.session.clients.admission.record_step(step_time.elapsed().saturating_sub(idle_time));
         if let Some(time) = next_step_time {
             // Packets do not end this sleep, so their senders pay for no wake-up.
             self.pacer.run_wait(|| std::thread::sleep(time.saturating_duration_since(Instant::now())));

@@ -73,6 +73,11 @@ impl Pacer {
         result
     }
 
+    /// Returns the time in [`Self::run_wait`] since the latest sample.
+    pub fn get_idle_time(&self) -> Duration {
+        self.idle_time
+    }
+
     /// Once per [`SAMPLE_INTERVAL`], returns the busy and the elapsed time since the previous sample.
     ///
     /// The busy time includes reads from the disk, but not the wait for a CPU, which a further thread would only lengthen.

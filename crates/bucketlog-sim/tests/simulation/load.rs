@@ -141,15 +141,13 @@ fn run_sessions(rate: usize, duration_s: usize) -> (Counts, usize) {
 
 #[test]
 fn three_times_the_capacity_in_new_devices_costs_only_the_excess() {
-    const SESSION_CAPACITY: usize = 100;
-    for r in [180, 200, 220, 600] {
-        println!("{r} {:?}", run_sessions(r, 16));
-    }
+    const SESSION_CAPACITY: usize = 200;
     let (normal, _) = run_sessions(SESSION_CAPACITY, 8);
     assert!(normal.entry_count >= 4 * 4 * SESSION_CAPACITY * 95 / 100, "{normal:?}");
     let (overload, max_receipt_age_s) = run_sessions(3 * SESSION_CAPACITY, 16);
+    println!("{normal:?}, and then {overload:?}");
     assert!(overload.entry_count >= 8 * 4 * SESSION_CAPACITY * 85 / 100, "{overload:?}");
-    assert!(overload.entry_count < 8 * 4 * SESSION_CAPACITY * 2, "SESSION_CAPACITY is too low: {overload:?}");
+    assert!(overload.entry_count < 8 * 4 * SESSION_CAPACITY * 3 / 2, "SESSION_CAPACITY is too low: {overload:?}");
     assert!(overload.ledger_round_count * 100 <= overload.round_count, "{overload:?}");
     assert!(max_receipt_age_s <= 3, "a receipt is {max_receipt_age_s} s old");
 }

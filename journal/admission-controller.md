@@ -1,0 +1,3 @@
+# One admission controller
+
+The measurements of [the planned controller](data-plane.md#admission) follow.
