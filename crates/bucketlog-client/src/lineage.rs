@@ -30,6 +30,9 @@ pub(crate) struct Lineage {
     pub unreadable_index: Option<u32>,
     /// True if this is the whole lineage of an owner for whom the ledger has recorded none.
     pub ends_inference: bool,
+    /// True if the only candidate is a successor that the log of `current_index` names, and that the ledger does not know.
+    /// Either the ledger has lost it, or a stolen device has named it.
+    pub has_unknown_successor: bool,
 }
 
 impl Lineage {
@@ -103,6 +106,13 @@ impl Client {
             let Some(successor_index) = successor_index.filter(|successor| *successor != index) else {
                 return Ok(lineage);
             };
+            if self.ledger().get_bucket(BucketId::derive(owner, successor_index)).await?.is_none() {
+                return Ok(Lineage {
+                    candidate_indexes: vec![successor_index],
+                    has_unknown_successor: true,
+                    ..lineage
+                });
+            }
             lineage.unrecorded_indexes.push(index);
             lineage.current_index = successor_index;
         }

@@ -66,6 +66,11 @@ impl Client {
             return Err(InputError::DeletedTarget { bucket: target.id() }.into());
         }
         let mut lineage = self.resolve_owner_lineage(owner).await?;
+        if lineage.has_unknown_successor {
+            let source = self.open_owned_bucket(owner, lineage.current_index).await?;
+            source.append_policy(&Policy::default(), source.fetch_policy().await?.1).await?;
+            return Box::pin(self.switch_bucket(owner, bucket_index)).await.map(|_| Switched { has_grants: false });
+        }
         let is_candidate = lineage.select_candidate(bucket_index);
         match is_unfinished_import(&target, &state).await {
             Ok(true) => return Err(InputError::UnfinishedImport { bucket: target.id() }.into()),

@@ -15,7 +15,7 @@ pub const MAX_DEVICE_BUCKETS: usize = 1024;
 pub const FIRST_SHARED_BUCKET_INDEX: u32 = 1 << 31;
 /// The distance between the first indexes of two shared folders. Imports use the indexes in between.
 pub const SHARED_BUCKET_STRIDE: usize = 1 << 8;
-/// The longest [`PairingMessage::bytes`] of the last step. The earlier steps have [`MAX_SECRET_BYTES`].
+/// The longest [`PairingMessage::bytes`] of the last step. The earlier steps have at most 512 bytes.
 pub const MAX_PAIRING_BYTES: usize = 64 << 10;
 /// How long the ledger keeps the messages of a pairing.
 pub const PAIRING_TIMEOUT_MS: u64 = 10 * 60_000;

@@ -48,7 +48,7 @@ struct DeviceRow {
 pub enum DeviceRejection {
     #[error("device {key:.12} is revoked; enroll it again with `bucketlog init --recover` or `bucketlog init --pair`")]
     Revoked { key: PublicKey },
-    #[error("a device cannot replace its account's key; that needs the recovery phrase")]
+    #[error("a device cannot name a successor; that needs the recovery phrase, which `--use-phrase` reads from stdin")]
     NeedsOwner,
     #[error("key {key:.12} is, or has been, a device or an owner of devices")]
     UsedKey { key: PublicKey },
@@ -114,9 +114,14 @@ impl<S: Store> Ledger<S> {
             }
             Command::Market { sender, operation } => {
                 let owner = view.resolve_key(sender)?;
-                let replaces_key =
-                    matches!(operation.action, MarketAction::NameSuccessor { .. } | MarketAction::TakeOver { .. });
-                if owner != std::mem::replace(sender, owner) && replaces_key {
+                // A bucket's successor that does not exist, or a cycle of them, would leave the owner without a bucket.
+                let needs_owner = matches!(
+                    operation.action,
+                    MarketAction::NameSuccessor { .. }
+                        | MarketAction::TakeOver { .. }
+                        | MarketAction::SetSuccessor { .. }
+                );
+                if owner != std::mem::replace(sender, owner) && needs_owner {
                     return Err(DeviceRejection::NeedsOwner.into());
                 }
             }

@@ -83,8 +83,10 @@ fn device_acts_for_its_owner_until_it_is_revoked() {
     harness.execute_as_device(PHONE, transfer.clone()).unwrap();
     assert_eq!(harness.get_balance(OWNER), balance - amount);
     assert_eq!(harness.request_as(PHONE, Some([0, 1, 3])), Ok(1));
-    let result = harness.execute_as_device(PHONE, MarketAction::NameSuccessor { successor: PAYER });
-    assert_eq!(result, Err(DeviceRejection::NeedsOwner.into()));
+    let successor = MarketAction::SetSuccessor { bucket: get_bucket_id(0), successor_index: Some(9) };
+    for action in [MarketAction::NameSuccessor { successor: PAYER }, successor] {
+        assert_eq!(harness.execute_as_device(PHONE, action), Err(DeviceRejection::NeedsOwner.into()));
+    }
 
     let revocation = harness.build_revocation(&[LAPTOP]);
     harness.execute_device_operation(LAPTOP, revocation).unwrap();

@@ -67,6 +67,14 @@ pub async fn run_on_current_bucket<T>(context: &Context, command: impl AsyncFn()
             },
         };
         if bucket_index != access.bucket_index {
+            let (client, key) = (bucket.client(), keys.signing_key());
+            if let Err(Error::BucketNotFound { .. }) =
+                client.open_bucket(BucketId::derive(&access.owner, bucket_index), key).await
+            {
+                // Its error tells the owner how to choose a bucket.
+                client.follow_successors(&access.owner, access.bucket_index, key).await?;
+                return Err(error);
+            }
             print_diagnostic(&format!(
                 "warning: an import has replaced bucket {}, so this profile now uses bucket {bucket_index}",
                 access.bucket_index

@@ -5,11 +5,17 @@ mod model;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command};
+use std::sync::Arc;
 
+use bucketlog_api::{ClientConfig, MemoryStore, Network, SaveState};
+use bucketlog_proof::devices::PolicyDevices;
+use bucketlog_proof::policy::Successor;
+use bucketlog_proof::{Entry, EntryKind, Policy, SignedEntry, WriteId, encode};
 use bucketlog_vault::Keys;
 use serde_json::Value;
 
-use crate::harness::{TestCluster, User, assert_failure, list_files};
+use crate::audits::create_client;
+use crate::harness::{TestCluster, User, assert_failure, block_on, generate_bytes, list_files, wait_until};
 
 const PROFILE: &str = ".local/share/bucketlog/profile";
 
@@ -214,6 +220,72 @@ fn phrase_revokes_a_stolen_device_with_what_it_has_enrolled() {
 }
 
 #[test]
+fn phrase_reopens_a_bucket_whose_policy_a_stolen_device_has_broken() {
+    let cluster = TestCluster::start_minimal();
+    let (laptop, phrase) = create_named_owner(&cluster, "laptop");
+    put_file(&laptop, "earlier");
+    let (phone, keys) = (pair_device(&cluster, &laptop, "phone"), laptop.load_keys(&cluster));
+    block_on(async {
+        let bucket = create_client(&cluster).open_owned_bucket(keys.signing_key(), 0).await.unwrap();
+        let devices = PolicyDevices { version: u32::MAX, group_key: keys.device_key(), keys: vec![keys.device_key()] };
+        let successor = Successor { replaced_bucket: bucket.id(), bucket_index: 999 };
+        let policy = Policy { devices: Some(devices.into()), successor: Some(successor.into()), ..Policy::default() };
+        // No version follows this one.
+        let write_id = WriteId::from_time((1 << 52) - 1, [0; 5]);
+        let entry = Entry::new(bucket.id(), EntryKind::Policy, write_id, keys.device_key(), encode(&policy).into());
+        let signed = SignedEntry::sign_entries(vec![entry.unwrap()], keys.signing_key(), bucket.client().network_id());
+        bucket.submit_batch(signed).await.unwrap();
+    });
+    let revoke = ["devices", "revoke", "laptop", "--use-phrase"];
+    phone.assert_failure(&revoke, phrase.as_bytes(), 4, "switch --bucket-index");
+    phone.get_stdout(&["switch", "--bucket-index", "0", "--use-phrase"], phrase.as_bytes());
+    phone.get_stdout(&revoke, phrase.as_bytes());
+    put_file(&phone, "later");
+    assert_files(&cluster.recover_user(&phrase), &["earlier", "later"]);
+    laptop.assert_failure(&["get", "later", "-"], b"", 1, "this device is revoked");
+}
+
+#[test]
+fn queued_edits_outlast_the_replacement_of_the_phrase_and_a_revocation() {
+    let cluster = TestCluster::start_minimal();
+    let (laptop, phrase) = create_named_owner(&cluster, "laptop");
+    let (genesis, store) =
+        (fs::read_to_string(cluster.cluster.network_file()).unwrap(), Arc::new(MemoryStore::default()));
+    let network = Network::new(&genesis, ClientConfig::default(), store).unwrap();
+    // A closed session queues edits and does not send them.
+    let queue_edit = async |secret: &str, path: &str| {
+        let session = network.sign_in(secret).await.unwrap();
+        session.close();
+        session.create_document(path).unwrap().set_contents(path.into()).await.unwrap();
+    };
+    block_on(queue_edit(&phrase, "first"));
+    let device_key = block_on(network.enroll_device(&phrase, "laptop")).unwrap();
+    assert_eq!(list_names(&laptop), ["laptop", "laptop-2"]);
+    laptop.get_json(&["devices", "revoke", "laptop-2"]);
+    block_on(async {
+        queue_edit(&device_key, "second").await;
+        let session = network.sign_in(&device_key).await.unwrap();
+        let mut status = session.get_status();
+        while status.error.is_none() {
+            status = session.wait_for_status(status.revision).await;
+        }
+        assert!(status.error.unwrap().message.contains("this device is revoked"));
+    });
+
+    let (child, code) = start_pairing(&laptop);
+    block_on(async {
+        let session = network.sign_in(&network.pair_device(&code, "browser").await.unwrap()).await.unwrap();
+        let mut status = session.get_status();
+        while session.list_documents("/").await.unwrap().iter().any(|document| document.state != SaveState::Saved) {
+            status = session.wait_for_status(status.revision).await;
+        }
+        assert_eq!(session.list_history("second").await.unwrap()[0].device_name, "browser");
+    });
+    assert!(child.wait_with_output().unwrap().status.success());
+    assert_files(&laptop, &["first", "second"]);
+}
+
+#[test]
 fn revocation_that_an_outage_interrupts_is_completed_by_a_repeat() {
     let cluster = TestCluster::start_minimal();
     let (laptop, _) = create_named_owner(&cluster, "laptop");
@@ -243,13 +315,11 @@ fn full_bucket_enrolls_and_revokes_devices() {
     let guest = cluster.create_user();
     guest.join_bucket(&laptop, &[]);
     put_file(&laptop, "earlier");
-    fs::write(laptop.get_path("large"), crate::harness::generate_bytes(2 << 20)).unwrap();
+    fs::write(laptop.get_path("large"), generate_bytes(2 << 20)).unwrap();
     laptop.get_json(&["put", "large"]);
     let quota = laptop.get_json(&["head"])["live_byte_count"].to_string();
     laptop.get_json(&["fund", "--lower", "--quota", &quota, "--writes", "1GiB"]);
-    crate::harness::wait_until("the bucket is full", || {
-        (!laptop.run_command(&["append", "-"], b"x").status.success()).then_some(())
-    });
+    wait_until("the bucket is full", || (!laptop.run_command(&["append", "-"], b"x").status.success()).then_some(()));
 
     let phone = pair_device(&cluster, &laptop, "phone");
     phone.get_json(&["devices", "revoke", "laptop"]);
