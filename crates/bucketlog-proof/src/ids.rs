@@ -1,6 +1,7 @@
 //! Fixed-length identifiers. Their text and JSON form is lowercase hex.
 
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,9 +21,18 @@ pub struct ParseIdError {
 macro_rules! define_id {
     ($(#[$documentation:meta])* $name:ident, $length:literal) => {
         $(#[$documentation])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
         #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
         pub struct $name(#[serde(with = "hex")] pub [u8; $length]);
+
+        /// A hasher takes an integer in a few instructions, and a slice in dozens.
+        impl Hash for $name {
+            #[inline]
+            fn hash<H: Hasher>(&self, hasher: &mut H) {
+                const { assert!($length % size_of::<u128>() == 0) };
+                self.0.as_chunks().0.iter().for_each(|chunk| hasher.write_u128(u128::from_le_bytes(*chunk)));
+            }
+        }
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

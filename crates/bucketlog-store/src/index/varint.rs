@@ -14,7 +14,8 @@ pub(crate) struct Varint(pub u64);
 impl BorshSerialize for Varint {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        writer.write_u64_varint(self.0)
+        // Most values have one byte, and the library's loop is not inlined.
+        if self.0 < 0x80 { writer.write_all(&[self.0 as u8]) } else { writer.write_u64_varint(self.0) }
     }
 }
 
