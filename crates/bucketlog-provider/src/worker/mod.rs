@@ -137,9 +137,12 @@ impl Worker {
         self.read_connections(step_time);
         let active_bucket_count = self.group.get_statistics().active_bucket_count;
         let interval = self.pacer.get_interval(active_bucket_count, self.session.shards.writers.get_count(step_time));
-        let next_step_time = interval.filter(|_| !self.has_unread_connections()).map(|interval| step_time + interval);
+        let [sync_deadline, next_step_time] =
+            [interval, interval.max(self.pacer.get_busy_interval(active_bucket_count))].map(|interval| {
+                interval.filter(|_| !self.has_unread_connections()).map(|interval| step_time + interval)
+            });
         if !self.is_holding_outputs() {
-            self.step_shards(next_step_time)?;
+            self.step_shards(sync_deadline)?;
         }
         if self.poll_position_claim() {
             self.dispatch_outputs(step_time);
@@ -206,8 +209,8 @@ impl Worker {
         self.partitions.iter().any(|partition| partition.connections.has_unread_connections())
     }
 
-    /// Runs one step of the group. A paced step waits for its sync until `next_step_time`.
-    fn step_shards(&mut self, next_step_time: Option<Instant>) -> Result<(), SessionError> {
+    /// Runs one step of the group. A paced step waits for its sync until `sync_deadline`.
+    fn step_shards(&mut self, sync_deadline: Option<Instant>) -> Result<(), SessionError> {
         let Self { session, group, partitions, .. } = self;
         let pairs = partitions.iter_mut().zip(&mut group.shards);
         session.counters.step_inputs.add(pairs.map(|(partition, shard)| partition.take_inputs(session, shard)).sum());
@@ -216,7 +219,7 @@ impl Worker {
         group.set_ledger_late(session.feed.is_late(start_time));
         group.set_feed_behind(session.feed.is_behind());
         group.prepare_step(read_clocks(start_time - origin))?;
-        if let (Some(sequence), Some(deadline)) = (group.request_sync(), next_step_time) {
+        if let (Some(sequence), Some(deadline)) = (group.request_sync(), sync_deadline) {
             // All of the step's statements then share one signature, and one packet per peer.
             let sync = self.durable_sequence.wait_for(|durable| *durable >= sequence);
             self.pacer.run_wait(|| block_until_complete(sync, deadline));

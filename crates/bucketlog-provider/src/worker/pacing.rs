@@ -22,6 +22,10 @@ const MAX_INTERVAL_PER_BUCKET: Duration = Duration::from_micros(250);
 /// save once a second. So the rule counts connections, whose number also does not grow with the interval.
 const INTERVAL_PER_WRITER: Duration = Duration::from_micros(10);
 const UNPACED_WRITER_COUNT: usize = 100;
+/// A busy worker's interval is this much for each of its open rounds beyond `UNPACED_BUCKET_COUNT`. A round takes about
+/// three times as much of its CPU time, so the rounds wait longer for each other than for the interval.
+const INTERVAL_PER_BUCKET: Duration = Duration::from_micros(5);
+const UNPACED_BUCKET_COUNT: usize = 256;
 const MAX_UNCONTENDED_INTERVAL: Duration = Duration::from_millis(4);
 const MIN_INTERVAL: Duration = Duration::from_millis(1);
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -93,14 +97,20 @@ impl Pacer {
 
     /// Returns the time from the start of one step to the next, if the worker should wait.
     pub fn get_interval(&self, active_bucket_count: usize, writer_count: usize) -> Option<Duration> {
-        let multiply = |interval: Duration, count: usize| interval * u32::try_from(count).unwrap_or(u32::MAX);
         let seconds = UNIT_INTERVAL.as_secs_f64() * self.recent.wait_ns / self.recent.run_ns;
         let contended =
             Duration::try_from_secs_f64(seconds).ok().filter(|_| self.follows_scheduler).unwrap_or_default();
-        let contended = contended.min(multiply(MAX_INTERVAL_PER_BUCKET, active_bucket_count));
-        let uncontended = multiply(INTERVAL_PER_WRITER, writer_count.saturating_sub(UNPACED_WRITER_COUNT));
+        let contended = contended.min(multiply_duration(MAX_INTERVAL_PER_BUCKET, active_bucket_count));
+        let uncontended = multiply_duration(INTERVAL_PER_WRITER, writer_count.saturating_sub(UNPACED_WRITER_COUNT));
         let interval = contended.max(uncontended.min(MAX_UNCONTENDED_INTERVAL)).min(self.max_interval);
         (interval >= MIN_INTERVAL).then_some(interval)
+    }
+
+    /// Like [`Self::get_interval`], for a worker with many open rounds. Its step does not wait for its sync, which would
+    /// also delay the statements that are durable.
+    pub fn get_busy_interval(&self, active_bucket_count: usize) -> Option<Duration> {
+        let interval = multiply_duration(INTERVAL_PER_BUCKET, active_bucket_count.saturating_sub(UNPACED_BUCKET_COUNT));
+        Some(interval.min(MAX_UNCONTENDED_INTERVAL).min(self.max_interval)).filter(|interval| *interval >= MIN_INTERVAL)
     }
 
     /// Returns the increase since the previous call.
@@ -111,6 +121,10 @@ impl Pacer {
         self.recent.wait_ns = DECAY_FACTOR * self.recent.wait_ns + wait_ns;
         SchedulerTimes { run_ns, wait_ns }
     }
+}
+
+fn multiply_duration(duration: Duration, count: usize) -> Duration {
+    duration * u32::try_from(count).unwrap_or(u32::MAX)
 }
 
 /// Blocks the thread until `future` completes or `deadline` passes. Another thread must complete the future.
@@ -167,6 +181,14 @@ mod tests {
         let intervals = [64, 300, 100_000].map(|writer_count| pacer.get_interval(1000, writer_count));
         assert_eq!(intervals, [None, Some(Duration::from_millis(2)), Some(MAX_UNCONTENDED_INTERVAL)]);
         assert_eq!(Pacer::new(Duration::ZERO, 2).get_interval(1000, 100_000), None);
+    }
+
+    #[test]
+    fn busy_interval_follows_the_open_rounds_within_its_limits() {
+        let pacer = Pacer::new(MAX_INTERVAL, 2);
+        let intervals = [256, 400, 656, usize::MAX].map(|bucket_count| pacer.get_busy_interval(bucket_count));
+        assert_eq!(intervals, [None, None, Some(Duration::from_millis(2)), Some(MAX_UNCONTENDED_INTERVAL)]);
+        assert_eq!(Pacer::new(Duration::ZERO, 2).get_busy_interval(100_000), None);
     }
 
     #[test]

@@ -8,6 +8,7 @@ use bucketlog_protocol::CACHED_SIGNATURE_COUNT;
 use bucketlog_protocol::leader::get_shard_index;
 use bucketlog_protocol::{Input, SendWindows, ShardStatistics};
 use bucketlog_rpc::provider::AppendResponse;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
 
@@ -25,6 +26,9 @@ const MAX_CACHE_FACTOR: usize = 8;
 /// One shard saves at most about this many writes a second, and an editing session about one.
 const CACHED_KEY_COUNT: usize = 16 << 10;
 
+/// A link counts as this many devices, so that a few busy devices are read by the workers that read no link.
+const LINK_WEIGHT: u64 = 8;
+
 pub(crate) struct ShardRouter {
     pub(super) inboxes: Vec<Arc<Inbox>>,
     pub verifier: Arc<CachingVerifier>,
@@ -32,7 +36,8 @@ pub(crate) struct ShardRouter {
     task_capacity: Arc<Semaphore>,
     /// The sum of all inboxes' [`super::inbox::Delivery::connection_bytes`].
     pub(super) connection_bytes: AtomicUsize,
-    added_connection_count: AtomicUsize,
+    /// For each partition, the total weight of the connections that it has been given.
+    connection_weights: Mutex<Vec<u64>>,
     pub(super) worker_count: AtomicUsize,
     pub(super) writers: WriterCounter,
     /// The origin of every shard's monotonic clock.
@@ -49,7 +54,7 @@ impl ShardRouter {
             windows: SendWindows::default(),
             task_capacity: Arc::new(Semaphore::new(MAX_TASK_BYTES)),
             connection_bytes: AtomicUsize::new(0),
-            added_connection_count: AtomicUsize::new(0),
+            connection_weights: Mutex::new(vec![0; shard_count]),
             worker_count: AtomicUsize::new(1),
             writers: WriterCounter::new(Instant::now()),
             clock_origin: Instant::now(),
@@ -94,9 +99,12 @@ impl ShardRouter {
         }
     }
 
-    /// Passes an established connection to the partitions, which take turns.
+    /// Passes an established connection to the partitions, which take turns by weight.
     pub fn add_connection(&self, connection: Box<dyn Connection>) {
-        let partition_index = self.added_connection_count.fetch_add(1, Ordering::Relaxed) % self.inboxes.len();
+        let mut weights = self.connection_weights.lock();
+        let partition_index = (0..weights.len()).min_by_key(|index| weights[*index]).expect("there is a partition");
+        weights[partition_index] += if connection.is_link() { LINK_WEIGHT } else { 1 };
+        drop(weights);
         self.inboxes[partition_index].add_event(ConnectionEvent::Added(connection));
     }
 
