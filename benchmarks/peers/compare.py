@@ -20,7 +20,6 @@ from pathlib import Path
 SERVER_COUNT = 3
 PAYLOAD_BYTES = 4096
 KEY_COUNT = 100_000
-CONCURRENCY = 1024
 REPOSITORY = Path(__file__).resolve().parents[2]
 TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target")).resolve()
 
@@ -42,10 +41,13 @@ class Setup:
     is_pinned: bool
     # Streams for NATS, connections for etcd, and threads per provider for Bucketlog.
     parallelism: int
+    # The writes in flight.
+    concurrency: int
 
     def __str__(self) -> str:
         unit = {"nats": "streams", "etcd": "connections", "bucketlog": "threads"}[self.system]
-        return f"{self.system}, {unit}={self.parallelism}, {'pinned' if self.is_pinned else 'unpinned'}"
+        pinning = "pinned" if self.is_pinned else "unpinned"
+        return f"{self.system}, {unit}={self.parallelism}, {pinning}, {self.concurrency} in flight"
 
 
 def parse_cpus(text: str) -> list[int]:
@@ -65,13 +67,17 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--server-cpus", type=parse_cpus, default="0-11", help="CPUs of all servers")
     parser.add_argument("--generator-cpus", type=parse_cpus, default="12-23", help="CPUs of the load generator")
     parser.add_argument("--dir", type=Path, default="/var/tmp", help="parent of the data directories, on a real disk")
+    parser.add_argument("--concurrency", type=int, nargs="+", default=[4096, 1024], help="writes in flight to try")
     parser.add_argument("--warm-up", type=int, default=2, help="seconds of load before each measurement")
     parser.add_argument("--duration", type=int, default=10, help="seconds of each measured run")
     parser.add_argument("--tuning-duration", type=int, default=4, help="seconds per tuning run; 0 skips tuning")
     parser.add_argument("--repeats", type=int, default=3, help="measured runs of each system")
     options = parser.parse_args()
-    if min(options.duration, options.repeats) < 1 or min(options.warm_up, options.tuning_duration) < 0:
-        parser.error("--duration and --repeats must be positive, and other durations must not be negative")
+    if (
+        min(options.duration, options.repeats, *options.concurrency) < 1
+        or min(options.warm_up, options.tuning_duration) < 0
+    ):
+        parser.error("--duration, --repeats and --concurrency must be positive, and no duration negative")
     if not options.server_cpus or len(options.server_cpus) % SERVER_COUNT:
         parser.error(f"the number of --server-cpus must be a multiple of {SERVER_COUNT}")
     if missing_cpus := {*options.server_cpus, *options.generator_cpus} - os.sched_getaffinity(0):
@@ -139,8 +145,8 @@ class Run:
             return run_generator(
                 ["taskset", "--cpu-list", format_cpus(self.options.generator_cpus)]
                 + [TARGET_DIRECTORY / "release/peer-load", self.setup.system, "--addresses", *addresses]
-                + ["--pids", *pids, "--connections", self.setup.parallelism, "--concurrency", CONCURRENCY]
-                + ["--keys", KEY_COUNT, "--payload-bytes", PAYLOAD_BYTES]
+                + ["--pids", *pids, "--connections", self.setup.parallelism]
+                + ["--concurrency", self.setup.concurrency, "--keys", KEY_COUNT, "--payload-bytes", PAYLOAD_BYTES]
                 + ["--warmup-seconds", self.options.warm_up, "--duration-seconds", self.duration]
             )
 
@@ -175,7 +181,7 @@ class Run:
     def run_bucketlog(self) -> Result:
         return run_generator(
             [TARGET_DIRECTORY / "release/bucketlog-bench", "run", "--json", "--dir", self.directory]
-            + ["--providers", SERVER_COUNT, "--buckets", KEY_COUNT, "--concurrency", CONCURRENCY]
+            + ["--providers", SERVER_COUNT, "--buckets", KEY_COUNT, "--concurrency", self.setup.concurrency]
             + ["--blob-size", f"{PAYLOAD_BYTES}..{PAYLOAD_BYTES}"]
             + ["--warm-up", f"{self.options.warm_up}s", "--duration", f"{self.duration}s"]
             + ["--server-cpus", format_cpus(self.options.server_cpus)]
@@ -204,8 +210,9 @@ def measure_setup(options: argparse.Namespace, setup: Setup, duration: int) -> R
 def tune_system(options: argparse.Namespace, system: str) -> Setup:
     """Returns the setup with the highest write rate, or the first candidate if tuning is off."""
     share = len(options.server_cpus) // SERVER_COUNT
-    values = {"nats": [15, 1, 3, 6, 48], "etcd": [4, 1, 16], "bucketlog": [share, max(share // 2, 1)]}[system]
-    setups = [Setup(system, *choice) for choice in itertools.product([True, False], dict.fromkeys(values))]
+    values = {"nats": [3, 1, 6, 15, 48], "etcd": [4, 1, 16], "bucketlog": [share, max(share // 2, 1)]}[system]
+    choices = itertools.product([True, False], dict.fromkeys(values), options.concurrency)
+    setups = [Setup(system, *choice) for choice in choices]
     if options.tuning_duration == 0:
         return setups[0]
     return max(setups, key=lambda setup: measure_setup(options, setup, options.tuning_duration)["saved_per_second"])
