@@ -60,6 +60,9 @@ pub struct CommonOptions {
     /// Threads that sign requests, and as many that run the SDK [default: all of --generator-cpus, or CPUs / 4]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=256))]
     pub generator_threads: Option<u16>,
+    /// SDK clients that the simulated devices share. One client handles about 35,000 writes/s of one bucket
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..=256))]
+    pub clients: u16,
     /// Fraction of operations that are verified without the signature cache that the simulated clients share
     #[arg(long, value_name = "F", default_value_t = 0.01, value_parser = parse_fraction)]
     pub uncached_fraction: f64,

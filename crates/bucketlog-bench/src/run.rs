@@ -103,6 +103,8 @@ async fn run_phases(
     let buckets =
         BucketTable::create(client.clone(), providers, &plan.bucket_numbers, &plan.placement, plan.common.seed).await?;
     let bucket_creation_seconds = creation_start.elapsed().as_secs_f64();
+    let other_clients = (1..plan.common.clients).map(|_| create_client(client.genesis().clone(), &plan.common));
+    buckets.set_other_clients(other_clients.collect::<Result<_>>()?);
     if plan.migrations.manager.is_some() {
         report_progress!("delegating the buckets, which took {bucket_creation_seconds:.0} s to create");
         buckets.delegate_buckets().await?;

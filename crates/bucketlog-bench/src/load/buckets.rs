@@ -23,6 +23,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::trace::Placement;
+use crate::devices::DeviceId;
 use crate::progress::create_progress_bar;
 use crate::retry::retry_for;
 
@@ -35,6 +36,8 @@ const FEED_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub struct BucketTable {
     client: Client,
+    /// They share the devices of each bucket with `client`.
+    other_clients: OnceLock<Vec<Client>>,
     providers: Vec<ProviderRecord>,
     /// Cached, because deriving a key costs as much as signing with it.
     keys: Vec<SigningKey>,
@@ -75,6 +78,7 @@ impl BucketTable {
         let marker_indexes = numbers.len()..placements.len();
         let mut table = Self {
             client,
+            other_clients: OnceLock::new(),
             providers,
             keys: Vec::with_capacity(placements.len()),
             placements,
@@ -182,10 +186,17 @@ impl BucketTable {
 
     /// Returns a new client handle, which has seen `known`.
     pub fn attach_bucket(&self, index: u32, known: Option<KnownCheckpoint>) -> Bucket {
+        self.attach_record(index, self.get_first_record(index), known)
+    }
+
+    pub fn get_first_record(&self, index: u32) -> BucketRecord {
         let owner = self.keys[index as usize].public_key();
         let primaries = self.get_primaries(index as usize);
-        let record = BucketRecord { bucket: self.get_bucket_id(index), owner, epoch: 0, primaries };
-        self.attach_record(index, record, known)
+        BucketRecord { bucket: self.get_bucket_id(index), owner, epoch: 0, primaries }
+    }
+
+    pub fn set_other_clients(&self, clients: Vec<Client>) {
+        self.other_clients.get_or_init(|| clients);
     }
 
     /// Opens a bucket with the stored state of `client`.
@@ -207,10 +218,23 @@ impl BucketTable {
 
     /// Like [`Self::attach_bucket`], for a client that has learned the later `record`.
     pub fn attach_record(&self, index: u32, record: BucketRecord, known: Option<KnownCheckpoint>) -> Bucket {
+        self.attach_device((index, 0), record, known)
+    }
+
+    /// Like [`Self::attach_record`], with the client of `device`.
+    pub fn attach_device(
+        &self,
+        (index, device): DeviceId,
+        record: BucketRecord,
+        known: Option<KnownCheckpoint>,
+    ) -> Bucket {
+        let other_clients = self.other_clients.get().map_or(&[][..], Vec::as_slice);
+        let client_index = device as usize % (1 + other_clients.len());
+        let client = client_index.checked_sub(1).map_or(&self.client, |index| &other_clients[index]);
         let key = self.keys[index as usize].clone();
         match known {
-            Some(known) => self.client.resume_bucket(record, key, known),
-            None => self.client.attach_bucket(record, key, None),
+            Some(known) => client.resume_bucket(record, key, known),
+            None => client.attach_bucket(record, key, None),
         }
     }
 

@@ -159,11 +159,10 @@ impl Generator {
         }
         let known = self.recorder.get_known_checkpoint(bucket_index, device);
         let checkpoint = known.as_ref().map(|known| known.checkpoint);
-        let bucket =
-            self.recorder.moved_buckets.get_handle((bucket_index, device), checkpoint, |record| match record {
-                Some(record) => self.buckets.attach_record(bucket_index, record, known),
-                None => self.buckets.attach_bucket(bucket_index, known),
-            });
+        let bucket = self.recorder.moved_buckets.get_handle((bucket_index, device), checkpoint, |record| {
+            let record = record.unwrap_or_else(|| self.buckets.get_first_record(bucket_index));
+            self.buckets.attach_device((bucket_index, device), record, known)
+        });
         if kind == OperationKind::Append {
             self.buckets.insert_writer_keys(bucket_index, &bucket);
         }
