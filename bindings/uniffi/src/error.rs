@@ -26,6 +26,9 @@ pub enum BucketlogError {
     /// The bucket's quota, write allowance or term is used up.
     #[error("{0}")]
     LimitExceeded(String),
+    /// The vault's payer has not created the bucket of a shared folder yet.
+    #[error("{0}")]
+    PaymentRequired(String),
     /// The device's storage is full.
     #[error("{0}")]
     StorageFull(String),
@@ -46,6 +49,7 @@ impl From<bucketlog_api::Error> for BucketlogError {
             ErrorKind::Verification => Self::Verification(message),
             ErrorKind::Refused => Self::Refused(message),
             ErrorKind::LimitExceeded => Self::LimitExceeded(message),
+            ErrorKind::PaymentRequired => Self::PaymentRequired(message),
             ErrorKind::StorageFull => Self::StorageFull(message),
             ErrorKind::StorageDeleted => Self::StorageDeleted(message),
             ErrorKind::Other => Self::Other(message),

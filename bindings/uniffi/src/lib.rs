@@ -6,6 +6,7 @@ mod network;
 mod records;
 mod runtime;
 mod session;
+mod shares;
 mod streams;
 
 uniffi::setup_scaffolding!("bucketlog");

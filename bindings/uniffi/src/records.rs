@@ -2,7 +2,7 @@
 
 use bucketlog_api::{
     Access, AuditResult, Device, DocumentInfo, ErrorKind, FailedEdit, FileContents, FileVersion, Goal, Grant,
-    ProviderInfo, SaveState, Status, VersionInfo, VersionKind, WrittenFile,
+    ProviderInfo, SaveState, ShareInfo, ShareState, Status, VersionInfo, VersionKind, WrittenFile,
 };
 
 type ErrorInfo = bucketlog_api::Error;
@@ -22,6 +22,7 @@ enum ErrorKind {
     Verification,
     Refused,
     LimitExceeded,
+    PaymentRequired,
     StorageFull,
     StorageDeleted,
     Other,
@@ -84,6 +85,23 @@ struct Device {
     is_this_device: bool,
 }
 
+/// A shared folder. `owner` and the keys of `members` are identities.
+#[uniffi::remote(Record)]
+struct ShareInfo {
+    path: String,
+    owner: String,
+    state: ShareState,
+    members: Vec<Grant>,
+}
+
+#[uniffi::remote(Enum)]
+enum ShareState {
+    Active,
+    Unfinished,
+    Ended,
+    Unavailable,
+}
+
 /// The version of a file that a write is based on.
 #[uniffi::remote(Record)]
 struct FileVersion {
@@ -140,6 +158,7 @@ enum Goal {
 #[uniffi::remote(Record)]
 struct AuditResult {
     provider: String,
+    folder: Option<String>,
     failure: Option<String>,
     evidence: Option<String>,
 }

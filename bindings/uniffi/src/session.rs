@@ -104,6 +104,8 @@ export_calls!(Session {
     fn list_history(path: String) -> Vec<VersionInfo> = (&path);
     /// Returns the proof file that the version `number` is saved.
     fn prove_version(number: u64) -> String = (number);
+    /// The same for a version of `path`, which may be in a shared folder.
+    fn prove_file_version(path: String, number: u64) -> String = (&path, number);
     /// Returns the receipt files of this device's writes that are late or were never saved.
     fn list_receipts() -> Vec<String> = ();
     /// Returns an archive of the bucket. It is complete and verified only if the reader reaches its end.

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Iterator
 from pathlib import Path
 
 from bucketlog import (
+    Access,
     BucketlogError,
     ByteReader,
     ErrorKind,
@@ -110,6 +111,18 @@ async def check_devices(network: Network) -> None:
     await assert_error(phone.write_file("python/revoked", b""), BucketlogError.Refused, "")
 
 
+async def check_sharing(session: Session) -> None:
+    member = await Network(genesis, f"{state_directory}/member", 120_000).sign_up(generate_phrase())
+    invitation = await session.share_folder("trip", member.get_identity(), Access.WRITE)
+    assert await member.accept_share(invitation, "family") == session.get_identity()
+    file = await member.write_file("family/plan", b"from the member")
+    assert (await session.read_file("trip/plan")).contents == b"from the member"
+    assert '"checkpoint"' in await member.prove_file_version("family/plan", file.version.number)
+    assert [grant.key for grant in (await session.list_shares())[0].members] == [member.get_identity()]
+    await session.unshare_folder("trip", member.get_identity())
+    await assert_error(member.write_file("family/later", b""), BucketlogError.Refused, "")
+
+
 async def main() -> None:
     network = Network(genesis, f"{state_directory}/online", timeout_ms=120_000)
     await assert_error(network.sign_in("no phrase"), BucketlogError.InvalidInput, "is invalid")
@@ -122,6 +135,7 @@ async def main() -> None:
     await check_streams(session)
     await check_cancellation(session)
     await check_devices(network)
+    await check_sharing(session)
     await check_offline_edit()
 
 

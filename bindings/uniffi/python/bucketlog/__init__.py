@@ -11,6 +11,7 @@ if typing.TYPE_CHECKING:
         Verification: type["BucketlogError"]
         Refused: type["BucketlogError"]
         LimitExceeded: type["BucketlogError"]
+        PaymentRequired: type["BucketlogError"]
         StorageFull: type["BucketlogError"]
         StorageDeleted: type["BucketlogError"]
         Other: type["BucketlogError"]
