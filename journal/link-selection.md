@@ -52,3 +52,16 @@ A migration leaves 1.9 KB on each ledger node, which is 210 GB a year at 30 mill
 | Keep only each bucket's last four activations | It saves an estimated half, and the growth stays linear. `continuity EPOCH` would fail for proofs that release 0.3 promised. |
 | Also delete the old epochs' records | It bounds the state. But evidence of a permanent verdict, and of a fork that a device finds after a long absence, needs the record of its epoch. |
 | **Keep them** | 7 KB a year for a bucket whose three copies take 900 MB. |
+
+## A large ledger state
+
+`measure_large_state` ran once with 9 million buckets on three nodes: a development build, on tmpfs, at a load average of about 100. So only its sizes are reliable.
+
+| Measurement | Result |
+|---|---|
+| A node's peak memory; its files | 1.19 GB; 6.8 GB |
+| Restart of a killed leader, three times | 3.1, 3.8 and 2.1 s |
+| Rebuild of an empty node beside 2,000 decisions/s | 248 s. No submission failed, and the p99 of an 8 s interval was 0.2 to 5.1 s. |
+| 20,000 decisions/s | Not sustained on that machine: the p99 was 13 s. |
+
+Even if all of that memory grew with the buckets, 30 million would take 4.0 GB.
