@@ -16,4 +16,5 @@ The [admission controller](../admission-controller.md) took over the tests of th
 | Six tests of `service/overload.rs` | They used the provider's limiter. | They are in the controller's tests, with the same loads and limits. |
 | `only_the_refusal_of_a_light_stream_restricts_new_devices`, and the two tests of the read quota | A bulk writer restricts no device, and one address's reads refuse no other's. | `refusal_of_a_light_stream_restricts_new_devices_although_steps_are_short`, `bulk_writer_restricts_reads_to_their_share_and_keeps_no_device_or_light_reader_out` and `reads_of_an_idle_provider_have_no_limit` |
 | `backlog_of_one_source_neither_refuses_nor_delays_another` | It covered the read queue's order and its limit. | It keeps the order, and `disk_reads_of_one_source_follow_the_disk_and_do_not_refuse_another` has the limit. |
+| `excess_devices_are_refused_and_the_others_fill_the_capacity` | On distant links, its model charged an append's CPU time 200 ms after its arrival. It failed once the controller followed steps, with 80% against 95%. | The model charges it on arrival, as a worker does, and the delay follows. The 95% stay, and the queue's limit is lower. The old model is a device that is 250 ms away, whose cost [is recorded](../admission-controller.md#limits). |
 | `every_device_of_a_reconnection_burst_is_served` | The listener paced the handshakes. | Its handler has a controller with the same rate. |

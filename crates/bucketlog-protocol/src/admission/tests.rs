@@ -10,14 +10,22 @@ const BULK_STREAM: usize = LIGHT_STREAM_APPEND_COUNT;
 struct Server {
     controller: AdmissionController<u32>,
     queue: VecDeque<Ticket<u32>>,
+    /// The work that needs no more CPU time, and the time at which it completes.
+    in_transit: VecDeque<(u64, Ticket<u32>)>,
     now_us: u64,
-    /// The time that work takes without load.
+    /// The time that work spends in transit.
     min_latency_us: u64,
 }
 
 impl Server {
     fn new() -> Self {
-        Self { controller: AdmissionController::new(1, 0), queue: VecDeque::new(), now_us: 0, min_latency_us: 0 }
+        Self {
+            controller: AdmissionController::new(1, 0),
+            queue: VecDeque::new(),
+            in_transit: VecDeque::new(),
+            now_us: 0,
+            min_latency_us: 0,
+        }
     }
 
     /// Offers up to `max_count` appends, and returns how many are admitted.
@@ -30,11 +38,11 @@ impl Server {
     fn run_step(&mut self, rate: usize) -> usize {
         self.now_us += STEP_US;
         // An append takes five steps.
-        let due_count = self.queue.partition_point(|ticket| ticket.start_us + self.min_latency_us <= self.now_us);
-        self.controller.record_step((200_000 * due_count / rate.max(1)) as u64);
-        let is_due = |ticket: &mut Ticket<u32>| ticket.start_us + self.min_latency_us <= self.now_us;
-        let tickets = std::iter::from_fn(|| self.queue.pop_front_if(is_due)).take(rate / 100);
-        tickets.map(|ticket| self.controller.finish_work(ticket, Some(self.now_us))).count()
+        self.controller.record_step((200_000 * self.queue.len() / rate.max(1)) as u64);
+        let processed = self.queue.drain(..self.queue.len().min(rate / 100));
+        self.in_transit.extend(processed.map(|ticket| (self.now_us + self.min_latency_us, ticket)));
+        let finished = std::iter::from_fn(|| self.in_transit.pop_front_if(|(end_us, _)| *end_us <= self.now_us));
+        finished.map(|(_, ticket)| self.controller.finish_work(ticket, Some(self.now_us))).count()
     }
 
     /// Offers `device_rate` devices a second. Each makes 8 appends, 50 ms after its admission.
@@ -61,7 +69,7 @@ fn excess_devices_are_refused_and_the_others_fill_the_capacity() {
         server.run_devices(1200, 1000, 5);
         let [_, saved_count, max_length] = server.run_devices(1200, 1000, 60);
         assert!(saved_count >= 57_000, "min_latency_us {min_latency_us}: {saved_count} appends are saved");
-        assert!(max_length as u64 <= 400 + 2 * min_latency_us / 1000, "{max_length} appends wait");
+        assert!(max_length <= 400, "{max_length} appends wait");
         server.run_devices(100, 1000, 3);
         assert_eq!(server.run_devices(100, 1000, 5)[0], 500);
     }
