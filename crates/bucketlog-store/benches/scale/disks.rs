@@ -105,7 +105,8 @@ impl Disks {
         self.sum_counters(kind, |counters| &counters.stored_bytes)
     }
 
-    /// Returns the most space that the index has held only for a time, which bounds what a merge needs.
+    /// Returns the most space that the index has held only for a time, which bounds what a merge needs. It includes the
+    /// obsolete rows that merges have dropped.
     pub fn get_merge_bytes(&self) -> u64 {
         self.sum_counters(FileKind::Index, |counters| &counters.max_freed_bytes)
     }

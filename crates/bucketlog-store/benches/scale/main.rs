@@ -57,7 +57,7 @@ struct Options {
     /// After the fill, replace all blobs this many times on average, and measure the last time.
     #[arg(long, default_value_t = 0)]
     replacements: u64,
-    /// Time saves for this long in an empty store, and in the full one while it is scrubbed.
+    /// Time saves for this long in an empty store without compaction, and in the full one while it is scrubbed.
     #[arg(long, default_value_t = 0)]
     save_seconds: u64,
     /// The parent of the temporary data directory.
@@ -83,9 +83,9 @@ fn main() {
     let options = Options::parse();
     let save_duration = Duration::from_secs(options.save_seconds);
     if options.save_seconds > 0 {
-        Machine::new(&options).measure_saves("empty store", save_duration);
+        Machine::new(&options, false).measure_saves("empty store", save_duration);
     }
-    let (mut machine, mut entry_count) = (Machine::new(&options), 0);
+    let (mut machine, mut entry_count) = (Machine::new(&options, true), 0);
     for &next_count in &options.entries {
         let (start_time, previous) = (Instant::now(), machine.get_counts());
         machine.disks.is_discarding.store(options.discard, Relaxed);
@@ -106,7 +106,8 @@ fn main() {
 }
 
 impl Machine {
-    fn new(options: &Options) -> Self {
+    /// Unless `is_compacting`, the store neither moves blobs nor compacts.
+    fn new(options: &Options, is_compacting: bool) -> Self {
         let parents = [&options.directory, options.bulk_directory.as_ref().unwrap_or(&options.directory)];
         let directories = parents.map(|parent| tempfile::tempdir_in(parent.canonicalize().unwrap()).unwrap());
         let mut config = StoreConfig::new(directories[0].path().join("data"), NetworkId([1; 32]), OWNER);
@@ -122,6 +123,10 @@ impl Machine {
         config.move_window_bytes =
             config.move_window_bytes / FULL_WRITE_BYTES * write_bytes / 150 * buckets.len() as u64 / 1000;
         (config.segment_bytes, config.zero_fill_bytes) = (options.segment_bytes, 0);
+        if !is_compacting {
+            (config.move_window_bytes, config.min_deleted_bytes, config.min_garbage_bytes) =
+                (1 << 40, 1 << 40, 1 << 40);
+        }
         if options.save_seconds == 0 {
             config.background_disk_percent = 100;
         }
@@ -215,7 +220,7 @@ impl Machine {
         );
         let index_bytes = disks.get_stored_bytes(FileKind::Index) as f64;
         println!(
-            "  index: {:.0} MB in {} runs, written {:.1} times; a merge took at most {:.2}% more; {}",
+            "  index: {:.0} MB in {} runs, written {:.1} times; it shrank by at most {:.2}%; {}",
             index_bytes / 1e6,
             statistics.index_run_count,
             disks.get_counts(&[FileKind::Index]).written_bytes / index_bytes,
