@@ -52,7 +52,7 @@ journal's copy of the footer, and no bulk disk.
 **A wrong guess.** The queue was first kept only in memory, since one random segment is recounted every 10 s. The test with a fault at each step found live bytes 8% to 25% too high after a restart, and at 45,000 segments the recount takes days. The queue is now part of
 each flush, and a segment's row says whether it has had its first exact count.
 
-The journal's own selection copies the usage table 256 segments at a time, and decides outside the writers' lock. The flush still serializes that table under the lock.
+The journal's own selection copies the usage table 256 segments at a time, and decides outside the writers' lock.
 
 ## Hung disks
 

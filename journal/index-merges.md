@@ -38,12 +38,12 @@ The first run with deletions spent a third of all CPU time in short scans of one
 
 | Change | Effect |
 |---|---|
-| A filter also holds each key's log, or its group of 64 entries. | A scan reads a filter in place of an index block and a data block, and decodes nothing. |
+| A filter also holds each key's log, or its group of 64 entries. | Index reads for a write and its deletion fell from 42 to 32, and the CPU time of the whole run by 12%, in one pair of runs with 400,000 live blobs. |
 | A run records the journal position at which it ends. | A search for an extent or an anchor skips the older runs. |
 | The search for a pack starts with 17 rows instead of 96, unless the segment has several entries of the bucket. | Fewer runs have rows in the range. |
 | The decision to pack uses only the index. | Journal reads for a write and its deletion fell from 86 to 15, in runs whose segments also differed. |
 
-The gain of each of the first three was not measured.
+The gains of the second and the third were not measured alone.
 
 ## The scrub
 

@@ -70,3 +70,25 @@ compacted files' tables, and the rest references and rounds that were left betwe
 The first version scanned the index twice for each delete entry that compaction met. One scan for 32 entries, together with a
 shorter delay before compaction, took the servers' CPU in this run from 3,300 to 2,790 µs per write; other crates changed
 between the two runs as well.
+
+## Short runs
+
+Those measurements had 20 live blobs in a bucket. With 1,000 and random deletions, few runs reach 32 entries, and [the directory took 4.4 times the live bytes](bugs/deleted-entries-exceed-disk-bound.md).
+
+| Option | Outcome |
+|---|---|
+| Pack every run of two | Not built. Packs never merged, so each would keep its 1 KB for good, and single entries would stay between them. |
+| Packs that span live entries | Not built. Replay, salvage and the footers would all need a new case. |
+| **Pack a short run if that halves it, and replace a short pack when its neighbors die** | Chosen. Replay already takes the latest pack of each entry from its first pass. A pack gains its first round and its flag for the quota. |
+
+A run whose rounds are in different anchors keeps all of its checkpoints, so a bucket with under one write a second is packed as before. Packs of earlier releases are never merged.
+
+One deterministic run each of `random_replacement_of_small_blobs_keeps_under_twice_the_live_bytes`, which replaces 1,000 blobs of 4 KiB three times:
+
+| Rules | Journal and index per live byte | Written by compaction per blob byte |
+|---|--:|--:|
+| Before | 3.64 | 0.9 |
+| Short runs | 2.59 | 1.3 |
+| Also a tenth of any garbage, near the bound | 1.89 | 6.4 |
+
+The last rule is expensive, and applies only while the directory exceeds 1.5 times the live bytes and a 64th of it is deleted data. Large blobs, bulk disks and a store that only grows never meet it.

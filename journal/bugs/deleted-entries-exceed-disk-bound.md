@@ -4,16 +4,19 @@ Status: open. Rank 4. Promises: D7.
 
 **Found by** the project's measurements of disk use.
 
-**Symptom.** With 82 MB of live blobs of 4 KiB and 1,500 replacements a second, the directory reaches 2.5 times the live bytes in 80 s. With a
-`dispute_retention` of 5 s it stayed at 1.6 to 1.9 for 90 s. It then rose to 2.4 at a load average of about 90, which was not traced.
+**Symptom.** With 82 MB of live blobs of 4 KiB and 750 random replacements a second, the directory reaches twice the live bytes after about 100 s, and then grows by about 250 bytes for each deletion.
 
-**Cause.** A deleted entry keeps about 500 bytes until it is collapsed, after 7 days. Writes also do not wait for compaction.
+**Cause.** There were three, and two are fixed. Before that, the same run was at 4.1 to 4.9.
 
-**Fix.** None keeps the other promises. A receipt can be disputed for 24 hours (E1), and a provider needs the entry's proof to answer (E7). Nothing
-under 7 days old is collapsed (D3). So those bytes grow with the rate of deletions, whatever the live bytes are. Counting them toward the quota breaks
-D1.
+1. Votes and padding were most of each new segment, but started a compaction only at half of the journal and 1 GiB. Amid deletions, a tenth of any garbage now does, if the directory exceeds 1.5 times the live bytes.
+2. Only a run of 32 dead entries was packed, which random deletions leave after three lifetimes of a blob. Until then each kept 1,900 bytes. Short runs are now [packed and merged](../packs.md#short-runs).
+3. A deleted entry keeps its hash, its write ID and its index rows until it is collapsed, after 7 days.
 
-**Failed attempts.** None was built. [Bulk disks](../bulk-disks.md) do not help, since those bytes stay in the journal. With them and with footers in the code, the script ended at 3.05 at a load average of about 55: 155 MB of
-compacted files, 67 MB of new segments and 17 MB of index. Without compaction's budget it ended at 3.24, so the budget is not the cause. Each figure is from one run, and the rise from 2.5 was not traced.
+**Fix.** None for the third keeps the other promises. A receipt can be disputed for 24 hours (E1), and a provider needs the entry's proof to answer (E7). That takes a hash of 32 bytes for each entry, whatever the live bytes are: 4 GB for a day of this
+load. Nothing under 7 days old is collapsed (D3). Counting those bytes toward the quota breaks D1.
 
-**Test.** [An expected failure](../../tests/known-bugs/4-rules/deleted-entries-exceed-disk-bound.py).
+**Failed attempts.** [Bulk disks](../bulk-disks.md) do not help, since those bytes stay in the journal. Compaction without its budget did not either.
+
+**Cost.** Near the bound, compaction writes up to 9 bytes for each one that it frees. At a load average of 90 it lagged at times, by up to 0.4 of the live bytes.
+
+**Test.** `random_replacement_of_small_blobs_keeps_under_twice_the_live_bytes`, which fails without either fix. [An expected failure](../../tests/known-bugs/4-rules/deleted-entries-exceed-disk-bound.py) shows the rest.

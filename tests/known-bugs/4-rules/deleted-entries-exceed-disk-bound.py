@@ -3,7 +3,7 @@
 CONTROL=1 ends the load when the deletions begin.
 """
 
-# Race: a machine that saves under half of the offered writes deletes too few entries.
+# Race: the directory crosses the bound at about the end of the load.
 
 import subprocess
 
