@@ -145,19 +145,29 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
 
 /// Returns `error`, or the cause that only the ledger shows.
 pub fn explain_error(context: &Context, error: anyhow::Error) -> anyhow::Error {
+    const LOST_DEVICE: &str = "the ledger has lost this device's enrollment; run `bucketlog init --recover`, or \
+                               `bucketlog import --use-phrase` if it has lost the bucket too";
     let is_refused = matches!(
         error.downcast_ref(),
         Some(ClientError::Refused { refusal: Refusal::Unauthorized, .. } | ClientError::LedgerRejected(_))
     );
-    let is_revoked = async {
+    let find_cause = async {
         let client = context.create_transient_client()?;
         let keys = context.get_profile()?.load_keys(client.network_id())?.filter(Keys::is_device);
-        let Some(keys) = keys.filter(|_| !context.use_phrase) else { return Ok(false) };
+        let Some(keys) = keys.filter(|_| !context.use_phrase) else { return Ok(None) };
         let set = timeout(AGREEMENT_TIMEOUT, client.get_device_set(keys.owner_key())).await??;
-        Ok(set.is_none_or(|set| set.find_device(&keys.device_key()).is_none()))
+        if set.is_some_and(|set| set.find_device(&keys.device_key()).is_some()) {
+            return Ok(None);
+        }
+        let account = timeout(AGREEMENT_TIMEOUT, client.get_account_key(keys.device_key())).await??;
+        Ok(Some(if account == keys.owner_key() {
+            FileError::DeviceRevoked.to_string()
+        } else {
+            LOST_DEVICE.to_owned()
+        }))
     };
-    if is_refused && block_on(is_revoked).unwrap_or(false) {
-        return anyhow::anyhow!("{} ({error:#})", FileError::DeviceRevoked);
+    if is_refused && let Ok(Some(cause)) = block_on(find_cause) {
+        return anyhow::anyhow!("{cause} ({error:#})");
     }
     explain_unavailability(context, error)
 }

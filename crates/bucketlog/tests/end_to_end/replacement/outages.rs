@@ -160,7 +160,10 @@ fn import_of_a_bucket_whose_creation_the_ledger_lost_does_not_reuse_its_id() {
     cluster.start_all();
 
     let providers = list_other_providers(&user, &primaries).join(",");
-    user.get_json(&["import", "archive", "--providers", &providers]);
+    let import = ["import", "archive", "--providers", &providers, "--use-phrase"];
+    user.assert_failure(&import[..4], b"", 1, "the ledger has lost this device's enrollment");
+    user.get_stdout(&import, phrase.as_bytes());
+    assert_eq!(user.read_blob(1), b"later");
     let device = cluster.recover_user(&phrase);
     assert_ne!(device.get_json(&["status"])["bucket"], bucket);
     assert_eq!([0, 1].map(|sequence| device.read_blob(sequence)), [b"saved", b"later"]);
