@@ -17,7 +17,7 @@ use crate::{CipherError, MAX_PLAINTEXT_BYTES, VaultError};
 /// How long a blob waits for a fresh checkpoint. It must not fail instead, because a primary whose peers have just
 /// stopped still issues a receipt for it.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long such a blob then waits for the ledger, whose answer lets the owner's other devices decrypt it at once.
+/// How long such a blob then waits for the ledger, whose answer lets the owner's devices decrypt it at once.
 const GROUP_KEY_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The result of [`Vault::encrypt_blob`].
@@ -41,9 +41,9 @@ impl Vault {
             Ok(Ok(head)) => self.encrypt_for_members(confirmation, head, plaintext).await?,
             Ok(Err(error)) if error.kind() != ErrorKind::Unavailable => return Err(error.into()),
             _ => {
-                let group_key = match self.0.initial_keyring.is_device() {
-                    true => timeout(GROUP_KEY_TIMEOUT, self.0.log.fetch_first_group_key()).await.ok().flatten(),
-                    false => None,
+                let group_key = match self.0.initial_keyring.has_owner_secret() {
+                    true => None,
+                    false => timeout(GROUP_KEY_TIMEOUT, self.0.log.fetch_first_group_key()).await.ok().flatten(),
                 };
                 let blob = self.0.initial_keyring.encrypt_group_blob(plaintext, group_key);
                 return Ok(EncryptedBlob { blob, is_private: true });

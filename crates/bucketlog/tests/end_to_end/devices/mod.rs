@@ -11,7 +11,8 @@ use bucketlog_api::{ClientConfig, MemoryStore, Network, SaveState};
 use bucketlog_proof::devices::PolicyDevices;
 use bucketlog_proof::policy::Successor;
 use bucketlog_proof::{Entry, EntryKind, Policy, SignedEntry, WriteId, encode};
-use bucketlog_vault::Keys;
+use bucketlog_vault::files::{Vault, VaultOptions};
+use bucketlog_vault::{Keys, Profile};
 use serde_json::Value;
 
 use crate::audits::create_client;
@@ -306,6 +307,29 @@ fn revocation_that_an_outage_interrupts_is_completed_by_a_repeat() {
     phone.get_json(&["export", &archive]);
     laptop.assert_failure(&["--archive", &archive, "get", "later", "-"], b"", 1, "has no key");
     assert_files(&phone, &["earlier", "without-ledger", "later"]);
+}
+
+#[test]
+fn device_decrypts_a_blob_that_a_guest_encrypted_during_an_outage() {
+    let cluster = TestCluster::start_minimal();
+    let ((laptop, _), guest) = (create_named_owner(&cluster, "laptop"), cluster.create_user());
+    guest.join_bucket(&laptop, &[]);
+    let (keys, network) = (guest.load_keys(&cluster), cluster.cluster.genesis().network_id());
+    let access = Profile::new(guest.get_path(PROFILE)).load_access(&network).unwrap().unwrap();
+    let sequence = block_on(async {
+        let bucket = create_client(&cluster).open_bucket(access.bucket(), keys.signing_key()).await.unwrap();
+        let vault = Vault::open(bucket.clone(), &keys, &access, VaultOptions::default()).await.unwrap();
+        for name in ["provider-0", "provider-1"] {
+            cluster.cluster.stop_node(name).await.unwrap();
+        }
+        let encrypted = vault.encrypt_blob(b"report").await.unwrap();
+        assert!(encrypted.is_private);
+        for name in ["provider-0", "provider-1"] {
+            cluster.cluster.start_node(name).await.unwrap();
+        }
+        bucket.append(encrypted.blob).await.unwrap().sequence
+    });
+    assert_eq!(laptop.read_blob(sequence), b"report");
 }
 
 #[test]
