@@ -46,6 +46,7 @@ Bytes of the module with gzip, without 13 KB of JavaScript. Other changes landed
 | The same after renames, range reads and other changes | 1,493,000 |
 | `wasm-opt` without merging of similar functions | 1,491,000 |
 | No parsing of a certificate's standard extensions, which nothing reads | 1,476,000 |
+| The same after device keys and shared folders | 1,682,000 |
 
 The wrong guess was that less code means a smaller download. The module has 31 instances of one sort and dozens of each B-tree operation, and gzip finds them only within 32 KB, so the order gained more
 than the optimizer. What remains is mostly the SDK's own code: JSON and borsh for the proof formats (400 KB before compression) and the state machines of async functions. A greedy order of the functions

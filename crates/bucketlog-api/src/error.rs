@@ -103,9 +103,10 @@ impl From<FileError> for Error {
                 let message = "the vault's payer has not created a bucket for the folder; send it a share request";
                 return Self::new(ErrorKind::PaymentRequired, message);
             }
-            FileError::ConcurrentCollection | FileError::Attached { .. } | FileError::ChangingFolder { .. } => {
-                ErrorKind::Unavailable
-            }
+            FileError::ConcurrentCollection
+            | FileError::Attached { .. }
+            | FileError::ChangingFolder { .. }
+            | FileError::ShareReplaced { .. } => ErrorKind::Unavailable,
             FileError::Io { .. } | FileError::Malformed { .. } | FileError::Cipher(_) => ErrorKind::Other,
         };
         Self::new(kind, error)

@@ -65,6 +65,9 @@ pub enum FileError {
     /// The path is in a shared folder, whose files a [`crate::Namespace`] reaches and a [`crate::Vault`] does not.
     #[error("{path} has become a shared folder; repeat the operation")]
     Attached { path: VaultPath },
+    /// An import has replaced the bucket of a shared folder during the operation. A repeat uses the new one.
+    #[error("an import has replaced the bucket of the shared folder {path}; repeat the operation")]
+    ShareReplaced { path: VaultPath },
     /// The folder's owner has deleted it or removed this user, or the archive or network has no such bucket.
     #[error("the shared folder {path} is no longer accessible: it was unshared or deleted, or is not in this archive")]
     ShareEnded { path: VaultPath },
@@ -108,6 +111,7 @@ impl Clone for FileError {
             Self::DeletionNotGranted => Self::DeletionNotGranted,
             Self::BucketReplaced { bucket_index } => Self::BucketReplaced { bucket_index },
             Self::Attached { ref path } => Self::Attached { path: path.clone() },
+            Self::ShareReplaced { ref path } => Self::ShareReplaced { path: path.clone() },
             Self::ShareEnded { ref path } => Self::ShareEnded { path: path.clone() },
             Self::ReadOnlyShare { ref path } => Self::ReadOnlyShare { path: path.clone() },
             Self::UnversionedShare { ref path } => Self::UnversionedShare { path: path.clone() },

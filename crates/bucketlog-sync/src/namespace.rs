@@ -94,7 +94,11 @@ impl Namespace {
                 }
             }
             let Transfer { report, error } = transfer(mount.clone(), local, mount.to_inner_path(&remote)).await?;
-            let error = error.map(|error| mount.to_outer_error(error));
+            let error = match error {
+                // The caller repeats the transfer in the new bucket.
+                Some(error @ FileError::BucketReplaced { .. }) if mount.attachment.is_some() => return Err(error),
+                error => error.map(|error| mount.to_outer_error(error)),
+            };
             Ok(Transfer { report: report.translate(&mount), error })
         };
         let mut result = self.route(remote, version, |mount| run_mount(mount, local.into(), remote.clone())).await?;

@@ -62,7 +62,17 @@ impl Mount {
             FileError::ContentDeleted { path, version } => {
                 FileError::ContentDeleted { path: self.to_outer_path(&path), version: self.to_outer_number(version) }
             }
-            error => error,
+            error => self.convert_replacement(error),
+        }
+    }
+
+    /// Callers take the index in a [`FileError::BucketReplaced`] for the vault's, so that of a share must not reach them.
+    pub(super) fn convert_replacement(&self, error: FileError) -> FileError {
+        match (error, &self.attachment) {
+            (FileError::BucketReplaced { .. }, Some(attachment)) => {
+                FileError::ShareReplaced { path: attachment.path.clone() }
+            }
+            (error, _) => error,
         }
     }
 

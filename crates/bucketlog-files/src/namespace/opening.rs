@@ -53,7 +53,10 @@ impl Namespace {
                 error = detect_deletion(&mount).boxed() => Err(error),
             };
             match result {
-                Err(error) => mount = self.recover_share(attachment, mount, error).await?,
+                Err(error) => {
+                    let result = self.recover_share(attachment, mount.clone(), error).await;
+                    mount = result.map_err(|error| mount.convert_replacement(error))?;
+                }
                 result => return result,
             }
         }
@@ -131,8 +134,9 @@ impl Namespace {
     ) -> BoxFuture<'a, Result<Mount>> {
         let recover = async move {
             let Some(bucket) = &mount.bucket else { return Err(mount.to_outer_error(error)) };
-            if let FileError::BucketReplaced { bucket_index } = error {
-                return self.follow_import(attachment, bucket_index).await;
+            // The index in `error` is another bucket's if the operation uses two.
+            if let FileError::BucketReplaced { .. } = error {
+                return self.follow_import(attachment, mount.bucket_index).await;
             }
             let lacks_access = error.is_unauthorized() || matches!(error, FileError::MissingKey { .. });
             if !lacks_access && !matches!(&error, FileError::Client(cause) if cause.kind() == ErrorKind::Unavailable) {
@@ -142,7 +146,7 @@ impl Namespace {
             // No primary answers for a deleted bucket.
             match timeout(LEDGER_TIMEOUT, bucket.client().get_agreement(bucket.id())).await {
                 Ok(Ok(Agreement { successor_index: Some(successor), .. })) if successor != index => {
-                    return self.follow_import(attachment, successor).await;
+                    return self.follow_import(attachment, index).await;
                 }
                 Ok(Ok(agreement)) if agreement.is_closed => return Err(FileError::ShareEnded { path }),
                 _ if !lacks_access || self.is_own(attachment) => return Err(error),
@@ -168,11 +172,16 @@ impl Namespace {
         recover.boxed()
     }
 
-    /// Opens the last successor of the share's bucket `bucket_index`, and records it in the vault if that is possible.
-    async fn follow_import(&self, attachment: &Attachment, bucket_index: u32) -> Result<Mount> {
+    /// Opens the last successor of the share's bucket `previous_index`, and records it in the vault if that is possible.
+    async fn follow_import(&self, attachment: &Attachment, previous_index: u32) -> Result<Mount> {
         let access = &attachment.share.access;
         let key = self.load_share_keys(access, true).await?.signing_key().clone();
-        let bucket_index = self.get_client()?.follow_successors(&access.owner, bucket_index, &key).await?;
+        let bucket_index = self.get_client()?.follow_successors(&access.owner, previous_index, &key).await?;
+        if get_first_index(bucket_index) != get_first_index(previous_index) {
+            return Err(FileError::ShareEnded { path: attachment.path.clone() });
+        } else if bucket_index == previous_index {
+            return Err(FileError::ShareReplaced { path: attachment.path.clone() });
+        }
         let share = Share { access: BucketAccess { bucket_index, ..access.clone() }, ..attachment.share.clone() };
         let change = AttachmentChange::Add { share, path: attachment.path.clone() };
         if self.vault().list_shares().contains(attachment)

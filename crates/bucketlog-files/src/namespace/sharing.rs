@@ -272,6 +272,7 @@ impl Namespace {
         }
         match update_bucket_keys(client, &self.0.keys, bucket).await {
             Err(error) if error.is_unauthorized() => Ok(()),
+            Err(FileError::BucketReplaced { .. }) => Err(FileError::ShareReplaced { path: attachment.path.clone() }),
             result => result,
         }
     }

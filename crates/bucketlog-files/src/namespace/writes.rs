@@ -227,16 +227,19 @@ impl Namespace {
                 conflicts,
             })
         };
-        let mut report = self.route(destination, None, copy_tree).await?;
+        let mut report =
+            self.route(destination, None, copy_tree).await.map_err(|error| from.convert_replacement(error))?;
         if removes_source {
             let paths = Vec::from_iter(tree.iter().rev().map(|(path, item)| (path.add_prefix(source), item.version)));
             let to_removal =
                 |(path, base): &(VaultPath, u64)| Change::Remove { path: from.to_inner_path(path), base: *base };
             let commit =
                 from.vault.commit_changes(Vec::new(), paths.iter().map(to_removal).collect(), Default::default());
-            for ((path, _), outcome) in paths.iter().zip(commit.await?.outcomes).rev() {
+            for ((path, _), outcome) in
+                paths.iter().zip(commit.await.map_err(|error| from.to_outer_error(error))?.outcomes).rev()
+            {
                 report.kept.extend(matches!(outcome, Outcome::Outdated).then(|| path.clone()));
-                outcome.into_result()?;
+                outcome.into_result().map_err(|error| from.to_outer_error(error))?;
             }
         }
         Ok(report)

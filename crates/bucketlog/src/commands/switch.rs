@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use bucketlog_client::{Bucket, Error, ErrorKind, InputError, Refusal};
+use bucketlog_proof::bucket_index::get_first_index;
 use bucketlog_proof::file::format_time;
 use bucketlog_proof::market::ReplacementState;
 use bucketlog_proof::{BucketId, Policy};
@@ -45,7 +46,9 @@ pub async fn run_on_current_bucket<T>(context: &Context, command: impl AsyncFn()
         let request = bucket.client().follow_successors(&access.owner, access.bucket_index, keys.signing_key());
         let is_refused = matches!(error.downcast_ref(), Some(Error::Refused { .. }));
         let bucket_index = match reported_index {
-            Some(index) => index,
+            Some(index) if get_first_index(index) == get_first_index(access.bucket_index) => index,
+            // The command has used the bucket of a shared folder, whose successor it finds when it runs again.
+            Some(_) => access.bucket_index,
             // The refusal may be a fence's, which is temporary.
             None if is_refused => match bucket.get_successor_index().await {
                 Ok(Some(index)) => index,

@@ -286,7 +286,10 @@ pub fn convert_error(error: FileError) -> anyhow::Error {
         FileError::Client(error) => error.into(),
         FileError::Store(error) => bucketlog_client::Error::from(error).into(),
         FileError::Cipher(error) => error.into(),
-        FileError::ConcurrentCollection | FileError::ChangingFolder { .. } | FileError::Attached { .. } => {
+        FileError::ConcurrentCollection
+        | FileError::ChangingFolder { .. }
+        | FileError::Attached { .. }
+        | FileError::ShareReplaced { .. } => {
             bucketlog_client::Error::Unavailable(UnavailableCause::Application(Source::new(error))).into()
         }
         error => error.into(),

@@ -163,9 +163,10 @@ fn select_status(error: &FileError) -> StatusCode {
         | FileError::ShareEnded { .. }
         | FileError::ReadOnlyShare { .. }
         | FileError::Client(ClientError::Refused { .. }) => StatusCode::FORBIDDEN,
-        FileError::BucketReplaced { .. } | FileError::ConcurrentCollection | FileError::Attached { .. } => {
-            StatusCode::SERVICE_UNAVAILABLE
-        }
+        FileError::BucketReplaced { .. }
+        | FileError::ConcurrentCollection
+        | FileError::Attached { .. }
+        | FileError::ShareReplaced { .. } => StatusCode::SERVICE_UNAVAILABLE,
         FileError::Client(error) if error.kind() == ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         _ => StatusCode::INTERNAL_SERVER_ERROR,
     }
