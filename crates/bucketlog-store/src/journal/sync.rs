@@ -24,6 +24,9 @@ const SYNC_INTERVAL: Duration = Duration::from_millis(500);
 const SPACE_CHECK_BYTES: u64 = 32 << 20;
 /// Zero fill doubles the bytes written, so it is used only while the mean batch is at most this large.
 const MAX_ZERO_FILL_BATCH_BYTES: u64 = 32 << 10;
+/// Half of that applies while syncs are further apart than this on average. A faster sync then shortens no step, and the bytes
+/// compete with those of other processes. See `journal/bytes-per-write.md`.
+const MAX_UNPACED_SYNC_GAP: Duration = Duration::from_millis(5);
 const MIN_ZERO_FILL_BYTES: u64 = 64 << 10;
 /// A segment holds this fraction of the journal, within `MIN_SEGMENT_BYTES` and the configured limit. Compaction
 /// replaces whole segments, so a small journal needs small ones.
@@ -43,6 +46,8 @@ pub(super) struct SyncWorker {
     spare_buffer: AlignedBuffer,
     zeros: AlignedBuffer,
     mean_batch_bytes: u64,
+    mean_sync_gap: Duration,
+    close_time: Instant,
     /// True if the last batch has records. An empty batch then follows it, which shows recovery that it was
     /// complete, so that damage to it is not taken for a torn write.
     needs_trailer: bool,
@@ -67,6 +72,8 @@ impl Journal {
             spare_buffer: AlignedBuffer::default(),
             zeros: AlignedBuffer::default(),
             mean_batch_bytes: 0,
+            mean_sync_gap: Duration::ZERO,
+            close_time: now,
             needs_trailer: false,
             space_check_time: now,
             space_check_position: 0,
@@ -160,6 +167,9 @@ impl SyncWorker {
         let batch = Arc::new(mem::replace(&mut queue.open_batch, next_batch));
         queue.closed_batch = Some(Arc::clone(&batch));
         self.mean_batch_bytes = (7 * self.mean_batch_bytes + (batch.get_end() - batch.start)) / 8;
+        let now = self.get_time();
+        let gap = (now - mem::replace(&mut self.close_time, now)).min(2 * MAX_UNPACED_SYNC_GAP);
+        self.mean_sync_gap = (7 * self.mean_sync_gap + gap) / 8;
         batch
     }
 
@@ -250,7 +260,8 @@ impl SyncWorker {
         let remaining_bytes = self.segment_bytes.saturating_sub(end_offset);
         let fill_bytes = end_offset.max(MIN_ZERO_FILL_BYTES).min(self.config.zero_fill_bytes).min(remaining_bytes);
         let fill_length = (fill_bytes as usize).next_multiple_of(journal.alignment.load(Ordering::Relaxed));
-        if fill_length > 0 && self.mean_batch_bytes <= MAX_ZERO_FILL_BATCH_BYTES {
+        let max_batch_bytes = MAX_ZERO_FILL_BATCH_BYTES / if self.mean_sync_gap > MAX_UNPACED_SYNC_GAP { 2 } else { 1 };
+        if fill_length > 0 && self.mean_batch_bytes <= max_batch_bytes {
             self.zeros.append_zeros(fill_length.saturating_sub(self.zeros.as_slice().len()));
             match file.write_at(&self.zeros.as_slice()[..fill_length], end_offset) {
                 Ok(()) => self.file_length += fill_length as u64,

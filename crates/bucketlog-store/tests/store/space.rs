@@ -2,9 +2,13 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
+use bucketlog_proof::{NetworkId, PublicKey};
 use bucketlog_protocol::Storage;
-use bucketlog_store::Store;
+use bucketlog_store::platform::SimulatedPlatform;
+use bucketlog_store::{Store, StoreConfig};
 
 use crate::disk::{TestDisk, wait_until};
 use crate::model::ModelBucket;
@@ -117,4 +121,25 @@ fn clean_restart_keeps_an_index_of_over_255_runs() {
     fs::write(disk.get_path("index/witness"), b"").unwrap();
     bucket.verify(&disk.open_store()).unwrap();
     assert!(disk.get_path("index/witness").exists(), "the index was rebuilt");
+}
+
+#[test]
+fn zeros_precede_small_batches_but_not_the_medium_ones_of_a_paced_provider() {
+    for (record_bytes, gap_ms, has_zeros) in
+        [(1000, 10, true), (24_000, 1, true), (24_000, 10, false), (40_000, 1, false)]
+    {
+        let platform = SimulatedPlatform::new(0, &["disk"]);
+        let (network, provider) = (NetworkId([1; 32]), PublicKey([2; 32]));
+        let config = StoreConfig::new("/disk/data", network, provider);
+        let store = Store::open(StoreConfig { platform: Arc::new(platform.clone()), ..config }).unwrap();
+        for _ in 0..400 {
+            store.write_metadata(&[("key", Some(&vec![1; record_bytes]))]).unwrap();
+            store.sync_journal().unwrap();
+            platform.advance_time(Duration::from_millis(gap_ms));
+        }
+        let ratio = platform.get_counts("disk").written_bytes as f64 / store.get_statistics().journal_bytes as f64;
+        // Without a sync thread, each sync also rewrites a block of parity.
+        let expected_ratios = if has_zeros { 1.9..f64::MAX } else { 1.0..1.3 };
+        assert!(expected_ratios.contains(&ratio), "{record_bytes} bytes every {gap_ms} ms are written {ratio} times");
+    }
 }
