@@ -73,3 +73,42 @@ every size. Evicting the caches explains only a part of that. So the remedy is f
 | The signature cache | No cause: its lookups are 0.5% of a profile. |
 
 The providers now export `verified_signatures_total` and `verified_batches_total`.
+
+## A longer delay on busy links
+
+A profile of 60 providers at 40,000 writes/s, without AVX-512 and at 492 µs per write, had these shares of the providers' time:
+
+| Cause | Share | Count per write |
+|---|--:|---|
+| Signature checks | 24% | 4.0 |
+| Socket calls and TLS | 18% | 6.1 TCP segments |
+| The state machine, and the provider's own code | 16% | |
+| Copies, allocation and encoding | 12% | |
+| The sync thread | 9% | 0.16 syncs, at about 270 µs each |
+| Hashes and signing | 9% | |
+| The store | 4% | |
+| Sleeps, wake-ups and interrupts of the worker | 6% | 2.9 context switches of the whole machine |
+
+A link has about 45 messages a second, so an estimated two fifths of the checkpoints found none within their delay. Now a checkpoint waits 50 ms longer if its link's messages are at most that far apart. A
+follower at which a read or a write begins to wait repeats its vote as an urgent one, which ends the delay. A quiet link keeps 25 ms, since waiting would gain nothing there.
+
+One binary with a switch ran in turn on an idle machine, with 100,000 buckets and for 6 s.
+
+| Variant | Checks | µs of server CPU | p50; p99 in ms | One provider's steps per second |
+|---|--:|--:|--:|--:|
+| 25 ms | 4.11; 4.18 | 482; 474 | 31; 56 and 29; 48 | 129; 118 |
+| **75 ms on busy links** | 3.93; 3.98 | 465; 466 | 28; 46 and 28; 48 | 120; 119 |
+| The same, with twice the [step interval's factor](step-pacing.md) | 3.28 | 329 | 62; 101 | 43 |
+
+The gain is 12 µs, where 25 were estimated. A subscriber at a follower can wait up to 50 ms longer on a busy link, which was not measured.
+
+**The step's length decides the CPU time.** The last row is 30% cheaper, and twice as slow. Each step pays for a sync, a signature and cold caches, and a longer one shares more packets and checks. The factor stays,
+because p99 is required to be under 60 ms, and the step already grows when CPUs are short. No setting meets that and 0.55 times the CPU time of 0.3 together.
+
+The change passed 100,000 simulator seeds, and two more mutations are caught. The first test of the request was wrong: a fresh read's own messages carried the checkpoint, so the test passed without the request.
+
+| Not adopted | Reason |
+|---|---|
+| Tables of multiples for each provider's key | With caches evicted and AVX2, in batches of 17 on a loaded machine, a check took 27.8 µs with the library, 24.9 with dalek's precomputed tables, and 24.0 to 27.1 with combs of 6 to 4 bits. The largest tables take 13 MB for 59 peers. |
+| The proposer's co-signature as a lock beside its vote | Argued. Followers would need no second check. But that signature's position would precede the record of the decision, so a rollback between the two would go unnoticed. |
+| Verifying the proposer's vote only when it is passed on | Argued. A follower that finds it invalid knows the faulty primary, and could yield to the other one. But a salvage and the evidence of an equivocation need that signature. |

@@ -1,0 +1,65 @@
+# Disk bytes per bucket and per write
+
+## Problem
+
+At full size, [0.4 used 24 GB after the setup where 0.3 used 19](data-plane-against-0.3.md), took 160 s for it instead of 92, and read 129 MB/s throughout. With either
+release, the shared disk stalled in the middle of the load, and those stalls set p99.
+
+## Causes
+
+The records of 11 providers were counted by kind and length, after a run with 200,000 buckets on a loaded machine. Each primary journaled these bytes:
+
+| Record | Before | Change |
+|---|--:|---|
+| A new bucket, and then its limits | 2 x 269, and as much again in a footer | One record of 247 |
+| An entry, with 970 bytes of blob | 1,185 | None |
+| A proposer's vote, and its decision | 2 x about 290 | About 170 each, by the encoding's arithmetic |
+| A follower's vote, with the proposer's | About 635 | About 440 |
+| A checkpoint | About 900 | About 800 |
+| Padding and anchors, per write | About 210 | None |
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| 5 GB more after the setup | [Footers](footers.md) copy both records of each of 9 million replicas. | One record. The feed passes the first limits with the bucket. |
+| The setup's time | The generator fetched 9 million [writer keys](writer-authenticators.md), each with a signature and its check. | It derives them from its own cluster's key files. The product had not become slower. |
+| The reads | Each 64 KiB step of the scrub evicted the segment's pages and read 2 MiB. With the scrub off, reads fell from 55 to 4 MB/s. | The scrub follows its interval. Reads are 4 MB/s. |
+| The stalls | The virtual disk itself, as [the probe](#the-disk-stalls-by-itself) shows | Fewer bytes only postpone them. |
+
+## Each change
+
+These are runs of 60 providers at 40,000 writes/s on idle 32-vCPU machines without AVX-512. The first row has 300,000 buckets, and the others 100,000.
+
+| Version | Journal bytes per write | Disk writes, MB/s |
+|---|--:|--:|
+| Before | 8,463; 8,407 | 417; 427 |
+| The compact encoding | 7,605; 7,550 | 388; 400 |
+| The same, with [a longer delay of checkpoints](shared-signatures.md#a-longer-delay-on-busy-links) | 7,633; 7,617 | 429; 421 |
+
+The journals account for about 305 MB/s of that. Most of the rest is the file system's metadata, because a sync of a growing file takes 3.5 requests. The last row's rise is attributed to zero
+fill: a batch now has about 40 KB, so its mean often fell below the limit of 32 KiB. That limit is therefore halved while syncs are over 5 ms apart, where
+[zero fill was never faster](journal-writes.md#what-a-sync-costs-and-what-does-not-help). Only a test of byte counts shows that change by itself.
+
+`bucket_and_write_take_few_bytes_of_the_journal` bounds the counts.
+
+## The disk stalls by itself
+
+A script with no part of Bucketlog had 60 threads each append to its own file with direct I/O and `fdatasync`, 100 times a second, at 440 MB/s in all. This is each second's p99 in ms, from one run:
+
+```text
+40 2 2 2 2 4 2 8 4 3 3 2 2 2 2 3 3 2 2 1185 964 190 560 475 475 682 661 868 848 305
+```
+
+The stall starts in second 19, after 8.4 GB, as it did in all three runs of P1. So it is no periodic work of the providers. A host cache that fills would explain it, and cannot be observed from the
+guest. That is very likely also the stall of a second that 0.3's documentation reported.
+
+## What failed, or was not built
+
+| Option | Outcome |
+|---|---|
+| The bucket's ID only once in a record with its info | A test failed: the second copy names the bucket whose first record is damaged. It stays, for 32 bytes. |
+| LZ4 over each record | Not built. By arithmetic it removes only the repeats, about 90 of a follower's 200 bytes, and adds a cold table to each call. |
+| A signer's index in place of its key | Not built. It saves 64 bytes of a checkpoint, and a record could no longer be read without its bucket's epoch. |
+| Signatures that several records share | Not built. On sparse links, few records of one batch have the same one. |
+
+The wrong guess was that encodings could halve a write. Of the 2,500 bytes that remain per primary, 970 are the blob, and about 1,250 are hashes, keys and signatures that a proof or a recovery needs.
+An empty bucket also takes about 800 bytes on each ledger node, which is unchanged.
