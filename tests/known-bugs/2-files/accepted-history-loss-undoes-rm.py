@@ -16,9 +16,10 @@ def run_scenario(root):
     with tarfile.open(FIXTURE_PATH) as fixture:
         fixture.extractall(root)
     device, directory = Device(root, "desktop"), root / "Documents"
-    device.run_json("import", root / "stored.archive", stdin=(root / "phrase").read_bytes())
+    phrase = (root / "phrase").read_bytes()
+    device.run_json("import", root / "stored.archive", stdin=phrase)
     device.run_json("sync", directory, "Documents")
-    device.run_json("import", root / ("intact.archive" if IS_CONTROL else "lost.archive"), "--roll-back")
+    device.run_json("import", root / ("intact.archive" if IS_CONTROL else "lost.archive"), "--roll-back", stdin=phrase)
     if not (directory / "secret").exists() or "Documents/secret" in device.list_paths():
         raise HarnessError("Documents/secret must be in the directory, and not in the bucket")
     device.run_json("sync", directory, "Documents")
