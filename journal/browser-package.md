@@ -46,11 +46,16 @@ Bytes of the module with gzip, without 13 KB of JavaScript. Other changes landed
 | The same after renames, range reads and other changes | 1,493,000 |
 | `wasm-opt` without merging of similar functions | 1,491,000 |
 | No parsing of a certificate's standard extensions, which nothing reads | 1,476,000 |
-| The same after device keys and shared folders | 1,682,000 |
+| The same after device keys, pairing and recovery keys | 1,541,000 |
+| The same after shared folders | 1,682,000 |
+| Functions in a greedy order by shared bytes | 1,628,000 |
 
 The wrong guess was that less code means a smaller download. The module has 31 instances of one sort and dozens of each B-tree operation, and gzip finds them only within 32 KB, so the order gained more
-than the optimizer. What remains is mostly the SDK's own code: JSON and borsh for the proof formats (400 KB before compression) and the state machines of async functions. A greedy order of the functions
-by shared bytes would save 22,000 more, but needs a tool of its own. `ed25519-zebra` forces the curve's precomputed tables, which gzip cannot shrink.
+than the optimizer. What remains is mostly the SDK's own code: JSON and borsh for the proof formats (400 KB before compression) and the state machines of async functions. `ed25519-zebra` forces the curve's precomputed tables, which gzip cannot shrink.
+
+`order-functions.js` takes about 20 s. Its sequence length, window and weights came from 11 trials before shared folders, which ranged from 1,488,000 to 1,503,000. `--gufa`, `--converge` and
+`--traps-never-happen` each saved under 3,000, and are not used. With shared folders the package is 146,000 over its limit. No function has more than 17,000, so the
+next step is a second module that loads on demand, for proofs, audits and migrations.
 
 ## Large files
 

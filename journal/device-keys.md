@@ -55,3 +55,16 @@ wait for the ledger. Reads and writes do not.
 - An unconfirmed append that the phrase had signed could be saved after the migration, beside its retry. The migration withdraws it.
 - An import on another network creates a bucket for an owner that has no device there. It now reads the phrase, which is a break.
 - Fields that only the phrase could write were trusted, such as the [successor](bugs/device-names-a-missing-successor.md).
+
+## Measurements
+
+Three runs each with a debug build, on a local cluster with 3 ledger nodes, at a load average of 120 on 32 cores.
+
+| Command | With 1 file | With 20,000 files |
+|---|--:|--:|
+| `init --recover` | 0.10 to 0.12 s | 0.18 to 0.29 s |
+| `init --pair` | 0.31 to 0.36 s | 0.32 to 0.36 s |
+| `devices revoke` | 2.2 s | 2.2 to 2.3 s |
+
+`recovery-key` took 0.2 s. The simulator passed 6,000 seeds with `--devices`, and 4,000 with `--migrations` too. The cost of the device sets to the
+ledger and the providers at full size is not measured.

@@ -11,9 +11,11 @@ remap="target.$wasm_target.rustflags=['--remap-path-prefix=${CARGO_HOME:-$HOME/.
 cargo build --locked --config "$remap" --config bindings/npm/cargo-config.toml --profile wasm --target "$wasm_target" --package bucketlog-wasm
 rm -rf bindings/npm/dist
 wasm-bindgen --target web --out-dir bindings/npm/dist "$CARGO_TARGET_DIR/$wasm_target/wasm/bucketlog_wasm.wasm"
-# The order puts the instances of one generic function within gzip's window, and inlining or merging would make them differ.
+# The order puts similar functions within gzip's window, and inlining or merging would make them differ.
 module=bindings/npm/dist/bucketlog_wasm_bg.wasm
 node_modules/.bin/wasm-opt $module --output $module --one-caller-inline-max-function-size 0 --skip-pass=merge-similar-functions -Oz \
-  --reorder-functions-by-name --strip-debug --strip-producers
+  --strip-debug --strip-producers
+node bindings/npm/order-functions.js $module
+node_modules/.bin/wasm-opt $module --output $module --reorder-functions-by-name --strip-debug
 cp LICENSE-APACHE LICENSE-MIT bindings/npm/dist
 node_modules/.bin/tsc --project bindings/npm
