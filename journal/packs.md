@@ -92,3 +92,5 @@ One deterministic run each of `random_replacement_of_small_blobs_keeps_under_twi
 | Also a tenth of any garbage, near the bound | 1.89 | 6.4 |
 
 The last rule is expensive, and applies only while the directory exceeds 1.5 times the live bytes and a 64th of it is deleted data. Large blobs, bulk disks and a store that only grows never meet it.
+
+Two runs of four real providers had random deletions, reads, migrations and random faults for 150 s, one of them with collapses. All 119,659 writes were saved, no read failed, and the histories had no violation.

@@ -50,6 +50,15 @@ Deletions are uniform over all ages, which is the worst case for compaction. Tim
 
 Real segments have 1 GiB, so the first column is still an upper bound. The bytes alone take 20%, so the goal of 25% would need less compaction, and so more garbage than a fifth.
 
+## Saves beside the background work
+
+`--buckets 1500 --blob-bytes 30000 --shards 1 --segment-bytes 33554432 --entries 60000 --replacements 1 --save-seconds 30` times batches of 10 writes and 10 deletions every 5 ms until they are durable. The journal is on a virtual disk, and
+the bulk disks are in memory. The full store is scrubbed as fast as the budget allows. The empty one neither moves nor compacts.
+
+| Machine | p99 in the empty store, ms | In the full one |
+|---|---|---|
+| At a load average of 120, which hides any difference | 294; 18; 84 | 172; 779; 98 |
+
 ## The fast disk
 
 | For each entry | Bytes | At 1.5 billion live entries |
