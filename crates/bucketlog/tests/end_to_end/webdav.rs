@@ -154,7 +154,7 @@ fn server_follows_an_import_and_ends_writes_with_a_revocation() {
     owner.get_json(&["export", "archive"]);
     owner.get_json(&["import", "archive"]);
     assert_eq!(server.send_request("PUT /file", "", b"refused").status, 503);
-    server.address = read_address(&mut server.process);
+    assert_eq!(read_address(&mut server.process), server.address);
     assert_eq!(server.send_request("PUT /file", "", b"second").status, 204);
     owner.get_json(&["revoke", &key]);
     assert_eq!(server.send_request("PUT /file", "", b"refused").status, 403);

@@ -5,7 +5,7 @@ mod file_system;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context as _, Result, ensure};
 use axum::body::Body;
@@ -42,6 +42,9 @@ pub struct WebDavOptions {
     /// The file with the password of the user `bucketlog`
     #[arg(long, value_name = "FILE")]
     password_file: PathBuf,
+    /// What port 0 has become. The server starts again after an import, and keeps it.
+    #[arg(skip)]
+    bound_address: Arc<OnceLock<SocketAddr>>,
 }
 
 struct Server {
@@ -61,9 +64,10 @@ fn parse_loopback_address(text: &str) -> Result<SocketAddr> {
 
 pub async fn serve_webdav(context: &Context, namespace: &Namespace, options: WebDavOptions) -> Result<()> {
     let password_hash = blake3::hash(read_password(&options.password_file)?.as_bytes());
-    let listener =
-        TcpListener::bind(options.listen).await.with_context(|| format!("cannot listen on {}", options.listen))?;
-    let url = format!("http://{}/", listener.local_addr()?);
+    let address = options.bound_address.get().unwrap_or(&options.listen);
+    let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    let address = listener.local_addr()?;
+    let url = format!("http://{}/", options.bound_address.get_or_init(|| address));
     let text = format!("Serving the files at {url} for the user {USER_NAME}. Ctrl-C stops the server.");
     context.print_result(json!({ "url": url }), &text)?;
     let (replacement, mut replacements) = mpsc::channel(1);
