@@ -99,6 +99,12 @@ pub(super) fn capture_tree(catalog: &crate::catalog::Catalog, root: &VaultPath) 
     catalog.walk_tree(root).filter_map(capture_item).collect()
 }
 
+/// Returns true if both have the same paths, contents, modes and modification times.
+pub(super) fn has_equal_nodes(left: &Tree, right: &Tree) -> bool {
+    left.len() == right.len()
+        && left.iter().zip(right).all(|(left, right)| (left.0, &left.1.node) == (right.0, &right.1.node))
+}
+
 /// Lists the removals, children first, and then the writes.
 fn list_changes(root: &VaultPath, current: &Tree, expected: &Tree) -> Result<Vec<(Change, Option<EditId>)>> {
     let (mut changes, to_target) = (Vec::new(), |path: &VaultPath| path.rebase(&VaultPath::default(), root));

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use futures::stream::Stream;
 
+use super::copy::has_equal_nodes;
 use super::reads::allow_absence;
 use super::{Mount, Namespace};
 use crate::commit::{Change, CommitOptions, Outcome};
@@ -81,6 +82,25 @@ impl Namespace {
         self.vault().commit_changes(Vec::new(), changes, CommitOptions::default()).await?;
         report.kept.retain(|path| self.vault().get_item(path).is_some());
         Ok(report)
+    }
+
+    /// Returns true if `destination` is an exact copy of `source` in another bucket, as of the last [`Self::refresh_path`] of
+    /// `destination`. An interrupted [`Self::rename_tree`] leaves that, and a repeat only removes `source`.
+    pub async fn is_interrupted_rename(&self, source: &VaultPath, destination: &VaultPath) -> Result<bool> {
+        let has_attachment = |path| !self.list_attachments(path).is_empty();
+        if self.find_attachment(source) == self.find_attachment(destination)
+            || has_attachment(source)
+            || has_attachment(destination)
+            || self.get_item(destination).is_none()
+        {
+            return Ok(false);
+        }
+        let capture_tree = |path| {
+            self.route(path, None, move |mount: Mount| async move {
+                mount.vault.refresh().await.map(|_| mount.vault.capture_tree(&mount.to_inner_path(path)))
+            })
+        };
+        Ok(has_equal_nodes(&capture_tree(source).await?, &capture_tree(destination).await?))
     }
 
     /// Like [`crate::Vault::copy_tree`]. The copy of a shared folder is not shared.
@@ -170,7 +190,9 @@ impl Namespace {
         let attachment = self.find_attachment(source);
         if attachment != self.find_attachment(destination) {
             let has_path = |mount: Mount| async move { mount.vault.has_path(&mount.to_inner_path(destination)).await };
-            if self.route(destination, None, has_path).await? {
+            if self.route(destination, None, has_path).await?
+                && !(is_rename && self.is_interrupted_rename(source, destination).await?)
+            {
                 let message = format!("{destination} already exists; choose another path, or remove it first");
                 return Err(FileError::InvalidInput(message));
             }
@@ -217,7 +239,11 @@ impl Namespace {
         let copy_tree = |mount: Mount| async move {
             let (root, empty) = (mount.to_inner_path(destination), Default::default());
             mount.vault.refresh().await?;
-            let result = retry_after_collection(|| mount.vault.mirror_tree(&root, &empty, &from.vault, tree)).await?;
+            let current = mount.vault.capture_tree(&root);
+            let result = match has_equal_nodes(&current, tree) {
+                true => current.values().map(|item| (item.version, Vec::new())).next(),
+                false => retry_after_collection(|| mount.vault.mirror_tree(&root, &empty, &from.vault, tree)).await?,
+            };
             let (number, conflicts) = result.unwrap_or_default();
             let conflicts = conflicts.iter().map(|conflict| mount.to_outer_conflict(conflict)).collect();
             Ok(MoveReport {

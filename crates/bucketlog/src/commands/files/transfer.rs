@@ -116,8 +116,9 @@ pub async fn rename_tree(
     target: PutTarget,
 ) -> Result<()> {
     namespace.refresh_path(&target.path).await.map_err(convert_error)?;
-    let is_directory =
-        target.is_directory || namespace.get_item(&target.path).is_some_and(|item| item.node.is_directory());
+    let is_directory = target.is_directory
+        || namespace.get_item(&target.path).is_some_and(|item| item.node.is_directory())
+            && !namespace.is_interrupted_rename(source, &target.path).await.map_err(convert_error)?;
     let destination = match is_directory && !source.is_root() {
         true => target.path.join(source.name_bytes())?,
         false => target.path,

@@ -141,6 +141,25 @@ fn killed_and_concurrent_sharing_loses_no_saved_write() {
 }
 
 #[test]
+fn repeated_mv_out_of_a_folder_only_removes_the_source_that_it_has_copied() {
+    let cluster = TestCluster::start_minimal();
+    let (alice, bob) = (cluster.create_owner().user, cluster.create_owner().user);
+    alice.put_text("Trip/plan", "text");
+    alice.share_folder("Trip", &bob, "Trip", &[]);
+    alice.write_local_files(&[("photos/a", "a"), ("note", "note"), ("other/b", "b")]);
+    // This is the state after the copy of an interrupted `mv`.
+    for (local, remote) in [("photos", "Trip/photos"), ("photos", "moved"), ("note", "Trip/note"), ("note", "note")] {
+        alice.get_json(&["put", local, remote]);
+    }
+    alice.get_json(&["mv", "Trip/photos", "moved"]);
+    alice.get_json(&["mv", "Trip/note", "note"]);
+    alice.assert_failure(&["mv", "Trip/plan", "note"], b"", 1, "already exists");
+    alice.get_json(&["put", "other", "Trip/other"]);
+    alice.get_json(&["mv", "Trip/other", "moved"]);
+    assert_eq!(alice.list_remote_files("/"), ["Trip/plan", "moved/a", "moved/other/b", "note"]);
+}
+
+#[test]
 fn watching_sync_follows_a_folder_into_its_share() {
     let cluster = TestCluster::start_minimal();
     let (alice, bob) = (cluster.create_owner(), cluster.create_owner().user);
