@@ -209,7 +209,7 @@ fn read_value<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
     T::deserialize_reader(reader)
 }
 
-fn read_remainder(reader: &mut impl Read) -> io::Result<Vec<u8>> {
+pub(crate) fn read_remainder(reader: &mut impl Read) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
     reader.read_to_end(&mut bytes).map(|_| bytes)
 }

@@ -17,6 +17,7 @@ use foldhash::HashMap;
 use super::varint::{self, Varint};
 use super::{BucketKey, decode_row};
 use crate::journal::frame::Location;
+use crate::update_encoding::read_remainder;
 
 pub(crate) struct Head<'a> {
     pub prefix: HeadPrefix,
@@ -84,13 +85,24 @@ pub(crate) struct HeadRow<'a> {
     role: Cow<'a, Role>,
     policy: (Cow<'a, Policy>, Varint),
     horizon: [Varint; 2],
-    devices: Cow<'a, Option<Box<DeviceKeys>>>,
     limits: Option<[Varint; 3]>,
     frontier: Frontier,
     /// The log's byte count, then the checkpoint's round, size, byte count and live byte count.
     counts: [Varint; 5],
     root: Digest,
     is_sealed: bool,
+    /// Without devices the row ends before it, like those of releases 0.2 and 0.3.
+    #[borsh(serialize_with = "write_trailing", deserialize_with = "read_trailing")]
+    devices: Option<Cow<'a, DeviceKeys>>,
+}
+
+fn write_trailing<T: BorshSerialize>(value: &Option<T>, writer: &mut impl io::Write) -> io::Result<()> {
+    value.iter().try_for_each(|value| value.serialize(writer))
+}
+
+fn read_trailing<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Option<T>> {
+    let bytes = read_remainder(reader)?;
+    (!bytes.is_empty()).then(|| borsh::from_slice(&bytes)).transpose()
 }
 
 /// Numbers each provider that has been a primary of one of the buckets.
@@ -132,7 +144,7 @@ impl ProviderTable {
             role: Cow::Borrowed(role),
             policy: (Cow::Borrowed(policy), Varint(policy_version)),
             horizon: [horizon.write_time_us, horizon.collapse_count].map(Varint),
-            devices: Cow::Borrowed(devices),
+            devices: devices.as_deref().map(Cow::Borrowed),
             limits: limits.map(list_limits),
             frontier: end.frontier,
             counts: [end.byte_count, round, size, byte_count, live_byte_count].map(Varint),
@@ -170,7 +182,8 @@ impl ProviderTable {
         });
         let horizon = Horizon { write_time_us: horizon[0].0, collapse_count: horizon[1].0 };
         let (policy, Varint(policy_version)) = policy;
-        let (role, policy, devices) = (role.into_owned(), policy.into_owned(), devices.into_owned());
+        let (role, policy) = (role.into_owned(), policy.into_owned());
+        let devices = devices.map(|devices| Box::new(devices.into_owned()));
         let info = Cow::Owned(BucketInfo {
             record,
             role,

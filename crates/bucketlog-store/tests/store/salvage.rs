@@ -4,11 +4,14 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use bucketlog_proof::PublicKey;
+use bucketlog_proof::devices::DeviceKeys;
 use bucketlog_protocol::{LogReader, StorageError};
 use bucketlog_store::platform::{Platform, SimulatedPlatform};
 use bucketlog_store::{Store, StoreConfig};
 
 use crate::crashes::{DISK_NAMES, build_config};
+use crate::disk::TestDisk;
 use crate::model::ModelBucket;
 
 const ENTRY_COUNT: u64 = 12;
@@ -124,4 +127,19 @@ fn first_round_of_a_log_takes_no_more_of_the_journal_than_the_second() {
         bucket.sequence - start
     });
     assert!(first_bytes <= second_bytes + 16, "{first_bytes} and {second_bytes} bytes");
+}
+
+#[test]
+fn index_and_journal_keep_the_owners_devices() {
+    let (disk, mut bucket, keys) = (TestDisk::new(), ModelBucket::new(0), [PublicKey([1; 32]), PublicKey([2; 32])]);
+    let mut store = disk.open_store();
+    bucket.state.info.devices =
+        Some(DeviceKeys { version: 3, keys: vec![keys[0]], revoked_keys: vec![(keys[1], 3)] }.into());
+    bucket.save(&mut store, &[100]);
+    store.close();
+    store = disk.open_store();
+    bucket.verify(&store).unwrap();
+    store = disk.reopen_without_index(store);
+    bucket.verify(&store).unwrap();
+    assert_eq!(keys.map(|key| store.is_bucket_owner(&bucket.id, &key).unwrap()), [Some(true), Some(false)]);
 }
