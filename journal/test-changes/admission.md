@@ -7,7 +7,7 @@ The first two tests asserted rules that [receipt-timing.md](../receipt-timing.md
 | `receipts_stop_while_both_links_are_slow_and_one_slow_peer_cannot_stop_them` | Two slow links give no receipt, and one slow link gives one. | Deleted. `receipts_come_with_their_checkpoints_during_and_after_a_slow_transfer_in_either_direction` requires a receipt beside a slow link, and that it is not early. |
 | `late_first_vote_yields_no_receipt_once_another_value_is_decided`, now `proposal_that_has_lost_before_its_sync_yields_no_receipt` | A false decision precedes the first vote. | No receipt is sent at the first vote any more, and the false decision did not stop that round from being saved. The decision now precedes the only time at which an early receipt is sent. |
 | `early_receipts_need_a_backlog_that_the_link_carries_in_time`, now `link_is_congested_with_a_backlog_and_after_a_slow_transfer` | A backlog of 40 to 512 KiB, by the rate. | 32 KiB, and no recent slow transfer. |
-| `entries_that_lose_their_rounds_on_shared_uplinks_lapse_no_receipt` | No receipt is 15 s old, in three runs. | 10 s in the two runs at 250 KB/s, and **the deadline of 30 s** at 60 KB/s. An unrelated change made that run reach 16 s. Halving the backlog for early receipts fixed it, but one of 12 seeds still reaches 20 s, so the limit depended on the seed and was no promise. The old rule reaches 110 s in that run. |
+| `entries_that_lose_their_rounds_on_shared_uplinks_lapse_no_receipt` | No receipt is 15 s old, in three runs. | An unrelated change made the run at 60 KB/s reach 16 s. Halving the backlog for early receipts fixed that. Its limit was also raised to 30 s, which the independent check rejected, so it is 15 s again. The two other runs have 10 s. A fourth has the worst of 12 seeds at 60 KB/s, which reached 20 s, and the deadline as its limit. |
 
 The [admission controller](../admission-controller.md) took over the tests of the limiters that it replaces.
 

@@ -147,6 +147,7 @@ fn light_streams_of_one_source_leave_a_share_for_another() {
         let second_count = server.add_appends(Work::from_append(2, blob_length, 0), usize::MAX);
         assert!((first_count / 5..first_count / 3).contains(&second_count), "{second_count}");
         server.run_step(usize::MAX);
+        assert!(server.controller.limits.iter().all(|limit| limit.source_counts.is_empty()));
         assert_eq!(server.add_appends(Work::from_append(1, blob_length, 0), usize::MAX), first_count);
     }
 }

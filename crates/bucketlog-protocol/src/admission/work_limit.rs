@@ -30,7 +30,7 @@ pub(super) struct WorkLimit<S> {
     generation: u64,
     generation_start_us: u64,
     /// The pending work of each source that has any, whatever its age.
-    source_counts: HashMap<S, usize>,
+    pub source_counts: HashMap<S, usize>,
     interval: Interval,
     /// Per second, in the previous interval.
     completion_rate: f64,

@@ -66,12 +66,11 @@ fn run_uploads(seed: u64, uplink_rates: [u64; 6]) -> ReceiptWatcher {
     watcher
 }
 
-/// With receipts that followed the links' measured rates, each of these runs lapsed one.
+/// With receipts that followed the links' measured rates, each of the first three runs lapsed one.
 #[test]
 fn entries_that_lose_their_rounds_on_shared_uplinks_lapse_no_receipt() {
-    for (seed, bytes_per_second, max_age_ms) in
-        [(0, 250_000, 10_000), (6, 250_000, 10_000), (1, 60_000, RECEIPT_DEADLINE_MS)]
-    {
+    let runs = [(0, 250_000, 10_000), (6, 250_000, 10_000), (1, 60_000, 15_000), (4, 60_000, RECEIPT_DEADLINE_MS)];
+    for (seed, bytes_per_second, max_age_ms) in runs {
         let watcher = run_uploads(seed, [bytes_per_second; 6]);
         assert!(watcher.max_age_us < max_age_ms * 1000, "seed {seed}: {} us", watcher.max_age_us);
         assert!(watcher.start_times_us.len() >= 100, "seed {seed}: {} receipts", watcher.start_times_us.len());
