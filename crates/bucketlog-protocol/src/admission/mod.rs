@@ -16,13 +16,13 @@ use std::hash::Hash;
 
 use foldhash::HashMap;
 
-use self::rate_gate::{MAX_LOAD, RateGate};
+use self::rate_gate::RateGate;
 use self::work_limit::WorkLimit;
 
-/// The rate of new devices falls while steps take longer. An append takes about five, and so ends before its device repeats it.
+/// New devices are refused while steps take longer. An append takes about five, and so ends before its device repeats it.
 const MAX_DEVICE_STEP_US: u64 = 15_000;
-/// The rate of reads falls to their share while steps take longer.
-const MAX_READ_STEP_US: u64 = 25_000;
+/// Reads are limited to their share while steps take longer.
+const MAX_READ_STEP_US: u64 = 30_000;
 /// A longer step counts as this long, so that one pause of the process restricts nothing.
 const MAX_STEP_SAMPLE_US: u64 = 50_000;
 /// While at most this many appends are pending, long steps delay too little to restrict anything.
@@ -132,11 +132,10 @@ impl<S: Copy + Eq + Hash> AdmissionController<S> {
     /// Returns how long the handshake of a new device must wait, or `None` if the device is refused.
     pub fn try_admit_device(&mut self, now_us: u64) -> Option<u64> {
         // A bulk writer keeps the steps long by itself, and must not keep devices out.
-        let load = self.get_load(MAX_DEVICE_STEP_US, self.restriction_ends_us[1], now_us);
-        let is_exempt =
-            !self.limits[WorkClass::Append as usize].is_mostly_light() && now_us >= self.restriction_ends_us[1];
-        let load = if is_exempt { 0.0 } else { load };
-        self.device_gate.try_admit(load, MIN_DEVICE_RATE..self.max_device_rate, MAX_HANDSHAKE_WAIT_US, now_us)
+        let is_closed = now_us < self.restriction_ends_us[1]
+            || (self.is_saturated(MAX_DEVICE_STEP_US, now_us)
+                && self.limits[WorkClass::Append as usize].is_mostly_light());
+        self.device_gate.try_admit(is_closed, MIN_DEVICE_RATE..self.max_device_rate, MAX_HANDSHAKE_WAIT_US, now_us)
     }
 
     /// Reverses [`Self::try_admit_device`] for a device that has left before its handshake.
@@ -149,10 +148,10 @@ impl<S: Copy + Eq + Hash> AdmissionController<S> {
         if !self.limits[read.class as usize].check_capacity(&read, now_us) {
             return false;
         }
-        let load = self.get_load(MAX_READ_STEP_US, self.restriction_ends_us[0], now_us);
+        let is_closed = now_us < self.restriction_ends_us[0] || self.is_saturated(MAX_READ_STEP_US, now_us);
         let min_rate =
             MIN_READ_RATE.max(READS_PER_APPEND * self.limits[WorkClass::Append as usize].get_completion_rate());
-        let is_admitted = self.read_gate.try_admit(load, min_rate..UNLIMITED_RATE, 0, now_us).is_some();
+        let is_admitted = self.read_gate.try_admit(is_closed, min_rate..UNLIMITED_RATE, 0, now_us).is_some();
         if self.exempt_reads.0 < now_us / EXEMPTION_INTERVAL_US {
             self.exempt_reads = (now_us / EXEMPTION_INTERVAL_US, HashMap::default());
         }
@@ -191,11 +190,7 @@ impl<S: Copy + Eq + Hash> AdmissionController<S> {
         self.limits[ticket.work.class as usize].remove_work(&ticket, latency_us);
     }
 
-    fn get_load(&mut self, max_step_us: u64, restriction_end_us: u64, now_us: u64) -> f64 {
-        match self.limits[WorkClass::Append as usize].count_pending(now_us) {
-            _ if now_us < restriction_end_us => MAX_LOAD,
-            ..=MAX_UNQUEUED_COUNT => 0.0,
-            _ => self.step_us as f64 / max_step_us as f64,
-        }
+    fn is_saturated(&mut self, max_step_us: u64, now_us: u64) -> bool {
+        self.step_us > max_step_us && self.limits[WorkClass::Append as usize].count_pending(now_us) > MAX_UNQUEUED_COUNT
     }
 }

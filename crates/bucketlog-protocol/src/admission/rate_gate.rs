@@ -1,7 +1,7 @@
-//! A token bucket whose rate follows the load, of which 1 is the target.
+//! A token bucket whose rate follows an overload signal.
 //!
-//! Once the load has exceeded that, the rate is its recent average times [`MAX_LOAD`] less the load. The load follows the
-//! admissions late, so a gate that only opened and closed would alternate between a backlog and an idle provider.
+//! A closed gate has its minimum rate. The signal is late, so an open one admits only twice its recent average for a
+//! while, or else the whole backlog would enter before the gate closes again.
 
 use std::ops::Range;
 
@@ -9,9 +9,8 @@ use std::ops::Range;
 const BURST_SECONDS: f64 = 0.2;
 /// The time over which admissions are averaged.
 const AVERAGE_SECONDS: f64 = 1.0;
-/// From this load on, the gate has its minimum rate.
-pub(super) const MAX_LOAD: f64 = 2.0;
-/// The maximum rate returns this long after the latest excessive load, or the latest refusal that followed from one.
+const GROWTH_FACTOR: f64 = 2.0;
+/// The maximum rate returns this long after the gate was last closed, or has last refused for that reason.
 const RECOVERY_US: u64 = 2_000_000;
 
 pub(super) struct RateGate {
@@ -30,20 +29,21 @@ impl Default for RateGate {
 
 impl RateGate {
     /// Returns the time that the work must wait, or `None` to refuse it. It may wait only for the maximum of `rates`.
-    pub fn try_admit(&mut self, load: f64, rates: Range<f64>, max_wait_us: u64, now_us: u64) -> Option<u64> {
+    pub fn try_admit(&mut self, is_closed: bool, rates: Range<f64>, max_wait_us: u64, now_us: u64) -> Option<u64> {
         let elapsed_seconds = now_us.saturating_sub(self.update_us) as f64 / 1e6;
         self.update_us = self.update_us.max(now_us);
         self.average_rate *= (-elapsed_seconds / AVERAGE_SECONDS).exp();
-        let is_restricted = load > 1.0 || now_us < self.recovery_end_us;
+        let is_restricted = is_closed || now_us < self.recovery_end_us;
         let rate = match is_restricted {
-            true => ((MAX_LOAD - load) * self.average_rate.max(rates.start)).max(rates.start).min(rates.end),
+            true if is_closed => rates.start,
+            true => (GROWTH_FACTOR * self.average_rate.max(rates.start)).min(rates.end),
             false => rates.end,
         };
         let token_count = if is_restricted { self.token_count.max(0.0) } else { self.token_count };
         self.token_count = (token_count + rate * elapsed_seconds).min(rate * BURST_SECONDS);
         let wait_us = (1e6 * (1.0 - self.token_count) / rate).ceil() as u64;
         let is_admitted = wait_us <= if is_restricted { 0 } else { max_wait_us };
-        if load > 1.0 || (is_restricted && !is_admitted) {
+        if is_closed || (is_restricted && !is_admitted) {
             self.recovery_end_us = now_us + RECOVERY_US;
         }
         if is_admitted {
