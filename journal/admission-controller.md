@@ -1,3 +1,73 @@
 # One admission controller
 
-The measurements of [the planned controller](data-plane.md#admission) follow.
+## Problem
+
+Six limiters [reacted to load separately](data-plane.md#admission), the simulator ran one of them, and [separate devices collapsed a provider](overload.md#separate-devices).
+Every device got a handshake, an admitted write waited 500 ms while its device repeated it after 180 ms, and each repetition opened another connection.
+
+The figures of real processes are from `benchmarks/device_overload.py` on idle 32-vCPU AMD EPYC machines without AVX-512. Three providers and five ledger nodes share **one core**, so that
+one generator can offer three times their capacity. A device gives up after 15 s. Several runs shared a machine, each on its own CPUs.
+
+Before the controller, at `13070e57`, a peak of 600 sessions per second, which is 4,800 writes, **saved 11 writes per second**, with 550,000 retries. The generator then also ran out of its 20,000 descriptors.
+
+## Design
+
+`AdmissionController` has no I/O or clock, and each simulated provider runs one. [provider.md](../docs/provider.md#overload) has its rules.
+
+| Limiter | Now |
+|---|---|
+| The append limiter | Its rule is the controller's limit on work in progress. |
+| The read queue's delay | Deleted. Reads from disk are two more kinds of such work. |
+| The read quota, with its waiting list and its task | Deleted. Reads pass a rate gate. |
+| The handshake pacer, with its two shares | Deleted. New devices pass another rate gate. |
+| The mailboxes' semaphore | Kept. It holds back the feed and fetches, which cannot be refused, so it limits memory and not load. |
+| Each shard's queue limit | Kept. It bounds the memory that a Byzantine peer's forwarded entries and stalled buckets take. |
+
+A refused device gets a TLS alert, before any key exchange. It then backs off for all of its operations together, and asks the ledger nothing. [Receipts wait for their checkpoints](receipt-timing.md) under load.
+
+The plan lowered the limit on appends to 100 ms too. That was not built: sixty providers on one machine have a median of over 100 ms below their capacity, and each refusal costs its write 500 ms.
+
+## The signal
+
+| Signal | Outcome |
+|---|---|
+| The median latency of saves, less a baseline that only falls during an overload, as planned | A unit test added 250 ms without load, as a failed peer can. The provider then admitted 46 of 500 devices per second for good, because the overload never ended. |
+| The same, but the baseline rises once refusals have lowered the rate by 30% (`b79f9cde`) | It passed that test, and failed on real processes, as the next table shows. An overload lowers the rate too, so the baseline probably rose until nothing was refused. That was not traced. |
+| The share of time that the workers run | Not built. A paced worker on a shared core sleeps although it is saturated. |
+| **The duration of the workers' steps** | Chosen. It has no baseline, since distance and failed peers do not change it. It misses a slow disk and an overloaded follower, for which refused appends close the gates. |
+
+These are single runs with the second signal.
+
+| Load | Before the controller | Target delay of 50 ms | 100 ms | 200 ms |
+|---|--:|--:|--:|--:|
+| 600 sessions/s for 60 s: writes/s; lapsed receipts | 11; 0 | 1,966; 0 | 1,183; 15 | 1,004; 24 |
+| Three times the capacity with 28% reads, on shared connections: share of capacity, in two runs | 77%; 77% | | 41%; 51% | |
+
+In the second load it refused almost no read. Its floor of 1,000 reads per second was also too high for a provider that saves 1,600 writes.
+
+## The gate
+
+The simulator's `three_times_the_capacity_in_new_devices_costs_only_the_excess` offers 600 sessions per second to providers that serve 200. Each cell is the saved rate against that capacity.
+
+| Gate for new devices | Nearby devices | Devices 150 ms away | Real processes, writes/s |
+|---|--:|--:|--:|
+| None | 1% | | |
+| **Open or closed, and at most twice the recent rate while open** | 114% | 117% | 1,886; 1,725 |
+| The recent rate times 2 less the load, from the commit "Lower the rate of new devices in proportion to the load" | 119% | 118% | 999; 1,514 |
+
+The rate exceeds the capacity because a device that has waited sends its writes together, and they share a round.
+
+The last column has debug builds at 400 sessions/s, on a machine with a load average of over 100. Only the first runs were simultaneous, and the last one's generator was saturated, so the evidence is weak.
+The likely cause is that refusals lengthen the steps too. A gate that holds the steps at their target then admits fewer devices, which causes more refusals.
+
+## Result
+
+The final design has not yet been timed on an idle machine.
+
+## Limits
+
+- After a peak, the backlog competes with new devices until it has been served or has timed out. Serving first attempts first would end that sooner. It was not built, because a device that was
+  refused once would then stay out for the whole overload.
+- A refusal still costs a TCP connection. A device that stays out for 23 s causes about seven.
+- In a model whose load follows an admission 250 ms late and all at once, the gate oscillates and saves 80% to 82%. A lower growth factor or a gradual closing gave 81% to 87%.
+- A client that has too little CPU time to read its replies gives up on writes that have receipts, and the benchmark counts those as lapsed. That happened on a machine with a load average of over 100.

@@ -115,6 +115,8 @@ Syncing on the worker's own thread would save two wake-ups per step, an estimate
 
 ## Admission
 
+[The controller as built](admission-controller.md) follows another signal, and [receipts](receipt-timing.md) another rule.
+
 Today the append limiter, the read quota, the read queue's delay, the handshake pacer, the mailboxes' semaphore and each shard's queue limit react to load separately. Two of their settings conflict. The queue aims for 500 ms,
 while devices repeat a write after 180 ms. And a handshake is charged 200 µs, although it admits a whole session.
 

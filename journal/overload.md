@@ -114,6 +114,8 @@ a capacity that was measured for 10 s. Its generator was saturated, because a wa
 
 ## Separate devices
 
+[The admission controller](admission-controller.md) has since replaced these rules and the read quota.
+
 Separate devices have no backlog to limit, and **their overload still costs more than the excess**. Three providers had a machine of one core each, and
 saved 1,530 writes/s from 200 sessions/s with a p50 of 92 ms. These are single runs of 25 s at 600 sessions/s, with `source_cpu_percent = 0`.
 The machines' tunnels and their hosts left a provider a quarter of its core.

@@ -45,12 +45,12 @@ The simulator ran the script's load with 12 seeds for each row, and followed eac
 
 | Uplinks, KB/s | Runs with a lapse: before; now | Oldest unsaved receipt, s: before; now | Writes with a receipt per run: before; now |
 |---|--:|--:|--:|
-| 1,000 | 0; 0 | 20; 2 | 182 to 309; 535 to 640 |
-| 250, as in the script | 3; 0 | 51; 2 | 105 to 150; 190 to 232 |
-| 60 | 3; 0 | 110; 22 | 117 to 149; 91 to 141 |
-| Two fast, three at 250 and one at 60 | 0; 0 | 6; 3 | 446 to 624; 570 to 718 |
+| 1,000 | 0; 0 | 20; 2 | 182 to 309; 576 to 647 |
+| 250, as in the script | 3; 0 | 51; 2 | 105 to 150; 196 to 252 |
+| 60 | 3; 0 | 110; 20 | 117 to 149; 105 to 149 |
+| Two fast, three at 250 and one at 60 | 0; 0 | 6; 2 | 446 to 624; 516 to 696 |
 
-The script itself then passed 20 of 20 runs, ten at once on a machine with a load average of 60.
+With a backlog of 64 KiB instead of 32, the oldest receipts were 2, 2, 22 and 3 s. That build passed 60 of 60 runs of the script, ten at once on a machine with a load average of 60 or more.
 
 ## Limits
 

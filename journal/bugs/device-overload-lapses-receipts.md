@@ -1,6 +1,6 @@
 # An overload by new devices lapses receipts
 
-Status: open. Rank 3. Promises: W6, and possibly B6.
+Status: fixed. Rank 3. Promises: W6, and possibly B6.
 
 **Found by** the benchmark's checker, with 3 of 36,588 writes that were seen saved 30 to 31 s after their receipts.
 
@@ -8,10 +8,10 @@ Status: open. Rank 3. Promises: W6, and possibly B6.
 saves fell from 1,200 to under 60 per second for over a minute, and about 500 to 700 receipts lapsed. The 40 verdicts that the checker
 printed had the exemption `LedgerOutage`. It found no lost write or fork. In two runs it found no evidence for 2 and 10 receipts.
 
-**Cause.** Not confirmed. The exemptions show that the ledger was starved too. A device repeats a late request at the other primaries, so
-the handshakes probably grow with the delay and take the CPU from rounds. The generator also saturated its threads, which may explain
-the missing evidence.
+**Cause.** Every device got a handshake, and repeated each late write at the other primaries over further connections, so handshakes and refusals took the CPU from rounds. Receipts
+were still sent before those rounds. The simulator shows the same collapse without a gate for new devices.
 
-**Fix.** None was attempted. The next step is a profile of a run in which the ledger and the generator have enough cores.
+**Fix.** [The admission controller](../admission-controller.md) refuses excess devices before their handshake, and they back off. Under load, a receipt [waits for its checkpoint](../receipt-timing.md).
+With the second change alone the script passed twice, but saves still collapsed.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-protocol/device-overload-lapses-receipts.py).
+**Test.** `three_times_the_capacity_in_new_devices_costs_only_the_excess`, and [the script](../../tests/known-bugs/fixed/device-overload-lapses-receipts.py).
