@@ -47,7 +47,7 @@ def create_disk(stack: ExitStack, image_path: Path, mount_path: Path, cgroup: Pa
     stack.callback(run_command, "losetup", "--detach", device)
     run_command("mkfs.ext4", "-q", "-T", "largefile4", "-J", "size=16", "-E", "lazy_itable_init=0", device)
     mount_path.mkdir(parents=True)
-    run_command("mount", "-o", "noatime,discard", device, mount_path)
+    run_command("mount", "-o", "noatime", device, mount_path)
     stack.callback(run_command, "umount", "--lazy", mount_path)
     directory = Path("/sys/block", Path(device).name)
     number = (directory / "dev").read_text().strip()
@@ -153,11 +153,13 @@ def main() -> None:
             time.sleep(SAMPLE_INTERVAL_SECONDS)
             process.poll()
             sys.stderr.write(progress := log_file.read())
-            # Filling the buckets is not limited.
+            # Neither filling the buckets nor reading them back is limited.
             if options.link_mbit and not has_links and "saved/s" in progress:
                 limit_links(next(root.glob("*/cluster.json")), options.link_mbit)
                 has_links = True
             samples.append(take_sample(disks))
+            if has_links and "checking" in progress:
+                run_command(*"tc qdisc del dev lo root".split())
         report_file.seek(0)
         if text := report_file.read():
             print_usage(json.loads(text), samples, options.link_mbit)

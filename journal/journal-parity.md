@@ -30,5 +30,4 @@ No trial stopped the store or lost state, and each entry that peers supplied was
 ## What remains
 
 - Two damaged blocks of one stripe are still a loss, as is damage to the last half second before a kill, or to what the kernel had not written back before a power loss.
-- A start fails if the first sector of the last segment is unreadable, because it reads the store's identity there first.
 - The tests of lost records now delete the parity, since it would repair their damage.

@@ -10,7 +10,7 @@ use crate::disks::Disk;
 use crate::journal::frame::{HEADER_BYTES, Header, RecordKind};
 use crate::journal::listing::SegmentFile;
 use crate::platform::{Caching, Directory};
-use crate::progress::is_data_unreadable;
+use crate::progress::{is_data_unreadable, is_device_error};
 use crate::{OpenError, StoreConfig};
 
 /// A journal of an earlier version is read as it is.
@@ -49,7 +49,11 @@ impl DiskIdentity {
         files: &[SegmentFile],
     ) -> Result<Self, OpenError> {
         let read_copy = |file: &SegmentFile| {
-            Self::read(disks[file.segment.disk_index].get_journal(), &file.get_name(), HEADER_BYTES).transpose()
+            match Self::read(disks[file.segment.disk_index].get_journal(), &file.get_name(), HEADER_BYTES) {
+                // The replay restores that sector from its parity, or fails.
+                Err(error) if is_device_error(&error) && file_copy.is_some() => None,
+                result => result.transpose(),
+            }
         };
         let segment_copy = files.iter().rev().find_map(read_copy).transpose()?;
         segment_copy.iter().try_for_each(|copy| copy.check_owner(config))?;

@@ -274,8 +274,7 @@ fn run_tail_trial(original: &Provider, seed: u64) {
     });
     let sectors = Vec::from_iter(sectors.filter(|(_, (_, bytes))| bytes.iter().any(|byte| *byte != 0)));
     let &(path, (start, _)) = sectors.choose(&mut random).unwrap();
-    // A start reads the identity in the first sector of the last segment before it knows the parity.
-    let is_unreadable = random.random_bool(0.3) && (phase == Phase::Running || start > 0);
+    let is_unreadable = random.random_bool(0.3);
     println!("seed {seed}: {phase:?}, offset {start} of {path:?}, is_unreadable {is_unreadable}");
     match is_unreadable {
         true => provider.platform.add_bad_sectors(path, start..start + SECTOR_BYTES),
