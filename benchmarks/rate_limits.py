@@ -159,7 +159,7 @@ def main() -> None:
                 has_links = True
             samples.append(take_sample(disks))
             if has_links and "checking" in progress:
-                run_command(*"tc qdisc del dev lo root".split())
+                run_command("tc", "qdisc", "del", "dev", "lo", "root")
         report_file.seek(0)
         if text := report_file.read():
             print_usage(json.loads(text), samples, options.link_mbit)

@@ -29,7 +29,10 @@ deterministic run with uniform writes. Times are arithmetic: 6.7 ms for a read, 
 Compaction stopped at a fifth of garbage and had freed half of the released bytes, so a freed entry costs 1.1 ms, against the prototype's 1.03. Each segment takes a few small writes and syncs, which segments of 10 MiB overstate. The journal kept
 1,014 bytes per entry, its unmoved end included. The footers of the journal were not written in this run.
 
-Extrapolated to 2,000 writes and as many deletions a second, 1% of the buckets moving daily, and the prototype's scrub, that is 28% of each of 12 disks. No run on real or rate-limited hard disks confirms it yet.
+Extrapolated to 2,000 writes and as many deletions a second, 1% of the buckets moving daily, and the prototype's scrub, that is 28% of each of 12 disks.
+
+Three real providers then each had one [rate-limited disk](copy-path.md#rate-limited-disks-and-links), with a twelfth of that load: 167 writes of 30 KB a second for 75 s, as many deletions after the first 36 s, and a scrub every 25 s. Each disk made 21.6 reads of 11.7 MB and
+9.1 writes of 7.9 MB a second, which is 20% of its operations. The arithmetic above makes that 32% of its time, if every operation seeks. The p99 of a save was 17 ms. The oldest blobs were deleted first, which favors compaction.
 
 One run of three real providers had a bulk directory each, a window of 30 MB, and 400 operations a second for 55 s, with reads and deletions. Two providers were killed and one lost power. All 15,572 writes were saved, no read failed, and the
 history had no violation. All directories were on one disk.

@@ -115,3 +115,27 @@ The 418 MB rose in steps while the flush thread's load rose from 40% to 75%. A c
 so since ff445e2 it pauses at the limit. That this caused the peak is an inference: no heap profile was taken, and in the next run the destination without the change stayed at 275 MB.
 
 `scenario repair --providers 12` had a p99 of 767 ms at 1dc0fc3, against 391 ms in an earlier run on another machine. The cause was not investigated.
+
+## Rate-limited disks and links
+
+`benchmarks/rate_limits.py` gives each provider loop devices that a cgroup limits to 150 operations and 200 MB a second, or limits what it sends. The limit counts reads and writes apart and has no seek time, so the script adds both
+directions. A loop device splits a transfer at 1.25 MB, and each part counts. Every figure is one run. *Idle* is a release build on 32 vCPUs without AVX-512. *Busy* is a debug build at a load average of about 100, with all files in memory.
+
+| Run | Machine | Result |
+|---|---|---|
+| 3 million small entries, no limit | Idle | 5.0 s, or 600,000 entries and 84 MB of blobs a second. The slowest write took 111 ms. |
+| 500,000 small entries, links of 200 Mbit/s | Busy | 76% of the links, with 16.1 MB/s of blobs; 280 ms |
+| 10 million small entries, links of 1 Gbit/s | Idle | **No figure.** The script also limited the read-back after the load, which then exceeded the run's 300 s. It no longer does. |
+| 2.9 GB of real-size blobs, two disks each | Idle | 104 MB/s, with reads of 660 KB. **The slowest write took 1,767 ms.** |
+| 0.8 GB of them, one disk each | Busy | 90 MB/s, and 80% of the disks' operations; 228 ms |
+| Repair of 2,000 buckets of 128 entries, 12 surviving disks | Busy | 28.9 MB/s, 0.11 reads per entry, and 80% of the disks' operations. The other buckets' p99 went from 8 to 111 ms. |
+| The same with 4 read threads for each disk, instead of 4 in all | Busy | 20.7 MB/s, 0.14 reads per entry, 76%; from 34 to 290 ms |
+| Repair of 50,000 buckets of 32 entries, 10 surviving disks | Idle | **No figure.** It saved 3,000 writes a second with none incomplete, but had not finished 240 s after the repairs began. |
+
+**A wrong guess.** Four read threads seemed to allow only four busy disks of twelve. But a range that spans several extents prefetches them all, so the disks were already at 80%. More threads gained nothing, and were removed.
+
+A large bucket is contiguous for a whole segment, so a source reads one disk at a time. The arithmetic for ranges of 1.5 MB with one seek each is 105 MB/s, which is 84% of a link of 1 Gbit/s. Reading ahead would help only a faster link.
+
+The write of 1.8 s is not explained. In that run the images and all journals shared one real disk, and the images were mounted with `discard`. It did not recur with the files in memory.
+
+The run of 50,000 buckets was sized for 200,000 extents, or 133 s. Its writes add an extent to each bucket in every window, which probably doubled that. The ledger opens at most 400 repairs a second, so buckets of a few entries can never reach the disks' limit.

@@ -68,6 +68,8 @@ Each run saved all 22,662 writes and its checker found no violation. Only the la
 A read that found damage had its own repair: it asked the peers in another order, hedged a slow one, and counted its own declarations. The check of the store had a second copy of each of those steps. Both now start the same transfer
 of a range, in `audit/repair.rs`, and one count decides between fees and a damaged disk.
 
+`overlapping_damage_on_two_primaries_is_repaired_without_fees` then passed 40 runs of 40, eight at a time on four shared cores at a load average of about 100.
+
 A read cannot simply wait for the check. A challenge has 30 s, while the check may be hours into a lost disk. So one flag remains: a transfer that a read waits for may declare its entry during a backoff or a recovery period.
 
 ## Not done

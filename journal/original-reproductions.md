@@ -35,3 +35,14 @@ that creates `ledger.bootstrap` only once all ledger nodes are empty. No injecte
 | `failed-starts-forget-boot` | Its 4,096 starts did not end within 900 s. |
 | `record-parts-leak-quota` | [Its limit is below the reserve](bugs/record-parts-leak-quota.md) and the summaries. |
 | `replacing-two-nodes-stops-ledger` | It follows [a procedure that the runbook no longer has](test-changes.md#after-d96856e). |
+
+## The store's scripts with bulk disks and parity
+
+Of the 22, 18 pass unchanged, among them `added-disk-stays-unusable` and `failed-starts-forget-boot`. The other four pass as adapted copies:
+
+| Script | Change |
+|---|---|
+| `refused-start-drops-disks` | It waits for a bulk segment instead of a journal segment, and also requires that no blob needs a repair. |
+| `replay-revives-abandoned-updates` | It finds the update in the new encoding, and deletes the parity and the footers. |
+| `known-miscorrected-record-stops-provider` | The same. It damages the entry's ID instead of the checkpoint's size, whose offset now varies. |
+| `upgrade-reports-false-loss` | **Weaker:** it upgrades from 0.3, since no build of 0.1 was at hand. |

@@ -33,3 +33,20 @@ undisputed, and a synced directory had an unsent edit and deletion.
 | Profiles | The owner, the guest and a device recovered from the phrase restored identical trees. The revoked key was refused. The edit and the deletion synced without a conflict. |
 | Files | Two archives, an inclusion proof, a continuity proof, a receipt and two evidence files verified. An archive was read offline, and imported. |
 | Unfinished work | The migration completed, and the old receipt yielded evidence. |
+
+## A provider's disks
+
+One of three providers had its bulk disks on loop devices with ext4, under 100 operations a second. Signals stood for `systemctl`, and the user was root. The procedures ran in this order, in one run.
+
+| Procedure | Result |
+|---|---|
+| Add two disks | Both were `healthy` and took blobs. |
+| Drain one, cancel, drain again, and remove it | `drained` after 1 s, and nothing was missing afterwards. |
+| A disk fails with `EIO` | It showed `failed`, and was repaired 13 s later without a restart or a fee: 31.19 MB copied for 31.24 MB lost. Removing it and adding another then copied nothing. |
+| Lose the data directory, and `restore-journal` | 11.7 MB copied, in a new incarnation. |
+| Delete `index/` | The same incarnation. |
+| A journal file with three zeroed sectors, and `accept-disk` | A new incarnation. A copy with zeros stood for `ddrescue`. |
+| `provider prune` | It had nothing to delete. |
+| Lose all disks | It recovered in a new incarnation. |
+
+All 13,536 writes were saved, the slowest in 245 ms. No read failed, and the checker found no violation.

@@ -45,3 +45,11 @@ A second model-run check, which wrote none of those changes, read them:
 | The same commit gave the two scripts with lying witnesses that limit, instead of their 10 s | **Weaker**, and not recorded. One of them has a clock error of exactly 60 s. Their 10 s are restored, and all three scripts passed once. |
 | The scripts start the ledger after 30 s | As strict about the time of a provider that serves within 30 s. **Weaker** about progress, as the new rule requires. All three now take their receipt after the ledger's return, so only the controls check a receipt that was issued during the outage. |
 | The unit test of the witnesses' clocks, which also replaces `majority_of_witnesses_overrides_the_local_clock_unless_two_confirm_it` | Stricter about the time: no case accepts a witness's distant time. **Weaker** about progress: a wrong local clock, one wrong witness of two, or two of any number now mean a wait. No case is near the limit of 2 s, as before. |
+
+## The journal's parity
+
+| Test | Change |
+|---|---|
+| The tests of lost records: the store's `flip_bit`, `damage.rs`, `packs.rs`, `replay.rs`, `salvage.rs` and `bulk.rs`; the provider's `losses.rs`; `salvage.rs` and `deployment.rs` end to end; `unready-provider-blocks-salvage` | Each deletes the [parity](../journal-parity.md), which would repair its damage. No assertion has changed. That script also finds its update in the new encoding. |
+| `scenario repair` | It has a fifth more buckets and writes, on the other providers. |
+| `full-data-directory-refuses-writes` | It passed, and `data_directory_needs_min_free_bytes_only_while_no_bulk_disk_has_room` replaces it. |
