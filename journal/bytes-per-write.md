@@ -7,13 +7,13 @@ release, the shared disk stalled in the middle of the load, and those stalls set
 
 ## Causes
 
-The records of 11 providers were counted by kind and length, after a run with 200,000 buckets on a loaded machine. Each primary journaled these bytes:
+The records of 11 of 60 providers were counted by kind and length, after a run with 200,000 buckets on an overloaded machine, whose signatures have longer paths. Each primary journaled these bytes:
 
 | Record | Before | Change |
 |---|--:|---|
-| A new bucket, and then its limits | 2 x 269, and as much again in a footer | One record of 247 |
+| A new bucket, and then its limits | 2 x about 270, and as much again in a footer | One record of 247 |
 | An entry, with 970 bytes of blob | 1,185 | None |
-| A proposer's vote, and its decision | 2 x about 290 | About 170 each, by the encoding's arithmetic |
+| A proposer's vote, and its decision | 2 x about 290 | About 170 each, which like the next two is arithmetic |
 | A follower's vote, with the proposer's | About 635 | About 440 |
 | A checkpoint | About 900 | About 800 |
 | Padding and anchors, per write | About 210 | None |

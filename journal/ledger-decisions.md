@@ -53,4 +53,4 @@ A first version only let the transactions sleep until a common time. Its leader 
 | No check of the sender's own vote, which its transaction's signature implies | It saves one check in a transaction that costs over 1 ms. |
 
 **An evacuation still slows a busy machine.** With 20 providers and almost no writes, about 300 repairs a second took 3.4 cores on a loaded machine, two fifths of them in the ledger and with no cause above 8%. On an idle one with 60
-providers and 40,000 writes/s, the servers took 648 µs per write and fell behind, and the other buckets' p99 was 3.7 s. Separate machines have not been measured.
+providers and 40,000 writes/s, the servers took 648 µs per write and fell behind, and the other buckets' p99 was 3.7 s, while the host took 0.3 cores. Separate machines have not been measured.

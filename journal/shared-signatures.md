@@ -82,12 +82,12 @@ A profile of 60 providers at 40,000 writes/s, without AVX-512 and at 492 µs per
 |---|--:|---|
 | Signature checks | 24% | 4.0 |
 | Socket calls and TLS | 18% | 6.1 TCP segments |
-| The state machine, and the provider's own code | 16% | |
+| The state machine, the provider's own code and other libraries | 16% | |
 | Copies, allocation and encoding | 12% | |
 | The sync thread | 9% | 0.16 syncs, at about 270 µs each |
 | Hashes and signing | 9% | |
 | The store | 4% | |
-| Sleeps, wake-ups and interrupts of the worker | 6% | 2.9 context switches of the whole machine |
+| Sleeps, wake-ups and interrupts of the worker | 5% | 2.9 context switches of the whole machine |
 
 A link has about 45 messages a second, so an estimated two fifths of the checkpoints found none within their delay. Now a checkpoint waits 50 ms longer if its link's messages are at most that far apart. A
 follower at which a read or a write begins to wait repeats its vote as an urgent one, which ends the delay. A quiet link keeps 25 ms, since waiting would gain nothing there.
