@@ -130,9 +130,12 @@ directions. A loop device splits a transfer at 1.25 MB, and each part counts. Ev
 | 0.8 GB of them, one disk each | Busy | 90 MB/s, and 80% of the disks' operations; 228 ms |
 | Repair of 2,000 buckets of 128 entries, 12 surviving disks | Busy | 28.9 MB/s, 0.11 reads per entry, and 80% of the disks' operations. The other buckets' p99 went from 8 to 111 ms. |
 | The same with 4 read threads for each disk, instead of 4 in all | Busy | 20.7 MB/s, 0.14 reads per entry, 76%; from 34 to 290 ms |
+| Repair of 5,000 buckets of 48 entries, 10 surviving disks | Busy | 14.6 MB/s, and 89% of the disks' operations; from 9 to 154 ms |
 | Repair of 50,000 buckets of 32 entries, 10 surviving disks | Idle | **No figure.** It saved 3,000 writes a second with none incomplete, but had not finished 240 s after the repairs began. |
 
 **A wrong guess.** Four read threads seemed to allow only four busy disks of twelve. But a range that spans several extents prefetches them all, so the disks were already at 80%. More threads gained nothing, and were removed.
+
+The busy machine explains much of the other buckets' p99. In one more repair it went from 4 to 46 ms, while a worker ran for 1.2 s and waited 3.0 s for a core. So the required 1.5 times is neither shown nor refuted.
 
 A large bucket is contiguous for a whole segment, so a source reads one disk at a time. The arithmetic for ranges of 1.5 MB with one seek each is 105 MB/s, which is 84% of a link of 1 Gbit/s. Reading ahead would help only a faster link.
 
