@@ -11,6 +11,7 @@ A link limit applies to all that a provider sends from its port, which includes 
 import argparse
 import json
 import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -130,6 +131,7 @@ def main() -> None:
     if not options.in_namespace:
         os.execvp("unshare", ["unshare", "--mount", "--net", sys.executable, __file__, "--in-namespace", *sys.argv[1:]])
     run_command(*["ip", "link", "set", "lo", "up"])
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with ExitStack() as stack:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.dir)))
         cgroup = (CGROUP_V1_ROOT if CGROUP_V1_ROOT.exists() else CGROUP_V1_ROOT.parent) / f"bucketlog-{os.getpid()}"
