@@ -48,6 +48,19 @@ The end-to-end test found one error there. The rules for copied directories had 
 Files beside the archive would have changed no format, but a user who copies only the archive would lose the folders. The file is instead the archives one after the other, and a table of their lengths
 at the end, which a browser can stream. The table is stored twice, 8 KiB apart. The vault is exported first, so each folder that it names exists when they are listed.
 
+## Measurements
+
+The CLI's debug build with optimization, on a local cluster, at a load average of 73 to 109 on 32 cores. Three runs each, in seconds.
+
+| Folder | `put` | `share` | `accept` | `unshare` |
+|---|--:|--:|--:|--:|
+| 10 files of 4 KiB | 0.12-0.24 | 0.42-0.46 | 0.17 | 2.2 |
+| 5,000 files of 4 KiB | 0.58-1.40 | 0.53-0.74 | 0.17-0.22 | 2.2 |
+| 20 files of 10 MiB | 1.7-2.4 | 1.8-2.3 | 0.11-0.17 | 2.2 |
+
+In a load run, 11 writers on 7 devices of 3 users ran `put -` in one folder during `share`, `unshare`, two revocations, `migrate`, `export` and `import`, while a random node was killed about every 5 s. The first run found
+[a bug](bugs/share-import-switches-profile.md). In four runs after its fix, fresh devices read all 6,025 saved files, and no write that started after a removal was stored.
+
 ## Wrong guesses
 
 - A deleted bucket was expected to fail quickly. No primary answers for one, so each command waited for its whole timeout. The ledger is now asked after 0.5 s.

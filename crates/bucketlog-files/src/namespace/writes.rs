@@ -1,5 +1,6 @@
 //! Writes, renames and removals.
 
+use bucketlog_client::{Error, Source, UnavailableCause};
 use bytes::Bytes;
 use futures::stream::Stream;
 
@@ -44,10 +45,22 @@ impl Namespace {
             mount.check_write_access().map(|()| mount)
         };
         let mount = self.route(path, None, prepare_mount).await?;
-        let path = mount.to_inner_path(path);
-        let base = mount.to_inner_base(&path, base);
-        let result = mount.vault.write_dated_stream(&path, pieces, expected_bytes, base, modified).await;
-        result.map(|report| mount.to_outer_report(report)).map_err(|error| mount.to_outer_error(error))
+        let inner_path = mount.to_inner_path(path);
+        let base = mount.to_inner_base(&inner_path, base);
+        match mount.vault.write_dated_stream(&inner_path, pieces, expected_bytes, base, modified).await {
+            // The user's key changes when another of its devices is revoked. Unless the access has ended, a repeat succeeds.
+            Err(error) if error.is_unauthorized() && mount.attachment.is_some() => {
+                let check_access =
+                    |mount: Mount| async move { mount.vault.refresh().await.and_then(|_| mount.check_write_access()) };
+                self.route(path, None, check_access).await?;
+                let cause = Source::new(FileError::InvalidInput(format!(
+                    "the keys of {} changed during the upload",
+                    mount.get_root()
+                )));
+                Err(Error::Unavailable(UnavailableCause::Application(cause)).into())
+            }
+            result => result.map(|report| mount.to_outer_report(report)).map_err(|error| mount.to_outer_error(error)),
+        }
     }
 
     /// Like [`crate::Vault::create_directory`].

@@ -169,6 +169,21 @@ fn revoking_a_device_ends_its_access_to_own_accepted_and_left_folders() {
 }
 
 #[test]
+fn upload_is_retryable_after_another_device_is_revoked_and_not_after_unshare() {
+    let cluster = TestCluster::start_minimal();
+    let (alice, bob) = (cluster.create_owner().user, cluster.create_owner());
+    let phone = enroll_device(&cluster, &bob.phrase, "phone");
+    alice.put_text("Trip/plan", "text");
+    alice.share_folder("Trip", &phone, "Trip", &[]);
+    enroll_device(&cluster, &bob.phrase, "tablet");
+    assert_eq!(phone.upload_during("Trip/a", || bob.user.get_json(&["devices", "revoke", "tablet"])), Some(4));
+    phone.put_text("Trip/a", "repeated");
+    let identity = phone.get_identity();
+    assert_eq!(phone.upload_during("Trip/b", || alice.get_json(&["unshare", "Trip", &identity])), Some(1));
+    assert_eq!(alice.list_remote_files("Trip"), ["Trip/a", "Trip/plan"]);
+}
+
+#[test]
 fn first_device_of_a_profile_that_kept_its_phrase_gets_every_folder() {
     let cluster = TestCluster::start_minimal();
     let (alice, bob) = (cluster.create_user(), cluster.create_owner().user);

@@ -1,12 +1,8 @@
 //! Exports, imports, audits, renewals, migrations and outages of a vault with shared folders.
 
-use std::io::Write;
-use std::process::Stdio;
-
 use serde_json::json;
 
 use super::*;
-use crate::files::RunningCommand;
 use crate::harness::{Owner, TestCluster};
 
 /// Returns two users who have shared `Trip` and `Club` with each other.
@@ -73,13 +69,7 @@ fn import_of_a_folder_during_an_upload_leaves_the_profile_on_its_vault() {
     let cluster = TestCluster::start_minimal();
     let (Owner { user: alice, .. }, bob) = create_users(&cluster);
     alice.get_json(&["export", "all.archive"]);
-    let mut command = bob.build_command(&["put", "-", "Trip/late"]);
-    let mut upload = RunningCommand(command.stdin(Stdio::piped()).spawn().unwrap());
-    // This exceeds the pipe's buffer, so it returns only after the command has selected its bucket.
-    upload.0.stdin.as_mut().unwrap().write_all(&vec![0; 1 << 20]).unwrap();
-    alice.get_json(&["import", "all.archive"]);
-    drop(upload.0.stdin.take());
-    assert_eq!(upload.0.wait().unwrap().code(), Some(4));
+    assert_eq!(bob.upload_during("Trip/late", || alice.get_json(&["import", "all.archive"])), Some(4));
     bob.put_text("Trip/late", "repeated");
     assert_eq!([alice.get_text("Trip/late"), bob.get_text("Club/rules")], ["repeated", "bob"]);
 }

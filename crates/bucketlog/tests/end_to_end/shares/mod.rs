@@ -6,9 +6,12 @@ mod archives;
 mod moves;
 
 use std::collections::BTreeMap;
+use std::io::Write;
+use std::process::Stdio;
 
 use serde_json::Value;
 
+use crate::files::RunningCommand;
 use crate::harness::{User, list_files};
 
 impl User {
@@ -38,6 +41,16 @@ impl User {
     #[track_caller]
     pub(crate) fn get_text(&self, path: &str) -> String {
         String::from_utf8(self.get_stdout(&["get", path, "-"], b"")).unwrap()
+    }
+
+    /// Returns the exit code of a `put -` whose stdin stays open while `command` runs.
+    fn upload_during(&self, path: &str, command: impl FnOnce() -> Value) -> Option<i32> {
+        let mut upload = RunningCommand(self.build_command(&["put", "-", path]).stdin(Stdio::piped()).spawn().unwrap());
+        // This exceeds the pipe's buffer, so it returns only after the upload has selected its bucket.
+        upload.0.stdin.as_mut().unwrap().write_all(&vec![0; 1 << 20]).unwrap();
+        command();
+        drop(upload.0.stdin.take());
+        upload.0.wait().unwrap().code()
     }
 
     /// Lists the regular files at and below `root`.
