@@ -62,7 +62,35 @@ The likely cause is that refusals lengthen the steps too. A gate that holds the 
 
 ## Result
 
-The final design has not yet been timed on an idle machine.
+These runs are of `f61e5ca2`, with a switch for the step's target. Seven ran at once, and the host withheld CPU time: 358 s of waits against 4,287 s of work.
+
+| Sessions/s, for 20 s | 200 | 225 | 250 | 275 | 300 | 350 |
+|---|--:|--:|--:|--:|--:|--:|
+| Writes/s | 1,531 | 1,735 | 1,672 | 1,430 | 1,740 | 1,709 |
+| p50; p99, ms | 41; 139 | 92; 2,070 | 118; 2,081 | 177; 9,178 | 146; 8,339 | 178; 10,169 |
+
+So the capacity is 200 sessions per second, and up to 1.75 times that costs only the excess. **At 750 per second for 60 s, saves collapsed.** That rate was chosen as three times an earlier
+machine's capacity, and is 3.75 times this one's. Exactly three times was not run with this signal.
+
+| Target for steps | 8 ms | **15 ms** | 25 ms | 40 ms |
+|---|--:|--:|--:|--:|
+| Writes/s | 438 | 334; 391 | 459 | 519 |
+| Lapsed receipts | 0 | 0; 0 | 0 | 2 |
+
+In the three timelines that were kept, 800 to 1,800 writes per second were saved until about 25 s. The generator then used 3.5 or more of its 4 cores, stopped reporting CPU time as it does without free
+descriptors, and almost nothing was saved. Latency was not normal 20 s after the peak. The target of 85%, with a recovery in 10 s, is **missed**.
+
+The likely cause is that the refusals themselves exceed the core. Connections then wait to be accepted, and a device takes a late handshake for an unreachable provider: it opens a second one, and does not
+back off. That was not traced, and the generator's limits may explain part of it. The next steps are to count a handshake that times out as a refusal, a longer backoff, and a refusal without a task.
+
+| Other loads | Before the controller | Now |
+|---|--:|--:|
+| Three times the capacity with 28% reads, on shared connections: share of capacity | 77%; 77% | 115%; 107%; 106%; 104% |
+| The same: reads served | 137,000 | 56,000 to 58,000 |
+| 500 sessions/s on six providers: p50; p99 in ms; µs per write | 14.5; 24.8; 526 | 14.4; 24.6; 524 |
+
+The capacity includes its share of reads, so fewer reads let the writes exceed it. The ledger decided at most 0.15% of those rounds. The two columns are from different machines.
+The simulator passed 75,000 seeds.
 
 ## Limits
 

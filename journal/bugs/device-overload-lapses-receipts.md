@@ -1,6 +1,6 @@
 # An overload by new devices lapses receipts
 
-Status: fixed. Rank 3. Promises: W6, and possibly B6.
+Status: open. Rank 3. Promises: W6, and possibly B6.
 
 **Found by** the benchmark's checker, with 3 of 36,588 writes that were seen saved 30 to 31 s after their receipts.
 
@@ -11,7 +11,8 @@ printed had the exemption `LedgerOutage`. It found no lost write or fork. In two
 **Cause.** Every device got a handshake, and repeated each late write at the other primaries over further connections, so handshakes and refusals took the CPU from rounds. Receipts
 were still sent before those rounds. The simulator shows the same collapse without a gate for new devices.
 
-**Fix.** [The admission controller](../admission-controller.md) refuses excess devices before their handshake, and they back off. Under load, a receipt [waits for its checkpoint](../receipt-timing.md).
-With the second change alone the script passed twice, but saves still collapsed.
+**Partial fix.** [The admission controller](../admission-controller.md) refuses excess devices before their handshake, and they back off. Under load, a receipt [waits for its checkpoint](../receipt-timing.md).
+That fixes the simulated collapse. With it, the script passed 4 of 6 runs on a machine with a load average of over 100, and lapsed 1 and 6 receipts in the others. Its 18 runs with
+two other versions of the controller passed. On an idle machine, [saves still collapse](../admission-controller.md#result) at 3.75 times the capacity.
 
-**Test.** `three_times_the_capacity_in_new_devices_costs_only_the_excess`, and [the script](../../tests/known-bugs/fixed/device-overload-lapses-receipts.py).
+**Test.** `three_times_the_capacity_in_new_devices_costs_only_the_excess`, and [an expected failure](../../tests/known-bugs/3-protocol/device-overload-lapses-receipts.py).

@@ -3,6 +3,8 @@
 The script runs in a network namespace of its own, and needs root. CONTROL=1 starts few sessions.
 """
 
+# Race: the overload depends on the speed of the one CPU that all nodes share.
+
 import json
 import os
 import subprocess
