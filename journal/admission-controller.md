@@ -81,7 +81,8 @@ In the three timelines that were kept, 800 to 1,800 writes per second were saved
 descriptors, and almost nothing was saved. Latency was not normal 20 s after the peak. The target of 85%, with a recovery in 10 s, is **missed**.
 
 The likely cause is that the refusals themselves exceed the core. Connections then wait to be accepted, and a device takes a late handshake for an unreachable provider: it opens a second one, and does not
-back off. That was not traced, and the generator's limits may explain part of it. The next steps are to count a handshake that times out as a refusal, a longer backoff, and a refusal without a task.
+back off. One run of a debug build supports the first part: it saved about 900 writes per second while the accept queues grew to 500 connections, and 1,600 to 2,600 once the arrivals
+had ended. The generator's limits may explain the rest. The next steps are to count a handshake that times out as a refusal, a longer backoff, and a refusal without a task.
 
 | Other loads | Before the controller | Now |
 |---|--:|--:|
@@ -90,7 +91,7 @@ back off. That was not traced, and the generator's limits may explain part of it
 | 500 sessions/s on six providers: p50; p99 in ms; µs per write | 14.5; 24.8; 526 | 14.4; 24.6; 524 |
 
 The capacity includes its share of reads, so fewer reads let the writes exceed it. The ledger decided at most 0.15% of those rounds. The two columns are from different machines.
-The simulator passed 75,000 seeds.
+The simulator passed 75,000 seeds, and 25,000 with slow links in a build with the proportional gate.
 
 ## Limits
 

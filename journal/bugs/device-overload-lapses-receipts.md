@@ -12,7 +12,7 @@ printed had the exemption `LedgerOutage`. It found no lost write or fork. In two
 were still sent before those rounds. The simulator shows the same collapse without a gate for new devices.
 
 **Partial fix.** [The admission controller](../admission-controller.md) refuses excess devices before their handshake, and they back off. Under load, a receipt [waits for its checkpoint](../receipt-timing.md).
-That fixes the simulated collapse. With it, the script passed 4 of 6 runs on a machine with a load average of over 100, and lapsed 1 and 6 receipts in the others. Its 18 runs with
+That fixes the simulated collapse. With it, the script passed 4 of 6 runs on a machine with a load average of over 100, and lapsed 1 and 6 receipts in the others. In the run with 6, the generator itself hardly ran for over a minute. Its 18 runs with
 two other versions of the controller passed. On an idle machine, [saves still collapse](../admission-controller.md#result) at 3.75 times the capacity.
 
 **Test.** `three_times_the_capacity_in_new_devices_costs_only_the_excess`, and [an expected failure](../../tests/known-bugs/3-protocol/device-overload-lapses-receipts.py).
