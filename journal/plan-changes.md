@@ -37,7 +37,9 @@ The primaries get the old price for one more day, as after a deletion. Otherwise
 | **Hold the write share until two primaries report** | Chosen. Without reports the owner gets everything after 10 minutes, so a failure never costs the owner. |
 
 That left a way around: an owner moved its bucket to three free providers, which refunded the whole escrow. A migration has a final seal, so it needs no reports.
-Paying the old primaries for all bytes written in advance was rejected, because every repair would then shorten an honest user's term. They get only what the new write prices save on those bytes.
+Paying the old primaries for all bytes written in advance was rejected, because every repair would then shorten an honest user's term. The first version paid them the difference of the write prices. An independent test found two bugs in it
+within minutes: a move that was 9% cheaper, with a higher storage price, cut a term from 360 to 190 days, and each move to half the price and back paid for the same bytes again. Now only the move's savings on the
+remaining term are used, and the bytes that they pay for are added to the earned allowance. So the term never falls, and no byte is paid twice.
 A move at equal prices still shifts that income to the new primaries, which averages out, and gains the owner nothing.
 
 ## The grace period under a lapsed plan

@@ -120,11 +120,11 @@ fn deletion_pays_the_primaries_for_the_write_allowance_that_was_used_in_advance(
 }
 
 #[test]
-fn move_to_cheaper_primaries_pays_those_who_leave_for_the_write_allowance_that_was_used_in_advance() {
+fn move_to_cheaper_primaries_pays_the_former_ones_for_the_write_allowance_that_was_used_in_advance() {
     // Each case has the destinations' price factor, the target, the written GiB, and each former primary's millicredits.
     for (factor, target, written_gib, expected) in [
         (0, [3, 4, 5], 100, [500, 500, 500]),
-        (0, [0, 4, 5], 100, [0, 500, 500]),
+        (0, [0, 4, 5], 100, [500, 500, 500]),
         (0, [3, 4, 5], 0, [0; 3]),
         (1, [3, 4, 5], 100, [0; 3]),
         (2, [3, 4, 5], 100, [0; 3]),
@@ -138,6 +138,34 @@ fn move_to_cheaper_primaries_pays_those_who_leave_for_the_write_allowance_that_w
         let earnings = [0, 1, 2].map(|index| harness.get_listing(index).finances.earnings);
         assert_eq!(earnings, expected.map(Credits::from_millis), "{factor} {target:?} {written_gib}");
         assert!(factor == 2 || harness.get_agreement(0).limits.paid_until_ms >= START_TIME_MS + 3000 * DAY_MS);
+    }
+}
+
+#[test]
+fn move_with_lower_write_and_higher_storage_prices_shortens_neither_term_nor_allowance() {
+    let mut harness = Harness::with_bucket();
+    harness.pay_until(3000).unwrap();
+    let (before, mut offer) = (harness.get_agreement(0).limits, create_offer(0, 10));
+    offer.prices.storage_price = Credits::from_millis(29);
+    (3..6).for_each(|index| harness.publish_offer(index, offer.clone()).unwrap());
+    harness.request_migration(1, Some([3, 4, 5])).unwrap();
+    harness.activate_with_usage(1, 0, 190 * GIB);
+    let after = harness.get_agreement(0).limits;
+    assert!(after.paid_until_ms >= before.paid_until_ms && after.write_limit_bytes >= before.write_limit_bytes);
+}
+
+#[test]
+fn repeated_moves_pay_once_for_the_bytes_written_in_advance() {
+    let mut harness = Harness::with_offers();
+    (0..3).for_each(|index| harness.publish_offer(index, create_offer(2, 10)).unwrap());
+    harness.create_buckets(PAYER, 0..1, [0, 1, 2]);
+    harness.pay_until(1000).unwrap();
+    for (epoch, target) in (1..).zip([[3, 4, 5], [0, 1, 2], [3, 4, 5], [0, 1, 2], [3, 4, 5]]) {
+        harness.request_migration(epoch, Some(target)).unwrap();
+        harness.activate_with_usage(1, 0, 50 * GIB);
+        harness.report_step(get_provider(target[0]), MigrationStep::Confirm { bucket: get_bucket_id(0), epoch });
+        assert_eq!(harness.get_listing(0).finances.earnings, Credits::from_millis(10 * 50), "epoch {epoch}");
+        assert!(harness.get_agreement(0).limits.write_limit_bytes > 50 * GIB);
     }
 }
 

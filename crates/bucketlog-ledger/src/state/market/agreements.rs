@@ -266,7 +266,11 @@ impl<S: Store> Ledger<S> {
             self.reprice_payer_terms(source, &old_row, &(*primaries, row.prices), requester == Some(row.payer))?;
             let (view, config) = (self.view(), &self.summary.market.config);
             if self.summary.rules >= RulesVersion::V4 {
-                payments = view.price_advance_writes((source, &old_row), (primaries, &row.prices), written_bytes);
+                // What the move saves pays for the bytes written in advance, so the rest of the term no longer has to.
+                let savings = escrow.saturating_sub(row.get_escrow(view.summary));
+                let paid_bytes;
+                (paid_bytes, payments) = view.price_advance_writes(&old_row, written_bytes, savings);
+                row.write_limit_bytes = row.write_limit_bytes.saturating_add(paid_bytes);
                 escrow -= payments.into_iter().sum();
             }
             let max_period_count = count_periods(config, MAX_TERM_MS);

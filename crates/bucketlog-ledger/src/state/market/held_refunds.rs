@@ -92,27 +92,27 @@ impl<S: Store> Ledger<S> {
 }
 
 impl<S: Store> View<'_, S> {
-    /// Returns what each primary of `source` gets when its bucket moves to `primaries` after `written_bytes`.
-    ///
-    /// The rest of the term pays for the bytes written in advance at the new `prices`. Those who leave get what that saves.
+    /// Returns how many of the bytes that the bucket of `row` has written in advance `budget` pays for, and what each
+    /// primary gets for them.
     pub(super) fn price_advance_writes(
         &self,
-        (source, row): (&BucketRecord, &AgreementRow),
-        (primaries, prices): (&Primaries, &[Prices; 3]),
+        row: &AgreementRow,
         written_bytes: u64,
-    ) -> [Credits; 3] {
+        budget: Credits,
+    ) -> (u64, [Credits; 3]) {
         let mut unpaid_row = row.clone();
         unpaid_row.set_term(self.summary, row.plan, 0);
         let earned_bytes = unpaid_row.get_limits(&self.summary.market.config).write_limit_bytes;
         let used = Plan { quota_bytes: 0, monthly_write_bytes: written_bytes.saturating_sub(earned_bytes) };
-        let [mut old_costs, new_costs] =
-            [&row.prices, prices].map(|all| all.map(|prices| prices.get_monthly_cost(&used)));
-        let savings = old_costs.into_iter().sum::<Credits>().saturating_sub(new_costs.into_iter().sum());
-        for (cost, _) in old_costs.iter_mut().zip(source.primaries.0).filter(|(_, id)| primaries.0.contains(id)) {
-            *cost = Credits::ZERO;
+        let costs = row.prices.map(|prices| prices.get_monthly_cost(&used));
+        let cost: Credits = costs.into_iter().sum();
+        let amount = cost.min(budget);
+        if amount == Credits::ZERO {
+            return Default::default();
         }
-        let mut payments = split_amount(savings.min(row.get_escrow(self.summary)), old_costs.into());
-        std::array::from_fn(|_| payments.next().unwrap_or_default())
+        let paid_bytes = split_amount(Credits(used.monthly_write_bytes.into()), vec![amount, cost - amount]).next();
+        let mut payments = split_amount(amount, costs.into());
+        (paid_bytes.map_or(0, |bytes| bytes.0 as u64), std::array::from_fn(|_| payments.next().unwrap_or_default()))
     }
 
     /// Returns the credits that wait for the primaries' reports.
