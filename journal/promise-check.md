@@ -485,3 +485,76 @@ That step failed for every provider in the first nine, because its new device ne
 - No device sent a false authenticator, and no ledger node a false head. Those features ran only as a part of every write and fresh read.
 - The load was a few hundred calls a second, so `min_threads` set the number of workers, and their growth was not checked. No link was throttled, and the record does not show whether messages overtook each other.
 - No provider tried to pass an audit with fetched blobs, so the leases were checked only for progress.
+
+## The sixth check
+
+A model-run check, by a tester that wrote none of the changes, covered the [receipt rule](receipt-timing.md), the [admission controller](admission-controller.md), the [compact journal](bytes-per-write.md), its
+[parity](journal-parity.md) and [spilling](full-data-directory.md), [link selection](link-selection.md), device keys, shared folders, `mv` and WebDAV. It used the previous checker without a change, and `dev` builds on one machine
+with a load average of 5 to 250. Each disk of a provider with bulk disks was its own tmpfs, which shrank to make it full. The record and the scripts are outside the repository.
+
+### The record
+
+| Commit | Runs of 70 to 200 s | Seeds | SDK calls | Log entries | Completed migrations |
+|---|--:|---|--:|--:|--:|
+| `d5fa4194` | 6 | 901 to 906 | 60,566 | 69,515 | 77 |
+| `fec334a5` | 13 | 911 to 917, and 913 six more times as below | 80,713 | 92,141 | 45 |
+| `975befc2`, the round's last code | 3 | 921 to 923 | 23,831 | 23,308 | 39 |
+
+Two further runs ended early on errors in the script, and were repeated with their seeds. The 179 buckets met 211 power losses, of which 152 discarded bytes, about 250 other kills, 44 pauses, 36 partitions and 10 Byzantine periods.
+Disks were emptied 15 times, restored 3 times and corrupted 10 times, and 15 data directories and 6 bulk disks were lost, 3 of them with spilled segments. Of 68 nearly full data directories, 29 had spilled when the fault ended.
+Three runs had 14 providers, which departed and returned 18 times. Three started from the directories of release 0.3, with four power losses during the upgrade, and read back all 360 earlier blobs. One had 30 Mbit/s for all traffic.
+
+| Promise | Comparisons | Violations |
+|---|--:|--:|
+| A saved write has two primaries' signatures | 71,747 | 0 |
+| No saved write is lost, and each checkpoint has the log's root | 337,440 | 0 |
+| One entry per sequence number, and no duplicate | 1,029,052 | 0 |
+| Damaged data is never served | 486,097 | 0 |
+| A read includes the device's writes; a fresh read, everyone's | 35,104; 18,321 | 0 |
+| A subscription delivers each entry once, in order | 218,385 | 0 |
+| A migration continues the exact root | 154 | 0 |
+| Only granted keys write; read | 184,629; 37,488 | 0 |
+| A timely receipt yields no evidence | 59,236 | 0 |
+| An honest primary passes an audit | 345 | 0 |
+| Every bucket saves and reads back from each primary after the faults | 179 | 0 |
+
+One receipt lapsed, with evidence and no penalty. Its provider was restored from an old copy while the other two primaries' disks were full.
+
+Ten runs also wrote batches of 1,000 entries to six further buckets, outside the record. One entry of each batch was read from each primary and appended again, and all 833 kept their positions.
+**Two of these runs had 1,947 and 1,340 verdicts on late saves,** all with an exemption and without a penalty. Both had starved processors, frequent restarts and a `dispute_retention` of 3 s, which is below the dispute window.
+Four starved runs with the default retention, two of them with the same restarts, had none, nor did two runs with 3 s and free processors. So expired anchors are the likely cause, which was not confirmed.
+
+### Overload
+
+`bucketlog-bench run --providers 4 --ledger-nodes 3 --provider-setting threads=1 --buckets 2000 --sessions N --subscribers 20 --duration 40s --overload` ran with all nodes on two shared cores.
+A provider lost power at 10 s, another was paused at 20 s, and the ledger's leader was killed at 28 s, each for 3 or 4 s.
+
+| Commit | N | Saved | Unsaved | Violations |
+|---|--:|--:|--:|---|
+| `fec334a5` | 150 | 40,758 | 3,161 | None |
+| `975befc2` | 400 | 115,441 | 659 | **Two lapsed receipts**, without a verdict |
+
+Both receipts arrived 32 ms before the power loss was due, and their writes were seen saved 32 and 39 s later. That fits [the open bug](bugs/device-overload-lapses-receipts.md). The run counts as failed, and was not repeated.
+
+### The command line
+
+The first runs with shared folders used a build from before their last commits. A mark † means that the scenario also passed at `975befc2`.
+
+| Scenario | Result |
+|---|---|
+| † A copy of a revoked device's profile runs 19 commands, and tries again after a migration, a restart of all nodes, in a ledger outage, and after an import with and without `--roll-back` | All were refused. It decrypted no later file from an archive, nor did its guest. |
+| † Three devices and a guest append while six more are revoked in turn, under migrations, kills and pauses | In three runs, all 2,135 saved appends read back once. None that a revoked device began afterwards was saved, and those devices decrypted none of 216 later blobs. |
+| 70 revocations; a device empties the account, lowers the plan, or exhausts the pairings; two devices revoke each other; all providers are down during a revocation | The phrase always revoked and enrolled, and new devices read the earliest files. The manual's limit on pairings was twice the real one; corrected. |
+| † Profiles and nodes of release 0.3 are upgraded, and then enroll, revoke, rename, share and import | No loss |
+| † Shared folders with revoked devices, `unshare`, a migration, a ledger outage, imports and `rm`; `share`, `accept`, `import` and `unshare` are killed while two users write; an import interrupts `put -` | No saved file was lost, and no removed member read a later one. |
+| Two users' `sync --watch` in one folder through such faults; `mv` out of it while a member edits | Both directories had the expected files, and no edit was lost. |
+| † `mv` out of a shared folder is killed and repeated | [It failed or nested a copy](bugs/interrupted-mv-out-of-share-nests.md); fixed. |
+| † WebDAV uploads, moves and range reads through a migration, a revocation, outages, `gc` and an import | No loss or wrong answer. With port 0, an import changed the port; fixed. The port still closes briefly then, which refused two requests in one of three runs. The parts of a reply to several ranges are separated by LF, not CRLF. |
+
+### Limits of the check
+
+- No index had more than 3 runs, so no tier was merged. Only merges of the whole index after a migration ran, and no fault was aimed at one.
+- No disk returned `EIO` or hung, and no bulk disk was drained. A power loss reverted file contents, but no rename or removal. The stores of release 0.3 were small.
+- The one equivocation led to no verdict, so it may have had no effect. No clock was wrong.
+- Revoked devices used the unchanged program, and no primary helped them. The browser, the bindings and company payers were not tried.
+- The group commit, the delayed checkpoints and the new TLS and signature code ran only as a part of every write, on one kind of processor.

@@ -15,4 +15,6 @@ were still sent before those rounds. The simulator shows the same collapse witho
 That fixes the simulated collapse. With it, the script passed 4 of 6 runs on a machine with a load average of over 100, and lapsed 1 and 6 receipts in the others. In the run with 6, the generator itself hardly ran for over a minute. Its 18 runs with
 two other versions of the controller passed. On an idle machine, [saves still collapse](../admission-controller.md#result) at 3.75 times the capacity.
 
+[An independent run](../promise-check.md#overload) at `975befc2` lapsed 2 receipts of 115,441 writes, with a power loss, a pause and a ledger failover. Its load was about 2.3 times the rate of its saves.
+
 **Test.** `three_times_the_capacity_in_new_devices_costs_only_the_excess`, and [an expected failure](../../tests/known-bugs/3-protocol/device-overload-lapses-receipts.py).

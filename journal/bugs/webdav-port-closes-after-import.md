@@ -1,0 +1,11 @@
+# The WebDAV server refuses connections briefly after an import
+
+Status: open. Rank 4.
+
+**Found by** the [sixth check](../promise-check.md#the-sixth-check), in one of three runs with three writers.
+
+**Symptom.** Two requests failed with "connection refused" in place of status 503. Later ones succeeded, and no file was lost.
+
+**Cause.** The command follows an import by ending the server and starting it again, which closes the listener.
+
+**Test.** None yet.
