@@ -25,6 +25,7 @@ A model that wrote none of these changes compared each with its predecessor by r
 | `short_scans_of_a_log_match_a_map_during_a_merge` | **Weaker** than its first version in `6f9a868f`. `cafffa76` removed the limit of 20 reads for a scan without a reason, so it no longer checks that a scan skips runs. The comparison of the rows is unchanged. |
 | The tests that delete the journal's parity | As strict. Each keeps its assertions, and `damaged_sector_without_a_footer_stops_nothing_and_loses_no_state` covers the same damage with parity. |
 | `unready-provider-blocks-salvage` | As strict. Its offsets follow the compact record. |
+| `scenario repair` | As strict. The destroyed provider has as many buckets, with the same rate and limit, beside more load on the others. |
 | The deleted `full-data-directory-refuses-writes` | Its replacement tests only the store. The [sixth check](../promise-check.md#the-sixth-check) spilled on real processes, but no test in the repository replaces that part. |
 
 ## Devices, files and others
