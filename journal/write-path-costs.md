@@ -96,3 +96,57 @@ A short run has fewer hits than a long one. With only hits, decompression would 
 
 The rate of one bucket stopped near 38,000 writes/s while the providers used 1.6 cores. **The limit was the load generator.** One SDK client serves a bucket on one task, which took 28 µs per write in a profile on another
 machine. `--clients` now divides a bucket's devices among several clients.
+
+| Offered writes/s | Clients | Saved writes/s | p99, ms |
+|--:|--:|--:|--:|
+| 40,000, on another machine | 1 | 38,500 | 442 |
+| 40,000 | 4 | 39,900; 40,000; 40,100 | 53; 53; 44 |
+| 55,000 | 4 | 55,100 | 151 |
+
+The runs took 5 to 7 s. The target is met by a change of the measurement, and 0.3 was not measured that way.
+
+## Result
+
+These are from one machine, with `measure_setup` of `benchmarks/peers/compare.py`, four CPUs for each node, and `4a2dd017`. The measured runs alternated, and took 5 s after 2 s of warm-up. Tuning runs took 3 s.
+
+| System | In flight | Writes/s | p99, ms | µs per write |
+|---|--:|--:|--:|--:|
+| 0.3, 4 threads | 4,096 | 46,209; 50,241; 48,306 | 169; 159; 162 | 241; 219; 232 |
+| **`4a2dd017`, 6 threads** | 4,096 | 62,110; 58,912; 57,455 | 122; 134; 133 | 171; 177; 185 |
+| The same with profile-guided optimization | 4,096 | 61,566; 67,811; 60,756 | 121; 111; 157 | 167; 152; 162 |
+| **NATS 2.15.1, 12 streams** | 8,192 | 50,951; 58,284; 53,142 | 360; 289; 295 | 142; 128; 130 |
+| `4a2dd017`, 4 threads | 1,024 | 47,907 | 35 | 195 |
+| NATS, 3 streams | 1,024 | 34,677 | 66 | 144 |
+| Tuning: `4a2dd017`, 4; 6 threads | 4,096 | 60,965; 62,922 | 113; 115 | 167; 169 |
+| Tuning: NATS, 6; 12 streams | 4,096 | 50,122; 49,395 | 162; 233 | 127; 137 |
+| Tuning: the same | 8,192 | 53,396; 53,682 | 371; 315 | 126; 128 |
+
+**Both targets are missed: the rate is 1.11 times that of NATS, at 1.36 times its CPU time.** Against 0.3 it is 1.22 and 0.76 times.
+
+The earlier ratio of 1.45 was too favorable. With 1,024 writes in flight, NATS waits for its syncs and uses 5 of its 12 cores. With more, it gains half. Its fastest setup is the largest that was tried, so it may be faster still.
+Twice its rate is now 106,000 writes/s, or 100 µs per write, which is about the roofline. The first estimate, that 60 µs had to go, was wrong.
+
+With 4 to 256 KiB and 1,024 writes in flight, in alternating runs of 3 s:
+
+| System | Writes/s | p99, ms | µs per write |
+|---|--:|--:|--:|
+| 0.3 | 10,700; 10,900; 11,100 | 163; 449; 308 | 847; 763; 794 |
+| `4a2dd017` | 11,200; 11,200; 11,100 | 423; 483; 402 | 616; 590; 596 |
+
+That is 0.75 times the CPU time, where 0.6 is required. Both write about 2 GB/s, so the disk probably limits them. **The median p99 is higher than that of 0.3,** for a reason that was not examined. An earlier profile of 696 µs had 196 in the kernel, 102 in copies,
+81 in BLAKE3, 60 in AES-GCM and 54 in signatures. `benchmarks/large_blobs.py --gigabytes 8` saved 2,101 MB/s beside a probe of 3,730. The output of its second round was lost.
+
+One closed-loop client has a p50 of 2.1 ms with both versions.
+
+### Profile-guided optimization
+
+It gains about 8%, in three runs whose range lies below the default build's. It is not the default, because it builds twice, with a cluster between. These are the steps, for Linux with `rustup component add llvm-tools`:
+
+1. Build `bucketlog` and `bucketlog-bench` with `-Cprofile-generate=DIRECTORY -Cllvm-args=-runtime-counter-relocation -Cllvm-args=-disable-vp`.
+2. Run the benchmark with `LLVM_PROFILE_FILE=DIRECTORY/%c%p.profraw`. Its nodes are killed, so their counters must be mapped to the files, which rules out value profiles. The load was 512 writes of 1 to 16 KiB in flight, a tenth reads, and one thread per provider.
+3. Merge the files with `llvm-profdata merge`, and build with `-Cprofile-use=FILE -Cllvm-args=-disable-vp`.
+
+## Checks
+
+The changes touch no protocol or format. The order of timers with equal deadlines has changed, and 5,000 simulator seeds from 2,000,000,000,000 passed. A cluster with 3,000 writes in flight and `--random-faults --seed 7` saved 307,358 writes
+without a violation. ring's cipher runs only on processors with VAES and without AVX-512. Of the checks here, only the benchmarks had one, and both ends of their connections used ring.

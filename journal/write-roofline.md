@@ -8,7 +8,28 @@ gained 6%. This entry says what a write must cost by cause, so that each further
 Each figure is **measured** (timed), **counted** (from counters or the code) or **estimated** (arithmetic on assumptions). A write's
 cost is the sum over its three providers.
 
+## Today
+
+[The latest measurement](write-path-costs.md#result) replaces this entry's budgets for three providers. With enough writes in flight, NATS saves 53,100 writes/s at 130 µs, so twice its rate allows about 100 µs.
+
+The measured column is one profile of 163 µs without AVX-512, with 4,096 writes of 4 KiB in flight. The roofline is the planned one below.
+
+| Cause | Measured, µs | Roofline | Reason for the difference |
+|---|--:|--:|---|
+| Signature checks and signing | 29 | 45 | 1.29 checks in batches of 25, most with a cached key |
+| BLAKE3 and SHA-256 | 18 | 15 | |
+| AES-GCM | 5 | 11 | VAES. The roofline includes the copies within rustls. |
+| `memmove` and `memset` | 20 | 9 | Messages and round state are copied too, mostly into cold memory. |
+| Kernel | 18 | 11 | A sync of a growing file takes about 250 µs. |
+| Allocator | 10 | | |
+| State machine, store and encoding | 62 | | About 235,000 instructions |
+| **All** | **163** | **92** | |
+
+The first five rows take 90 µs. So NATS's CPU time needs the last two halved, and **twice its rate is out of reach on this processor** with one signature check per write.
+
 ## Conclusions
+
+These and the following sections are from before the new data plane.
 
 - **Twice NATS's rate needs both fewer signature checks and half of the remaining overhead.** Without AVX-512, today's primitive operations take 142 µs, and the budget
   is 152. [Writer authenticators](writer-authenticators.md) lower them to 92. Everything else takes 133 µs today, and may then take 60.
