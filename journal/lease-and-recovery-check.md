@@ -4,17 +4,18 @@ A model that wrote none of the code ran these tests on real processes, with a de
 
 ## Supply leases
 
-Two `bucketlog-bench run`s had 5 providers, 3 ledger nodes, 60 buckets, 100 writes/s with deletions, and one audit a second for 50 s. Peer audits were off. Provider 0 had `outsource` for every blob.
-Neither run had a violation, false evidence or an unsaved write.
+Three `bucketlog-bench run`s had 5 providers, 3 ledger nodes, 60 buckets, 100 writes/s with deletions, and one audit a second for 50 s. Peer audits were off. Provider 0 had `outsource` for every blob.
+The third run names its differences. No run had a violation, false evidence or an unsaved write.
 
 | Further faults | Provider 0: passed, failed, inconclusive | The others |
 |---|--:|--:|
 | A restart, a pause, a partition and a clock offset of other providers; 12 s without a ledger majority; 20 migrations | 0, 23, 0 | 106, 0, 3 |
 | A pause, a wiped disk and a clock offset of provider 0; a partitioned ledger for 12 s; a one-way partition of a peer | 0, 26, 2 | 107, 0, 0 |
+| Half of the blobs dropped, peer audits on, 500 writes/s and no deletions; one peer withholds for 10 s, and another restarts | 0, 24, 0 | 105, 0, 0 |
 
 The three inconclusive results of the first run give the reason that a bucket was changing its primaries.
 
-A third test moved a bucket to such a provider, and then restarted a supplier, paused the ledger for 12 s, and restarted the ledger and both suppliers. The provider answered one release challenge,
+A further test moved a bucket to such a provider, and then restarted a supplier, paused the ledger for 12 s, and restarted the ledger and both suppliers. The provider answered one release challenge,
 and the former primary still had its copy 30 s after the last restart. With an honest provider, the former primary was released.
 
 ## An unconfirmed append at a revocation
@@ -57,7 +58,7 @@ So the [first fix](plan-changes.md#used-allowance-in-a-deletion) repaired two bu
 
 ## Not reached
 
-- A loss of only some blobs, `withhold`, peer audits, more than 1,024 claims, and loads above 100 writes/s.
+- A small loss, more than 1,024 claims, and loads above 500 writes/s.
 - A partition of only the two suppliers from the ledger, and the deletion of a whole bucket during an audit.
 - A withdrawal in a shared folder or through the SDK, and the dispute of a withdrawn entry's receipt.
 - An operator's change that competes with a restoration, and a retired node that runs during `resume`.
