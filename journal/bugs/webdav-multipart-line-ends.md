@@ -1,6 +1,6 @@
 # A WebDAV reply to several ranges has the wrong line ends
 
-Status: open. Rank 4.
+Status: fixed. Rank 4.
 
 **Found by** the [sixth check](../promise-check.md#the-sixth-check).
 
@@ -8,4 +8,6 @@ Status: open. Rank 4.
 
 **Cause.** The library `dav-server` builds that body.
 
-**Test.** None yet.
+**Fix.** The server ignores a request for several ranges, and returns the whole file.
+
+**Test.** `requests_see_other_devices_and_a_failed_one_changes_nothing`. It was not run without the fix.

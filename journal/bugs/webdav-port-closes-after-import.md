@@ -1,6 +1,6 @@
 # The WebDAV server refuses connections briefly after an import
 
-Status: open. Rank 4.
+Status: fixed. Rank 4.
 
 **Found by** the [sixth check](../promise-check.md#the-sixth-check), in one of three runs with three writers.
 
@@ -8,4 +8,6 @@ Status: open. Rank 4.
 
 **Cause.** The command follows an import by ending the server and starting it again, which closes the listener.
 
-**Test.** None yet.
+**Fix.** The listener stays open while the server starts again.
+
+**Test.** `server_follows_an_import_and_ends_writes_with_a_revocation`. It was not run without the fix.

@@ -93,6 +93,8 @@ fn requests_see_other_devices_and_a_failed_one_changes_nothing() {
     other.get_stdout(&["put", "-", "d/page.html"], &contents);
     let range = server.send_request("GET /d/page.html", "Range: bytes=1000000-2999999\r\n", b"");
     assert!(range.status == 206 && range.body == contents[1_000_000..3_000_000]);
+    let ranges = server.send_request("GET /d/page.html", "Range: bytes=0-1,5-6\r\n", b"");
+    assert!(ranges.status == 200 && ranges.body == contents);
     assert!(range.head.contains("content-security-policy: sandbox"), "{}", range.head);
 
     let truncated_body = generate_bytes(2 << 20);
@@ -154,6 +156,10 @@ fn server_follows_an_import_and_ends_writes_with_a_revocation() {
     owner.get_json(&["export", "archive"]);
     owner.get_json(&["import", "archive"]);
     assert_eq!(server.send_request("PUT /file", "", b"refused").status, 503);
+    for _ in 0..50 {
+        TcpStream::connect(&server.address).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
     assert_eq!(read_address(&mut server.process), server.address);
     assert_eq!(server.send_request("PUT /file", "", b"second").status, 204);
     owner.get_json(&["revoke", &key]);

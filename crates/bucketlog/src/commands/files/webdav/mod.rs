@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context as _, Result, ensure};
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::header::{CONTENT_SECURITY_POLICY, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::header::{CONTENT_SECURITY_POLICY, RANGE, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS};
 use axum::http::{HeaderValue, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::serve::ListenerExt;
@@ -42,9 +42,9 @@ pub struct WebDavOptions {
     /// The file with the password of the user `bucketlog`
     #[arg(long, value_name = "FILE")]
     password_file: PathBuf,
-    /// What port 0 has become. The server starts again after an import, and keeps it.
+    /// The server starts again after an import. Connections wait here meanwhile.
     #[arg(skip)]
-    bound_address: Arc<OnceLock<SocketAddr>>,
+    listener: Arc<OnceLock<std::net::TcpListener>>,
 }
 
 struct Server {
@@ -64,10 +64,12 @@ fn parse_loopback_address(text: &str) -> Result<SocketAddr> {
 
 pub async fn serve_webdav(context: &Context, namespace: &Namespace, options: WebDavOptions) -> Result<()> {
     let password_hash = blake3::hash(read_password(&options.password_file)?.as_bytes());
-    let address = options.bound_address.get().unwrap_or(&options.listen);
-    let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
-    let address = listener.local_addr()?;
-    let url = format!("http://{}/", options.bound_address.get_or_init(|| address));
+    if options.listener.get().is_none() {
+        let listener = TcpListener::bind(options.listen).await;
+        _ = options.listener.set(listener.with_context(|| format!("cannot listen on {}", options.listen))?.into_std()?);
+    }
+    let listener = TcpListener::from_std(options.listener.wait().try_clone()?)?;
+    let url = format!("http://{}/", listener.local_addr()?);
     let text = format!("Serving the files at {url} for the user {USER_NAME}. Ctrl-C stops the server.");
     context.print_result(json!({ "url": url }), &text)?;
     let (replacement, mut replacements) = mpsc::channel(1);
@@ -114,7 +116,11 @@ async fn handle_request(State(server): State<Arc<Server>>, request: Request) -> 
 }
 
 /// Starts from a fresh checkpoint, so the response reflects every write that any device saw saved.
-async fn run_request(server: &Server, request: Request) -> Result<Response, FileError> {
+async fn run_request(server: &Server, mut request: Request) -> Result<Response, FileError> {
+    // The library's multipart bodies have the wrong line ends, and HTTP allows the whole file in their place.
+    if request.headers().get(RANGE).is_some_and(|ranges| ranges.as_bytes().contains(&b',')) {
+        request.headers_mut().remove(RANGE);
+    }
     let destination = parse_destination(&request)?;
     let path = parse_uri(request.uri()).unwrap_or_default();
     server.namespace.refresh_path(&path).await?;
