@@ -81,6 +81,9 @@ examined; about that many go to the buckets of both the killed and the withholdi
 | The same if it fetches on demand, s | 36.5, 37.3 | 35.3, 40.6 | 39.8, 40.2, 35.6 |
 | Slowest audit, s | 95, 177 | 108, 108 | 49, 39, 52 |
 
+One later run at `975befc2`, with the [supply leases](supply-leases.md) and the new data plane, shared its machine with the test suite. All 844 healthy primaries passed, the first verdicts took 38.0 and 36.5 s,
+21 of the 24 audits of those two had evidence, and none was inconclusive.
+
 The old code already met the required 95% and 60 s in this mix, because only one of its four faults is silence. With the same faults on 12 providers and an overloaded
 machine, the healthy primaries' share rose from 84.0% to 97.2%, and the reasons that the report listed for the rest were buckets with two faulty primaries.
 
