@@ -80,7 +80,9 @@ impl Vault {
         let mut writes = self.copy_local_chunks(writes, local_chunks, &results).await;
         for attempt in 1..=MAX_ATTEMPTS {
             let write_pack = |writes| self.clone().write_pack(writes, results.clone());
-            let mut failures = run_transfers(group_writes(std::mem::take(&mut writes)).into_iter().map(write_pack));
+            let run_packs = |packs: Vec<_>| run_transfers(packs.into_iter().map(write_pack));
+            let [small_packs, large_packs] = group_writes(std::mem::take(&mut writes));
+            let mut failures = run_packs(small_packs).chain(run_packs(large_packs));
             while let Some(result) = failures.next().await {
                 let Err((error, failed_writes)) = result else { continue };
                 self.refresh().await?;
@@ -176,12 +178,14 @@ fn list_writes(
 }
 
 /// Groups `writes` by pack. The packs of the largest files come last, so that those cannot fill the disk before the
-/// others are written.
-fn group_writes(writes: Vec<ChunkWrite>) -> Vec<Arc<[ChunkWrite]>> {
+/// others are written. The first list has the packs with a small file, and must end before the second starts.
+fn group_writes(writes: Vec<ChunkWrite>) -> [Vec<Arc<[ChunkWrite]>>; 2] {
     let mut packs = BTreeMap::<u64, Vec<ChunkWrite>>::new();
     writes.into_iter().for_each(|write| packs.entry(write.location.pack).or_default().push(write));
     let mut packs: Vec<Arc<[ChunkWrite]>> = packs.into_values().map(Arc::from).collect();
     let get_size = |write: &ChunkWrite| write.download.plan.item.node.size().max(PACK_BYTES as u64);
     packs.sort_by_cached_key(|writes| writes.iter().map(get_size).min());
-    packs
+    let has_small_file = |writes: &Arc<[ChunkWrite]>| writes.iter().any(|write| get_size(write) == PACK_BYTES as u64);
+    let large_packs = packs.split_off(packs.partition_point(has_small_file));
+    [packs, large_packs]
 }
