@@ -97,13 +97,14 @@ lint_all_workspaces() {
 }
 
 check_dependencies() {
-  if ! hash cargo-deny cargo-machete 2> /dev/null; then
+  if ! hash cargo-deny cargo-machete lychee 2> /dev/null; then
     run_step micromamba create --yes --quiet --prefix "$CARGO_TARGET_DIR/tools" --override-channels --channel conda-forge \
-      cargo-deny=0.19 cargo-machete=0.9
+      cargo-deny=0.19 cargo-machete=0.9 lychee=0.23
   fi
   run_step cargo deny check licenses
   run_step cargo machete crates fuzz benchmarks bindings/uniffi
   run_step promtool test rules packaging/monitoring/alerts.test.yml
+  git ls-files '*.md' | run_step lychee --offline --include-fragments --no-progress --files-from -
 }
 
 check_portability() {

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks a `bucketlog-bench run --history FILE` record against the promises of docs/guarantees.md.
+"""Checks a `bucketlog-bench run --history FILE` record against the promises of docs/reference/guarantees.md.
 
 It shares no code with the load generator's own checker, and sees only what clients sent and received. It prints one
 JSON object, and exits 3 if there is a violation. Memory is about 0.7 KB per operation.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Offers a peak of separate devices between two periods of normal load, and prints one line of figures.
 
-    benchmarks/device_overload.py --normal-rate 150 --peak-rate 900 -- --providers 3 --server-cpus 0
+    benchmarks/device_overload.py --normal-rate 150 --peak-rate 900 -- --providers 3 --server-cpus 0 --ledger-cpus 1
 
 Rates are new sessions per second. A session is a fresh read and 8 writes about a second apart. The arguments after `--`
 go to `bucketlog-bench run`, which checks every answer. The capacity is the highest peak with a normal p99.

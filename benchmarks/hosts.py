@@ -16,6 +16,7 @@ import argparse
 import hashlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -67,8 +68,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--executable", default="bucketlog")
     parser.add_argument("--bench-executable", default="bucketlog-bench")
     parser.add_argument("--fault-dir", type=Path, help="enables faults in this host's providers, and gets their state")
+    parser.add_argument("--trace-dir", type=Path, help="receives each provider's NAME.csv; see time-budget/record.py")
     parser.add_argument("--first-port", type=int, default=7400)
     parser.add_argument("--window", default="60s", help="the length of a leader's window")
+    parser.add_argument("--repair-delay-ms", type=int, help="time offline after which a provider's buckets move")
     for role in ["provider", "ledger"]:
         parser.add_argument(f"--{role}-setting", action="append", default=[], help="a TOML line, such as threads=2")
     arguments = parser.parse_args()
@@ -116,6 +119,8 @@ def create_genesis(arguments: argparse.Namespace, nodes: list[Node]) -> None:
         ledger_nodes = [node for node in nodes if node.role == "ledger"]
         identities = [init_node(arguments, node, Path(directory, node.name))["identity"] for node in ledger_nodes]
     genesis = run_command(arguments, "ledger", "genesis", "--test-network", "--window", arguments.window, *identities)
+    if arguments.repair_delay_ms:
+        genesis = re.sub(rb'("repair_delay_ms": *)[0-9]+', rb"\g<1>%d" % arguments.repair_delay_ms, genesis)
     write_file(arguments.dir / "network.json", genesis)
 
 
@@ -155,6 +160,10 @@ def start_node(arguments: argparse.Namespace, node: Node) -> None:
         if arguments.fault_dir and node.role == "provider":
             create_fault_directory(arguments.fault_dir / node.name)
             command = [arguments.bench_executable, *command[1:], "--fault-directory", arguments.fault_dir / node.name]
+        elif arguments.trace_dir and node.role == "provider":
+            arguments.trace_dir.mkdir(parents=True, exist_ok=True)
+            trace_file = arguments.trace_dir / f"{node.name}.csv"
+            command = [arguments.bench_executable, *command[1:], "--trace-file", trace_file]
         with open(arguments.log_dir / f"{node.name}.log", "ab") as log:
             process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         (arguments.log_dir / f"{node.name}.pid").write_text(str(process.pid))

@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""Measures latency against load on one cluster of 3 million buckets. See docs/performance.md for the commands."""
+"""Measures latency against load on one cluster of 3 million buckets, and plots it or the curves of peers/compare.py."""
 
 import argparse
 import csv
+import html
+import itertools
 import json
 import math
 import random
@@ -16,6 +18,8 @@ ZIPF_EXPONENT = 0.99
 STEPS = [("uniform", 40_000, 16), ("zipf", 40_000, 11), ("uniform", 10_000, 4), ("uniform", 20_000, 4)]
 STEPS += [("uniform", 30_000, 4), ("uniform", 50_000, 7), ("uniform", 55_000, 7), ("uniform", 60_000, 7)]
 GAP_SECONDS = 1
+TICK_RATE = 10_000
+COLORS = ["#1f77b4", "#d62728", "#2ca02c", "#7f7f7f"]
 
 
 def iterate_steps() -> Iterator[tuple[str, int, int, int]]:
@@ -43,7 +47,7 @@ def print_summary() -> None:
         latency_ms = (row["end_us"] - row["start_us"]) / 1000 if row["result"] == "ok" else math.inf
         latencies_by_second.setdefault(row["start_us"] // 10**6, []).append(latency_ms)
     print("popularity,writes_per_second,p50_ms,p99_ms")
-    for popularity, rate, start, end in iterate_steps():
+    for popularity, rate, start, end in sorted(iterate_steps()):
         latencies = sorted(value for second in range(start + 1, end) for value in latencies_by_second.get(second, []))
         if latencies:
             print(
@@ -52,25 +56,31 @@ def print_summary() -> None:
 
 
 def print_plot() -> None:
-    """Reads a summary from stdin, and prints its uniform steps as SVG, with a logarithmic axis of 1 ms to 100 s."""
-    rows = [row for row in csv.DictReader(sys.stdin) if row["popularity"] == "uniform"]
-    rows.sort(key=lambda row: int(row["writes_per_second"]))
+    """Reads CSV with a series name, writes per second, p50 and p99 from stdin, and prints the latencies as SVG."""
+    series: dict[str, list[list[float]]] = {}
+    for name, *values in list(csv.reader(sys.stdin))[1:]:
+        series.setdefault(name, []).append([float(value) for value in values])
+    tick_count = math.ceil(max(row[0] for rows in series.values() for row in rows) / TICK_RATE)
     print('<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 640 380" font-family="sans-serif" font-size="13">')
-    print('<rect width="640" height="380" fill="white"/><text x="290" y="372">Offered writes/s</text>')
-    for exponent in range(6):
-        y = 330 - 60 * exponent
-        print(
-            f'<path d="M90 {y}H600" stroke="#ddd"/>'
-            f'<text x="84" y="{y + 4}" text-anchor="end">{10**exponent:,} ms</text>'
-        )
-    x_values = [40 + int(row["writes_per_second"]) * 9 // 1000 for row in rows]
-    for x, row in zip(x_values, rows, strict=True):
-        print(f'<text x="{x}" y="350" text-anchor="middle">{int(row["writes_per_second"]):,}</text>')
-    for name, color in (("p50", "#1f77b4"), ("p99", "#d62728")):
-        y_values = [round(330 - 60 * math.log10(min(max(float(row[f"{name}_ms"]), 1), 1e5))) for row in rows]
-        points = " ".join(f"{x},{y}" for x, y in zip(x_values, y_values, strict=True))
-        print(f'<polyline points="{points}" fill="none" stroke="{color}" stroke-width="2"/>')
-        print(f'<text x="{x_values[-1] + 8}" y="{y_values[-1] + 4}" fill="{color}">{name}</text>')
+    print('<rect width="640" height="380" fill="white"/>')
+    print('<text x="345" y="372" text-anchor="middle">Writes/s. Solid lines are p99, and dashed lines are p50.</text>')
+    for exponent in range(5):
+        y = 330 - 75 * exponent
+        print(f'<path d="M90 {y}H600" stroke="#ddd"/>')
+        print(f'<text x="84" y="{y + 4}" text-anchor="end">{10**exponent:,} ms</text>')
+    for index in range(tick_count + 1):
+        print(f'<text x="{90 + 510 * index // tick_count}" y="350" text-anchor="middle">{index * TICK_RATE:,}</text>')
+
+    def format_point(rate: float, latency_ms: float) -> str:
+        y = 330 - 75 * math.log10(min(max(latency_ms, 1), 1e4))
+        return f"{90 + 510 * rate / (tick_count * TICK_RATE):.0f},{y:.0f}"
+
+    for index, ((name, rows), color) in enumerate(zip(series.items(), itertools.cycle(COLORS))):
+        for column, dashes in ((1, "5 4"), (2, "none")):
+            points = " ".join(format_point(row[0], row[column]) for row in rows)
+            print(f'<polyline points="{points}" fill="none" stroke="{color}" stroke-width="2"', end=" ")
+            print(f'stroke-dasharray="{dashes}"/>')
+        print(f'<text x="{90 + 130 * index}" y="20" fill="{color}">{html.escape(name)}</text>')
     print("</svg>")
 
 

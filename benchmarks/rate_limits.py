@@ -9,6 +9,7 @@ A link limit applies to all that a provider sends from its port, which includes 
 """
 
 import argparse
+import itertools
 import json
 import os
 import signal
@@ -23,6 +24,7 @@ from typing import Any, NamedTuple
 DISK_IOPS = 150
 DISK_BYTES_PER_SECOND = 200 * 10**6
 DISK_BYTES = 64 << 30
+READ_BACK_SPEED_FACTOR = 1000
 SECTOR_BYTES = 512
 SAMPLE_INTERVAL_SECONDS = 0.2
 CGROUP_V1_ROOT = Path("/sys/fs/cgroup/blkio")
@@ -40,7 +42,7 @@ def run_command(*arguments: object) -> str:
     return subprocess.run(list(map(str, arguments)), check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
 
 
-def create_disk(stack: ExitStack, image_path: Path, mount_path: Path, cgroup: Path) -> Path:
+def create_disk(stack: ExitStack, image_path: Path, mount_path: Path) -> Path:
     """Returns the new disk's directory in sysfs."""
     with image_path.open("wb") as file:
         file.truncate(DISK_BYTES)
@@ -50,15 +52,18 @@ def create_disk(stack: ExitStack, image_path: Path, mount_path: Path, cgroup: Pa
     mount_path.mkdir(parents=True)
     run_command("mount", "-o", "noatime", device, mount_path)
     stack.callback(run_command, "umount", "--lazy", mount_path)
-    directory = Path("/sys/block", Path(device).name)
-    number = (directory / "dev").read_text().strip()
-    for direction in ("read", "write"):
-        for unit, limit in (("iops", DISK_IOPS), ("bps", DISK_BYTES_PER_SECOND)):
-            if cgroup.parent == CGROUP_V1_ROOT:
-                (cgroup / f"blkio.throttle.{direction}_{unit}_device").write_text(f"{number} {limit}")
-            else:
-                (cgroup / "io.max").write_text(f"{number} {direction[0]}{unit}={limit}")
-    return directory
+    return Path("/sys/block", Path(device).name)
+
+
+def limit_disks(disks: list[Path], cgroup: Path, factor: int) -> None:
+    """Limits each disk to `factor` times the rates of a hard disk."""
+    limits = {"iops": DISK_IOPS * factor, "bps": DISK_BYTES_PER_SECOND * factor}
+    for disk, direction, (unit, limit) in itertools.product(disks, ("read", "write"), limits.items()):
+        number = (disk / "dev").read_text().strip()
+        if cgroup.parent == CGROUP_V1_ROOT:
+            (cgroup / f"blkio.throttle.{direction}_{unit}_device").write_text(f"{number} {limit}")
+        else:
+            (cgroup / "io.max").write_text(f"{number} {direction[0]}{unit}={limit}")
 
 
 def limit_links(cluster_path: Path, megabits_per_second: int) -> None:
@@ -121,7 +126,8 @@ def print_usage(report: dict[str, Any], samples: list[Sample], megabits_per_seco
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--bench", default="target/release/bucketlog-bench")
-    parser.add_argument("--dir", default="/var/tmp", help="the parent of the nodes' directories and the disks' images")
+    parser.add_argument("--dir", default="/var/tmp", help="the parent of the nodes' directories")
+    parser.add_argument("--image-dir", default="/dev/shm", help="the parent of the disks' images, on another device")
     parser.add_argument("--providers", type=int, default=6)
     parser.add_argument("--disks", type=int, default=0, help="the bulk disks of each provider")
     parser.add_argument("--link-mbit", type=int, default=0, help="the rate at which each provider sends")
@@ -134,14 +140,16 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with ExitStack() as stack:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.dir)))
+        images = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=options.image_dir)))
         cgroup = (CGROUP_V1_ROOT if CGROUP_V1_ROOT.exists() else CGROUP_V1_ROOT.parent) / f"bucketlog-{os.getpid()}"
         cgroup.mkdir()
         stack.callback(cgroup.rmdir)
         disks = [
-            create_disk(stack, root / f"{provider}-{index}.image", root / f"provider-{provider}/{index}", cgroup)
+            create_disk(stack, images / f"{provider}-{index}.image", root / f"provider-{provider}/{index}")
             for provider in range(options.providers)
             for index in range(options.disks)
         ]
+        limit_disks(disks, cgroup, 1)
         command: list[str | Path] = ["sh", "-c", 'echo $$ > "$0" && exec "$@"', cgroup / "cgroup.procs", options.bench]
         command += [*options.arguments, "--json", "--dir", root, "--providers", str(options.providers)]
         report_file = stack.enter_context((root / "report.json").open("w+"))
@@ -155,13 +163,15 @@ def main() -> None:
             time.sleep(SAMPLE_INTERVAL_SECONDS)
             process.poll()
             sys.stderr.write(progress := log_file.read())
-            # Neither filling the buckets nor reading them back is limited.
+            # The links are not limited while the buckets are filled. Nothing is limited while they are read back.
             if options.link_mbit and not has_links and "saved/s" in progress:
                 limit_links(next(root.glob("*/cluster.json")), options.link_mbit)
                 has_links = True
             samples.append(take_sample(disks))
-            if has_links and "checking" in progress:
-                run_command("tc", "qdisc", "del", "dev", "lo", "root")
+            if "checking" in progress:
+                limit_disks(disks, cgroup, READ_BACK_SPEED_FACTOR)
+                if has_links:
+                    run_command("tc", "qdisc", "del", "dev", "lo", "root")
         report_file.seek(0)
         if text := report_file.read():
             print_usage(json.loads(text), samples, options.link_mbit)

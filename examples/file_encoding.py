@@ -1,4 +1,4 @@
-"""Validates the JSON form of the structures in docs/formats.md, and converts it to their Borsh encoding."""
+"""Validates the JSON form of the structures in crates/bucketlog-proof/README.md, and encodes it with Borsh."""
 
 import re
 from decimal import Decimal

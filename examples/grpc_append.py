@@ -5,8 +5,9 @@
         ledger.proto provider.proto
     python examples/grpc_append.py ~/.local/share/bucketlog/cluster/network.json "some ciphertext"
 
-docs/rpc.md specifies the calls and certificates, and docs/formats.md the signed bytes. The example uses a new key each
-time, does not encrypt, and needs a test network, where a new account has credits.
+crates/bucketlog-rpc/README.md specifies the calls and certificates, and crates/bucketlog-proof/README.md the signed
+bytes. The example uses a new key each time, does not encrypt, and needs a test network, where a new account has
+credits.
 """
 
 import io

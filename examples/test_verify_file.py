@@ -110,7 +110,9 @@ class AgreementTest(unittest.TestCase):
                 self.assertEqual(is_valid_signature(key, signature), expected == "true")
 
     def test_verifier_knows_every_documented_entry_kind(self) -> None:
-        (line,) = re.findall(r"^EntryKind .*", (REPOSITORY / "docs/formats.md").read_text(), re.MULTILINE)
+        (line,) = re.findall(
+            r"^EntryKind .*", (REPOSITORY / "crates/bucketlog-proof/README.md").read_text(), re.MULTILINE
+        )
         expected = {name: (int(tag), None) for tag, name in re.findall(r"(\d+) (\w+)", line)}
         self.assertEqual(ENUMERATIONS["EntryKind"], expected)
 

@@ -1,4 +1,4 @@
-"""Verifies proof, receipt, continuity and evidence files as docs/formats.md specifies, with no code of the product.
+"""Verifies proofs, receipts and evidence as crates/bucketlog-proof/README.md specifies, with no code of the product.
 
 Usage: verify_file.py NETWORK_FILE FILE...
 """
@@ -93,7 +93,7 @@ def verify_consistency(old_size: int, old_root: bytes, new_size: int, new_root: 
 
 
 def verify_signature(key: str, digest: bytes, signature: str) -> None:
-    """Applies ZIP-215 and rejects keys of small order, as docs/formats.md specifies. OpenSSL has other rules."""
+    """Applies ZIP-215 and rejects keys of small order, as the format specifies. OpenSSL has other rules."""
     message, key_bytes = b"\x09bucketlog" + digest, bytes.fromhex(key)
     is_small_order = ed_verify(IDENTITY_SIGNATURE, message, key_bytes)
     if is_small_order or not ed_verify(bytes.fromhex(signature), message, key_bytes):

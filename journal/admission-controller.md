@@ -12,7 +12,7 @@ Before the controller, at `13070e57`, a peak of 600 sessions per second, which i
 
 ## Design
 
-`AdmissionController` has no I/O or clock, and each simulated provider runs one. [provider.md](../docs/provider.md#overload) has its rules.
+`AdmissionController` has no I/O or clock, and each simulated provider runs one. [The documentation](../crates/bucketlog-provider/README.md#overload) has its rules.
 
 | Limiter | Now |
 |---|---|
@@ -82,7 +82,7 @@ descriptors, and almost nothing was saved. Latency was not normal 20 s after the
 
 The likely cause is that the refusals themselves exceed the core. Connections then wait to be accepted, and a device takes a late handshake for an unreachable provider: it opens a second one, and does not
 back off. One run of a debug build supports the first part: it saved about 900 writes per second while the accept queues grew to 500 connections, and 1,600 to 2,600 once the arrivals
-had ended. The generator's limits may explain the rest. The next steps are to count a handshake that times out as a refusal, a longer backoff, and a refusal without a task.
+had ended. The generator's limits may explain the rest. [A later profile](device-backlog.md) showed that the generator's limits caused the collapse, and led to a second gate and a longer backoff.
 
 | Other loads | Before the controller | Now |
 |---|--:|--:|
@@ -93,10 +93,26 @@ had ended. The generator's limits may explain the rest. The next steps are to co
 The capacity includes its share of reads, so fewer reads let the writes exceed it. The ledger decided at most 0.15% of those rounds. The two columns are from different machines.
 The simulator passed 75,000 seeds, and 25,000 with slow links in a build with the proportional gate.
 
+## Overdue receipts
+
+The gate treated a device that held a receipt of a failed primary [like any new device](bugs/device-overload-lapses-receipts.md). A provider decides before the key exchange, and so sees only the address and the `ClientHello`.
+
+| Option | Outcome |
+|---|---|
+| The holder of a receipt reconnects every 100 ms | Not built. A closed gate admits about 1% of the attempts, so it would remain a lottery, and add refusals. |
+| The `ClientHello` carries the receipt | Not built. Checking it costs about as much as the handshake, and it would show the bucket to the network. |
+| A hint from the moment of the receipt | Not built. Near saturation most writes are late by the SDK's 180 ms, so every admitted device would get two further handshakes. |
+| **A hint, as a further ALPN name, once the receipt is 3 s old** | Chosen. Nothing verifies it. A liar gets a handshake within its address's rate, as any gRPC client does. |
+
+Without the hint, 16 of the 20 writes in the simulator's test were unsaved 8 s after their receipts. With it, none is.
+On real processes, three providers on one core got 300 sessions per second, which was slightly above their capacity. One withheld its proposals for 1 s, lost power, and returned after 4 s.
+`d1672916` lapsed 38 receipts. With the hint, every write with a receipt was saved, the slowest after 11.4 s. Those are single runs on a busy machine.
+
+The appends of such a connection also have a larger margin above the limit on work in progress, and the SDK no longer lengthens the pauses of an append that has a receipt.
+The hint belongs to a pending append. A restarted program that repeats an append, or checks a stored receipt, connects as a new device.
+
 ## Limits
 
-- After a peak, the backlog competes with new devices until it has been served or has timed out. Serving first attempts first would end that sooner. It was not built, because a device that was
-  refused once would then stay out for the whole overload.
-- A refusal still costs a TCP connection. A device that stays out for 23 s causes about seven.
+- A refusal still [costs a TCP connection](device-backlog.md).
 - In a model whose load follows an admission 250 ms late and all at once, the gate oscillates and saves 80% to 82%. A lower growth factor or a gradual closing gave 81% to 87%.
 - A client that has too little CPU time to read its replies gives up on writes that have receipts, and the benchmark counts those as lapsed. That happened on a machine with a load average of over 100.

@@ -51,7 +51,7 @@ That peak of 2.15 came from one run on a loaded machine, and the benchmark's che
 
 On an idle machine, 89434b2 used 1.38 to 1.72 times the live bytes, and 4fc9faa 1.33 to 1.63, with no change to compaction. The peak exceeds twice only while the
 compaction thread lacks CPU: 2.2 at a load average of 248. Slowing writes until compaction catches up would bound that, but was not built, because it trades latency for space that is freed anyway.
-[deletion.md](../docs/deletion.md#disk-use) has the runs. On the idle machine, the checker's first version reported false violations when a log was collapsed while it was read back.
+[The documentation](release-0.3-figures.md#disk-use-with-deletions) has the runs. On the idle machine, the checker's first version reported false violations when a log was collapsed while it was read back.
 It now reads such a log again.
 
 ## What went wrong in copies

@@ -55,3 +55,15 @@ deleted subtrees. [Packs](packs.md) have since removed most of it.
 
 With fixed 1 GiB segments a small provider could free nothing. A segment is now a sixteenth of the journal and at least
 16 MiB. Each new one costs a directory sync, so it also lasts at least a second. That last rule's gain was not measured.
+
+## One thread, and the order of segments
+
+At 2,000 writes and as many deletions a second, a store of 100,000 live blobs read 54,000 to 60,000 index blocks a second, against 100 without moves and compaction. The page cache held them all, and compaction kept up.
+
+A full provider's index is 195 GB, so a record in an old segment costs about two reads of the SSD. The rest is arithmetic, at 0.1 ms a read. Freeing 4,000 records a second from segments that are a fifth garbage copies 16,000 and takes 3.2 s of each second.
+One thread keeps up only once the segments that it takes are about 45% garbage. That costs space on the SSD, and is stable if it takes the emptiest.
+
+It did not: it took the *oldest* segment that qualified. So while old segments kept it busy, those of the latest move would have kept their blobs, 60 MB a second, until the disk was full. Those now come first, since each lookup there frees 30 KB instead of a few hundred bytes, and
+old segments follow by their share of garbage. `moved_blobs_leave_the_journal_before_an_old_segment_is_compacted_again` fails with the old order. No run had an index larger than memory, so the gain is not measured.
+
+Several threads were not built. Packing relies on being the only writer of packs, and the new order turns a lack of time into garbage instead of refused writes.

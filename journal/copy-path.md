@@ -142,3 +142,56 @@ A large bucket is contiguous for a whole segment, so a source reads one disk at 
 The write of 1.8 s is not explained. In that run the images and all journals shared one real disk, and the images were mounted with `discard`. It did not recur with the files in memory.
 
 The run of 50,000 buckets was sized for 200,000 extents, or 133 s. Its writes add an extent to each bucket in every window, which probably doubled that. The ledger opens at most 400 repairs a second, so buckets of a few entries can never reach the disks' limit.
+
+## The pause of 1.8 s, and what waits for a hard disk
+
+The images of the rate-limited disks now are in memory, because a hard disk shares no device with the journal. With no change to the provider, three runs on 32 idle cores moved 2.7 GB of real-size blobs from two disks each:
+
+| Run | Slowest write | Copy | Share of the disks' limit |
+|---|--:|--:|--:|
+| 1 | 133 ms | 196 MB/s | 62% |
+| 2 | 92 ms | 165 MB/s | 58% |
+| 3 | 121 ms | 170 MB/s | 57% |
+
+So the 1.8 s probably came from the images' writes and discards on the journals' disk. That is an inference: the old setup was not run again.
+
+Reading the code showed one real wait. All reads for peers shared four threads, in arrival order, and a fetch takes its turn two or three times. A batch of small buckets holds a thread for about 100 seeks. So the tail of a sealed log, or a round that a
+follower had missed, queued behind the copies although it is in the journal, and writes wait for both.
+
+| Option | Outcome |
+|---|---|
+| More threads | Not built again. Any number fills up while the disks are the limit. |
+| The caller marks a fetch as urgent | Not built. It changes the protocol, and the caller does not know where the entries are. |
+| **Try the read without moved blobs, and repeat it on separate threads if it needs one** | Chosen. It extends the mode in which devices' reads try memory first. A read of moved blobs looks up its rows twice. |
+
+`fetch_from_the_journal_does_not_wait_for_copies_from_a_bulk_disk` blocks the disk under 8 fetches. Without the change, a fetch from the journal returned only after all 8 had timed out. A read of a journal segment that has spilled to a bulk disk still takes one of the four threads.
+
+**Runs that gave nothing.** On the idle machine, both the repair of 50,000 buckets and the migration of 10 million entries exceeded the 330 s that they were given. On the busy one, a repair of 10,000 buckets had up to 30,000 writes in flight and
+a p99 of 4 s for the other buckets. That looked like a stall, but the workers had run for 15 s and waited 62 s for a core.
+
+## Ten million entries, and the repair of 50,000 buckets
+
+These are single runs of `2f19115c` on 32 cores without AVX-512. The first two ran at the same time on separate cores, beside a benchmark of the store, and the host delayed the machine's cores for 518 s in all, or 6% of their CPU time. The repairs read back
+only 1,000 buckets. No run had an unsaved write or a violation.
+
+`rate_limits.py --dir /dev/shm --link-mbit 1000 -- scenario migration --scale 2` moved 10,004,320 entries in 17.5 s, on 15 cores. That is 79 MB/s of blobs and 75% of the links. The slowest write took 120 ms. The journals were in memory.
+
+The repairs ran `rate_limits.py --disks 4 -- scenario repair --bucket-entries 16 --blob-size 1000..4000 --provider-setting move_window_bytes=67108864`, under 3,000 writes a second. The first had 13 cores, and all 11 nodes' journals on one disk. The others had `--scale 0.2`,
+15 cores, journals in memory, and no [pacing](repair-pacing.md). The p99 is that of the other buckets.
+
+| Run | Buckets a second | Share of 20 disks' limit | p99 before, ms | With the provider dead | During the repair | Slowest write to a repaired bucket |
+|---|--:|--:|--:|--:|--:|--:|
+| **50,002 buckets, in 346 s** | 145 | **39%** | 22 | 33 | **107** | 431 |
+| 10,004 buckets, four shared read threads | 254 | 33% | 9.6 | 9.9 | 19.4 | 219 |
+| Four separate threads for moved blobs | 347 | 40% | 8.0 | 7.3 | 15.9 | 166 |
+| Two for each disk, which is the default | 295 | 37% | 7.8 | 9.4 | 16.7 | 210 |
+
+**Both targets are missed:** 50% of the disks' limit, and 1.5 times the p99, which rose 4.8 times in the first run and twice in the others. The run with shared threads overlapped the end of the first, so the gain of separate threads is not certain. Eight threads gained nothing
+over four here; 12 disks were not tried.
+
+**The rate.** The disks' limit was 3,000 reads a second, and a bucket took about 8, so the limit is 380 buckets a second. The ledger opens between 80 and 400. With buckets this small, its pace and not the copy is probably what stands in the way. Earlier runs with 10 or 12 disks and
+more extents in a bucket reached 80% to 89%.
+
+**The p99.** Separate threads did not change its ratio, so the other buckets do not wait for a hard disk's queue. It doubles with all journals in memory too. The nodes used 4.6 cores before the failure and 8.6 during the repair. In a profile on the busy machine, the five ledger nodes took
+about a third of the CPU time, each provider did its rounds and repairs on one worker, and no function had over 5%. So the likely causes are that worker's queue and, in the first run, the shared disk and the host. No trace confirms that. Five sixths of this load is on the dead provider's
+buckets, whose rounds the ledger decides, against a twentieth at full size.

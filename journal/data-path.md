@@ -55,7 +55,7 @@ adds one change to the row above. `x/` in `4368382` has the variants and the com
 | A step also prefetches its rounds, and a single entry is decoded without a list | 244, 251, 261 | 39,900 |
 
 Only the total of the first six is outside the noise. The last row is not, and was dropped. The path cache stays for its count of hashes;
-this is the [second time](round-cost.md#data-layout-of-the-state-machine) that timing could not show its gain.
+this is the [second time](round-cost.md) that timing could not show its gain.
 
 One bucket, with 4 threads per provider and blobs of 64 to 4,096 bytes, in three runs of 3 s:
 

@@ -12,7 +12,7 @@ IndexedDB is asynchronous, so the client's synchronous `StateStore` could not be
 |---|---|
 | Run each blocking closure inside one IndexedDB transaction, behind a file-like API | A prototype did this. It has to load the whole database for each call, and its callers acknowledged results before the commit. |
 | An update with a closure that the store calls | Foreign code would run under the store's lock, and an IndexedDB transaction would call back into Rust. |
-| Compare-and-set of one key, with the retry loop outside the store | Chosen. A store has six methods with plain data. It costs one more read per update. |
+| Compare-and-set of one key, with the retry loop outside the store | Chosen. A store has six methods with plain data. It costs one more read per update, which the IndexedDB store [now avoids](browser-package.md#autosave). |
 | Transactions over several keys | No caller needs one. The only candidate was "add this edit and remove its predecessor", and one key per editor makes that a single update. That also deleted the retry of a listing that raced with a removal. "Store the index, then remove the saved edit" needs only an order, because replay ignores a repeated edit. |
 
 The first draft had one kind of key with two durabilities. Cached entries would then have needed a lock file each, and a migration of up to

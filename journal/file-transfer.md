@@ -1,6 +1,6 @@
 # Speed of put and get
 
-Unless a section says otherwise, figures are from one 32-vCPU VM with a load average of 30 to 110 from other work. `docs/files.md` has the comparison
+Unless a section says otherwise, figures are from one 32-vCPU VM with a load average of 30 to 110 from other work. `docs/reference/files.md` has the comparison
 with restic.
 
 ## Design

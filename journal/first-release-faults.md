@@ -4,7 +4,7 @@ These figures are those of the first release, on shared connections. [performanc
 
 All figures are from AMD EPYC virtual machines with default settings and blobs of 64 to 4,096 bytes. Their speed differs by up
 to a factor of 2, and traffic between them passes through tunnels that use their cores. A figure is from one run unless it lists
-several. The runs in the tables had no violation. [benchmarking.md](../docs/benchmarking.md) describes the options.
+several. The runs in the tables had no violation. [The documentation](../crates/bucketlog-bench/README.md) describes the options.
 
 ## Failed providers at 40,000 writes/s
 
@@ -74,7 +74,7 @@ then offers 0.3 times that for 60 s, with 3 times that for 10 s of them. The pea
 | 15, 200,000 | 11,200/s | 104% | 108% | 0, 0 | 2,577 MiB |
 
 Both return to the offered rate by themselves. The SDK limits its retries per provider, which many separate clients cannot do; their
-backoff alone has not been measured. [ledger.md](../docs/ledger.md#overload) describes an overloaded ledger.
+backoff alone has not been measured. [The documentation](../crates/bucketlog-ledger/README.md#overload) describes an overloaded ledger.
 
 ## Reads, uploads and restores
 

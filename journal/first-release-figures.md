@@ -4,7 +4,7 @@ These were measured up to `678d78e`, against the targets of that time. [docs/per
 
 The main job is to save a write: a client appends a blob and verifies a majority co-signed checkpoint that includes it.
 All runs use real processes, default settings, TLS, fsync and audits. Simulated clients share connections and a cache of verified
-signatures, and verify 1% of operations without it. [benchmarking.md](../docs/benchmarking.md) describes the tool.
+signatures, and verify 1% of operations without it. [The documentation](../crates/bucketlog-bench/README.md) describes the tool.
 
 "Full size" is 3 million buckets, 60 providers, 5 ledger nodes and blobs of 64 to 4,096 bytes. "One machine" is an otherwise idle
 32-vCPU AMD EPYC virtual machine that also runs the generator. Unless a figure says [Zen 5](#with-avx-512), it is a Zen 3, which lacks
@@ -16,16 +16,16 @@ the AVX-512 instructions of the fastest signature verifier. `baseline` is a [git
 | P2 | Highest rate with p99 at most 250 ms | 60,000/s | 100,000/s | 30,000, 55,000, 55,000/s. Zen 5: 60,000/s in all three runs. | Required met on Zen 5, **missed** on Zen 3 | Under 40,000/s | [Full size](#full-size-on-one-machine) |
 | P3 | 3 nodes: rate against the best peer | 2x | 4x | 1.08x NATS; 1.80x etcd. Zen 5: 1.83x NATS, or 1.44x its best tuning run. | **Missed** | 0.69x NATS | [Peers](#three-nodes-against-nats-jetstream-and-etcd) |
 | P4 | Server CPU per write against the best peer | 1x | 0.5x | 1.96x NATS; 1.12x etcd. Zen 5: 1.14x NATS. | **Missed** | 2.3x NATS | The same |
-| P5 | 4 to 256 KiB: 3 x payload rate against the disk | 60% | 85% | 63% and 68% of 2,775 MB/s, in 6 s runs. On another machine, with 5 cores of steal time, 14% to 38% of 4,871 MB/s. | Required met on one of two machines | Not measured | `benchmarks/large_blobs.py --gigabytes 12`, one machine. [8 vCPUs](../docs/storage.md#measurements): 79% to 88%. |
+| P5 | 4 to 256 KiB: 3 x payload rate against the disk | 60% | 85% | 63% and 68% of 2,775 MB/s, in 6 s runs. On another machine, with 5 cores of steal time, 14% to 38% of 4,871 MB/s. | Required met on one of two machines | Not measured | `benchmarks/large_blobs.py --gigabytes 12`, one machine. [8 vCPUs](release-0.3-figures.md#the-store): 79% to 88%. |
 | P6 | A machine per provider: rate with p99 at most 100 ms | 120,000/s | 400,000/s | 90,000/s. At 120,000/s, p99 is 114, 123 and 124 ms. | **Missed** | Not measured | [Separate machines](#one-provider-per-machine) |
 | P7 | A provider killed, paused or slow: slowest write | 2 s | 300 ms | 458, 481 and 469 ms; 1.9 s on one machine with 6 cores of steal time | Required met | Not measured | [60 machines](first-release-faults.md#failed-providers-at-40000-writess), one run each of an earlier build |
 | P8 | Hand-off: added to the slowest write | 250 ms | 25 ms | 30, 32 ms | Required met | Not measured | `scenario handoff --server-cpus 0-17 --generator-cpus 18-29`, one machine |
-| P9 | Migration: write pause; copy rate against the link | 500 ms; 50% | 50 ms; 85% | Real-size blobs: 137 ms; 81%. Small entries: 107 ms; 37%. | Required met, but the rate is **missed** with small entries | Not measured | [A machine per provider](../docs/migration.md#measurements) |
+| P9 | Migration: write pause; copy rate against the link | 500 ms; 50% | 50 ms; 85% | Real-size blobs: 137 ms; 81%. Small entries: 107 ms; 37%. | Required met, but the rate is **missed** with small entries | Not measured | [A machine per provider](release-0.3-figures.md#migration) |
 | P10 | Ledger bytes/s; rounds that it decides | 100 KB/s; 1% | 30 KB/s; 0.1% | 5.7, 5.8, 10.2 KB/s; 0.005%, 0.009%, 0.16% | Required met; goal met in two runs | 26 to 50 KB/s; 0.6% to 1.3% | [Full size](#full-size-on-one-machine), over the whole curve |
 | P11 | Wide area: p50 above three round trips | 25 ms | 5 ms | 11 to 14 ms above three times the added delay, in three runs | Required met | Not measured | [Separate machines](#one-provider-per-machine) |
 | P12 | Provider memory; restart | 400 MB; 3 s | 150 MB; 1 s | Mean 185, 187, 192 MB; 1.02 s under load, in one run | Required met | 153 to 156 MB, after a shorter load | [Full size](#full-size-on-one-machine) |
 
-[first-release-faults.md](first-release-faults.md) covers faults, overload and reads, and [audits.md](../docs/audits.md) the cost of audits.
+[first-release-faults.md](first-release-faults.md) covers faults, overload and reads, and [the documentation](../docs/reference/accountability.md) the cost of audits.
 
 ## Full size on one machine
 

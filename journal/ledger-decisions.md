@@ -54,3 +54,14 @@ A first version only let the transactions sleep until a common time. Its leader 
 
 **An evacuation still slows a busy machine.** With 20 providers and almost no writes, about 300 repairs a second took 3.4 cores on a loaded machine, two fifths of them in the ledger and with no cause above 8%. On an idle one with 60
 providers and 40,000 writes/s, the servers took 648 µs per write and fell behind, and the other buckets' p99 was 3.7 s, while the host took 0.3 cores. Separate machines have not been measured.
+[Repairs are now paced](repair-pacing.md), and that entry has those measurements.
+
+## Creating buckets
+
+The setup of 3 million buckets took 115 s with 0.4 and 93 s with 0.3. On a loaded machine, 26% of the samples of the thread that applies commands were reads of the tree that had not been prefetched. Device keys had added
+three such reads for each bucket, with 15% of the samples, beside those of its reservation and its successor. `list_bucket_keys` now names all of them, and a test fails if a creation reads any further row for each bucket.
+
+**That showed no gain.** On an idle 32-vCPU machine, 600,000 buckets on 12 providers took 14.5, 15.5 and 14.5 s with `d1672916`, and 14.8, 14.6 and 14.9 s with `35c28529`. Those reads cost more in a larger tree, but
+full size was not measured, and 0.3 was not timed on that machine. So the regression is still open, and that thread may not be its limit.
+
+Another wrong guess was the generator's derivation of 9 million writer keys, which is one BLAKE3 block each.

@@ -55,6 +55,23 @@ The provider applies an answer only after its feed has passed the history size o
 epoch checks already ignore. Applied at once, `Aborted` for epoch 3 could overtake the activation of epoch 2 and retire a new primary. A flag in its journal
 makes the pass survive a crash. The pass follows the replay and does not precede it, because pruning can overtake a replay.
 
+## The pace of pruning
+
+A step examined 512 records, and the next was due 20 ms later. That assumed that a record's feed entries are beside the cursor. A renewal's record instead replaces an old agreement, whose three entries are in three other rows. So after
+a renewal of 3 million buckets, each step made 1,536 scans of about 0.13 ms, and another step was always due. `remove_indexes` had 62% of the node's profile, its memory rose from 1.3 to 2.6 GB, and calls timed out for minutes.
+[The daemon's run](account-daemon.md#through-shortened-terms) showed it, because its retention was 1 minute. With the default, it would have come 7 days after the renewal.
+
+The first guess was that the scans crossed tombstones. But an entry that is being removed is in the first row of its scan. The profile has the time in loading a block of each run.
+
+| Option | Result |
+|---|---|
+| Store each feed row's key with the kept record, and use point reads | Not built. It changes a stored row, and each removal would still rewrite up to 1.6 KB. |
+| Measure the time that a step takes | Rejected. Pruning is part of the state machine, so it must be deterministic. |
+| **End a step at 128 old entries, and allow 2,000 scans a second** | Chosen, from version 4 of the rules. |
+
+By those figures a step takes about 25 ms, and pruning a quarter of the applying thread. It removes about 450 replaced agreements a second with 60 providers, and 120 with 600, where monthly renewals of 30 million buckets need 12.
+Each step also scans every provider's feed. So records other than anchors are now pruned at up to 17,000 a second with 60 providers, and 1,700 with 600. A longer burst only stays on disk for longer.
+
 ## What remains
 
 An epoch's record, its activation with two co-signed checkpoints, the row that finds them, their sibling hashes and the epoch's cause.

@@ -113,4 +113,4 @@ The CLI now keeps one file in the profile for all commands. The relay's check al
 - A current key that reaches the other nodes can send them entries as a leader, and they will sign the result. Closing that is Byzantine consensus.
 - A majority of a former configuration's keys signs in its name for good. Forward-secure signatures would limit that. Today operators delete retired keys.
 - A device that only talks to providers learns nothing. Providers could pass the membership on, since it proves itself.
-- After `--accept-data-loss` to a log from before a change, Raft has the earlier nodes while callers know the later ones. That is [an open bug](bugs/resume-undoes-change-of-nodes.md).
+- After `--accept-data-loss` to a log from before a change, Raft had the earlier nodes while callers knew the later ones. That was [a bug](bugs/resume-undoes-change-of-nodes.md), which has since been fixed.

@@ -75,7 +75,7 @@ A model wrote the arguments from the documents, the bug reports and parts of the
 
 ## 9. Avoiding the slash
 
-- **Fixed:** a new epoch no longer voids an overdue challenge (see 7). The [seven documented ways](../docs/audits.md#what-the-evidence-proves) remain, and the fix for
+- **Fixed:** a new epoch no longer voids an overdue challenge (see 7). The [seven documented ways](../docs/reference/accountability.md#what-evidence-cannot-prove) remain, and the fix for
   [bad blocks](bugs/known-bit-rot-evicts-provider.md) adds an allowance of 64 KiB a month.
 - **Inherent:** a claimed crash, disk loss or withheld entry looks like a real one. A rule that never slashes an honest provider for those spares the
   adversary too. Likewise, two operators can cause any verdicts in their own buckets, so those cannot justify avoidance.

@@ -12,7 +12,7 @@ A blob was also copied into a frame for each follower, and twice more when it ar
 | A second connection for blobs | Not built. It doubles the handshakes and packets, and the rollback check would have to cover both. |
 | The devices' framing | Not built. It has 8 bytes of request ID per frame, and copies each message into one buffer. |
 | Two queues, as [planned](data-plane.md#sockets-and-buffers) | Not built. A window admits up to 3 MiB of small proposals, which take a minute at 50 KB/s, and votes would wait behind those. |
-| **Three queues: no entries, up to 16 KiB of them, and chunked messages** | Chosen. [The network interface](../docs/rpc.md) has the format. |
+| **Three queues: no entries, up to 16 KiB of them, and chunked messages** | Chosen. [The network interface](../crates/bucketlog-rpc/README.md) has the format. |
 
 A bulk message is encoded with its blobs of 1 KiB or more left empty, and those follow it. So the sender passes each blob to rustls from its own buffer, and the receiver allocates each once.
 The plan was to encode a proposal once for both followers. What is left to encode is about 600 bytes, which differ between the followers anyway.

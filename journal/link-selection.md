@@ -53,15 +53,54 @@ A migration leaves 1.9 KB on each ledger node, which is 210 GB a year at 30 mill
 | Also delete the old epochs' records | It bounds the state. But evidence of a permanent verdict, and of a fork that a device finds after a long absence, needs the record of its epoch. |
 | **Keep them** | 7 KB a year for a bucket whose three copies take 900 MB. |
 
+## 600 providers
+
+Each row is one run of `benchmarks/many-providers/run.sh` on an idle 32-vCPU AMD EPYC machine without AVX-512: a release build, shared connections and one ledger node. Each provider has one thread and
+1,500 buckets, so it shares one with 99% of the others. The first attempt could not start, because a local cluster was limited to 512 providers.
+
+| Providers | Offered writes/s | Saved | p99 | Server CPU per write | A provider's CPU | A provider's resident memory |
+|--:|--:|--:|--:|--:|--:|--:|
+| 600 | 1 | 1 | 15 ms | | **0.52% of a core** | 112 MB |
+| 60 | 1,200 | 1,183 | 50 ms | 2,340 µs | 4.5% | 99 MB |
+| 600 | 12,000 | **8,397** | **22 s** | 3,138 µs | 4.3% | 131 MB |
+
+The idle cost is within its limit of 1%. The cost per write is 1.34 times that of 60 providers, against a limit of 1.3, and **that comparison is not valid**: the machine was saturated. The wrong guess was 900 µs
+per write. At 20 writes/s for each provider, almost every write has its own steps and syncs, so 12,000 writes/s need 28 cores even at the cost with 60 providers. No write failed, but they queued, which
+changes their batching. A valid run on one machine needs at most 6,000 writes/s, and was not made. Nor was a profile taken.
+
+The same 600 processes on a shared machine, in a development build, took its load average to 560 and starved their own ledger node, so the buckets were never created. Each node has its own session, and
+with the scheduler's autogroups `nice` then has no effect. A profile of the start of 100 providers had 7 s of CPU time, mostly in TLS handshakes, which would be about 250 s for 600.
+
+## An operator fails
+
+`operator_failure.py` ran once on that machine, with 60 providers, 600,000 buckets and 40,000 writes/s. It killed the 10 nodes of one operator. The ledger then decided 32% of the run's rounds, or about 13,000 a second on average. The same
+operator among 600 providers at 400,000 writes/s would cause 20,000.
+
+| Writes | Saved | Failed | p50 | p99 | Slowest |
+|---|--:|--:|--:|--:|--:|
+| All | 1,200,344 | 0 | 41 ms | 242 ms | 621 ms |
+| To the operator's buckets, after its failure | 385,982 | 0 | 119 ms | 296 ms | 621 ms |
+
+The checker found no violation. The run ended before `repair_delay_ms`, so it had no repairs.
+
 ## A large ledger state
 
-`measure_large_state` ran once with 9 million buckets on three nodes: a development build, on tmpfs, at a load average of about 100. So only its sizes are reliable.
+`measure_large_state` ran once on that machine, with three nodes on tmpfs and without the rate limit. **It reached 21 million of the 30 million buckets** in the 629 s that it had for their creation.
 
-| Measurement | Result |
+| Buckets, in millions | 3 | 9 | 15 | 21 |
+|---|--:|--:|--:|--:|
+| The highest peak memory of a node so far, MiB | 1,121 | 1,226 | 1,346 | 1,789 |
+| Creations/s, for the last 1.5 million | 38,000 | 38,000 | 26,000 | 28,000 |
+
+| With 21 million buckets | Result |
 |---|---|
-| A node's peak memory; its files | 1.19 GB; 6.8 GB |
-| Restart of a killed leader, three times | 3.1, 3.8 and 2.1 s |
-| Rebuild of an empty node beside 2,000 decisions/s | 248 s. No submission failed, and the p99 of an 8 s interval was 0.2 to 5.1 s. |
-| 20,000 decisions/s | Not sustained on that machine: the p99 was 13 s. |
+| A node's files | 15.9 GB |
+| Restart of a killed leader, three times | 6.2, 1.2 and 1.1 s. The next commit came after 2, 0.5 and 0.45 s. |
+| Rebuild of an empty node beside 2,000 decisions/s | 132 s. No submission failed. The p99 of an 8 s interval was 51 to 303 ms, and the slowest took 359 ms. |
+| 20,000 decisions/s | p50 34 ms, p99 76 ms |
+| Renewal of 600,000 buckets | 26 s |
 
-Even if all of that memory grew with the buckets, 30 million would take 4.0 GB.
+Extrapolated at the steepest slope, that of the last 6 million, a node peaks at 2.6 GB with 30 million. A restart verifies at most 2 GiB, and here read it from memory, so a disk adds the time for that. A rebuild would take about 190 s.
+
+Creation uses under 2.8 cores of a node, because applying is serial. The test's first version kept the rate limit, which admits about 10,000 creations a second from one address.
+An earlier run with 9 million buckets, in a development build at a load average of 100, had a peak of 1.19 GB, restarts of 2.1 to 3.8 s and a rebuild of 248 s, and did not sustain 20,000 decisions/s.

@@ -73,7 +73,7 @@ Each row is one run of `bucketlog-bench scenario manager` on a 32-vCPU AMD EPYC 
 The full-size run is incomplete. Its load ended after 140 s at the disk limit of 72 GB, 39 s before the last move. During the moves the
 writes in flight rose three times, from 3,000 to 116,000, 145,000 and 41,000, and recovered within 22 s. The cause was not traced.
 
-The [guide](../docs/company-guide.md#scale) has the complete run, at 5dfe43a on separate machines. The ledger's rate limit was off while the buckets were created. Its checker
+The [guide](release-0.3-figures.md#managing-3-million-buckets) has the complete run, at 5dfe43a on separate machines. The ledger's rate limit was off while the buckets were created. Its checker
 found no violation in 6.7 million writes, and read 50,000 buckets back. The second generator saved its 11.2 million writes, and was stopped during its check. The p99 fell
 slowly throughout, to about 70 ms at the end; against that, the moves' p99 is 1.2x and not 0.87x.
 

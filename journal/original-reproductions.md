@@ -46,3 +46,24 @@ Of the 22, 18 pass unchanged, among them `added-disk-stays-unusable` and `failed
 | `replay-revives-abandoned-updates` | It finds the update in the new encoding, and deletes the parity and the footers. |
 | `known-miscorrected-record-stops-provider` | The same. It damages the entry's ID instead of the checkpoint's size, whose offset now varies. |
 | `upgrade-reports-false-loss` | **Weaker:** it upgrades from 0.3, since no build of 0.1 was at hand. |
+
+At `bc255fa0`, the 18 passed again on a debug build. The adapted copies were not run.
+
+## All scripts on 0.4
+
+All 231 ran on a release build of `d1672916`, at a load average of 80 to 150 on 32 cores. The SDK programs were development builds. The controls were not run. The 18 scripts for files and networks also passed.
+
+| Result | Scripts |
+|---|--:|
+| Pass. Five of their programs first needed the changelog's change of `Connector`, and one of those a new field of a request. | 184 |
+| Pass with the setups below | 26 |
+| Do not pass on 0.3 either, for the reasons above | 12 |
+| `halted-bucket` shows the [known halt](bugs/known-equivocator-and-disk-loss-halt.md), in 3 of 4 runs. It did so in 3 of 3 on 0.3. | 1 |
+| `stopped-process-blocks-profile` found [a new bug](bugs/suspended-start-blocks-profile.md), which is fixed. | 1 |
+| Depend on the old layout of the store. Their adapted copies of the previous section were not run again. | 3 |
+| Need a build of 0.1, which was not made | 2 |
+| `discarded-edit-is-saved` and `prepare-write-multiplies-timeout` open a document offline with a new cache, which now fails by design. They were not adapted. | 2 |
+
+The 26 follow the changelog's upgrade steps: `init --keep-phrase`, `delete-bucket --current`, `fund --writes 0`, and the names of protocol version 2. Eight need the example `notes` of 0.3, which compiles
+unchanged against 0.4. `upgrade-reports-false-loss` is **weaker**, because it upgrades from 0.3. `rejoin-stale-limits` passed in four runs. In two others its setup failed, because the entry that must stay
+unsaved was saved.

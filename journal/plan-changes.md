@@ -42,6 +42,23 @@ within minutes: a move that was 9% cheaper, with a higher storage price, cut a t
 remaining term are used, and the bytes that they pay for are added to the earned allowance. So the term never falls, and no byte is paid twice.
 A move at equal prices still shifts that income to the new primaries, which averages out, and gains the owner nothing.
 
+## A move to lower write prices
+
+A move with no savings, to free writes at a higher storage price, [still refunded the used allowance](bugs/move-and-deletion-refund-used-allowance.md).
+
+| Option | Outcome |
+|---|---|
+| Keep the former prices for that range of bytes, until the earned allowance passes it | Rejected on paper. Where writes are free, so is a huge allowance, which passes any range within one billing period. |
+| Count the bytes as paid, and record their whole price as a debt | Rejected on paper. Each move there and back would add to the allowance. |
+| Deduct only from a deletion | Rejected. A lower plan, a second move and a purchase after a price cut also refund. |
+| **Record the difference of the write prices, as a debt that falls with time** | Chosen. The existing rules price the rest at the current prices, so they are unchanged. |
+
+The debt is paid in the one function through which all refunds pass, and from a move's savings. It falls to zero over the months whose allowance the bytes have used, in which the owner pays
+the same monthly cost as before. A move back to higher write prices cancels that much of it. The three new tests failed without the change, and the reproduction on real processes now pays the price.
+
+Two cases remain. An owner who runs three staked providers can move the escrow to them at equal prices. And a bucket that has paid its debt, and then moves to higher write prices and is
+deleted, pays for those bytes at the higher price too, because a debt is never negative.
+
 ## The grace period under a lapsed plan
 
 An earlier attempt rejected a renewal that buys less than the used grace period, and so let an honest company's bucket expire. Counting the used grace period alone would do the same, even to an empty bucket.

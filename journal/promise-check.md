@@ -223,14 +223,14 @@ All of these were by reading, and none found a fault in safety.
 | 87c52ec | It left a race, which its documentation stated. 80a4077 replaced it. |
 | Batch verification (12b9738), repair timeouts (ec21e40), reads at ledger followers (6623baf), log retention and state copies (b21c2c1, ea878bd), catch-up limits (81d20ed, 97293fa), lost packs (1d3142d), revocation (cd36548) | No finding |
 | The ledger's log archive (43485cf), policy versions (a8b6754), lost proposals (546c34b), admission shares (f35f34b), input order (e6c6144), later penalty rules (690762d, 7ca3bd1), the wait for a destination | No finding |
-| Penalties (80a4077) | Guilty providers can avoid more penalties than before, for example by varying the boot ID in two conflicting signatures. [evidence.md](../docs/evidence.md#what-evidence-cannot-prove) lists the ways. |
+| Penalties (80a4077) | Guilty providers can avoid more penalties than before, for example by varying the boot ID in two conflicting signatures. [The documentation](../docs/reference/accountability.md#what-evidence-cannot-prove) lists the ways. |
 | Early first co-signatures (6e5bbb3) | A provider relayed a co-signature in its own name before it had verified it. The receivers reject a forged one. f70e62e fixed it. |
 
 ## Promises
 
 "Held" means no counterexample in the second check's runs. "Local" is a script that used only the command line on 6 providers and 3 ledger
 nodes on one machine, and killed a node every 7 s during its parts on files, sync, quotas and credits.
-[guarantees.md](../docs/guarantees.md) lists each promise's tests.
+[The documentation](../docs/reference/guarantees.md) lists each promise's tests.
 
 | Source | Promise | Result in run C |
 |---|---|---|
@@ -285,7 +285,7 @@ On 4-core machines, a bucket of 11.1 GB moved in 78 s (143 MB/s) while it took 2
 ## The third check
 
 A model that wrote none of the product repeated the check with real devices.
-[guarantees.md](../docs/guarantees.md#many-faults-at-once) has the command and the results.
+[The documentation](release-0.3-figures.md#many-faults-at-once) has the command and the results.
 
 ### Gaps in the previous run
 
@@ -375,7 +375,7 @@ Three devices per bucket appended, deleted, granted, revoked and read, and 809 m
 | A refused append is not saved | | **3** |
 
 The three refused appends, in three runs, were by a key without a grant. In each, the device's packets to one provider were being dropped, the owner granted access afterwards,
-and the entry was saved 24 to 54 s after the refusal. The times fit a TCP retransmission, but no packets were captured. [The SDK's manual](../docs/sdk.md#errors) permits that result,
+and the entry was saved 24 to 54 s after the refusal. The times fit a TCP retransmission, but no packets were captured. [The SDK's manual](../crates/bucketlog-client/README.md#errors) permits that result,
 so it is not filed as a bug. Those runs count as failed, and were not repeated.
 
 There was one verdict, without a penalty, on a provider that was challenged half a second after its disk had been restored.

@@ -43,3 +43,14 @@ the first design: a dead provider then keeps moving the healthy ones back to a r
 
 tokio-websockets 0.13 frames the messages, and hyper parses the request. The former's own handshake reads a header of any length, and has an `expect` on a URI that
 only httparse has accepted. It also queues pongs without a limit, so the relay flushes after each control frame.
+
+## The cost of a save
+
+**The required 80 µs is missed.** A release build with one thread took 175 µs per save for 12 browsers and 209 saves a second, and 413 µs for one tab. Both are single runs on a loaded machine, and the relay was only 4% busy.
+In a profile of 179 samples, 70% were system calls: 30% `send`, with loopback's receiving side, and 23% `epoll_wait`. A save is six messages of 29 µs, of which four cancel and renew the subscription. Two messages would take an estimated 58 µs.
+
+| Not built | Cost |
+|---|---|
+| Delay the renewal while the user types | It delays other devices' changes. |
+| Keep the subscription | The device downloads each of its own entries. |
+| Send no credit for an empty first response | It saves only one message. |

@@ -50,3 +50,17 @@ One of three providers had its bulk disks on loop devices with ext4, under 100 o
 | Lose all disks | It recovered in a new incarnation. |
 
 All 13,536 writes were saved, the slowest in 245 ms. No read failed, and the checker found no violation.
+
+### As an unprivileged user
+
+That trial ran as root, which hid a missing step. A second one ran the nodes as `nobody`, without `accept_any_disk`, and with the data directory and each bulk disk on its own ext4 loop device. Root did the mounts and ran `ddrescue`,
+whose test mode made three blocks unreadable. `cluster stop` and `cluster start` stood for `systemctl`, so the unit's `ReadWritePaths` was not tried. It also filled all disks, and ran `prune`, `offer --capacity 0` and the addition of a disk.
+
+| Finding | Change |
+|---|---|
+| Root's copy of the last segment stopped the provider with `Permission denied`, and no path. | The error names the file. The copy must belong to the provider's user. |
+| A disk whose every read failed showed as `healthy` after 304 errors. Its periodic check asked only for cached metadata, so only a failed write marked it, for 30 s. | After an error, the check reads `disk-id` without the page cache. |
+| `restore-journal` 2 s after the removal of a bulk disk found 1 footer, and all logs were copied again. That disk's footers are rewritten only from 5 s after the restart. | None in the code: peers hold everything. The operator waits for `unprotected_bytes`. After 14 s, the same step copied 8 MB. |
+| `provider disks` said that segments of another history are never deleted. | They are, after the recovery, and it now says so. |
+
+With these changes every procedure ended as described. All 11,847 writes were saved, the slowest in 538 ms on a busy machine. None of 1,333 reads failed, the checker found no violation, and no stake was slashed.

@@ -56,5 +56,5 @@ applied, so a short query overlaps no command. The query had to be slow enough t
 
 ## Limits that remain
 
-The pages on [RPC](../docs/rpc.md), [the ledger](../docs/ledger.md), [the marketplace](../docs/marketplace.md) and
-[encryption](../docs/encryption.md) state each of them. No port limits the rate of calls.
+The pages on [RPC](../crates/bucketlog-rpc/README.md), [the ledger](../crates/bucketlog-ledger/README.md), [the marketplace](../docs/reference/marketplace.md) and
+[encryption](../crates/bucketlog-vault-core/README.md) state each of them. No port limits the rate of calls.

@@ -15,7 +15,7 @@ repeated its proposal, the client sent its blobs to both followers, and each fol
 | Acknowledgements on the link, or repeating only statements | Not built. A released peer closes the link on an unknown message, and requests no undecided proposal. |
 | Refusing appends while a link has a backlog | Not built. A refusal sends the client to a follower, which forwards the blob over another slow link. |
 | Delaying a takeover while the leader's bytes arrive | Not built. A faulty leader could trickle bytes. A primary's own faster link tells whether a takeover would help. |
-| One window per link, measured by the socket's writes | Chosen. [protocol.md](../docs/protocol.md#slow-links-between-primaries) has the rules. No message or voting rule changes. |
+| One window per link, measured by the socket's writes | Chosen. [The documentation](../crates/bucketlog-protocol/README.md#slow-links-between-primaries) has the rules. No message or voting rule changes. |
 
 Each part was disabled alone in the simulator's `slow_rounds` tests:
 

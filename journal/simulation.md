@@ -97,3 +97,15 @@ may lack entries that were saved, so three such primaries are three disk losses 
 Of 118, 115 were caught. `timeouts_ignore_the_load` did not compile. `read_uses_an_outdated_run` survived, because its seed no longer reached the rule.
 `lost_seal_replaces_lost_proposal` survived behind a later check, and the test for it found [a bug](bugs/deferred-entry-is-dropped.md). Each of the three was
 repaired, applied by hand and caught. The full run was not repeated.
+
+## All mutations, on a commit near `553ed438`
+
+Of 152, 148 were caught. `skipped_duplicate_check_at_admission` no longer compiled. It was repaired, but not run again. `forwarded_entry_has_no_reserve` and `incarnation_record_not_durable` survived, and each got a scripted test that fails
+with it. `read_uses_an_outdated_run` survived again, because its seed no longer reached the rule. A direct test in `bucketlog-proof`, which fails with that edit, replaces the mutation.
+
+At `e97b09be`, 70,000 seeds from 2,000,000,100,000 passed, and 30,000 with migrations from 2,000,000,300,000.
+
+## All fuzz targets, on the same commit
+
+Each of the 20 ran for three minutes, and 17 found nothing. `formats` found that a delegation's operators decoded in any order. `ledger` found an overflow of ledger time after a timestamp near 2^64, which only a ledger node's clock
+can supply. `journal` had failed at its start since the store renamed its compacted files, and nobody saw that, because CI only compiles the targets. After the fixes, those three ran for three more minutes without a finding.

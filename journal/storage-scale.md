@@ -58,6 +58,14 @@ the bulk disks are in memory. The full store is scrubbed as fast as the budget a
 | Machine | p99 in the empty store, ms | In the full one |
 |---|---|---|
 | At a load average of 120, which hides any difference | 294; 18; 84 | 172; 779; 98 |
+| Idle, with `--entries 100000 --save-seconds 60` | 3.2; 3.7; 6.2 | 7.5; 7.8; 7.4 |
+| Idle, with `--entries 100000 --save-seconds 22 --weekly-scrub` | 2.4 | 9.7 |
+| The same for 30 s with all files in memory, on 4 cores of a machine that ran two clusters and that its host delayed | 21; 5.3; 30 | 38; 89; 9.5 |
+
+**The required 1.5 times is missed:** 2.3, 2.1 and 1.2 times, and 4.1 in the short run. No run lasted 20 minutes or had a full provider's index.
+
+**A wrong guess** was that the scrub causes it, since it ran far faster than a weekly pass. It is no better at a full provider's rate. In that run the p99 of the sync rose from 2.0 to 5.3 ms, and that of the store's calls from 0.4 to 1.6 ms, while the medians rose by 0.06 and 0.09 ms. The benchmark's one
+thread also delays the next batches after a slow one. So most of it is in the sync, on a disk on which compaction writes 10 MB/s and removes two segments a second, with `discard`. Which of those delays it was not isolated. Reusing segment files would avoid the removals, and was not tried.
 
 ## The fast disk
 
@@ -79,4 +87,4 @@ fast as it writes therefore needs 4 TB, and 5 with garbage.
 
 Compaction of the journal looks up every record that it copies, on one thread. With 400,000 live blobs, a write and its deletion took 32 reads of the index and about 370 µs of CPU on all threads, over half of it in that compaction. At 2,000 a
 second that thread is already busy for about 40% of the time, with all reads from memory. At full size many go to the SSD, so compaction would probably fall behind steady deletions, and the journal would grow. No run shows at which size. A row for each freed
-record would let it copy the others without a lookup.
+record would let it copy the others without a lookup. On an idle machine the thread used 33% of a core with 100,000 live blobs. [compaction.md](compaction.md#one-thread-and-the-order-of-segments) has the order that makes a lack of time cost only space.

@@ -1,6 +1,6 @@
 # Review of version 2
 
-A model that wrote none of the code compared the changes from 678d78e to c2cb74b with [the guarantees](../docs/guarantees.md). It looked for a lost
+A model that wrote none of the code compared the changes from 678d78e to c2cb74b with [the guarantees](../docs/reference/guarantees.md). It looked for a lost
 saved write, a fork, a stale fresh read, a wrong answer, a framed provider, and a panic that an input can cause. It only read the code, and ran nothing.
 
 ## Fixed

@@ -72,6 +72,18 @@ The remaining tables are with [writer authenticators](writer-authenticators.md).
 
 A device's p99 may be 100 ms, and its own round trip is usually longer than the 10 ms that this adds. `max_step_interval` lowers the limit.
 
+That tripled the median against 0.3, so the rule now has 4 µs for each connection instead of 10, which gives `d500` about 2 ms. These are single runs with `max_step_interval`, on one machine.
+
+| Version | Interval | p50; p99 in ms | µs per write | Against 0.3 |
+|---|---|--:|--:|--:|
+| 0.3 | None | 4.9; 10.8 | 1,709 | |
+| 0.4 | None | 4.9; 11.5 | 1,173 | 0.69x |
+| | 1 ms | 8.1; 15.2 | 930 | 0.54x |
+| | **2 ms** | 9.2; 17.7 | 695 | 0.41x |
+| | 4 ms | 14.5; 25.0 | 591 | 0.35x |
+
+No interval has both the latency of 0.3 and half of its CPU time. The saving comes from steps that share a sync and a signature, and a write waits for two to three of them. The chosen one is the shortest that was measured under 0.5x.
+
 ## What did not raise the rate at saturation
 
 These are runs of `c1024` on two machines, whose default settings gave 42,700 to 45,800 writes/s at 224 to 237 µs. The switches for these variants were not kept.
@@ -86,7 +98,7 @@ These are runs of `c1024` on two machines, whose default settings gave 42,700 to
 | 3 threads; 6 threads | 41,400; 43,300 | 203; 239 |
 | 4,096 writes in flight | 52,800 | 205 |
 
-The servers use 10.2 of their 12 cores, so shorter rounds can gain at most a sixth. The rest must come from the CPU time, whose [profile](write-roofline.md#with-workers-and-authenticators) is flat.
+The servers use 10.2 of their 12 cores, so shorter rounds can gain at most a sixth. The rest must come from the CPU time, whose [profile](write-roofline.md) is flat.
 Three threads cost a tenth less than four, which suggests contention for the journal's and the links' locks, or larger steps. That was not separated.
 
 ## All changes together

@@ -10,7 +10,7 @@ cost is the sum over its three providers.
 
 ## Today
 
-[The latest measurement](write-path-costs.md#result) replaces this entry's budgets for three providers. With enough writes in flight, NATS saves 53,100 writes/s at 130 µs, so twice its rate allows about 100 µs.
+[The entry on 60 providers](full-size-cost.md) has their current counts and roofline. [A later measurement](write-path-costs.md#result) replaces this entry's budgets for three providers. With enough writes in flight, NATS saves 53,100 writes/s at 130 µs, so twice its rate allows about 100 µs.
 
 The measured column is one profile of 163 µs without AVX-512, with 4,096 writes of 4 KiB in flight. The roofline is the planned one below.
 
@@ -163,7 +163,7 @@ Verification takes 1.8 to 3.4 times its roofline. The [causes](shared-signatures
 
 ## Budgets
 
-NATS [saved 32,600 writes/s at 152 µs](../docs/performance.md#one-machine) on 12 cores without AVX-512. On another such machine it saved 28,800 at 196 µs, so these budgets are the stricter ones. A rate's
+NATS [saved 32,600 writes/s at 152 µs](release-0.3-figures.md#one-machine) on 12 cores without AVX-512. On another such machine it saved 28,800 at 196 µs, so these budgets are the stricter ones. A rate's
 budget assumes 91% busy cores, as today. Today's figures are medians or midpoints of three runs, of `7eda8e0` for 4 KiB and otherwise of release 0.3; those with AVX-512 are from the profiles above. The last column is what the plan leaves for the state machine, the store, allocation and cache misses.
 
 | Target, without AVX-512 unless stated | Measured today, µs | Of that, above the roofline | Budget | Planned roofline | Left |

@@ -119,7 +119,7 @@ One property is weaker: a saved blob may never have had a valid signature, if it
 
 ## What the model checked
 
-The [round model](../docs/testing.md#model) has the option `--entry-rule`. Each of X's two proposals is signed, only
+The [round model](../crates/bucketlog-sim/README.md#model) has the option `--entry-rule`. Each of X's two proposals is signed, only
 authenticated, or forged, in all nine combinations, and X supplies either follower's authenticator at any time. A new invariant is that no honest primary supports a forged proposal.
 
 | `bucketlog-sim model --byzantine` with | Rule 4 | Result |

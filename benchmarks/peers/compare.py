@@ -14,18 +14,20 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 SERVER_COUNT = 3
 PAYLOAD_BYTES = 4096
 KEY_COUNT = 100_000
+CURVE_CONCURRENCIES = [16, 64, 256, 1024, 4096, 8192]
 REPOSITORY = Path(__file__).resolve().parents[2]
 TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target")).resolve()
 
 # The keys that both load generators print, and their column titles.
 METRICS = {
     "saved_per_second": "Writes/s",
+    "saved_p50_ms": "p50, ms",
     "saved_p99_ms": "p99, ms",
     "server_cpu_us_per_write": "Server CPU per write, µs",
 }
@@ -67,11 +69,12 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--server-cpus", type=parse_cpus, default="0-11", help="CPUs of all servers")
     parser.add_argument("--generator-cpus", type=parse_cpus, default="12-23", help="CPUs of the load generator")
     parser.add_argument("--dir", type=Path, default="/var/tmp", help="parent of the data directories, on a real disk")
-    parser.add_argument("--concurrency", type=int, nargs="+", default=[4096, 1024], help="writes in flight to try")
+    parser.add_argument("--concurrency", type=int, nargs="+", default=[4096, 8192], help="writes in flight to try")
     parser.add_argument("--warm-up", type=int, default=2, help="seconds of load before each measurement")
     parser.add_argument("--duration", type=int, default=10, help="seconds of each measured run")
     parser.add_argument("--tuning-duration", type=int, default=4, help="seconds per tuning run; 0 skips tuning")
     parser.add_argument("--repeats", type=int, default=3, help="measured runs of each system")
+    parser.add_argument("--curve", type=Path, help="CSV file for each system's latency at 16 to 8,192 writes in flight")
     options = parser.parse_args()
     if (
         min(options.duration, options.repeats, *options.concurrency) < 1
@@ -210,7 +213,7 @@ def measure_setup(options: argparse.Namespace, setup: Setup, duration: int) -> R
 def tune_system(options: argparse.Namespace, system: str) -> Setup:
     """Returns the setup with the highest write rate, or the first candidate if tuning is off."""
     share = len(options.server_cpus) // SERVER_COUNT
-    values = {"nats": [3, 1, 6, 15, 48], "etcd": [4, 1, 16], "bucketlog": [share, max(share // 2, 1)]}[system]
+    values = {"nats": [12, 3, 6, 24], "etcd": [4, 1, 16], "bucketlog": [share * 3 // 2, share]}[system]
     choices = itertools.product([True, False], dict.fromkeys(values), options.concurrency)
     setups = [Setup(system, *choice) for choice in choices]
     if options.tuning_duration == 0:
@@ -220,7 +223,7 @@ def tune_system(options: argparse.Namespace, system: str) -> Setup:
 
 def print_summary(results: dict[Setup, list[Result]]) -> None:
     print("\nMedian (minimum to maximum):\n")
-    print("| Setup |", " | ".join(METRICS.values()), "|\n|---|---|---|---|")
+    print("| Setup |", " | ".join(METRICS.values()), "|\n|---|" + "---|" * len(METRICS))
     medians = {}
     for setup, runs in results.items():
         columns = {key: [run[key] for run in runs] for key in METRICS}
@@ -232,6 +235,13 @@ def print_summary(results: dict[Setup, list[Result]]) -> None:
         for key, select_best in [("saved_per_second", max), ("server_cpu_us_per_write", min)]:
             ratio = own[key] / select_best(peer[key] for peer in medians.values())
             print(f"{METRICS[key]}: Bucketlog / best peer = {ratio:.2f}")
+
+
+def measure_curve(options: argparse.Namespace, setup: Setup) -> Iterator[str]:
+    """Yields one CSV row for each of CURVE_CONCURRENCIES, in the format that ../latency_curve.py plots."""
+    for concurrency in CURVE_CONCURRENCIES:
+        result = measure_setup(options, replace(setup, concurrency=concurrency), options.duration)
+        yield "{},{saved_per_second:.0f},{saved_p50_ms:.1f},{saved_p99_ms:.1f}\n".format(setup.system, **result)
 
 
 def build_generator(*arguments: str) -> None:
@@ -253,6 +263,9 @@ def main() -> None:
         for setup, runs in results.items():
             runs.append(measure_setup(options, setup, options.duration))
     print_summary(results)
+    if options.curve:
+        rows = [row for setup in results for row in measure_curve(options, setup)]
+        options.curve.write_text("".join(["system,writes_per_second,p50_ms,p99_ms\n", *rows]))
 
 
 if __name__ == "__main__":

@@ -6,6 +6,7 @@
 #[path = "../../crates/bucketlog-store/src/journal/frame.rs"]
 mod frame;
 
+use std::ffi::OsString;
 use std::fs;
 use std::ops::Range;
 use std::path::Path;
@@ -23,7 +24,6 @@ use frame::{HEADER_BYTES, Header};
 const ENTRY_COUNT: u8 = 8;
 const IDENTITY_PATH: &str = "identity";
 const SEGMENT_PATH: &str = "journal/0000000000000000.segment";
-const COMPACTED_PATH: &str = "journal/0000000000000000.compacted";
 /// The location of the disk's secret in the identity file.
 const SECRET_RANGE: Range<usize> = 68..100;
 
@@ -40,6 +40,7 @@ struct Template {
     segment: Vec<u8>,
     /// The same segment after compaction.
     compacted: Vec<u8>,
+    compacted_name: OsString,
     seed: u64,
     /// The position and header of each record.
     records: Vec<(usize, Header)>,
@@ -73,7 +74,7 @@ libfuzzer_sys::fuzz_target!(|input: (u16, Vec<RecordEdit>, Option<Vec<Edit>>)| {
         // The compacted file takes the place of the original.
         let mut bytes = TEMPLATE.compacted.clone();
         apply_edits(&mut bytes, edits);
-        fs::write(directory.path().join(COMPACTED_PATH), bytes).unwrap();
+        fs::write(directory.path().join("journal").join(&TEMPLATE.compacted_name), bytes).unwrap();
     }
 
     let store = open_store(directory.path(), 0);
@@ -127,7 +128,9 @@ fn build_template() -> Template {
     store.close();
     let config = StoreConfig::new(directories[0].path(), NETWORK, RECORD.primaries.0[0]);
     Store::open(StoreConfig { min_garbage_bytes: 1 << 14, ..config }).unwrap().compact_journal().unwrap();
-    let compacted = fs::read(directories[0].path().join(COMPACTED_PATH)).unwrap();
+    let paths = fs::read_dir(directories[0].path().join("journal")).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.filter(|path| path.extension() == Some("compacted".as_ref())).min().unwrap();
+    let (compacted, compacted_name) = (fs::read(&path).unwrap(), path.file_name().unwrap().into());
     let entries = (0..ENTRY_COUNT).map(|id| sign_entry(id).entry).collect();
-    Template { identity, segment, compacted, seed, records, entries }
+    Template { identity, segment, compacted, compacted_name, seed, records, entries }
 }

@@ -18,7 +18,7 @@ receipt has reached it, and nothing withdraws a signed entry. It has three choic
 | Send a new ciphertext | In the first run, the log gets two copies. This was the choice, after one refusal that says so. |
 | Wait for the primary | In the second run, those bytes can never be appended. |
 
-**Fix.** The protocol gains what that argument lacks: a writer can [withdraw](../../docs/protocol.md#withdrawals) a signed entry. The withdrawal is a blob with the same
+**Fix.** The protocol gains what that argument lacks: a writer can [withdraw](../../crates/bucketlog-protocol/README.md#withdrawals) a signed entry. The withdrawal is a blob with the same
 writer and write ID and fixed bytes, so its entry ID follows from the first entry's header, and the existing index finds it. `append` saves it, searches the log once more, and
 then appends a new ciphertext. It no longer exits 1. No stored format changes. A dispute has the new defense `Withdrawn`, whose finding is that of a revocation.
 

@@ -1,6 +1,6 @@
 # A replacement's briefly full disk makes a repair select a far more expensive provider
 
-Status: fixed. Rank 3. Promise: the price limit of repairs in docs/marketplace.md.
+Status: fixed. Rank 3. Promise: the price limit of repairs in docs/reference/marketplace.md.
 
 **Found by** an independent model-run test of [the fix that caused it](failing-repair-blocks-migration.md).
 

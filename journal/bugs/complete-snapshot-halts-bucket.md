@@ -9,4 +9,4 @@ Status: fixed. Rank 1. Promises: O8.
 **Cause.** Each run left a segment on its snapshot, so the volumes lacked the anchored position.
 
 **Fix.** That of [start-repeats-compaction](start-repeats-compaction.md), which has the cost and the test. If a snapshot's disk has the most free
-space, it keeps the segments, and the volumes must return [one at a time](../../docs/runbook.md#a-bucket-is-stuck).
+space, it keeps the segments, and the volumes must return [one at a time](../../docs/reference/runbook.md#a-bucket-is-stuck).

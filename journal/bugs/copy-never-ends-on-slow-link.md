@@ -14,7 +14,7 @@ The repair of a damaged entry had 2 s, ended with the read that began it, and ra
 read. Both ends closed the connection if an HTTP/2 ping waited 5 s behind a response.
 
 **Fix.** The driver counts each connection's bytes, ends a call only if they stop, and reports progress to the shards. A shard asks a second
-source only if the first is silent or [much slower](../../docs/protocol.md#slow-sources). The caller sends no pings, and its empty calls
+source only if the first is silent or [much slower](../../crates/bucketlog-protocol/README.md#slow-sources). The caller sends no pings, and its empty calls
 keep the source from sending any, also a released one. An entry has one repair, in a task of its own.
 
 **Failed attempts.** None was built. Rejected: waiting for any source that sends bytes, or a fixed minimum rate, lets a Byzantine source hold a

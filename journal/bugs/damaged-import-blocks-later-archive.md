@@ -1,6 +1,6 @@
 # A damaged import blocks the import of a later intact archive
 
-Status: fixed. Rank 4. Promise: docs/export.md, Import. A regression of [old-gc-after-lost-page-deletes-files](old-gc-after-lost-page-deletes-files.md).
+Status: fixed. Rank 4. Promise: docs/reference/archives.md, Import. A regression of [old-gc-after-lost-page-deletes-files](old-gc-after-lost-page-deletes-files.md).
 
 **Found by** an independent model-run test of that fix.
 

@@ -1,6 +1,6 @@
 # After any `rm`, one flipped bit in an archive hides all earlier files
 
-Status: fixed. Rank 3. Promises: X6, docs/export.md ("Headers and file metadata are stored twice, and one intact copy suffices"). It is a remaining trigger of `damaged-key-entry-hides-later-files`.
+Status: fixed. Rank 3. Promises: X6, docs/reference/archives.md ("Headers and file metadata are stored twice, and one intact copy suffices"). It is a remaining trigger of `damaged-key-entry-hides-later-files`.
 
 **Found by** an independent model-run test of the fixes in 7f295ba.
 

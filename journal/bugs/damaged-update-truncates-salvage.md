@@ -10,7 +10,7 @@ although the later entries are intact on the disk. It names them as missing, and
 **Cause.** Replay applies an update only if it continues the log. By reading, the start erases nothing: `retain_entry` keeps the
 later entries until the bucket has a new checkpoint, which needs a peer. No tool reads them.
 
-**Fix.** The start records each truncated log. A salvage [replays that bucket](../../docs/storage.md#salvage-after-a-lost-record) into a temporary
+**Fix.** The start records each truncated log. A salvage [replays that bucket](../../crates/bucketlog-store/README.md#salvage-after-a-lost-record) into a temporary
 index, and finds the lost update's entries by the root of the next checkpoint.
 
 It still ends before an entry whose hash the disk has lost, with a pack, a run, or both its update and its header. The later entries' proofs need that hash.

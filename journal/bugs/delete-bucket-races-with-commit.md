@@ -1,6 +1,6 @@
 # `delete-bucket` deleted the current bucket if a `switch` committed after its check
 
-Status: fixed. Rank 1. Promises: X10, docs/cli.md (`--current`).
+Status: fixed. Rank 1. Promises: X10, docs/reference/cli.md (`--current`).
 
 **Found by** an independent model-run test of the clients.
 

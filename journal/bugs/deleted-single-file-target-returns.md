@@ -1,6 +1,6 @@
 # The first `sync` restores a deleted file that `get` had downloaded by itself
 
-Status: fixed. Rank 4. Promises: F4; docs/files.md, nested targets "share their bases". No fault.
+Status: fixed. Rank 4. Promises: F4; docs/reference/files.md, nested targets "share their bases". No fault.
 
 **Found by** an independent model-run test of the file commands.
 

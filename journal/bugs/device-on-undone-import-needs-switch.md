@@ -8,7 +8,7 @@ Status: closed, no fix exists. Rank 4. Promises: X10. A remaining trigger of [de
 
 **Cause.** Only the deleted log named bucket 0 as the successor.
 
-**Fix.** None. The lineage is ambiguous, so it needs an explicit `switch`, which the error and docs/export.md name. No new case can arise.
+**Fix.** None. The lineage is ambiguous, so it needs an explicit `switch`, which the error and docs/reference/archives.md name. No new case can arise.
 
 **Failed attempts.** Rejected in design: continuing in the current bucket whenever a deleted one has no successor. The ledger and the
 profile are then in the same state as after the deletion of an application's independent bucket. `sync` would upload that bucket's files to

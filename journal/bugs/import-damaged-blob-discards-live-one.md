@@ -1,6 +1,6 @@
 # `import --allow-missing` silently discards a blob that is damaged in the archive but intact in the bucket
 
-Status: fixed. Rank 1. Promises: W2, X7, decision 2, docs/export.md (Import: it exits 1 rather than discard a saved write).
+Status: fixed. Rank 1. Promises: W2, X7, decision 2, docs/reference/archives.md (Import: it exits 1 rather than discard a saved write).
 
 **Found by** an independent model-run test of backup, restore and upgrade.
 

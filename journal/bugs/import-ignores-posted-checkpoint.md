@@ -1,6 +1,6 @@
 # `import` discards writes that the ledger and the profile show to be saved, if the only copy has an old disk
 
-Status: fixed. Rank 1. Promises: W2, decision 2, docs/export.md (Import: "saved entries that none has" exits 1).
+Status: fixed. Rank 1. Promises: W2, decision 2, docs/reference/archives.md (Import: "saved entries that none has" exits 1).
 
 **Found by** an independent model-run test of backup, restore and upgrade.
 

@@ -7,7 +7,7 @@ Status: fixed. Rank 1. Promises: W2, X7, X8, decision 2.
 **Symptom.** A user moves to a new network with `import --request`, and the company creates bucket 0. The user's phone runs `init --recover`, which selects it.
 While the laptop imports, the phone's `append` is reported saved. The import exits 4 and advises a retry. The retry exits 0 without `--roll-back` or any
 mention of that write, and replaces the bucket with one that lacks it. `init --recover --bucket-index 0` is refused as an unfinished import, and
-docs/export.md says to run `delete-bucket` on it. It takes no fault.
+docs/reference/archives.md says to run `delete-bucket` on it. It takes no fault.
 
 **Cause.** `Predecessor::find_resumable` in `bucketlog-client/src/archive/import.rs` imports in place into the current bucket if it is empty and another account pays,
 and nothing fences the devices that already use it. The retry's `inspect_predecessor` skips the comparison for `is_unfinished_import` unless `ends_with_device_write`

@@ -1,6 +1,6 @@
 # `import` of a salvaged archive replaces a saved write with one that timed out
 
-Status: fixed. Rank 1. Promises: W2, decision 2, docs/export.md (Import: "a remaining copy has later entries" exits 1).
+Status: fixed. Rank 1. Promises: W2, decision 2, docs/reference/archives.md (Import: "a remaining copy has later entries" exits 1).
 
 **Found by** an independent model-run test of backup, restore and upgrade.
 

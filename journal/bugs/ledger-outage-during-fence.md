@@ -1,6 +1,6 @@
 # A ledger outage during an import's fence makes other devices exit 1 as "not authorized", and ends `sync --watch`
 
-Status: fixed. Rank 3. Promises: P1, F13, W5, S5, docs/export.md ("Other devices wait during these steps").
+Status: fixed. Rank 3. Promises: P1, F13, W5, S5, docs/reference/archives.md ("Other devices wait during these steps").
 
 **Found by** an independent model-run test of backup, restore and upgrade, first in a random run with faults.
 

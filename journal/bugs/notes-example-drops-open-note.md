@@ -1,6 +1,6 @@
 # The notes example drops the text of a note that is open during an import
 
-Status: fixed. Rank 4. Promises: docs/sdk-files.md calls it a complete app. Nothing confirmed is lost.
+Status: fixed. Rank 4. Promises: crates/bucketlog-files/README.md calls it a complete app. Nothing confirmed is lost.
 
 **Found by** an independent model-run test of the examples.
 

@@ -1,6 +1,6 @@
 # `delete-bucket` needs no `--current` for a bucket that d96856e imported from another network
 
-Status: fixed. Rank 2. Promises: X10, docs/cli.md ("After an import or a switch, the current bucket needs `--current`"). A remaining trigger
+Status: fixed. Rank 2. Promises: X10, docs/reference/cli.md ("After an import or a switch, the current bucket needs `--current`"). A remaining trigger
 of `upgraded-current-bucket-is-unprotected` (17a99da).
 
 **Found by** an independent model-run test of upgrades.

@@ -17,7 +17,7 @@ write or a gap that involves one. It continues past blocks that hold only entrie
 **Failed attempts.** Retrying for a fixed time was rejected, because no duration tells a bad sector from an outage. Failing
 on every unreadable block was rejected, because a bad sector in a repaired blob would prevent every start.
 
-**Cost.** A permanently bad sector outside entries now needs the operator, who copies the file (docs/runbook.md). A failed
+**Cost.** A permanently bad sector outside entries now needs the operator, who copies the file (docs/reference/runbook.md). A failed
 read in a round makes the provider exit.
 
 **Test.** `start_with_any_unreadable_block_of_the_last_segment_loses_nothing` and

@@ -11,7 +11,7 @@ and the leader's restart, the log had the bytes twice.
 deletion or a grant makes it valid again.
 
 **Fix.** The profile keeps a refused write as it keeps one that timed out, unless its write ID has expired or its bucket is replaced. The SDK's callers keep
-their own write IDs, and docs/sdk.md now tells them to reuse one after `Refused`.
+their own write IDs, and docs/developer-guide.md now tells them to reuse one after `Refused`.
 
 **Failed attempts.** None was built. Reporting `Unavailable` unless all three primaries refuse was rejected: a full bucket with one primary down would never report its
 quota, and a Byzantine primary could still refuse and then propose.

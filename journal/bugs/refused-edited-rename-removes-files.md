@@ -9,7 +9,7 @@ and stores no file under the new name, but removes all three under the old one. 
 neither name. The old versions stay in the history until `gc --keep 0`. d96856e does the same.
 
 **Cause.** `Pass::upload_files` (vault `files/tree/push.rs`) drops each file that exceeds the free space with `fail_path`, and
-`commit_plan` still commits the plan's removals. 6efc109 keeps a rename whole only if the record itself is refused. docs/files.md says
+`commit_plan` still commits the plan's removals. 6efc109 keeps a rename whole only if the record itself is refused. docs/reference/files.md says
 that a command finishes all other paths, so this may be accepted, but such removals free no quota.
 
 **Fix.** If an upload fails, `postpone_removals` fails the removal of each file that has its name, or between half and

@@ -1,6 +1,6 @@
 # A write that waited for an interrupted import exits 1: "the key is not authorized"
 
-Status: fixed. Rank 4. Promises: P1, X10, docs/export.md ("Other devices wait during these steps"). It takes a killed `import`.
+Status: fixed. Rank 4. Promises: P1, X10, docs/reference/archives.md ("Other devices wait during these steps"). It takes a killed `import`.
 
 **Found by** an independent model-run test of imports.
 

@@ -1,6 +1,6 @@
 # A second `import` of an archive reports a new bucket that it did not make, so the documented `delete-bucket` destroys the only one
 
-Status: fixed. Rank 2. Promises: X7, X10, docs/export.md (Import: "`delete-bucket` then refunds the old bucket").
+Status: fixed. Rank 2. Promises: X7, X10, docs/reference/archives.md (Import: "`delete-bucket` then refunds the old bucket").
 
 **Found by** an independent model-run test of backup, restore and upgrade.
 

@@ -1,6 +1,6 @@
 # A local cluster did not start after all its data was deleted
 
-Status: fixed. Rank 3. Promises: docs/cli.md.
+Status: fixed. Rank 3. Promises: docs/reference/cli.md.
 
 **Found by** a run of the earlier scripts of the file bugs.
 

@@ -1,6 +1,6 @@
 # A superseded `import` appends to the bucket that another import has committed, and destroys its saved writes
 
-Status: fixed. Rank 1. Promises: W2, B2, X8, docs/export.md ("Of concurrent commands one commits, and the others exit 4"). It takes a paused
+Status: fixed. Rank 1. Promises: W2, B2, X8, docs/reference/archives.md ("Of concurrent commands one commits, and the others exit 4"). It takes a paused
 `import` (Ctrl-Z, or a closed laptop), anywhere in its copy.
 
 **Found by** an independent model-run test of imports.

@@ -1,6 +1,6 @@
 # A superseded `switch` or `import` restores a manager that the owner has revoked
 
-Status: fixed. Rank 1. Promises: C9, C8, docs/export.md ("Of concurrent commands one commits, and the others exit 4"). It takes a command
+Status: fixed. Rank 1. Promises: C9, C8, docs/reference/archives.md ("Of concurrent commands one commits, and the others exit 4"). It takes a command
 that is paused within one round trip near its end.
 
 **Found by** an independent model-run test of imports.

@@ -1,6 +1,6 @@
 # After an upgrade, selecting the current bucket restores a revoked manager and removes all grants
 
-Status: fixed. Rank 2. Promises: P5, U1, C9, docs/export.md ("Select the current bucket, also if others are lost or deleted").
+Status: fixed. Rank 2. Promises: P5, U1, C9, docs/reference/archives.md ("Select the current bucket, also if others are lost or deleted").
 
 **Found by** an independent model-run test of backup, restore and upgrade.
 

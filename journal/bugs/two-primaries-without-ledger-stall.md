@@ -9,7 +9,7 @@ Status: fixed. Rank 3. Promises: W5, R2, B16.
 **Cause.** A primary acts on a decision only once the ledger has told it. The third primary had the ledger decide its rounds, and nobody
 could co-sign them.
 
-**Fix.** A provider whose feed is silent [connects to the ledger through a peer](../../docs/provider.md#a-lost-route-to-the-ledger). So if
+**Fix.** A provider whose feed is silent [connects to the ledger through a peer](../../crates/bucketlog-provider/README.md#a-lost-route-to-the-ledger). So if
 one primary reaches the ledger, all do. No rule of the protocol changes, and every record still arrives in the feed's order.
 
 **Failed attempts.** None was built. Relaying signed records was rejected: a decision would overtake an import's fence, an activation its

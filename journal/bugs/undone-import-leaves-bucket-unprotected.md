@@ -1,6 +1,6 @@
 # `delete-bucket` deletes the current bucket 0 without `--current` after d96856e has undone an import
 
-Status: fixed. Rank 4. Promise: docs/cli.md, `delete-bucket`. A gap in the fix of [refused-import-deletes-only-bucket](refused-import-deletes-only-bucket.md),
+Status: fixed. Rank 4. Promise: docs/reference/cli.md, `delete-bucket`. A gap in the fix of [refused-import-deletes-only-bucket](refused-import-deletes-only-bucket.md),
 and no regression.
 
 **Found by** an independent model-run test of the import fixes.

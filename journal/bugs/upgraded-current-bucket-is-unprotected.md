@@ -1,6 +1,6 @@
 # `delete-bucket` needs no `--current` for a bucket that d96856e imported
 
-Status: fixed. Rank 2. Promises: X10, docs/cli.md ("After an import or a switch, the current bucket needs `--current`"). It is a remaining trigger of `repeated-import-claims-new-bucket`.
+Status: fixed. Rank 2. Promises: X10, docs/reference/cli.md ("After an import or a switch, the current bucket needs `--current`"). It is a remaining trigger of `repeated-import-claims-new-bucket`.
 
 **Found by** an independent model-run test of the fixes in c90b38f.
 

@@ -13,7 +13,7 @@ counted as rolled back in every bucket, and no primary could vouch for its votes
 **Fix.** Each incarnation declares itself to the ledger, which keeps the position before it. It claims each bucket that it has recovered
 before it votes there. A returned volume still recovers every bucket. But if both peers are recovering too, it continues with its own
 ballot, provided that it covers its own last position and that no other disk has claimed the bucket. One such primary suffices.
-See [the protocol](../../docs/protocol.md#a-disk-that-returns).
+See [the protocol](../../crates/bucketlog-protocol/README.md#a-disk-that-returns).
 
 The halt remains where another disk may have voted on all three primaries: in a bucket that [began on those disks](epoch-begun-without-volumes-halts.md), and in one that they
 [recovered one after another](staggered-starts-without-volumes-halt.md). Such a bucket resumes when those disks are mounted again. It also remains if the other disk ran `d96856e`,

@@ -25,5 +25,5 @@
 | SIGTERM waits for an index rebuild | Not run. By reading it still does. |
 | One zeroed sector makes a lone survivor's salvage return nothing | [Reproduced, and fixed](../bugs/lost-bucket-record-empties-salvage.md). |
 | Damage at the end of a data segment needs `accept-disk` | Seen once by a model-run test. An earlier build repaired itself. |
-| Removing the disk with the latest records needs no consent, contrary to docs/storage.md | Seen once by a model-run test. An earlier build did the same. |
-| Removing an extra disk needs `accept-disk` | Seen once by a model-run test. docs/storage.md now states when it does. |
+| Removing the disk with the latest records needs no consent, contrary to crates/bucketlog-store/README.md | Seen once by a model-run test. An earlier build did the same. |
+| Removing an extra disk needs `accept-disk` | Seen once by a model-run test. crates/bucketlog-store/README.md now states when it does. |

@@ -12,7 +12,7 @@
 
 ## Why the outage test was wrong
 
-[The guarantee](../../docs/guarantees.md#writes) says that a round which got two proposals as the ledger failed
+[The guarantee](../../docs/reference/guarantees.md#writes) says that a round which got two proposals as the ledger failed
 [waits for the ledger](../bugs/known-two-proposals-wait-for-ledger.md). The test forbade that, so it failed whenever the machine was slow enough to cause one.
 
 | Test | Copies on two cores | Failed runs |
@@ -55,3 +55,8 @@ the first such write must have started at most 450 ms after the logged kill. Fro
 
 It remains **weaker than the guarantee** in one case. The history shows no proposals, so a bucket that stalls for another cause before those 450 ms have passed is accepted, unless half of all writes wait.
 A limit on the number of such buckets was not added, because the guarantee has none and a starved machine could exceed it.
+
+## The limit on open repairs is reached later
+
+`limit_on_open_repairs_grows_with_the_providers_that_hold_buckets` finishes no repair, and waited 4.9 s for 1,296 to open. Since [unfinished repairs slow the next ones](../repair-pacing.md),
+that takes 16.4 s. The test now waits 20 s and sends heartbeats, with the same assertion. The rate that it implied is asserted exactly by `repairs_open_more_slowly_while_earlier_ones_are_unfinished`.

@@ -1,4 +1,4 @@
-# Prometheus alert rules. The names of the scrape jobs must start with "bucketlog-". docs/runbook.md explains the setup.
+# Prometheus alert rules. The names of the scrape jobs must start with "bucketlog-". docs/operator-guide.md explains the setup.
 groups:
   - name: bucketlog
     rules:

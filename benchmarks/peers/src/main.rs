@@ -87,6 +87,7 @@ async fn run_load(writer: impl Writer, options: Arc<Options>) -> Result<()> {
     let write_count = latencies.len() as f64;
     let report = serde_json::json!({
         "saved_per_second": write_count / options.duration_seconds as f64,
+        "saved_p50_ms": latencies[latencies.len() / 2].as_secs_f64() * 1e3,
         "saved_p99_ms": latencies[latencies.len() * 99 / 100].as_secs_f64() * 1e3,
         "server_cpu_us_per_write": (server_end? - server_start?) / write_count,
         "client_cpu_us_per_write": (client_end? - client_start?) / write_count,

@@ -36,9 +36,11 @@ export class AbortListener {
 export class ByteSource {
   readonly byteCount: number | undefined;
   readonly #reader: ReadableStreamDefaultReader<unknown> | undefined;
+  readonly #isBlob: boolean;
   #unread: Uint8Array = new Uint8Array();
 
   constructor(contents: unknown) {
+    this.#isBlob = contents instanceof Blob;
     if (contents instanceof ReadableStream) {
       this.#reader = contents.getReader();
     } else if (contents instanceof Blob) {
@@ -48,6 +50,11 @@ export class ByteSource {
       this.#unread = toBytes(contents);
       this.byteCount = this.#unread.length;
     }
+  }
+
+  /** True if the buffer of the last chunk has no unread bytes, and is not the application's. */
+  get isChunkDisposable(): boolean {
+    return this.#isBlob && this.#unread.length === 0;
   }
 
   /** Returns `undefined` at the end. */

@@ -96,12 +96,14 @@ impl Session {
     }
 
     /// Revokes another device, by its name or key, and returns the names of the revoked devices. `with_enrolled` also
-    /// revokes the devices that it has paired and the keys that they have granted. After an error, repeat the call.
+    /// revokes the devices that it has paired, and the keys and the manager that they have added. After an error, repeat
+    /// the call.
     pub async fn revoke_device(&self, name: &str, with_enrolled: bool) -> Result<Vec<String>> {
         let Account { client, keys, .. } = self.get_owner_account()?;
         let revoked = devices::revoke_device(client, keys, name, with_enrolled).await?;
         let granters = Vec::from_iter(revoked.iter().map(|device| device.key).filter(|_| with_enrolled));
         let (bucket, namespace) = (self.get_bucket(), self.get_namespace());
+        client.remove_managers_appointed_by(keys.signing_key(), bucket.id(), &granters).await?;
         let (vault, shares) =
             tokio::join!(devices::finish_revocation(&bucket, &granters), namespace.finish_revocation(&granters));
         vault.and(shares)?;

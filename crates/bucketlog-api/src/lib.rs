@@ -1,8 +1,10 @@
-//! The SDK for a notes app, as the one layer below all language bindings. `docs/sdk-api.md` introduces it.
+//! The SDK for a notes app, as the one layer below all language bindings.
 //!
 //! Arguments and results are strings, bytes, integers and records of them, and there is one error type. Every object is
 //! `Send` and `Sync`, every method takes `&self`, and every future is `Send` and may be dropped. A binding therefore
 //! only converts values. Natively, the methods need a tokio runtime.
+//!
+#![cfg_attr(doc, doc = include_str!("../README.md"))]
 #![warn(missing_docs)]
 
 mod access;

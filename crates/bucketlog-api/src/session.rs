@@ -9,6 +9,7 @@ use bucketlog_runtime::spawn;
 
 use crate::account::Account;
 use crate::synchronizer::Synchronizer;
+use crate::types::to_text;
 use crate::{
     Document, DocumentInfo, Error, FileContents, FileVersion, Result, Status, VersionInfo, VersionKind, WrittenFile,
 };
@@ -168,10 +169,6 @@ pub(crate) fn parse_version(FileVersion { number, content_id }: FileVersion) -> 
 pub(crate) fn convert_report(report: WriteReport) -> WrittenFile {
     let conflict_copies = report.conflicts.iter().map(|conflict| conflict.copy.to_string()).collect();
     WrittenFile { version: convert_version(report.version), conflict_copies }
-}
-
-pub(crate) fn to_text(path: &VaultPath) -> Option<String> {
-    str::from_utf8(path.as_bytes()).is_ok().then(|| path.to_string())
 }
 
 pub(crate) fn convert_version(version: bucketlog_files::FileVersion) -> FileVersion {

@@ -1,5 +1,6 @@
 //! The records that calls take and return. IDs and keys are lowercase hex, and proofs and evidence are JSON files.
 
+use bucketlog_files::VaultPath;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -250,4 +251,8 @@ pub struct AuditResult {
     pub failure: Option<String>,
     /// The evidence file of a failure. Without one, the audit is worth repeating.
     pub evidence: Option<String>,
+}
+
+pub(crate) fn to_text(path: &VaultPath) -> Option<String> {
+    str::from_utf8(path.as_bytes()).is_ok().then(|| path.to_string())
 }

@@ -13,8 +13,15 @@ use crate::{DocumentChanges, DocumentInfo, Error, ErrorKind, Result, SaveState, 
 pub struct DocumentWatcher {
     synchronizer: Arc<Synchronizer>,
     root: VaultPath,
-    /// What the results so far add up to. `None` before the first.
-    documents: Mutex<Option<BTreeMap<String, DocumentInfo>>>,
+    /// `None` before the first result.
+    listing: Mutex<Option<Listing>>,
+}
+
+/// What a watcher's results so far add up to.
+struct Listing {
+    documents: BTreeMap<String, DocumentInfo>,
+    /// The [`crate::Status::revision`] before `documents` were listed.
+    revision: u64,
 }
 
 impl Session {
@@ -42,11 +49,7 @@ impl Session {
 
     /// Watches the tree `root` for the edits of this session, of other tabs and of other devices, and for their states.
     pub fn watch_documents(&self, root: &str) -> Result<DocumentWatcher> {
-        Ok(DocumentWatcher {
-            synchronizer: self.synchronizer.clone(),
-            root: root.parse()?,
-            documents: Mutex::default(),
-        })
+        Ok(DocumentWatcher { synchronizer: self.synchronizer.clone(), root: root.parse()?, listing: Mutex::default() })
     }
 }
 
@@ -54,21 +57,24 @@ impl DocumentWatcher {
     /// Returns the differences from the previous call once there are any, or `None` once the session is closed. The first
     /// call returns the whole listing at once. It may be called again after an error.
     pub async fn wait_for_changes(&self) -> Result<Option<DocumentChanges>> {
-        let (mut known, mut status) = (self.documents.lock().await, self.synchronizer.status.subscribe());
-        while !status.borrow_and_update().is_closed {
+        let (mut known, mut status) = (self.listing.lock().await, self.synchronizer.status.subscribe());
+        loop {
+            let known_revision = known.as_ref().map(|listing| listing.revision);
+            let wait = status.wait_for(|status| status.is_closed || Some(status.revision) != known_revision);
+            let revision = match &*wait.await.expect("the synchronizer has the sender") {
+                status if status.is_closed => return Ok(None),
+                status => status.revision,
+            };
             let documents = self.synchronizer.list_documents(&self.root).await?;
             let current = BTreeMap::from_iter(documents.into_iter().map(|document| (document.path.clone(), document)));
-            if known.as_ref() != Some(&current) {
-                let previous = known.take().unwrap_or_default();
-                let changed = current.values().filter(|document| previous.get(&document.path) != Some(document));
-                let removed = previous.keys().filter(|path| !current.contains_key(*path));
-                let changes =
-                    DocumentChanges { changed: changed.cloned().collect(), removed: removed.cloned().collect() };
-                *known = Some(current);
+            let previous = known.take().map(|listing| listing.documents).unwrap_or_default();
+            let changed = current.values().filter(|document| previous.get(&document.path) != Some(document));
+            let removed = previous.keys().filter(|path| !current.contains_key(*path));
+            let changes = DocumentChanges { changed: changed.cloned().collect(), removed: removed.cloned().collect() };
+            *known = Some(Listing { documents: current, revision });
+            if known_revision.is_none() || !changes.changed.is_empty() || !changes.removed.is_empty() {
                 return Ok(Some(changes));
             }
-            status.changed().await.expect("the synchronizer has the sender");
         }
-        Ok(None)
     }
 }

@@ -76,8 +76,12 @@ impl TestCluster {
         }
 
         let cpus = options.server_cpus.as_ref().map_or(default_cpus, |list| &list.0).to_vec();
-        let unavailable = cpus.iter().find(|cpu| !default_cpus.contains(cpu));
-        ensure!(unavailable.is_none(), "--server-cpus names CPUs outside the available {default_cpus:?}");
+        let ledger_cpus = options.ledger_cpus.as_ref().map_or(&cpus, |list| &list.0).clone();
+        let unavailable = cpus.iter().chain(&ledger_cpus).find(|cpu| !default_cpus.contains(cpu));
+        ensure!(
+            unavailable.is_none(),
+            "--server-cpus or --ledger-cpus names CPUs outside the available {default_cpus:?}"
+        );
         let share = (cpus.len() / provider_count).max(1);
         let mut provider_settings = toml::Table::from_iter([("threads".into(), (share as i64).into())]);
         provider_settings.extend(options.provider_setting.iter().flat_map(Clone::clone));
@@ -112,6 +116,7 @@ impl TestCluster {
         let customize = move |node: &Node, launch: &mut Launch| {
             launch.cpus = match pinned_ids.iter().position(|id| *id == node.id) {
                 Some(index) => cpus.iter().cycle().skip(index * share).take(share).copied().collect(),
+                None if node.role == Role::Ledger => ledger_cpus.clone(),
                 None => cpus.clone(),
             };
             if has_faults {

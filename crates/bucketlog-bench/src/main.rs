@@ -1,4 +1,6 @@
 //! Load generator, fault injector and history checker for Bucketlog. It runs on Linux.
+//!
+#![cfg_attr(doc, doc = include_str!("../README.md"))]
 
 mod audits;
 mod autosave;

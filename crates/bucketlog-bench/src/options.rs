@@ -51,6 +51,9 @@ pub struct CommonOptions {
     /// CPUs of the nodes, such as 0-23
     #[arg(long, value_name = "LIST")]
     pub server_cpus: Option<CpuList>,
+    /// CPUs of the ledger nodes [default: --server-cpus]
+    #[arg(long, value_name = "LIST")]
+    pub ledger_cpus: Option<CpuList>,
     /// Give each provider its own equal share of --server-cpus
     #[arg(long, requires = "server_cpus")]
     pub pin_providers: bool,
@@ -154,6 +157,9 @@ pub struct RunOptions {
     /// After --warm-up, a manager moves N buckets to cheaper providers, renews all buckets, and ends the load
     #[arg(long, value_name = "N", conflicts_with = "migrations")]
     pub manager_moves: Option<usize>,
+    /// Make the account of this secret key the buckets' payer and manager, for `bucketlog account run`
+    #[arg(long, value_name = "FILE", requires = "network")]
+    pub manager_key: Option<PathBuf>,
     /// CSV bucket,providers. Other buckets are placed at random
     #[arg(long, value_name = "FILE")]
     pub placement: Option<PathBuf>,

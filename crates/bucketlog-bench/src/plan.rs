@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use bucketlog::files::load_genesis;
-use bucketlog_proof::{Genesis, WindowConfig};
+use bucketlog::files::{load_genesis, load_key};
+use bucketlog_proof::{Genesis, SigningKey, WindowConfig};
 use rand_distr::Zipf;
 
 use crate::cluster::list_node_names;
@@ -28,8 +28,16 @@ const DEFAULT_DURATION: Duration = Duration::from_secs(10);
 const MAX_DEVICE_OPERATIONS: u64 = 100_000_000;
 
 pub enum Network {
-    Existing { genesis: Box<Genesis>, faults_file: Option<PathBuf>, start_file: Option<PathBuf> },
-    New { provider_count: usize, window: WindowConfig },
+    Existing {
+        genesis: Box<Genesis>,
+        faults_file: Option<PathBuf>,
+        start_file: Option<PathBuf>,
+        manager_key: Option<Box<SigningKey>>,
+    },
+    New {
+        provider_count: usize,
+        window: WindowConfig,
+    },
 }
 
 pub struct Plan {
@@ -60,6 +68,13 @@ impl Plan {
         }
     }
 
+    pub fn get_manager_key(&self) -> Option<&SigningKey> {
+        match &self.network {
+            Network::Existing { manager_key, .. } => manager_key.as_deref(),
+            Network::New { .. } => None,
+        }
+    }
+
     pub fn get_device_plan(&self) -> Option<&DevicePlan> {
         if let Workload::Devices(plan) = &self.workload { Some(plan) } else { None }
     }
@@ -75,6 +90,7 @@ impl Plan {
                 genesis: load_genesis(path)?.into(),
                 faults_file: options.external_faults.clone(),
                 start_file: options.start_file.clone(),
+                manager_key: options.manager_key.as_deref().map(load_key).transpose()?.map(Box::new),
             },
             None => Network::New { provider_count, window: create_window(options.window, options.aligned_windows) },
         };

@@ -71,7 +71,8 @@ async fn run_phases(options: &ReadOptions, cluster: &TestCluster) -> Result<Vec<
     let create_buckets = async |count: u64| {
         let client = create_client(cluster.cluster.genesis().clone(), &options.common)?;
         let providers = list_providers(&client, Some(cluster)).await?;
-        BucketTable::create(client, providers, &Vec::from_iter(0..count), &Placement::new(), options.common.seed).await
+        BucketTable::create(client, None, providers, &Vec::from_iter(0..count), &Placement::new(), options.common.seed)
+            .await
     };
     let (buckets, other_buckets) = (create_buckets(3).await?, create_buckets(SMALL_WRITE_BUCKET_COUNT).await?);
     let [small, large, followed] = [0, 1, 2].map(|index| buckets.attach_bucket(index, None));

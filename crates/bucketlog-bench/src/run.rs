@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use bucketlog::cluster::Role;
 use bucketlog_client::{Client, ClientConfig, MemoryStore};
-use bucketlog_proof::{Genesis, ProviderRecord, ProviderStatus, WindowConfig};
+use bucketlog_proof::{Genesis, ProviderRecord, WindowConfig};
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use tokio::signal::unix::{SignalKind, signal};
@@ -100,12 +100,19 @@ async fn run_phases(
     let collector = EvidenceCollector::create(&plan, &client, &providers).await?;
     let first_provider = providers.first().map(|record| record.provider);
     let creation_start = Instant::now();
-    let buckets =
-        BucketTable::create(client.clone(), providers, &plan.bucket_numbers, &plan.placement, plan.common.seed).await?;
+    let buckets = BucketTable::create(
+        client.clone(),
+        plan.get_manager_key(),
+        providers,
+        &plan.bucket_numbers,
+        &plan.placement,
+        plan.common.seed,
+    )
+    .await?;
     let bucket_creation_seconds = creation_start.elapsed().as_secs_f64();
     let other_clients = (1..plan.common.clients).map(|_| create_client(client.genesis().clone(), &plan.common));
     buckets.set_other_clients(other_clients.collect::<Result<_>>()?);
-    if plan.migrations.manager.is_some() {
+    if plan.migrations.manager.is_some() || plan.get_manager_key().is_some() {
         report_progress!("delegating the buckets, which took {bucket_creation_seconds:.0} s to create");
         buckets.delegate_buckets().await?;
     }
@@ -312,7 +319,7 @@ pub fn create_client(genesis: Genesis, options: &CommonOptions) -> Result<Client
 pub async fn list_providers(client: &Client, cluster: Option<&TestCluster>) -> Result<Vec<ProviderRecord>> {
     let mut records = client.ledger().list_providers().await?;
     let Some(TestCluster { cluster, .. }) = cluster else {
-        records.retain(|record| record.status == ProviderStatus::Active);
+        records.retain(|record| record.status.accepts_buckets());
         return Ok(records);
     };
     let find_record = |node: &bucketlog::cluster::Node| match records.iter().find(|record| record.provider == node.id) {

@@ -16,6 +16,8 @@ from cluster_harness import Cluster, start_cluster, wait_until
 PACKAGE_DIRECTORY = Path(__file__).resolve().parents[3] / "bindings/npm"
 OFFLINE_NOTE_COUNT = 20
 LARGE_FILE_BYTES = 12 << 20
+# 7 writes, 6 reads, and 2 reads for each of 3 listings. A receipt that arrives with its checkpoint saves a write.
+MAX_AUTOSAVE_TRANSACTION_COUNT = 19
 GET_ERROR_KIND = "try {{ await ({}) }} catch (error) {{ return error instanceof sdk.BucketlogError && error.kind }}"
 RANDOM_BYTES = "Uint8Array.from({ length: 2 << 20 }, () => Math.random() * 256)"
 
@@ -121,6 +123,44 @@ def check_upload_is_not_downloaded(browser: Browser, cluster: Cluster) -> None:
     """
     received_bytes = tab.run_script(script, cluster.phrase)
     assert received_bytes < 10 << 20, f"an upload of 40 MiB has received {received_bytes} bytes"
+
+
+def check_upload_keeps_its_source(browser: Browser, cluster: Cluster) -> None:
+    """An upload frees the buffers that it reads from a Blob, and never those of the application."""
+    script = f"""
+      const bytes = {RANDOM_BYTES};
+      await session.writeFile("array", bytes);
+      const start = (controller) => {{ controller.enqueue(bytes); controller.close(); }};
+      await session.writeFile("stream", new ReadableStream({{ start }}));
+      await session.writeFile("blob", new Blob([bytes, bytes, bytes]));
+      return bytes.toBase64();
+    """
+    contents = base64.b64decode(cluster.open_session(browser).run_script(script))
+    assert [cluster.read_file(path) for path in ("array", "stream", "blob")] == [contents, contents, contents * 3]
+
+
+def check_autosave_transaction_count(browser: Browser, cluster: Cluster) -> None:
+    script = """
+      const note = await session.openDocument("note");
+      const { transaction } = IDBDatabase.prototype;
+      let count = 0;
+      IDBDatabase.prototype.transaction = function (...options) {
+        count += 1;
+        return transaction.apply(this, options);
+      };
+      const changes = session.watchDocuments("note").getReader();
+      await changes.read();
+      const counts = [];
+      for (let index = 0; index < 21; index++) {
+        count = 0;
+        await note.setContents(`version ${index}`);
+        while ((await changes.read()).value.changed[0].state !== "saved");
+        counts.push(count);
+      }
+      return counts;
+    """
+    counts = sorted(cluster.open_session(browser).run_script(script))
+    assert counts[len(counts) // 2] <= MAX_AUTOSAVE_TRANSACTION_COUNT, counts
 
 
 def check_guest(browser: Browser, cluster: Cluster) -> None:

@@ -163,10 +163,12 @@ class Cluster:
         for link in self.links:
             link.set_online(is_online)
 
-    def open_network(self, tab: Tab, **options: Any) -> Tab:
+    def get_network_options(self) -> dict[str, Any]:
         relays = [link.url for link in self.links]
-        options = {"genesis": self.network_file.read_text(), "relays": relays, "timeoutMs": 60_000, **options}
-        tab.run_script(OPEN_NETWORK, options)
+        return {"genesis": self.network_file.read_text(), "relays": relays, "timeoutMs": 60_000}
+
+    def open_network(self, tab: Tab, **options: Any) -> Tab:
+        tab.run_script(OPEN_NETWORK, self.get_network_options() | options)
         return tab
 
     def open_session(self, browser: Browser, **options: Any) -> Tab:

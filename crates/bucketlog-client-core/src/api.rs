@@ -152,7 +152,9 @@ pub struct Query {
 #[allow(clippy::large_enum_variant, reason = "the large variant is the frequent one")]
 pub enum Output {
     /// Open an authenticated byte stream to `provider`, and report it as opened or closed.
-    Connect { connection: ConnectionId, provider: ProviderId },
+    ///
+    /// With `has_receipt`, an append with an overdue receipt waits for it, and the handshake must say so.
+    Connect { connection: ConnectionId, provider: ProviderId, has_receipt: bool },
     /// Write `bytes` and flush them.
     Transmit { connection: ConnectionId, bytes: Vec<u8> },
     /// Drop the connection. It needs no report.

@@ -6,6 +6,8 @@ use std::time::Duration;
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(10);
 /// How long the ledger's statement that a provider does not lead is believed. Nothing refreshes it.
 const STATUS_LIFETIME: Duration = Duration::from_secs(60);
+/// How long other primaries are preferred after a provider has told an append to use one. It covers an editing session.
+const REFERRAL_LIFETIME: Duration = Duration::from_secs(10);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_PENALTY: Duration = Duration::from_secs(1);
 const MAX_PENALTY: Duration = Duration::from_secs(64);
@@ -36,7 +38,8 @@ pub(crate) enum Fault {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Preference {
     Available,
-    /// The ledger lists it as not serving. A suspended or evicted provider still saves writes if no other one does.
+    /// The ledger lists it as not serving, or it has referred an append to its peers. It still saves writes if no other
+    /// one does.
     Inactive,
     Avoided,
 }
@@ -84,6 +87,11 @@ impl Health {
         self.inactive_until = if is_serving { Duration::ZERO } else { now + STATUS_LIFETIME };
     }
 
+    /// Records that the provider has refused an append because it lags or is deprioritized.
+    pub fn record_referral(&mut self, now: Duration) {
+        self.inactive_until = self.inactive_until.max(now + REFERRAL_LIFETIME);
+    }
+
     pub fn get_recent_latency(&self, class: RequestClass, now: Duration) -> Option<Duration> {
         let latency = &self.latencies[class as usize];
         latency.average.filter(|_| now < latency.sampled_at + SAMPLE_LIFETIME)
@@ -91,6 +99,11 @@ impl Health {
 
     pub fn has_answered_since(&self, class: RequestClass, time: Duration) -> bool {
         self.latencies[class as usize].answered_at >= Some(time)
+    }
+
+    /// Returns true if a penalty has started after `time`.
+    pub fn has_penalty_since(&self, time: Duration) -> bool {
+        self.last_penalty.is_some_and(|(started_at, _)| started_at > time)
     }
 
     pub fn record_answer(&mut self, class: RequestClass, latency: Duration, now: Duration) {

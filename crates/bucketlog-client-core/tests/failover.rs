@@ -99,7 +99,7 @@ impl Device {
 
     fn handle_output(&mut self, output: Output, now: Now, mut get_latency_ms: impl FnMut(ProviderId) -> u64) {
         match output {
-            Output::Connect { connection, provider } => {
+            Output::Connect { connection, provider, .. } => {
                 self.connections.insert(connection, (provider, FrameDecoder::new(MAX_REQUEST_BYTES)));
                 self.core.handle_opened(connection, [0; _], now);
             }

@@ -69,11 +69,13 @@ fn run_connections(
         core.handle_timeout(now);
         while let Some(output) = core.poll_output() {
             match output {
-                Output::Connect { connection, provider } if !accept_connection(provider.0[0].into(), now.elapsed) => {
+                Output::Connect { connection, provider, .. }
+                    if !accept_connection(provider.0[0].into(), now.elapsed) =>
+                {
                     core.handle_refused(connection, now);
                 }
                 Output::LookUpBucket { .. } => assert!(!connections.is_empty(), "overload causes a lookup"),
-                Output::Connect { connection, provider } => {
+                Output::Connect { connection, provider, .. } => {
                     connections.insert(connection, (usize::from(provider.0[0]), FrameDecoder::new(MAX_REQUEST_BYTES)));
                     core.handle_opened(connection, [0; _], now);
                 }
@@ -177,7 +179,7 @@ fn refused_connections_pause_all_appends_together() {
     };
     let error = run_connections(8, refuse_connection, |_, _| None).unwrap_err();
     assert!(error.to_string().contains("accepts few new devices"), "{error}");
-    assert!((4..=7).contains(&connect_times.len()), "{connect_times:?}");
+    assert!((4..=5).contains(&connect_times.len()), "{connect_times:?}");
 }
 
 #[test]

@@ -12,12 +12,14 @@ use bucketlog_protocol::api::Refusal;
 use bucketlog_runtime::time::{sleep, timeout};
 use futures::future::{self, join_all};
 
+use crate::optional_requests::{OPTIONAL_REQUEST_TIMEOUT, try_within};
 use crate::policy::{MAX_CHANGE_ATTEMPTS, wait_for_policy_lease};
-use crate::successor::{OPTIONAL_REQUEST_TIMEOUT, try_within};
 use crate::transaction::report_mismatch;
 use crate::{Bucket, Client, Error, InputError, Saved, UnavailableCause};
 
 const ACCESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a primary may refuse a new device. Its feed lags by seconds after a restart of the ledger.
+const ENROLLMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Client {
     /// Returns `None` if `owner` has never had a device.
@@ -133,16 +135,18 @@ impl Bucket {
         Err(UnavailableCause::PolicyContention { attempt_count: MAX_CHANGE_ATTEMPTS }.into())
     }
 
-    /// Waits briefly until no primary refuses this handle's key, which the ledger has just enrolled.
+    /// Waits until no primary refuses this handle's key, which the ledger has just enrolled.
     pub async fn wait_for_enrollment(&self) {
         let wait_for_primary = async |provider| {
-            while let Err(Error::Refused { refusal: Refusal::Unauthorized, .. }) =
-                self.request_policy(0, Target::Once(provider)).await
+            // A request to one primary reports its refusal as a failure of that provider, and not as a final error.
+            while let Ok(Err(Error::Unavailable(UnavailableCause::Provider(failures)))) =
+                timeout(OPTIONAL_REQUEST_TIMEOUT, self.request_policy(0, Target::Once(provider))).await
+                && matches!(failures.0[..], [(_, crate::Failure::Refused(Refusal::Unauthorized))])
             {
                 sleep(ACCESS_POLL_INTERVAL).await;
             }
         };
-        timeout(OPTIONAL_REQUEST_TIMEOUT, join_all(self.record().primaries.0.map(wait_for_primary))).await.ok();
+        timeout(ENROLLMENT_TIMEOUT, join_all(self.record().primaries.0.map(wait_for_primary))).await.ok();
     }
 
     /// Gives `policy` the owner's current devices if it lists none, or if it is part of a replacement, whose grants come

@@ -6,7 +6,7 @@ use bucketlog_proof::market::ReplacementState;
 use bucketlog_proof::{BucketId, Entry, EntryHeader, EntryKind, WriteId};
 use futures::{StreamExt, TryStreamExt, future};
 
-use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
+use crate::optional_requests::{REPLACEMENT_TIMEOUT, try_within};
 use crate::{Bucket, Error};
 
 /// The first imported entry's write ID has [`WriteId::IMPORT_PREFIX`], 3 bytes of the archive's root, 3 bytes of

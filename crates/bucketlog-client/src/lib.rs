@@ -25,6 +25,8 @@
 //!     Ok(())
 //! }
 //! ```
+//!
+#![cfg_attr(doc, doc = include_str!("../README.md"))]
 #![warn(missing_docs)]
 #![cfg_attr(target_family = "wasm", allow(dead_code, reason = "only archives, which are files, use some functions"))]
 
@@ -54,6 +56,7 @@ mod market;
 mod migration;
 mod open;
 mod operations;
+mod optional_requests;
 mod policy;
 mod progress;
 mod read;

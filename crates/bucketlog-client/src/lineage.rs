@@ -14,7 +14,8 @@ use bucketlog_runtime::time::timeout;
 use crate::import_detection::{
     ends_with_device_write, is_unfinished_import, may_be_reused_target, may_start_with_import,
 };
-use crate::successor::{OPTIONAL_REQUEST_TIMEOUT, REPLACEMENT_TIMEOUT, is_awaiting_reopening, try_within};
+use crate::optional_requests::{OPTIONAL_REQUEST_TIMEOUT, REPLACEMENT_TIMEOUT, try_within};
+use crate::successor::is_awaiting_reopening;
 use crate::transaction::report_mismatch;
 use crate::{Client, Error, Refusal, UnavailableCause};
 

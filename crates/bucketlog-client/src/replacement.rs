@@ -17,8 +17,8 @@ use bucketlog_proof::{BucketId, Policy, PublicKey, SigningKey};
 
 use crate::import_detection::{is_unfinished_import, may_be_reused_target};
 use crate::lineage::Lineage;
+use crate::optional_requests::{REPLACEMENT_TIMEOUT, try_within};
 use crate::policy::MAX_CHANGE_ATTEMPTS;
-use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
 use crate::{Bucket, Client, Error, ErrorKind, InputError, POLICY_LEASE, UnavailableCause};
 
 /// The result of [`Client::switch_bucket`].

@@ -7,16 +7,13 @@ use std::time::Duration;
 use bucketlog_proof::fresh::{REPLACED_POLICY_HASH, hash_policy};
 use bucketlog_proof::market::{Agreement, MarketAnswer, MarketQuery, ReplacementState};
 use bucketlog_proof::{BucketId, PublicKey, SigningKey};
-use bucketlog_runtime::time::{Instant, sleep, timeout};
+use bucketlog_runtime::time::{Instant, sleep};
 
 use crate::import_detection::is_unfinished_import;
+use crate::optional_requests::{OPTIONAL_REQUEST_TIMEOUT, try_within};
 use crate::transaction::report_mismatch;
 use crate::{Bucket, Client, Error, ErrorKind, InputError, Refusal, UnavailableCause, VerifiedHead};
 
-/// How long an import waits for the bucket that it replaces, which is often lost.
-pub(crate) const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The timeout of a request without whose answer the caller can continue.
-pub(crate) const OPTIONAL_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const FENCE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A request waits for this many times `read_timeout` until a fence is committed or removed.
 const FENCE_TIMEOUT_FACTOR: u32 = 3;
@@ -156,9 +153,4 @@ impl Client {
 /// written to its log since. The choice voids a successor that the log names.
 pub(crate) fn is_awaiting_reopening(state: &ReplacementState, agreement: &Agreement) -> bool {
     state.has_outdated_grants && agreement.successor_index.is_some()
-}
-
-/// Returns `None` if `request` fails or takes longer than `duration`.
-pub(crate) async fn try_within<T>(duration: Duration, request: impl Future<Output = Result<T, Error>>) -> Option<T> {
-    timeout(duration, request).await.ok()?.ok()
 }

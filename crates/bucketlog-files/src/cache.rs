@@ -5,6 +5,7 @@
 //! read that it does not satisfy fails instead of returning an old state.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,7 +17,6 @@ use bytes::Bytes;
 use super::StoredEntry;
 use super::envelope::Link;
 use super::error::Result;
-use super::losses::ImportedPacks;
 
 /// The size to which an eviction reduces the entries that are not needed for a start.
 const MAX_CACHE_BYTES: u64 = 256 << 20;
@@ -206,4 +206,11 @@ impl Cache {
 #[doc(hidden)]
 pub fn get_version_2_name(bucket: &BucketId) -> String {
     format!("cache-{bucket:.16}")
+}
+
+/// What a device knows about the packs that an import may have omitted. No link or snapshot shows those.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct ImportedPacks {
+    pub unchecked_ranges: Vec<Range<u64>>,
+    pub lost_packs: BTreeSet<u64>,
 }

@@ -1,4 +1,4 @@
-//! Enrolls, lists and revokes the devices of an owner. See `docs/devices.md`.
+//! Enrolls, lists and revokes the devices of an owner. See `docs/reference/access.md`.
 
 use std::time::Duration;
 

@@ -236,7 +236,7 @@ impl Vault {
         }
         let pack_count = self.list_packs(|pack| deletable.contains(&pack.sequence)).len();
         if !deletable.is_empty() {
-            self.0.log.delete_entries(deletable.into_iter().collect()).await?;
+            self.delete_entries(deletable.into_iter().collect()).await?;
             self.refresh().await?;
         }
         Ok(pack_count + unindexed_count)

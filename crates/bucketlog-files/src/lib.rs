@@ -1,8 +1,10 @@
 //! Encrypted files in a bucket, on every platform. Applications use it through `bucketlog_vault::files`.
-//! `docs/files.md` describes the behavior, and `docs/file-format.md` the bytes.
+//! `docs/reference/files.md` describes the behavior, and `crates/bucketlog-vault-core/src/catalog/README.md` the bytes.
 //!
 //! Contents are stored in *packs* of chunks, and everything else in *records*. Every device replays the records in log
 //! order and so computes the same catalog, with the same conflicts. No clock affects the result.
+//!
+#![cfg_attr(doc, doc = include_str!("../README.md"))]
 #![warn(missing_docs)]
 
 #[cfg(not(target_family = "wasm"))]

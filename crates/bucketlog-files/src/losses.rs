@@ -1,10 +1,7 @@
 //! Limits the effect of lost entries, which an import has omitted or an application has deleted, to the data in them.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::atomic::Ordering;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use rangemap::RangeSet;
 
@@ -14,18 +11,12 @@ use super::envelope::{BodyKind, SnapshotPointer};
 use super::error::{FileError, Result};
 use super::replica::{Replica, decode_page};
 use super::source::{EntrySource, READ_CONCURRENCY, collect_ranges};
+use crate::cache::ImportedPacks;
 
 /// The most entries that one step of a search for pages reads. Steps start at 1 entry and double.
 const MAX_SCAN_LENGTH: usize = 1024;
 /// The number of packs after which [`Vault::check_imported_packs`] stores its progress.
 const CHECK_BATCH_LENGTH: usize = 4096;
-
-/// What a device knows about the packs that an import may have omitted. No link or snapshot shows those.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct ImportedPacks {
-    unchecked_ranges: Vec<Range<u64>>,
-    lost_packs: BTreeSet<u64>,
-}
 
 impl Vault {
     /// Lets this handle and its clones free space in spite of [`Self::list_unreadable_entries`].

@@ -7,7 +7,7 @@ use crate::keyring::Keyring;
 
 #[cfg(target_family = "wasm")]
 mod web {
-    use bucketlog_runtime::{spawn, unwrap_task};
+    use bucketlog_runtime::{free_buffer, spawn, unwrap_task};
     use bucketlog_vault_core::BlobKey;
     use js_sys::{ArrayBuffer, Promise, Uint8Array};
     use wasm_bindgen::prelude::*;
@@ -30,9 +30,10 @@ mod web {
     }
 
     pub fn append_bytes(source: ArrayBuffer, output: &mut Vec<u8>) {
-        let start = output.len();
-        output.resize(start + source.byte_length() as usize, 0);
-        Uint8Array::new(&source).copy_to(&mut output[start..]);
+        let (source, start) = (Uint8Array::new(&source), output.len());
+        output.resize(start + source.length() as usize, 0);
+        source.copy_to(&mut output[start..]);
+        free_buffer(&source);
     }
 }
 

@@ -78,6 +78,6 @@ impl Vault {
         if ranges.is_empty() {
             return Ok(false);
         }
-        Ok(self.0.log.delete_entries(ranges).await.map(|()| true)?)
+        self.delete_entries(ranges).await.map(|()| true)
     }
 }

@@ -82,7 +82,8 @@ impl Vault {
         if snapshot.key_entries.len() + 1 >= MAX_KEY_ENTRIES {
             self.confirm_key().await?;
             let blob = self.0.encrypt_with(|state, link| state.keyring.encrypt_full_share(link))?;
-            self.replay_log(self.0.log.append_blob(blob).await? + 1).await?;
+            let sequence = self.detect_replacement(self.0.log.append_blob(blob).await).await?;
+            self.replay_log(sequence + 1).await?;
         }
         Ok(())
     }
@@ -106,7 +107,7 @@ impl Vault {
         {
             let new_pages = results.iter().flatten().filter(|page| !reusable.contains_key(&page.hash));
             let ranges = Vec::from_iter(collect_ranges(new_pages.map(|page| page.sequence)));
-            self.0.log.delete_entries(ranges).await?;
+            self.delete_entries(ranges).await?;
         }
         results.into_iter().collect()
     }

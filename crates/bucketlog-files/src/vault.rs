@@ -19,12 +19,12 @@ use super::discovery::ReplayDepth;
 use super::error::{FileError, Result};
 use super::internal::RemovalHooks;
 use super::keyring::Keyring;
-use super::losses::ImportedPacks;
 use super::queue::Queue;
 use super::replica::Replica;
 use super::request::SharedRequest;
 use super::writer::{KeyConfirmation, OwnEntries};
 use super::{EditId, EntryLog, Item, StoredEntry, VaultOptions, VaultPath, Version, VersionState};
+use crate::cache::ImportedPacks;
 use crate::{BlobCipher, BucketAccess, Keys};
 
 /// A successor on the ledger adds no entry to the log, so an idle device asks for a fresh head this often.

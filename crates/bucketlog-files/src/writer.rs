@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 
 use bucketlog_client::{Error, POLICY_LEASE, Refusal};
@@ -262,12 +263,7 @@ impl Vault {
             true => log.append_metadata(blob.clone(), report_receipt).await,
             false => log.append_cancellable(blob.clone()).await,
         };
-        if matches!(result, Err(Error::Refused { refusal: Refusal::Unauthorized, .. }))
-            && let Err(error @ FileError::BucketReplaced { .. }) = self.refresh().await
-        {
-            return Err(error);
-        }
-        let sequence = result?;
+        let sequence = self.detect_replacement(result).await?;
         if is_metadata {
             let entry = self.0.to_own_entry(sequence, blob);
             self.0.own_entries.lock().metadata.insert(sequence, entry.clone());
@@ -279,6 +275,20 @@ impl Vault {
             self.0.own_entries.lock().data.insert(sequence..sequence + 1);
         }
         Ok(sequence)
+    }
+
+    pub(super) async fn delete_entries(&self, ranges: Vec<Range<u64>>) -> Result<()> {
+        self.detect_replacement(self.0.log.delete_entries(ranges).await).await
+    }
+
+    /// Returns the `result` of an append, or [`FileError::BucketReplaced`] if an import's fence has caused its refusal.
+    pub(super) async fn detect_replacement<T>(&self, result: Result<T, Error>) -> Result<T> {
+        if matches!(result, Err(Error::Refused { refusal: Refusal::Unauthorized, .. }))
+            && let Err(error @ FileError::BucketReplaced { .. }) = self.refresh().await
+        {
+            return Err(error);
+        }
+        Ok(result?)
     }
 }
 

@@ -1,4 +1,6 @@
 //! The ledger: a deterministic state machine ([`state`]) and the Raft node that replicates it ([`run_ledger`]).
+//!
+#![cfg_attr(doc, doc = include_str!("../README.md"))]
 
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;

@@ -1,7 +1,7 @@
 //! Message authentication codes with which a writer spares the followers the check of its signature.
 //!
 //! A writer shares one [`WriterKey`] with each provider. An [`Authenticator`] convinces only that provider, so the
-//! proposer, whose vote the others rely on, still verifies the signature. `docs/protocol.md` has the rules.
+//! proposer, whose vote the others rely on, still verifies the signature. `crates/bucketlog-protocol/README.md` has the rules.
 
 use std::fmt;
 

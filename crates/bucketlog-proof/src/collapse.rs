@@ -1,7 +1,7 @@
 //! Collapse entries, which replace runs of dead entries by the hashes of their subtrees.
 //!
 //! Primaries write them, and each voter checks that no run contains a live blob or a policy entry. So a co-signed
-//! checkpoint that contains a collapse entry proves that of its runs. See `docs/deletion.md`.
+//! checkpoint that contains a collapse entry proves that of its runs. See `crates/bucketlog-protocol/src/collapse.md`.
 
 use std::ops::Range;
 

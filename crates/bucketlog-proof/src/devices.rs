@@ -1,4 +1,4 @@
-//! The keys that act for an owner, whose own secret stays in the recovery phrase. See `docs/devices.md`.
+//! The keys that act for an owner, whose own secret stays in the recovery phrase. See `docs/reference/access.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -50,7 +50,8 @@ pub struct Device {
 
 /// The key that exactly the current devices and the owner have. It decrypts in the owner's buckets, and also signs in
 /// those of other users.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct GroupKey {
     pub key: PublicKey,
     /// Its secret, sealed to the owner.
@@ -85,7 +86,8 @@ pub struct DeviceConsent {
 }
 
 /// Replaces the group key, and revokes every device that does not get the new one.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Revocation {
     /// The [`DeviceSet::version`] that the sender has read. A device's must be current. The owner's must only follow its
     /// own previous revocation, so that no device can outdate it.
@@ -121,6 +123,19 @@ pub struct DeviceKeys {
 pub struct DeviceRecord {
     pub bucket: BucketId,
     pub devices: Box<DeviceKeys>,
+}
+
+/// The ledger sends one to the primaries of one of the owner's buckets after each revocation. They return its proof if the
+/// ledger loses the revocation.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RevocationRecord {
+    pub bucket: BucketId,
+    pub owner: PublicKey,
+    /// The keys of [`DeviceSet::revoked_devices`], so that one record restores the earlier revocations too.
+    pub revoked_keys: Vec<PublicKey>,
+    /// Its version is the one that the revocation produced.
+    pub revocation: Revocation,
 }
 
 /// The part of a [`DeviceSet`] that a policy repeats. It gives no access at the primaries.

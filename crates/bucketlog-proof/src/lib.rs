@@ -1,4 +1,6 @@
 //! Bucketlog's signed formats and their verifiers. This crate performs no I/O.
+//!
+#![cfg_attr(doc, doc = include_str!("../README.md"))]
 
 pub mod audit;
 pub mod authenticator;

@@ -122,7 +122,7 @@ impl MigrationRecord {
 
 /// A provider's buckets, counted by its role in them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Custody {
+pub struct BucketCountsByRole {
     pub primary_count: u64,
     /// The provider is a destination of the open migration.
     pub joining_count: u64,
@@ -132,7 +132,7 @@ pub struct Custody {
     pub repair_count: u64,
 }
 
-impl Custody {
+impl BucketCountsByRole {
     /// Returns true if no bucket depends on the provider.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()

@@ -118,6 +118,7 @@ pub enum Record {
     Migration(MigrationRecord),
     Audit(crate::audit::AuditRecord),
     Devices(crate::devices::DeviceRecord),
+    Revocation(Box<crate::devices::RevocationRecord>),
 }
 
 impl Record {

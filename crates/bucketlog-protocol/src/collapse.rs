@@ -2,6 +2,8 @@
 //!
 //! An entry is removable if the horizon covers it, and it is a deleted blob, or a delete or collapse entry that no
 //! remaining entry or run needs as its proof. Every answer depends on the log alone, so all primaries agree.
+//!
+#![cfg_attr(doc, doc = include_str!("collapse.md"))]
 
 use std::ops::Range;
 

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use bucketlog_proof::{BucketId, ProviderId, SignedCheckpoint, Statement, StatementBatch};
+use bucketlog_proof::{BucketId, Digest, ProviderId, SignedCheckpoint, Statement, StatementBatch};
 use foldhash::{HashMap, HashSet};
 
 use crate::timing::{CHECKPOINT_DELAY_US, CHECKPOINT_EXTENSION_US, CHECKPOINT_SLACK_US};
@@ -42,6 +42,8 @@ struct DelayedCheckpoint {
     follower: ProviderId,
     /// Its first signature is this provider's, from this start of the process.
     signed: SignedCheckpoint,
+    /// The hash of that signature's statement, once a batch has needed it.
+    leaf: Option<Digest>,
     deadline_us: u64,
     may_extend: bool,
     /// Its statement's index in [`DelayedCheckpoints::batch`].
@@ -53,6 +55,7 @@ impl DelayedCheckpoints {
         self.items.push(DelayedCheckpoint {
             follower,
             signed,
+            leaf: None,
             deadline_us: now_us + CHECKPOINT_DELAY_US,
             may_extend: true,
             leaf_index: None,
@@ -70,17 +73,20 @@ impl DelayedCheckpoints {
         self.items.iter_mut().filter(is_match).for_each(|item| (item.deadline_us, item.may_extend) = (0, false));
     }
 
-    pub fn list_statements(&self) -> impl Iterator<Item = Statement> {
-        self.items.iter().map(|item| Statement::Checkpoint(item.signed.checkpoint))
+    /// Appends the checkpoints' statements to the `leaves` of the next batch, which the caller passes to
+    /// [`Self::record_batch`]. The two followers of a round share a leaf.
+    pub fn add_leaves(&mut self, leaves: &mut Vec<Digest>) {
+        for item in &mut self.items {
+            let leaf = *item.leaf.get_or_insert_with(|| Statement::Checkpoint(item.signed.checkpoint).hash());
+            if leaves.last() != Some(&leaf) {
+                leaves.push(leaf);
+            }
+            item.leaf_index = Some(leaves.len() - 1);
+        }
     }
 
-    /// Records that `batch` has [`Self::list_statements`] from `next_index` on, and advances that index.
-    pub fn record_batch(&mut self, batch: &Arc<StatementBatch>, next_index: &mut usize) {
+    pub fn record_batch(&mut self, batch: &Arc<StatementBatch>) {
         self.batch = (!self.items.is_empty()).then(|| batch.clone());
-        for item in &mut self.items {
-            item.leaf_index = Some(*next_index);
-            *next_index += 1;
-        }
     }
 
     /// Adds the followers whose checkpoints are due, or so nearly that they are not worth another step, to `followers`. The

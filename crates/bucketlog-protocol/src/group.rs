@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bucketlog_proof::equivocation::Equivocation;
-use bucketlog_proof::{BatchPosition, StatementBatch};
+use bucketlog_proof::{BatchPosition, Statement, StatementBatch};
 use foldhash::HashSet;
 
 use crate::delayed_checkpoints::LinkActivity;
@@ -158,16 +158,13 @@ impl<S: Storage> ShardGroup<S> {
         // All pairs come first, so that each has sibling leaves.
         let lists = self.step_indexes.iter().map(|index| &self.shards[*index].durable);
         let statements = lists.clone().flat_map(|list| &list.paired).chain(lists.flat_map(|list| &list.single));
-        let delayed =
-            Vec::from_iter(self.shards.iter().flat_map(|shard| shard.context.delayed_checkpoints.list_statements()));
+        let mut leaves = Vec::with_capacity(2 * (paired_count + single_count));
+        leaves.extend(statements.map(Statement::hash));
+        self.shards.iter_mut().for_each(|shard| shard.context.delayed_checkpoints.add_leaves(&mut leaves));
         let identity = &self.shards[first_index].context.identity;
         let position = BatchPosition { incarnation: identity.incarnation, boot_id: identity.boot_id, journal_sequence };
-        let batch =
-            Arc::new(StatementBatch::sign(statements.chain(&delayed), &identity.key, &identity.network, position));
-        let mut next_index = paired_count + single_count;
-        self.shards
-            .iter_mut()
-            .for_each(|shard| shard.context.delayed_checkpoints.record_batch(&batch, &mut next_index));
+        let batch = Arc::new(StatementBatch::sign(leaves, &identity.key, &identity.network, position));
+        self.shards.iter_mut().for_each(|shard| shard.context.delayed_checkpoints.record_batch(&batch));
         let context = &mut self.shards[first_index].context;
         context.statistics.signed_batch_count += 1;
         // Peers return this signature in checkpoints.

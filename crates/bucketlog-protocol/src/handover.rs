@@ -1,4 +1,6 @@
 //! A primary's progress toward the activation of an open migration. Repeated messages rebuild it after a restart.
+//!
+#![cfg_attr(doc, doc = include_str!("handover.md"))]
 
 use bucketlog_proof::{Checkpoint, ProviderId, SignedCheckpoint, StatementSignature};
 

@@ -21,6 +21,8 @@ pub(crate) struct Peer {
     pub connected_us: u64,
     /// True if the ledger lists the provider as active.
     pub is_active: bool,
+    /// True if the ledger has found the provider absent from rounds.
+    pub is_deprioritized: bool,
     /// True if the provider has reported that it accepts no connection. Fetches from it then fail, even with a link.
     pub is_unreachable: bool,
     /// True from a vote timeout during which the peer sent no timely vote in any bucket, until its next timely vote.
@@ -119,6 +121,7 @@ impl PeerTable {
         let peer = self.get_mut(record.provider);
         peer.incarnation = peer.incarnation.max(record.incarnation);
         peer.is_active = record.status.is_serving();
+        peer.is_deprioritized = record.status == ProviderStatus::Deprioritized;
         peer.is_unreachable = record.status == ProviderStatus::Unreachable;
     }
 

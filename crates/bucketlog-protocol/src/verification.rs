@@ -159,6 +159,12 @@ impl<'a, S: Storage> CheckBatch<'a, S> {
             Message::Cosign { checkpoint, cosignature, .. } if is_current(checkpoint.round) => {
                 self.add_statement(|| Statement::Checkpoint(*checkpoint), cosignature);
             }
+            // Its locked co-signature has the batch signature of this follower's vote, which is cached.
+            Message::Checkpoint(SignedCheckpoint { checkpoint, signatures: [first, second], lock_key: Some(_) })
+                if second.signer == self.context.identity.key.public_key() =>
+            {
+                self.add_statement(|| Statement::Checkpoint(*checkpoint), first);
+            }
             Message::Checkpoint(signed) => self.add_checkpoint(signed),
             Message::Forward { bucket, entries, .. } => self.add_entries(entries, &[], table.get_bucket(bucket), true),
             Message::Report(report) => report.checkpoint.iter().for_each(|signed| self.add_checkpoint(signed)),

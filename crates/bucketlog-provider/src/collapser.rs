@@ -11,8 +11,8 @@ use bucketlog_protocol::{Input, RequestToken, ShardConfig};
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
+use crate::blocking::run_blocking;
 use crate::error::SessionError;
-use crate::node::run_blocking;
 use crate::reader::ReadError;
 use crate::session::Session;
 

@@ -10,7 +10,7 @@ use bucketlog_fs::{PUBLIC_MODE, replace_file, sync_directory};
 use bucketlog_proof::{NetworkId, ProviderId};
 use bucketlog_store::{RestoredJournal, Store};
 
-use crate::node::run_blocking;
+use crate::blocking::run_blocking;
 use crate::{ProviderConfig, RunError};
 
 pub(crate) fn get_consent_file(config: &ProviderConfig) -> PathBuf {

@@ -2,8 +2,11 @@
 //!
 //! [`run_provider`] runs one *session* after another. A session lasts from opening the store until the process stops
 //! or the disk turns out to have lost state, and has one boot ID and one incarnation.
+//!
+#![cfg_attr(doc, doc = include_str!("../README.md"))]
 
 mod audit;
+mod blocking;
 mod collapser;
 mod config;
 mod disk_confirmation;
@@ -22,8 +25,8 @@ mod reader;
 mod salvage;
 mod service;
 mod session;
+mod stall_detection;
 mod startup;
-mod stuck;
 mod worker;
 
 #[cfg(feature = "test-hooks")]

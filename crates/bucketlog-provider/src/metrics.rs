@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use crate::peer::describe_unreachability;
 use crate::session::Session;
-use crate::stuck::describe_stuck_buckets;
+use crate::stall_detection::describe_stuck_buckets;
 
 #[derive(Default)]
 pub(crate) struct Counter(AtomicU64);

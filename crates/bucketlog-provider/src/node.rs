@@ -14,6 +14,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
+use crate::blocking::run_blocking;
 use crate::disk_consent::save_consent;
 use crate::error::SessionError;
 use crate::hook::HookFactory;
@@ -91,16 +92,6 @@ impl Node {
         let worker_threads = TaskTracker::new();
         worker_threads.close();
         Self { config, key, genesis, tls, ledger, ledger_route, create_hook, admission, monitor, worker_threads }
-    }
-}
-
-/// Runs `work` on the blocking thread pool, and passes its panic on.
-pub(crate) async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(value) => value,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop the caller.
-        Err(_) => std::future::pending().await,
     }
 }
 

@@ -23,7 +23,7 @@ use bucketlog_store::Store;
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status};
 
-use crate::node::run_blocking;
+use crate::blocking::run_blocking;
 use crate::reader::ReadError;
 
 const THREAD_COUNT: usize = 4;

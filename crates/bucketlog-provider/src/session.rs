@@ -20,11 +20,12 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::audit::{self, Audits};
+use crate::blocking::run_blocking;
 use crate::disk_confirmation::LedgerConfirmation;
 use crate::error::SessionError;
 use crate::ledger::{self, FeedState, OpenDisputes, SubmissionQueue};
 use crate::metrics::Counters;
-use crate::node::{Node, run_blocking};
+use crate::node::Node;
 use crate::peer::{self, PeerTable};
 use crate::reader::Reader;
 use crate::service::{self, Clients};
@@ -95,7 +96,7 @@ pub(crate) async fn run_session(
         shards: ShardRouter::new(node.config.threads),
         peers: PeerTable::new(node.key.public_key()),
         clients: Clients::new(node.config.threads),
-        reader: Reader::default(),
+        reader: Reader::new(node.config.extra_data_directories.len()),
         audits: Audits::default(),
         feed: FeedState::default(),
         ledger_confirmation,
@@ -158,7 +159,7 @@ pub(crate) async fn run_session(
     session.spawn_task("resume", resume_buckets(session.clone()));
     session.spawn_task("last batches", peer::persist_last_batches(session.clone()));
     session.spawn_task("collapser", crate::collapser::collapse_logs(session.clone()));
-    session.spawn_task("stuck buckets", crate::stuck::watch_buckets(session.clone()));
+    session.spawn_task("stuck buckets", crate::stall_detection::watch_buckets(session.clone()));
     audit::spawn_tasks(&session);
     session.is_started.store(true, Ordering::Relaxed);
     tracing::info!(provider = %session.id(), incarnation, address = %node.config.listen_address, "serving");

@@ -8,12 +8,13 @@ use bucketlog_store::{OpenError, Store};
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{interval, sleep};
 
+use crate::blocking::run_blocking;
 use crate::disk_confirmation::{LedgerConfirmation, LedgerTime};
 use crate::disk_consent::{get_consent_file, has_consent};
 use crate::error::SessionError;
 use crate::ledger::{fetch_ledger_time, get_own_entry, register_incarnation};
-use crate::node::{Node, run_blocking};
-use crate::peer::witness::poll_peers;
+use crate::node::Node;
+use crate::peer::witness::{get_clock_offset, poll_peers};
 use crate::worker::get_unix_ms;
 use crate::{RunError, metadata};
 
@@ -131,9 +132,4 @@ async fn fetch_clock_offset(node: &Node) -> i64 {
         }
         sleep(POLL_INTERVAL).await;
     }
-}
-
-/// Returns `time_ms` minus the local time.
-pub(crate) fn get_clock_offset(time_ms: u64) -> i64 {
-    i64::try_from(time_ms).unwrap_or(i64::MAX).saturating_sub_unsigned(get_unix_ms())
 }

@@ -1,6 +1,8 @@
-//! The WebSocket relay for browsers. `docs/relay.md` describes it, and `journal/relay.md` its design.
+//! The WebSocket relay for browsers. `journal/relay.md` describes its design.
 //!
 //! Each WebSocket carries one TCP connection to one node. TLS runs inside it, so the relay is untrusted and has no key.
+//!
+#![cfg_attr(doc, doc = include_str!("../README.md"))]
 
 mod address_policy;
 mod directory;

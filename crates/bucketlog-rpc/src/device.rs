@@ -11,10 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::client;
 
 use crate::TlsIdentity;
-use crate::tls::connect_tls;
-
-/// The ALPN name that selects device frames instead of HTTP/2.
-pub(crate) const DEVICE_PROTOCOL: &[u8] = b"bucketlog-device/2";
+use crate::tls::{DEVICE_PROTOCOL, RECEIPT_HINT, connect_tls};
 
 /// Opens a device's TLS sessions, and keeps each provider's tickets in memory. Clones share the tickets.
 #[derive(Clone, Debug)]
@@ -37,8 +34,21 @@ impl DeviceConnector {
         stream: S,
         provider: ProviderId,
     ) -> io::Result<client::TlsStream<S>> {
+        self.connect_with_hint(stream, provider, false).await
+    }
+
+    /// Like [`Self::connect`]. With `has_receipt`, it tells the provider that an append with an overdue receipt waits.
+    pub async fn connect_with_hint<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        stream: S,
+        provider: ProviderId,
+        has_receipt: bool,
+    ) -> io::Result<client::TlsStream<S>> {
         let build_config = || Arc::new(self.identity.build_client_config(provider, DEVICE_PROTOCOL));
-        let config = self.configs.lock().entry(provider).or_insert_with(build_config).clone();
+        let mut config = self.configs.lock().entry(provider).or_insert_with(build_config).clone();
+        if has_receipt {
+            Arc::make_mut(&mut config).alpn_protocols.push(RECEIPT_HINT.to_vec());
+        }
         connect_tls(config, stream).await
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! Every connection is TLS 1.3, and a node proves its Ed25519 identity: see [`TlsIdentity`] and [`connect_through`].
 //! On wasm32 the crate has only a device's side, and its connections run inside WebSockets to a relay.
+//!
+#![cfg_attr(doc, doc = include_str!("../README.md"))]
 
 pub mod codec;
 mod connection;

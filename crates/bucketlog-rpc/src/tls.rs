@@ -25,7 +25,11 @@ use x509_parser::certificate::X509CertificateParser;
 use x509_parser::nom::Parser;
 use x509_parser::oid_registry::Oid;
 
-use crate::device::DEVICE_PROTOCOL;
+/// The ALPN name that selects device frames instead of HTTP/2.
+pub(crate) const DEVICE_PROTOCOL: &[u8] = b"bucketlog-device/2";
+/// A device offers this ALPN name too while it has an overdue receipt, and overload then does not refuse it. No server
+/// selects it.
+pub(crate) const RECEIPT_HINT: &[u8] = b"bucketlog-receipt";
 
 pub(crate) const HTTP2_PROTOCOL: &[u8] = b"h2";
 /// The DNS name in every certificate. It carries no meaning.
@@ -46,6 +50,8 @@ pub(crate) static CRYPTO: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     let mut provider = rustls::crypto::aws_lc_rs::default_provider();
     // This suite is as strong as the identity keys, and common processors have instructions for its hash.
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    // A client adds a key share of the first classical group. That of X25519 is part of its hybrid share, and so is free.
+    provider.kx_groups.sort_by_key(|group| group.name() == rustls::NamedGroup::secp384r1);
     // AWS-LC uses the vector AES instructions only with AVX-512, and ring only with AVX2.
     #[cfg(all(feature = "vaes-cipher", target_arch = "x86_64"))]
     if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512vl") {

@@ -2,6 +2,8 @@
 //!
 //! [`Cluster`] runs shards and the ledger's state machine on a simulated network, disks and clocks. [`run_seed`]
 //! drives one with random requests and faults; tests script it step by step. A failed check panics.
+//!
+#![cfg_attr(doc, doc = include_str!("../README.md"))]
 
 pub mod adversary;
 mod blame;

@@ -294,11 +294,14 @@ impl Process {
                 }
                 self.reads.start_read(RequestToken { connection_id: client as u64, request_id }, query, mode)?
             }
-            (sender, Packet::Ping { request_id, is_handshake }) => {
-                return Some(match if is_handshake { self.admission.try_admit_device(env.now_us) } else { Some(0) } {
-                    Some(wait_us) => (sender, Packet::Pong { request_id, is_handshake }, wait_us),
-                    None => (sender, Packet::HandshakeRefusal { request_id }, 0),
-                });
+            (sender @ Node::Client(client), Packet::Ping { request_id, is_handshake, has_receipt }) => {
+                let is_gated = is_handshake && !has_receipt;
+                return Some(
+                    match if is_gated { self.admission.try_admit_device(client, env.now_us) } else { Some(0) } {
+                        Some(wait_us) => (sender, Packet::Pong { request_id, is_handshake }, wait_us),
+                        None => (sender, Packet::HandshakeRefusal { request_id }, 0),
+                    },
+                );
             }
             (_, Packet::Checkpoint(signed)) => Input::Checkpoint(signed),
             (_, Packet::ProgressReply { read_id, query, signed }) => {

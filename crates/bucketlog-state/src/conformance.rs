@@ -22,6 +22,7 @@ pub async fn check_store(stores: [Arc<dyn StateStore>; 2]) {
     check_concurrent_removals(stores).await;
     check_isolation(stores).await;
     check_failed_update(stores[0]).await;
+    check_outdated_update(stores).await;
     check_listing(stores).await;
     check_cache(stores).await;
     check_invalid_keys(stores[0]).await;
@@ -117,6 +118,22 @@ async fn check_failed_update(store: &dyn StateStore) {
     set_value(store, "kept", None).await.unwrap();
 }
 
+/// Neither the result nor the failure of an update may depend on what its handle has seen earlier.
+async fn check_outdated_update([store, other_store]: [&dyn StateStore; 2]) {
+    for outdated in [None, Some(Bytes::from("outdated"))] {
+        for fails_if_outdated in [false, true] {
+            set_value(store, "shared", outdated.clone()).await.unwrap();
+            set_value(other_store, "shared", Some("current".into())).await.unwrap();
+            let keep_value = |value: Result<Option<Bytes>, StateError>| match value? {
+                value if value == outdated && fails_if_outdated => Err(StateError::Damaged { location: String::new() }),
+                value => Ok(value),
+            };
+            assert_eq!(store.update_value("shared", Durability::Strict, keep_value).await, Ok(Some("current".into())));
+        }
+    }
+    set_value(store, "shared", None).await.unwrap();
+}
+
 async fn check_listing([writer, reader]: [&dyn StateStore; 2]) {
     for key in ["a/y", "a/x-2", "a/x", "a/x/nested", "a/removed", "a-b", "a", "b/x"] {
         set_value(writer, key, Some(key.into())).await.unwrap();
@@ -133,6 +150,8 @@ async fn check_listing([writer, reader]: [&dyn StateStore; 2]) {
     ];
     for (prefix, expected) in cases {
         assert_eq!(reader.list_keys(prefix).await.unwrap(), expected, "prefix {prefix:?}");
+        let values = Vec::from_iter(expected.iter().map(|key| (key.to_string(), Ok(Bytes::from(*key)))));
+        assert_eq!(reader.read_values(prefix).await.unwrap(), values, "prefix {prefix:?}");
     }
     assert_eq!(reader.read_value("b").await, Ok(None), "a prefix of a key has no value");
     assert_eq!(reader.list_cache("a/").await.unwrap().len(), 1, "values must not be listed as cached items");
@@ -174,6 +193,7 @@ async fn check_invalid_keys(store: &dyn StateStore) {
         let errors = [
             store.read_value(key).await.err(),
             store.list_keys(key).await.err(),
+            store.read_values(key).await.err(),
             store.commit_transaction(transaction).await.err(),
             store.read_cache(vec![key.into()]).await.err(),
             store.list_cache(key).await.err(),

@@ -1,4 +1,5 @@
-// The IndexedDB calls of `IndexedDbStore`. Each method is one transaction, and resolves after that has completed.
+// The IndexedDB calls of `IndexedDbStore`. Each method is one transaction, and a write resolves after that has completed.
+// An explicit `commit` saves a round trip. After it, Chromium may complete a transaction before its pending reads.
 
 // `cacheItems` has the length and the write time of each item of `cache`, so that a listing loads no contents.
 const OBJECT_STORES = ["identity", "values", "cache", "cacheItems"];
@@ -88,13 +89,19 @@ export class Database {
   }
 
   async readValue(key) {
-    const request = await this.#run(["values"], "readonly", (values) => values.get(key));
-    return request.result;
+    const [value] = await this.#read((values) => [values.get(key)]);
+    return value;
   }
 
   async listKeys(prefix) {
-    const request = await this.#run(["values"], "readonly", (values) => values.getAllKeys(toKeyRange(prefix)));
-    return request.result.filter((key) => isSelected(key, prefix));
+    const [keys] = await this.#read((values) => [values.getAllKeys(toKeyRange(prefix))]);
+    return keys.filter((key) => isSelected(key, prefix));
+  }
+
+  async readValues(prefix) {
+    const range = toKeyRange(prefix);
+    const [keys, values] = await this.#read((values) => [values.getAllKeys(range), values.getAll(range)]);
+    return keys.map((key, index) => [key, values[index]]).filter(([key]) => isSelected(key, prefix));
   }
 
   async commitTransaction(key, expected, value, isStrict) {
@@ -108,6 +115,7 @@ export class Database {
         } else if (isApplicable) {
           values.put(value, key);
         }
+        values.transaction.commit();
       };
     };
     await this.#run(["values"], "readwrite", sendRequests, isStrict ? "strict" : "relaxed");
@@ -142,6 +150,7 @@ export class Database {
           items.put({ key, byteCount: value.length, writeTime: Date.now() }, key);
         }
       });
+      cache.transaction.commit();
     };
     return this.#run(["cache", "cacheItems"], "readwrite", sendRequests);
   }
@@ -158,6 +167,17 @@ export class Database {
       this.#connection = undefined;
     }
     return this.connect();
+  }
+
+  /** Resolves to the results of the requests of `sendRequests`, without waiting for the end of their transaction. */
+  #read(sendRequests) {
+    return new Promise((resolve, reject) => {
+      const readResults = (values) => {
+        const requests = sendRequests(values);
+        requests.at(-1).onsuccess = () => resolve(requests.map((request) => request.result));
+      };
+      this.#run(["values"], "readonly", readResults).catch(reject);
+    });
   }
 
   async #run(names, mode, sendRequests, durability = "relaxed") {

@@ -1,15 +1,24 @@
 //! A [`StateStore`] in IndexedDB. `indexed_db.js` has the transactions.
 
+use std::collections::VecDeque;
+
 use async_trait::async_trait;
 use bucketlog_runtime::{spawn, unwrap_task};
 use bytes::Bytes;
 use js_sys::{Array, Promise, Uint8Array};
+use parking_lot::Mutex;
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::JsFuture;
 
+use crate::store::read_values_separately;
 use crate::{
-    CacheItem, Condition, Durability, Source, StateError, StateStore, Transaction, check_key, check_prefix, check_write,
+    CacheItem, Condition, Durability, ReadResult, Source, StateError, StateStore, Transaction, check_key, check_prefix,
+    check_write,
 };
+
+/// The limits of `IndexedDbStore::recent_values`.
+const MAX_RECENT_COUNT: usize = 32;
+const MAX_RECENT_VALUE_BYTES: usize = 128 << 10;
 
 #[wasm_bindgen(module = "/src/indexed_db.js")]
 extern "C" {
@@ -25,6 +34,8 @@ extern "C" {
     fn read_value(this: &Database, key: &str) -> Promise;
     #[wasm_bindgen(method, js_name = listKeys)]
     fn list_keys(this: &Database, prefix: &str) -> Promise;
+    #[wasm_bindgen(method, js_name = readValues)]
+    fn read_values(this: &Database, prefix: &str) -> Promise;
     #[wasm_bindgen(method, js_name = commitTransaction)]
     fn commit_transaction(this: &Database, key: &str, expected: JsValue, value: JsValue, is_strict: bool) -> Promise;
     #[wasm_bindgen(method, js_name = readCache)]
@@ -58,12 +69,14 @@ extern "C" {
 pub struct IndexedDbStore {
     name: String,
     database: Database,
+    /// What this handle has last read or written, oldest first. It serves only as the condition of a transaction.
+    recent_values: Mutex<VecDeque<(String, Option<Bytes>)>>,
 }
 
 impl IndexedDbStore {
     /// Opens the database `name`, and creates it if it is missing.
     pub async fn open(name: &str) -> Result<Self, StateError> {
-        let store = Self { name: name.to_owned(), database: Database::new(name) };
+        let store = Self { name: name.to_owned(), database: Database::new(name), recent_values: Mutex::default() };
         store.wait_for_result(store.database.connect()).await?;
         Ok(store)
     }
@@ -72,6 +85,17 @@ impl IndexedDbStore {
         // Unlike the future of a promise, the handle of a task is `Send`.
         let task = spawn(JsFuture::from(promise));
         unwrap_task(task).await.map_err(|error| self.convert_error(error.unchecked_into()))
+    }
+
+    fn remember_value(&self, key: &str, value: &Option<Bytes>) {
+        let mut recent_values = self.recent_values.lock();
+        recent_values.retain(|(recent_key, _)| recent_key != key);
+        if value.as_ref().map_or(0, Bytes::len) <= MAX_RECENT_VALUE_BYTES {
+            recent_values.push_back((key.to_owned(), value.clone()));
+        }
+        if recent_values.len() > MAX_RECENT_COUNT {
+            recent_values.pop_front();
+        }
     }
 
     fn convert_error(&self, error: js_sys::Error) -> StateError {
@@ -88,13 +112,32 @@ impl IndexedDbStore {
 impl StateStore for IndexedDbStore {
     async fn read_value(&self, key: &str) -> Result<Option<Bytes>, StateError> {
         check_key(key)?;
-        self.wait_for_result(self.database.read_value(key)).await.map(to_bytes)
+        self.wait_for_result(self.database.read_value(key))
+            .await
+            .map(to_bytes)
+            .inspect(|value| self.remember_value(key, value))
     }
 
     async fn list_keys(&self, prefix: &str) -> Result<Vec<String>, StateError> {
         check_prefix(prefix)?;
         let keys = self.wait_for_result(self.database.list_keys(prefix)).await?;
         Ok(keys.unchecked_into::<Array>().iter().filter_map(|key| key.as_string()).collect())
+    }
+
+    async fn read_values(&self, prefix: &str) -> Result<Vec<ReadResult>, StateError> {
+        check_prefix(prefix)?;
+        // The request fails as a whole if the file of one large value is lost, or if the result is too large.
+        let Ok(pairs) = self.wait_for_result(self.database.read_values(prefix)).await else {
+            return read_values_separately(self, prefix).await;
+        };
+        let convert_pair = |pair: Array| Some((pair.get(0).as_string()?, Ok(to_bytes(pair.get(1))?)));
+        Ok(pairs.unchecked_into::<Array>().iter().map(JsCast::unchecked_into).filter_map(convert_pair).collect())
+    }
+
+    fn predict_condition(&self, key: &str) -> Option<Condition> {
+        let recent_values = self.recent_values.lock();
+        let (_, value) = recent_values.iter().find(|(recent_key, _)| recent_key == key)?;
+        Some(value.clone().map_or(Condition::Missing, Condition::Equals))
     }
 
     async fn commit_transaction(&self, transaction: Transaction) -> Result<bool, StateError> {
@@ -106,8 +149,13 @@ impl StateStore for IndexedDbStore {
             Condition::Damaged => return Ok(false),
         };
         let is_strict = durability == Durability::Strict;
-        let promise = self.database.commit_transaction(&key, from_bytes(expected), from_bytes(value), is_strict);
-        Ok(self.wait_for_result(promise).await?.is_truthy())
+        let promise =
+            self.database.commit_transaction(&key, from_bytes(expected), from_bytes(value.clone()), is_strict);
+        let is_committed = self.wait_for_result(promise).await?.is_truthy();
+        if is_committed {
+            self.remember_value(&key, &value);
+        }
+        Ok(is_committed)
     }
 
     async fn read_cache(&self, keys: Vec<String>) -> Result<Vec<Option<Bytes>>, StateError> {

@@ -24,6 +24,6 @@ pub use error::{Source, StateError};
 pub use indexed_db::IndexedDbStore;
 pub use memory::MemoryStore;
 pub use store::{
-    CacheItem, Condition, Durability, MAX_KEY_BYTES, MAX_VALUE_BYTES, StateStore, Transaction, check_key, check_prefix,
-    check_write,
+    CacheItem, Condition, Durability, MAX_KEY_BYTES, MAX_VALUE_BYTES, ReadResult, StateStore, Transaction, check_key,
+    check_prefix, check_write,
 };

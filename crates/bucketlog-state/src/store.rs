@@ -4,6 +4,7 @@ use std::fmt::Debug;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::stream::{self, StreamExt};
 
 use crate::StateError;
 
@@ -11,6 +12,10 @@ use crate::StateError;
 pub const MAX_KEY_BYTES: usize = 200;
 /// The length limit of a value.
 pub const MAX_VALUE_BYTES: usize = 1 << 30;
+const READ_CONCURRENCY: usize = 16;
+
+/// A key with its value, or with the reason for which that is unreadable.
+pub type ReadResult = (String, Result<Bytes, StateError>);
 
 /// Storage that several processes or browser tabs share. It has two parts, and a key is used in only one of them.
 ///
@@ -28,6 +33,16 @@ pub trait StateStore: Debug + Send + Sync + 'static {
 
     /// Lists the keys that `prefix` selects and that have a value, in ascending order.
     async fn list_keys(&self, prefix: &str) -> Result<Vec<String>, StateError>;
+
+    /// Reads the value of each of [`Self::list_keys`]. An unreadable one fails only its own item.
+    async fn read_values(&self, prefix: &str) -> Result<Vec<ReadResult>, StateError> {
+        read_values_separately(self, prefix).await
+    }
+
+    /// Returns the state that `key` probably has, without I/O. It saves `update_value` a read, and may be outdated.
+    fn predict_condition(&self, _key: &str) -> Option<Condition> {
+        None
+    }
 
     /// Applies `transaction` and returns true, or changes nothing and returns false if its condition does not hold.
     async fn commit_transaction(&self, transaction: Transaction) -> Result<bool, StateError>;
@@ -100,17 +115,26 @@ impl dyn StateStore {
     /// Atomically replaces the value of `key` with the result of `update`, and returns that result.
     ///
     /// `update` receives the current value or [`StateError::Damaged`], and runs again if another user of the store has
-    /// changed the value meanwhile. If it fails, the value stays.
+    /// changed the value since this one last read or wrote it. If its last run fails, the value stays.
     pub async fn update_value<E: From<StateError>>(
         &self,
         key: &str,
         durability: Durability,
         mut update: impl FnMut(Result<Option<Bytes>, StateError>) -> Result<Option<Bytes>, E>,
     ) -> Result<Option<Bytes>, E> {
+        let mut prediction = self.predict_condition(key);
         loop {
-            let current = self.read_value(key).await;
+            let is_predicted = prediction.is_some();
+            let current = match prediction.take() {
+                Some(Condition::Equals(value)) => Ok(Some(value)),
+                Some(Condition::Missing) => Ok(None),
+                Some(Condition::Damaged) | None => self.read_value(key).await,
+            };
             let condition = Condition::from_read(&current)?;
-            let value = update(current)?;
+            let value = match update(current) {
+                Err(_) if is_predicted => continue,
+                result => result?,
+            };
             let transaction = Transaction { key: key.to_owned(), condition, value: value.clone(), durability };
             if self.commit_transaction(transaction).await? {
                 return Ok(value);
@@ -128,6 +152,16 @@ impl Condition {
             Err(error) => Err(error.clone()),
         }
     }
+}
+
+/// Implements [`StateStore::read_values`] with one read per key.
+pub(crate) async fn read_values_separately(
+    store: &(impl StateStore + ?Sized),
+    prefix: &str,
+) -> Result<Vec<ReadResult>, StateError> {
+    let read_value = |key: String| async move { store.read_value(&key).await.transpose().map(|value| (key, value)) };
+    let reads = stream::iter(store.list_keys(prefix).await?).map(read_value).buffered(READ_CONCURRENCY);
+    Ok(reads.boxed().collect::<Vec<_>>().await.into_iter().flatten().collect())
 }
 
 /// Fails unless `key` has the form that [`StateStore`] describes.

@@ -1,6 +1,8 @@
 //! A provider's disk: one checksummed journal for all buckets, and an index that can be rebuilt from it.
 //!
-//! [`Store`] implements [`bucketlog_protocol::Storage`]. `docs/storage.md` describes the layout and the recovery rules.
+//! [`Store`] implements [`bucketlog_protocol::Storage`].
+//!
+#![cfg_attr(doc, doc = include_str!("../README.md"))]
 
 mod anchor;
 mod budget;
@@ -20,7 +22,6 @@ mod index;
 mod journal;
 mod loss;
 mod maintenance;
-mod outline;
 mod pack;
 pub mod platform;
 mod progress;
@@ -28,6 +29,7 @@ mod range_reader;
 mod reader;
 mod record;
 mod recovery;
+mod replay_analysis;
 mod retention;
 mod run_repair;
 mod run_replay;

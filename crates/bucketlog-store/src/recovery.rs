@@ -21,10 +21,10 @@ use crate::journal::restoration::{decode_or_restore, scan_history};
 use crate::journal::scan::{ScanItem, sync_tail};
 use crate::journal::segments::Segments;
 use crate::loss::DamagedRecord;
-use crate::outline::JournalOutline;
 use crate::pack::{PackRecord, PackReference};
 use crate::progress::is_data_unreadable;
 use crate::record::{RepairRecord, UpdateRecord};
+use crate::replay_analysis::ReplayAnalysis;
 use crate::runs::RunRecord;
 use crate::state::{Snapshot, SnapshotId, State};
 use crate::update::PreparedUpdate;
@@ -39,7 +39,7 @@ pub(crate) struct Recovery<'a> {
     pub end: u64,
     pub hasher: KeyHasher,
     pub seed: u64,
-    pub outline: JournalOutline,
+    pub analysis: ReplayAnalysis,
     /// The buckets whose logs end before some of their records, because an earlier one is lost, and their former sizes.
     pub truncated_buckets: Vec<(BucketId, u64)>,
     /// The same for the buckets that have lost the record of their creation.
@@ -96,7 +96,7 @@ pub(crate) fn recover_state<'a>(
 }
 
 /// Returns [`StorageError::Damaged`] only if `tree` must be discarded. `truncations` are the arguments of
-/// [`JournalOutline::truncate_log`], to which a failed replay can add.
+/// [`ReplayAnalysis::truncate_log`], to which a failed replay can add.
 fn replay_journal<'a>(
     config: &'a StoreConfig,
     directory: &DataDirectory,
@@ -127,7 +127,7 @@ fn replay_journal<'a>(
         end: start,
         hasher,
         seed,
-        outline: JournalOutline::scan_records(segments, seed, start)?,
+        analysis: ReplayAnalysis::scan_records(segments, seed, start)?,
         truncated_buckets: Vec::new(),
         unknown_buckets: Vec::new(),
         gaps: Vec::new(),
@@ -138,7 +138,7 @@ fn replay_journal<'a>(
     };
     recovery.state.global.get_mut().summary.load_rows(&recovery.tree)?;
     recovery.state.load_bulk_segments(&recovery.tree)?;
-    truncations.iter().for_each(|&(bucket, position, size)| recovery.outline.truncate_log(bucket, position, size));
+    truncations.iter().for_each(|&(bucket, position, size)| recovery.analysis.truncate_log(bucket, position, size));
     recovery.end = scan_history(
         segments,
         seed,
@@ -189,7 +189,7 @@ fn replay_journal<'a>(
     }
     let mut effect = recovery.attribute_gaps(&gaps)?;
     // If the lost update deleted a log, the index still has that log.
-    let has_truncation = effect.buckets.iter().any(|bucket| recovery.outline.has_truncation(bucket));
+    let has_truncation = effect.buckets.iter().any(|bucket| recovery.analysis.has_truncation(bucket));
     recovery.find_truncated_buckets()?;
     effect.buckets.extend(recovery.truncated_buckets.iter().map(|(bucket, _)| bucket));
     effect.buckets.extend(truncations.iter().map(|(bucket, ..)| bucket));
@@ -287,7 +287,7 @@ impl Recovery<'_> {
     }
 
     fn find_truncated_buckets(&mut self) -> Result<(), StorageError> {
-        for (bucket, expected_size) in self.outline.list_sizes() {
+        for (bucket, expected_size) in self.analysis.list_sizes() {
             let head = self.state.load_head(&self.tree, self.hasher.hash_bucket(&bucket), bucket)?;
             let size = head.as_ref().map_or(0, |head| head.end.frontier.size());
             if size < expected_size {
@@ -322,7 +322,7 @@ impl Recovery<'_> {
             RecordKind::PackReference => self.replay_pack_reference(decode_body!(), location.position)?,
             RecordKind::Run => {
                 let record: RunRecord = decode_body!();
-                if !self.outline.is_abandoned(&record.bucket, location.position, record.get_sequences().end) {
+                if !self.analysis.is_abandoned(&record.bucket, location.position, record.get_sequences().end) {
                     self.skip_runs(record.bucket, record.get_sequences().start)?;
                     self.replay_run(record, location)?;
                 }
@@ -364,8 +364,8 @@ impl Recovery<'_> {
 
     /// Applies `record` if it continues the bucket's state. Returns false if it neither does nor is abandoned.
     pub fn replay_update(&mut self, mut record: UpdateRecord<'_>, location: Location) -> Result<bool, StorageError> {
-        if self.outline.is_abandoned(&record.bucket, location.position, record.get_end_size())
-            || (record.checkpoint.is_some() && self.outline.is_after_signed_end(&record.bucket, location.position))
+        if self.analysis.is_abandoned(&record.bucket, location.position, record.get_end_size())
+            || (record.checkpoint.is_some() && self.analysis.is_after_signed_end(&record.bucket, location.position))
         {
             return Ok(true);
         }
@@ -408,7 +408,7 @@ impl Recovery<'_> {
         let Some(head) = self.state.load_head(&self.tree, bucket_key, record.bucket)? else { return Ok(()) };
         if head.prefix.log_start == record.log_start
             && head.end.frontier.size() >= sequences.end
-            && !self.outline.is_abandoned(&record.bucket, location.position, sequences.end)
+            && !self.analysis.is_abandoned(&record.bucket, location.position, sequences.end)
         {
             let log_key = head.prefix.get_log_key(bucket_key);
             let mut rows = self.state.read_entry_rows(&self.tree, log_key, sequences)?;
@@ -422,7 +422,7 @@ impl Recovery<'_> {
     /// Appends the rest of a pack, if `reference`, which is at `position`, continues the bucket's state.
     pub fn replay_pack_reference(&mut self, reference: PackReference, position: u64) -> Result<(), StorageError> {
         let PackReference { bucket, previous_size, previous_round, pack: location } = reference;
-        if self.outline.is_abandoned(&bucket, position, previous_size.0.saturating_add(1)) {
+        if self.analysis.is_abandoned(&bucket, position, previous_size.0.saturating_add(1)) {
             return Ok(());
         }
         let bucket_key = self.hasher.hash_bucket(&bucket);
@@ -444,7 +444,7 @@ impl Recovery<'_> {
             return Ok(());
         }
         // Compaction removes a deleted log's packs and references in any order.
-        if !self.outline.is_log_deleted_after(&bucket, position) {
+        if !self.analysis.is_log_deleted_after(&bucket, position) {
             self.state.global.get_mut().summary.unreported_gaps.push(position..position + 1);
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! Replays logs from which compaction has removed the updates of collapsed runs.
 //!
 //! A run's record follows the updates that come after the run in the log. So replay takes the runs from its
-//! [first pass](crate::outline), and applies each as soon as a log needs it.
+//! [first pass](crate::replay_analysis), and applies each as soon as a log needs it.
 
 use std::sync::Arc;
 
@@ -53,7 +53,7 @@ impl Recovery<'_> {
         log_start: Option<u64>,
         sequence: u64,
     ) -> Result<Option<(Pack, Location)>, StorageError> {
-        let Some(location) = self.outline.find_pack(bucket, log_start, sequence) else { return Ok(None) };
+        let Some(location) = self.analysis.find_pack(bucket, log_start, sequence) else { return Ok(None) };
         let record = read_record::<PackRecord>(self.segments, self.seed, RecordKind::Pack, location)?;
         Ok(record.and_then(|record| Some((record.unpack(location)?, location))))
     }
@@ -71,7 +71,7 @@ impl Recovery<'_> {
             if log_size >= size || previous_size.replace(log_size) == Some(log_size) {
                 return Ok(head);
             }
-            if let Some(location) = self.outline.find_run(&bucket, log_start, log_size)
+            if let Some(location) = self.analysis.find_run(&bucket, log_start, log_size)
                 && let Some(record) = read_record(self.segments, self.seed, RecordKind::Run, location)?
             {
                 self.replay_run(record, location)?;

@@ -20,10 +20,10 @@ use crate::index::{BlobState, Head, Tree};
 use crate::journal::frame::{Location, RecordKind};
 use crate::journal::restoration::scan_history;
 use crate::journal::scan::ScanItem;
-use crate::outline::JournalOutline;
 use crate::pack::{Pack, PackRecord, PackReference};
 use crate::record::{EMPTY_ENTRY_RECORD_BYTES, EntrySummary, UpdateRecord, list_deletions};
 use crate::recovery::{Recovery, read_record};
+use crate::replay_analysis::ReplayAnalysis;
 use crate::runs::RunRecord;
 use crate::state::{Snapshot, SnapshotId, State};
 use crate::store::Shared;
@@ -42,9 +42,9 @@ pub(crate) fn replay_bucket(
     bucket: BucketId,
     journal_end: u64,
 ) -> Result<(State, Tree), StorageError> {
-    let (mut outline, mut updates) = (JournalOutline::default(), Vec::new());
+    let (mut analysis, mut updates) = (ReplayAnalysis::default(), Vec::new());
     scan_bucket(shared, bucket, journal_end, |kind, location, body| {
-        outline.add_record(kind, location, body).ok();
+        analysis.add_record(kind, location, body).ok();
         updates.extend(matches!(kind, RecordKind::Update | RecordKind::PackReference).then_some((kind, location)));
         Ok(())
     })?;
@@ -54,7 +54,7 @@ pub(crate) fn replay_bucket(
         end: journal_end,
         hasher: shared.hasher,
         seed: shared.journal.seed,
-        outline,
+        analysis,
         truncated_buckets: Vec::new(),
         unknown_buckets: Vec::new(),
         gaps: Vec::new(),
@@ -203,7 +203,7 @@ impl BucketReplay<'_> {
     fn replay_update(&mut self, mut record: UpdateRecord<'_>, location: Location) -> Result<(), StorageError> {
         if !record.is_log_deleted
             && !record.is_pending_only()
-            && !self.recovery.outline.is_abandoned(&self.bucket, location.position, record.get_end_size())
+            && !self.recovery.analysis.is_abandoned(&self.bucket, location.position, record.get_end_size())
         {
             record.previous_round = self.restore_entries(&Continuation {
                 previous_size: record.previous_size,
@@ -218,7 +218,7 @@ impl BucketReplay<'_> {
 
     fn replay_reference(&mut self, mut reference: PackReference, location: Location) -> Result<(), StorageError> {
         let (previous_size, position) = (reference.previous_size.0, location.position);
-        if !self.recovery.outline.is_abandoned(&self.bucket, position, previous_size.saturating_add(1)) {
+        if !self.recovery.analysis.is_abandoned(&self.bucket, position, previous_size.saturating_add(1)) {
             reference.previous_round.0 = self.restore_entries(&Continuation { previous_size, position })?;
         }
         self.recovery.replay_pack_reference(reference, position)
@@ -286,7 +286,7 @@ impl BucketReplay<'_> {
         next: &Continuation,
         parts: &mut Vec<(u64, LogPart)>,
     ) -> Result<Option<Checkpoint>, StorageError> {
-        let (Recovery { outline, segments, seed, .. }, min_size) =
+        let (Recovery { analysis, segments, seed, .. }, min_size) =
             (&self.recovery, parts.last().map_or(0, get_part_end).max(next.previous_size));
         let mut size = min_size;
         let to_part = |entry: &EntrySummary| LogPart::Entry { id: entry.id, blob_length: entry.blob.length };
@@ -303,7 +303,7 @@ impl BucketReplay<'_> {
             } else {
                 continue;
             };
-            if !outline.is_abandoned(&self.bucket, location.position, new_parts.last().map_or(0, get_part_end)) {
+            if !analysis.is_abandoned(&self.bucket, location.position, new_parts.last().map_or(0, get_part_end)) {
                 parts.extend(self.list_replaced_parts(head, size..new_parts.first().map_or(0, |part| part.0))?);
                 size = size.max(new_parts.last().map_or(0, get_part_end));
                 parts.extend(new_parts);
@@ -322,10 +322,10 @@ impl BucketReplay<'_> {
         head: &Head<'_>,
         Range { start, end }: Range<u64>,
     ) -> Result<Vec<(u64, LogPart)>, StorageError> {
-        let Recovery { outline, segments, seed, .. } = &self.recovery;
+        let Recovery { analysis, segments, seed, .. } = &self.recovery;
         let (mut parts, mut sequence) = (Vec::new(), start);
         while sequence < end && parts.len() < MAX_PART_COUNT {
-            if let Some(location) = outline.find_run(&self.bucket, head.prefix.log_start, sequence)
+            if let Some(location) = analysis.find_run(&self.bucket, head.prefix.log_start, sequence)
                 && let Some(record) = read_record::<RunRecord>(segments, *seed, RecordKind::Run, location)?
                 && record.get_sequences().start >= start
                 && let Ok(run) = CollapsedRun::load(record.run.bounds.clone(), |node| record.find_node(node).ok_or(()))

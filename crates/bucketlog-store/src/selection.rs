@@ -1,5 +1,6 @@
 //! Selects the journal segments to compact, from a copy of their usage.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use parking_lot::RwLockWriteGuard;
@@ -77,7 +78,11 @@ impl Shared {
                     _ => needed_bytes < returnable_bytes,
                 }
         };
-        if let Some(first_index) = candidates.iter().position(is_freeable).filter(|_| !is_full) {
+        // Each record takes lookups, and one with a moved blob frees far more than a header. So a compactor that lacks time
+        // keeps up with the moves, and leaves more garbage in the old segments. See `journal/compaction.md`.
+        let freeable = candidates.iter().enumerate().filter(|(_, candidate)| !is_full && is_freeable(candidate));
+        let get_rank = |old: &Candidate| old.segment.compacted_bytes.map(|_| Reverse(old.get_garbage_share()));
+        if let Some((first_index, _)) = freeable.min_by_key(|(_, candidate)| get_rank(candidate)) {
             let Candidate { ref positions, needed_bytes: mut byte_count, .. } = candidates[first_index];
             let mut positions = positions.clone();
             for candidate in candidates[first_index + 1..].iter().take(MAX_MERGED_SEGMENT_COUNT - 1) {

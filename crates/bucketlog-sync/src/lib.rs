@@ -1,5 +1,7 @@
 //! `put`, `get` and `sync` between a vault and local directories, on Linux. Applications use it through
-//! `bucketlog_vault::files`, and `docs/files.md` describes the behavior.
+//! `bucketlog_vault::files`, and `docs/reference/files.md` describes the behavior.
+//!
+#![cfg_attr(doc, doc = include_str!("../README.md"))]
 #![warn(missing_docs)]
 
 mod frames;

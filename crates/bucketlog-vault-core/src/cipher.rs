@@ -8,7 +8,8 @@ use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{BucketId, Digest};
 
 use crate::aead::{TAG_BYTES, open_in_place, seal_in_place};
-use crate::keys::{derive_first_bucket, derive_key};
+use crate::derivation::derive_key;
+use crate::keys::derive_first_bucket;
 use crate::{BucketAccess, DataKey};
 
 /// The largest plaintext of one blob.

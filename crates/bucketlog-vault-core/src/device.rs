@@ -8,7 +8,9 @@ use bucketlog_proof::devices::{Device, DeviceConsent, DeviceSet, Enrollment, Gro
 use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{BucketId, NetworkId, PublicKey, SigningKey, decode, encode};
 
-use crate::keys::{StableSecrets, derive_key};
+pub use crate::derivation::Seed;
+use crate::derivation::derive_key;
+use crate::keys::StableSecrets;
 use crate::sealed::{SealedKey, SealingSecret};
 use crate::{BlobCipher, DataKey, Keys};
 
@@ -17,9 +19,6 @@ const CHECKSUM_BYTES: usize = 8;
 pub const MAX_DEVICE_NAME_BYTES: usize = 64;
 /// Every write after a revocation shares all file keys under the new group key, so older secrets are rarely needed.
 const MAX_GROUP_SECRET_COUNT: usize = 64;
-
-/// The secret of an Ed25519 key.
-pub type Seed = [u8; 32];
 
 /// Everything that one device stores in place of the recovery phrase. Its text form is a prefix and hex digits.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -16,9 +16,9 @@ use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{BucketId, EntryKind, NetworkId, Policy, PublicKey, decode, encode};
 use bytes::Bytes;
 
+use crate::derivation::derive_key;
 use crate::envelope::{BodyKind, Header, Link, MAX_KEY_ENTRIES, open_header, seal_header};
 use crate::error::{Result, VaultError};
-use crate::keys::derive_key;
 use crate::replica::{Author, StoredEntry};
 use crate::sealed::{SealedKey, SealingSecret};
 use crate::{BlobCipher, BlobKey, BucketAccess, CipherError, DataKey, Keys};

@@ -4,11 +4,10 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{BucketId, NetworkId, PublicKey, SigningKey};
-use hkdf::Hkdf;
 use serde::{Deserialize, Serialize};
-use sha2::Sha256;
 
-use crate::device::{DeviceCredential, DeviceSecrets, GroupSecrets, Seed};
+use crate::derivation::{Seed, derive_key};
+use crate::device::{DeviceCredential, DeviceSecrets, GroupSecrets};
 use crate::sealed::SealingSecret;
 use crate::{BlobCipher, RecoveryPhrase};
 
@@ -191,13 +190,4 @@ impl fmt::Debug for DataKey {
 /// Returns the bucket ID that the encryption keys of all of `owner`'s buckets are bound to.
 pub(crate) fn derive_first_bucket(owner: &PublicKey) -> BucketId {
     BucketId::derive(owner, FIRST_BUCKET_INDEX)
-}
-
-/// Returns 32 bytes of HKDF-SHA-256 output. The parts of `info` are concatenated.
-pub(crate) fn derive_key(secret: &[u8], salt: &[u8], info: &[&[u8]]) -> [u8; 32] {
-    let mut key = [0; 32];
-    Hkdf::<Sha256>::new(Some(salt), secret)
-        .expand_multi_info(info, &mut key)
-        .expect("32 bytes is a valid HKDF-SHA-256 output length");
-    key
 }

@@ -1,11 +1,13 @@
 //! The logic of a vault: the recovery phrase, the keys derived from it, encryption, and the replay of file records.
 //!
 //! It performs no I/O and builds for `wasm32-unknown-unknown`. `bucketlog-vault` adds the network and the disk.
-//! `docs/encryption.md` and `docs/file-format.md` specify the formats.
+//!
+#![cfg_attr(doc, doc = include_str!("../README.md"))]
 
 mod aead;
 pub mod catalog;
 mod cipher;
+mod derivation;
 pub mod device;
 pub mod envelope;
 mod error;

@@ -7,8 +7,7 @@ use curve25519_dalek::MontgomeryPoint;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use sha2::{Digest, Sha512};
 
-use crate::device::Seed;
-use crate::keys::derive_key;
+use crate::derivation::{Seed, derive_key};
 use crate::{BlobCipher, DataKey};
 
 /// A key that one recipient can decrypt. It does not authenticate the sender.

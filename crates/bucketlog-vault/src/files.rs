@@ -1,4 +1,4 @@
-//! Files and directory trees in a bucket. `docs/sdk-files.md` introduces them.
+//! Files and directory trees in a bucket. `crates/bucketlog-files/README.md` introduces them.
 //!
 //! Every platform has the files, documents and history of `bucketlog-files`. On Linux, [`Vault`] also transfers local
 //! directories, which is `bucketlog-sync`.

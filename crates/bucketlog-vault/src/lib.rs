@@ -1,7 +1,7 @@
 //! The client's secrets: the recovery phrase, the keys derived from it, blob encryption and the profile directory.
 //! [`files`] stores directory trees with them.
 //!
-//! Nothing in this crate is sent to a provider except ciphertext. `docs/encryption.md` specifies the formats.
+//! Nothing in this crate is sent to a provider except ciphertext. `crates/bucketlog-vault-core/README.md` specifies the formats.
 
 pub mod files;
 #[cfg(not(target_family = "wasm"))]

@@ -199,11 +199,17 @@ impl Profile {
 
     /// Stores [`PROFILE_VERSION`] for all networks, because they share the state of `sync`.
     fn upgrade_access_files(&self) -> Result<(), ProfileError> {
-        let (_lock, directory) = (self.lock_access_files()?, self.directory.join("networks"));
+        let directory = self.directory.join("networks");
         let entries = directory.read_dir().map_err(|source| ProfileError::Io { path: directory, source })?;
         for path in entries.flatten().map(|entry| entry.path().join(ACCESS_FILE_NAME)) {
             // A damaged file stops only the commands for its own network.
-            if let Ok(Some((access, None))) = load_access_file(&path) {
+            let load_outdated_access = || load_access_file(&path).ok()?.filter(|(_, version)| version.is_none());
+            // Every command runs this, so a current profile must not wait for a suspended holder of the lock.
+            if load_outdated_access().is_none() {
+                continue;
+            }
+            let _lock = self.lock_access_files()?;
+            if let Some((access, _)) = load_outdated_access() {
                 let result = replace_file(&path, (format_access(&access) + "\n").as_bytes(), PRIVATE_MODE);
                 result.map_err(|source| ProfileError::Io { path: path.clone(), source })?;
             }
@@ -403,6 +409,17 @@ mod tests {
         assert_eq!(get_mode(profile.directory()), 0o700);
         assert_eq!(get_mode(&profile.get_phrase_path()), 0o600);
         assert_eq!(get_mode(&profile.get_access_path(&NETWORK)), 0o600);
+    }
+
+    #[test]
+    fn current_profile_opens_while_a_suspended_process_holds_its_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let profile = Profile::new(directory.path().into());
+        profile.save_access(&NETWORK, &Keys::derive(&RecoveryPhrase::generate()).derive_owner_access()).unwrap();
+        let _lock = profile.lock_access_files().unwrap();
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send(profile.create_state_directory(&NETWORK)));
+        receiver.recv_timeout(std::time::Duration::from_secs(60)).unwrap().unwrap();
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Values computed from `docs/encryption.md` with Python's `cryptography` package. A change here loses users' data.
+//! Values computed from `crates/bucketlog-vault-core/README.md` with Python's `cryptography` package. A change here loses users' data.
 
 use bucketlog_vault::{BlobCipher, Keys};
 

@@ -1,6 +1,7 @@
 //! The methods of `Session` for whole files and archives.
 
 use bucketlog_api::{ByteReader, FileVersion};
+use bucketlog_runtime::free_buffer;
 use js_sys::{Reflect, Uint8Array};
 use serde::Serialize;
 use wasm_bindgen::prelude::*;
@@ -64,7 +65,11 @@ impl Session {
         let upload = async {
             let writer = self.0.create_file(&path, base, source.get_byte_count().map(|count| count as u64))?;
             while let Ok(chunk) = source.read_chunk().await?.dyn_into::<Uint8Array>() {
-                writer.write_chunk(chunk.to_vec()).await?;
+                let bytes = chunk.to_vec();
+                if source.is_chunk_disposable() {
+                    free_buffer(&chunk);
+                }
+                writer.write_chunk(bytes).await?;
             }
             Ok::<_, Exception>(writer.finish_file().await?)
         };

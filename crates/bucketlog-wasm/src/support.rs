@@ -24,6 +24,8 @@ extern "C" {
     pub fn get_byte_count(this: &ByteSource) -> Option<f64>;
     #[wasm_bindgen(method, catch, js_name = readChunk)]
     pub async fn read_chunk(this: &ByteSource) -> Result<JsValue, JsValue>;
+    #[wasm_bindgen(method, getter, js_name = isChunkDisposable)]
+    pub fn is_chunk_disposable(this: &ByteSource) -> bool;
     #[wasm_bindgen(method)]
     pub fn cancel(this: &ByteSource);
 

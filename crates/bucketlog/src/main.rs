@@ -1,4 +1,4 @@
-//! The `bucketlog` command. `docs/cli.md` is its reference.
+//! The `bucketlog` command. `docs/reference/cli.md` is its reference.
 
 mod arguments;
 mod commands;

@@ -20,7 +20,14 @@ async function fetchFile(event: FetchEvent, path: string): Promise<Response> {
     return fetched;
   }
   const timeout = new Promise<Response>((resolve) => setTimeout(resolve, RESPONSE_TIMEOUT_MS, cached));
-  return Promise.race([fetched.catch(() => cached), timeout]);
+  const response = await Promise.race([fetched.catch(() => cached), timeout]);
+  try {
+    // The connection can also break during the body, after which the page could not fall back.
+    await response.clone().arrayBuffer();
+    return response;
+  } catch {
+    return cached;
+  }
 }
 
 self.addEventListener("install", (event) => {

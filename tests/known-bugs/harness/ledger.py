@@ -76,7 +76,7 @@ class Node:
 
 
 class Network:
-    """Creates nodes as docs/operations.md describes, on a random loopback address."""
+    """Creates nodes as docs/operator-guide.md describes, on a random loopback address."""
 
     def __init__(self):
         self.directory, self.ledger_nodes, self.providers, self.cleanups = tempfile.mkdtemp(), [], [], []

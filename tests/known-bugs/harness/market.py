@@ -54,7 +54,7 @@ class Node:
 
 
 class Network:
-    """A network without test credits on loopback, created with the commands of docs/operations.md."""
+    """A network without test credits on loopback, created with the commands of docs/operator-guide.md."""
 
     def __init__(self):
         self.directory = Path(tempfile.mkdtemp(prefix="bucketlog-"))

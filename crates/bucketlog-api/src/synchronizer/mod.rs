@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use crate::account::{Account, OpenBucket};
-use crate::session::to_text;
+use crate::types::to_text;
 use crate::{DocumentInfo, Error, ErrorKind, FailedEdit, Result, SaveState, Status};
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(15));

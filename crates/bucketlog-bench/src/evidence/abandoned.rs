@@ -71,7 +71,8 @@ impl AbandonedWrites {
         let client = Client::new(genesis.clone(), config, Arc::new(MemoryStore::default()))?;
         log.attach_client(&client);
         let numbers: Vec<u64> = (0..plan.placement.len() as u64).collect();
-        let buckets = BucketTable::create(client.clone(), providers.to_vec(), &numbers, &plan.placement, 0).await?;
+        let buckets =
+            BucketTable::create(client.clone(), None, providers.to_vec(), &numbers, &plan.placement, 0).await?;
         let (bucket_count, faulty_provider) = (numbers.len() as u32, providers[0].clone());
         Ok(Self {
             client,

@@ -57,6 +57,7 @@ impl BucketTable {
     /// Creates a bucket for each of `numbers`, and returns when every provider has learned of its buckets.
     pub async fn create(
         client: Client,
+        payer: Option<&SigningKey>,
         providers: Vec<ProviderRecord>,
         numbers: &[u64],
         placement: &Placement,
@@ -82,7 +83,7 @@ impl BucketTable {
             providers,
             keys: Vec::with_capacity(placements.len()),
             placements,
-            payer: SigningKey::generate(),
+            payer: payer.cloned().unwrap_or_else(SigningKey::generate),
             replay_entries: (0..MAX_REPLAY_COUNT).map(|_| Mutex::default()).collect(),
             writer_keys: OnceLock::new(),
         };

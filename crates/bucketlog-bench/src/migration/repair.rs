@@ -31,9 +31,14 @@ pub struct RepairReport {
     pub repaired_bytes: u64,
     /// Their rate from then until `activated_seconds`.
     pub repaired_bytes_per_second: f64,
-    /// The p99 of the other buckets' writes in the second half of the time before the destruction, and during the repairs.
+    /// The p99 of the other buckets' writes in the second half of the time before the destruction, from then until the first
+    /// repair, and during the repairs.
     pub before_p99_ms: f64,
+    pub degraded_p99_ms: f64,
     pub other_buckets_p99_ms: f64,
+    /// The p99 and the slowest of the writes to the destroyed provider's buckets during the repairs.
+    pub repaired_buckets_p99_ms: f64,
+    pub repaired_buckets_max_ms: f64,
     /// From the start of the load.
     pub destruction_us: u64,
 }
@@ -48,15 +53,19 @@ impl RepairReport {
         );
         let saved = repaired.iter().filter(|operation| operation.is_saved() && operation.end_us <= start_us);
         let repaired_bytes = saved.map(|operation| u64::from(operation.blob_length)).sum();
-        let get_p99_ms = |period_us: Range<u64>| {
-            Latencies::from_operations(others.iter().filter(|operation| period_us.contains(&operation.start_us)))
-                .saved_p99_ms
+        let measure_writes = |writes: &[Operation], period_us: Range<u64>| {
+            Latencies::from_operations(writes.iter().filter(|write| period_us.contains(&write.start_us)))
         };
+        let get_p99_ms = |period_us| measure_writes(others, period_us).saved_p99_ms;
+        let repaired_latencies = measure_writes(repaired, start_us..end_us);
         Self {
             repaired_bytes,
             repaired_bytes_per_second: repaired_bytes as f64 * 1e6 / (end_us - start_us).max(1) as f64,
             before_p99_ms: get_p99_ms(self.destruction_us / 2..self.destruction_us),
+            degraded_p99_ms: get_p99_ms(self.destruction_us..start_us),
             other_buckets_p99_ms: get_p99_ms(start_us..end_us),
+            repaired_buckets_p99_ms: repaired_latencies.saved_p99_ms,
+            repaired_buckets_max_ms: repaired_latencies.saved_max_ms,
             ..self
         }
     }

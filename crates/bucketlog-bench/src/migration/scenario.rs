@@ -38,9 +38,12 @@ impl MigrationScenario {
     pub fn build_plan(&self, scale: f64, provider_count: usize, common: &CommonOptions) -> Result<Plan> {
         ensure!(provider_count >= 6, "scenario migration needs --providers 6 or more, not {provider_count}");
         let network = match &self.network {
-            Some(path) => {
-                Network::Existing { genesis: load_genesis(path)?.into(), faults_file: None, start_file: None }
-            }
+            Some(path) => Network::Existing {
+                genesis: load_genesis(path)?.into(),
+                faults_file: None,
+                start_file: None,
+                manager_key: None,
+            },
             None => Network::New { provider_count, window: WindowConfig::default() },
         };
         let mix = OperationMix {

@@ -33,7 +33,7 @@ impl ClientCore {
         if !is_backdated && !operation.receipts.contains(&key) {
             // An append that has waited for its admission would otherwise time out just before it is saved.
             if operation.receipts.is_empty() {
-                operation.progress_at = self.now;
+                (operation.progress_at, operation.receipt_overdue_at) = (self.now, Some(self.now + SLOW_APPEND_DELAY));
             }
             operation.receipts.push(key);
             self.push_event(operation.id, Event::Acknowledged(receipt), None);

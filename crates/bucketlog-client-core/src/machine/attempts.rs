@@ -4,12 +4,13 @@
 
 use std::time::Duration;
 
+use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::backoff::Backoff;
 
 use super::ClientCore;
-use super::operation::{Attempt, PendingOperation, Phase, Purpose, Retries};
+use super::operation::{Attempt, PendingOperation, Phase, Purpose, Retries, to_operation_id};
 use crate::connection::Wait;
-use crate::health::{Fault, RequestClass};
+use crate::health::{Fault, Preference, RequestClass};
 use crate::timing::{MAX_ATTEMPT_TIMEOUT, MAX_BACKOFF, MAX_TRANSFER_STALL, SLOW_APPEND_DELAY, get_backoff};
 use crate::{Event, Failure, OperationError, Target, Task};
 
@@ -46,8 +47,9 @@ impl ClientCore {
         }
         if self.now >= retry_at {
             // Under lasting overload the oldest operations are about to time out, and their attempts would be wasted.
-            let is_expiring =
-                operation.retries.is_throttled && 8 * (deadline - self.now) < deadline - operation.progress_at;
+            let is_expiring = operation.retries.is_throttled
+                && operation.receipts.is_empty()
+                && 8 * (deadline - self.now) < deadline - operation.progress_at;
             if !is_expiring && let Some(provider_index) = self.reserve_attempt(operation) {
                 self.start_attempt(operation, provider_index);
                 retry_at = self.get_retry_time(operation);
@@ -107,7 +109,14 @@ impl ClientCore {
         let has_free_candidate = operation.attempts.len() < operation.list_candidates().len();
         let min_timeout = if has_free_candidate { 2 * self.get_median_latency(operation) } else { MAX_ATTEMPT_TIMEOUT };
         let min_timeout = min_timeout.min(MAX_ATTEMPT_TIMEOUT);
-        let get_late_time = |attempt: &Attempt| attempt.wait.progress_at + self.get_timeout(attempt).max(min_timeout);
+        let get_late_time = |attempt: &Attempt| {
+            // The delayed answers of a provider that has stalled would otherwise count as progress.
+            let has_stalled = self.providers[attempt.provider_index].health.has_penalty_since(attempt.wait.started_at);
+            match has_stalled && has_free_candidate && !attempt.wait.is_transfer {
+                true => attempt.wait.started_at,
+                false => attempt.wait.progress_at + self.get_timeout(attempt).max(min_timeout),
+            }
+        };
         operation.attempts.iter().map(get_late_time).fold(operation.retries.retry_at, Duration::max)
     }
 
@@ -160,7 +169,7 @@ impl ClientCore {
         let wait = Wait::new(now);
         // A handshake takes two round trips of unknown length.
         let timeout = self.get_base_timeout(operation, request_id) * 3 / 2;
-        let connection = self.open_connection(provider_index);
+        let connection = self.open_connection(provider_index, operation.has_overdue_receipt(now));
         connection.request_ids.insert(request_id);
         let is_open = connection.is_open();
         let attempt =
@@ -226,8 +235,12 @@ impl ClientCore {
             health.record_cancellation(class, latency, now);
             // A provider that answers other requests may be waiting for a faulty peer of this bucket.
             let is_overtaken = attempt.wait.started_at < winner.wait.started_at;
-            if is_overtaken && !is_link_busy && !health.has_answered_since(class, stalled_since) {
+            let has_stalled = is_overtaken && !is_link_busy && !health.has_answered_since(class, stalled_since);
+            if has_stalled && health.get_preference(now) != Preference::Avoided {
                 health.record_fault(Fault::Degraded, now);
+                let request_ids = self.get_connection(attempt.provider_index).request_ids.iter();
+                let operation_ids = Vec::from_iter(request_ids.copied().map(to_operation_id));
+                self.woken_operations.extend(operation_ids);
             }
         }
         if let Some(throttle) = self.get_throttle(operation, winner.provider_index) {
@@ -264,6 +277,9 @@ impl ClientCore {
             self.statistics.invalid_reply_count += 1;
             self.providers[provider_index].health.record_fault(Fault::Degraded, self.now);
         }
+        if failure == Failure::Refused(Refusal::CatchingUp) && operation.get_class() == RequestClass::Append {
+            self.providers[provider_index].health.record_referral(self.now);
+        }
         let now = self.now;
         // A refused connection has its own backoff.
         let overload = if let Failure::Overloaded(overload) = failure { Some(overload) } else { None };
@@ -277,7 +293,7 @@ impl ClientCore {
         }
         // Each candidate is tried once without a pause, unless one reports overload or a later epoch.
         let candidate_count = operation.list_candidates().len();
-        let age = self.now - operation.started_at;
+        let age = if operation.receipts.is_empty() { self.now - operation.started_at } else { Duration::ZERO };
         let retries = &mut operation.retries;
         let mut pause = match overload {
             Some(overload) => {

@@ -4,17 +4,20 @@
 
 use std::time::Duration;
 
-use bucketlog_protocol::backoff::Backoff;
-
 use super::ClientCore;
 use super::operation::PendingOperation;
 use crate::Target;
 use crate::timing::add_jitter;
 
-const MAX_DELAY: Duration = Duration::from_secs(8);
-const BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), MAX_DELAY);
+/// It is the default timeout of a read, so each operation has an attempt.
+const MAX_DELAY: Duration = Duration::from_secs(10);
+/// The delay after each of the first refusals, and then after all further ones. It grows quickly, because ten refusals cost
+/// a provider as much as a handshake.
+const DELAYS: [Duration; 3] = [Duration::from_secs(1), Duration::from_secs(2), MAX_DELAY];
 /// A provider's refusals are forgotten this long after its latest. Meanwhile the other two primaries have had their turns.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(30);
+/// The longest delay after a provider's refusal, for an append with an overdue receipt.
+const RECEIPT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The connections that one provider has recently refused.
 #[derive(Clone, Copy, Default)]
@@ -55,14 +58,15 @@ impl ClientCore {
         }
         let refusals = operation.list_candidates().iter().map(|index| &self.providers[*index].refused_connections);
         let refusals = refusals.filter(|refusals| refusals.count_recent(self.now) > 0);
-        let is_confirmed = refusals.clone().count() > 1;
-        let latest_at = refusals.clone().map(|refusals| refusals.refused_at).max();
-        latest_at.filter(|_| is_confirmed || provider.refused_connections.count_recent(self.now) > 0).map_or(
-            Duration::ZERO,
-            |refused_at| {
-                let count = refusals.map(|refusals| refusals.count).fold(0, u32::saturating_add);
-                refused_at + add_jitter(BACKOFF.get_delay(count - 1), &operation.request.bucket.id())
-            },
-        )
+        if refusals.clone().count() < 2 && provider.refused_connections.count_recent(self.now) == 0 {
+            return Duration::ZERO;
+        }
+        let latest_at = refusals.clone().map(|refusals| refusals.refused_at).max().unwrap_or_default();
+        let count = refusals.map(|refusals| refusals.count).fold(0, u32::saturating_add);
+        let time =
+            latest_at + add_jitter(DELAYS[(count as usize).min(DELAYS.len()) - 1], &operation.request.bucket.id());
+        // An honest primary admits the holder of an overdue receipt, whatever its load.
+        let receipt_retry_at = provider.refused_connections.refused_at + RECEIPT_RETRY_DELAY;
+        operation.receipt_overdue_at.map_or(time, |overdue_at| time.min(overdue_at.max(receipt_retry_at)))
     }
 }

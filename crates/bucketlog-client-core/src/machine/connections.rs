@@ -179,12 +179,12 @@ impl ClientCore {
     }
 
     /// Like [`Self::edit_connection`], but starts a connection if the provider has none.
-    pub(super) fn open_connection(&mut self, provider_index: usize) -> &mut Connection {
+    pub(super) fn open_connection(&mut self, provider_index: usize, has_receipt: bool) -> &mut Connection {
         if self.providers[provider_index].connection.is_none() {
             let connection = ConnectionId { provider_index, generation: self.allocate_internal_id().0 };
             let provider = &mut self.providers[provider_index];
             provider.connection = Some(Box::new(Connection::new(connection, self.now)));
-            self.outputs.push_back(Output::Connect { connection, provider: provider.id });
+            self.outputs.push_back(Output::Connect { connection, provider: provider.id, has_receipt });
         }
         self.edit_connection(provider_index)
     }
@@ -257,7 +257,7 @@ impl ClientCore {
 
     fn send_ping(&mut self, provider_index: usize) -> &mut Ping {
         let (request_id, now) = (to_request_id(self.allocate_internal_id(), 0), self.now);
-        let connection = self.open_connection(provider_index);
+        let connection = self.open_connection(provider_index, false);
         if connection.ping.is_none() && connection.is_open() {
             connection.push_request(request_id, Request::Ping, now);
         }

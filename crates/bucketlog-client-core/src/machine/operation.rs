@@ -34,6 +34,8 @@ pub(super) struct PendingOperation {
     pub send_count: u32,
     /// The epoch and proposer of each receipt that was reported.
     pub receipts: Vec<(u32, ProviderId)>,
+    /// The time from which its first receipt is overdue, because no healthy round takes that long.
+    pub receipt_overdue_at: Option<Duration>,
     /// True once [`crate::Event::Slow`] was reported.
     pub is_slow: bool,
     pub subscription: Option<Box<Subscription>>,
@@ -118,6 +120,7 @@ impl PendingOperation {
             timer_at: None,
             send_count: 0,
             receipts: Vec::new(),
+            receipt_overdue_at: None,
             is_slow: false,
             subscription: None,
             last_attempt_number: 0,
@@ -136,6 +139,10 @@ impl PendingOperation {
     /// Returns the time from which the next attempt may have waited for a throttle.
     pub fn get_ready_time(&self) -> Duration {
         self.started_at.max(self.retries.retry_at)
+    }
+
+    pub fn has_overdue_receipt(&self, now: Duration) -> bool {
+        self.receipt_overdue_at.is_some_and(|time| now >= time)
     }
 
     pub fn is_download(&self) -> bool {

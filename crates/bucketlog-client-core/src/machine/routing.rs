@@ -108,7 +108,7 @@ impl ClientCore {
         let is_busy = connection.is_some_and(|connection| connection.request_ids.len() >= MIN_DIRECT_REQUEST_COUNT);
         let is_leader_needed = is_append && (self.config.is_following_leader || is_busy);
         if is_leader_needed && !self.providers[leader].refused_connections.is_recent(now) {
-            self.open_connection(leader);
+            self.open_connection(leader, false);
         }
         // A device that has moved to another primary has no use for the avoided one, so it does not reconnect to it.
         for &index in candidates.iter().take_while(|index| **index != leader) {

@@ -11,8 +11,8 @@ use super::import_check::{Relation, check_unavailable_bucket, compare_bucket, fi
 use super::import_copy::{Copier, ImportSource, ImportedLog, find_device_write, has_only_policies};
 use super::{Archive, CopyProgress};
 use crate::import_detection::may_begin_import;
+use crate::optional_requests::{REPLACEMENT_TIMEOUT, try_within};
 use crate::replacement::{FencedSource, Replacer};
-use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
 use crate::{Bucket, Client, Error, ErrorKind, ImportConflict, InputError, UnavailableCause};
 
 /// The number of unused indexes at which an import looks for the archive's bucket.

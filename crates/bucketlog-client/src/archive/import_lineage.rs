@@ -6,7 +6,7 @@ use bucketlog_proof::{BucketId, SigningKey};
 use super::Archive;
 use super::import_check::compare_origin;
 use crate::lineage::Lineage;
-use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
+use crate::optional_requests::{REPLACEMENT_TIMEOUT, try_within};
 use crate::{Client, Error};
 
 impl Client {

@@ -1,4 +1,6 @@
 //! Export archives: writing one from a bucket, reading one offline, and copying one into a new bucket.
+//!
+#![cfg_attr(doc, doc = include_str!("README.md"))]
 
 mod export;
 mod export_shares;

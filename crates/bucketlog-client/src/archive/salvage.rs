@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 pub(super) use self::tail::{OpenRound, Tail};
-use crate::successor::{REPLACEMENT_TIMEOUT, try_within};
+use crate::optional_requests::{REPLACEMENT_TIMEOUT, try_within};
 use crate::{Bucket, Error, Failure, InputError, LogEntry, ProviderFailures, UnavailableCause, VerifiedHead};
 
 const EPOCH_LOOKUP_CONCURRENCY: usize = 32;

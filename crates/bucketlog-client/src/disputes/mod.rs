@@ -1,4 +1,4 @@
-//! Turns receipts that were not honored into evidence. See `docs/evidence.md`.
+//! Turns receipts that were not honored into evidence. See `docs/reference/accountability.md`.
 
 mod equivocation;
 mod watcher;

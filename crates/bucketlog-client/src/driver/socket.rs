@@ -55,12 +55,13 @@ impl Socket {
     pub fn spawn(
         dialer: Arc<impl Dialer>,
         provider: ProviderId,
+        has_receipt: bool,
         report_event: impl Fn(SocketEvent) + Send + Sync + 'static,
     ) -> Self {
         let (sender, receiver) = mpsc::unbounded_channel();
         let task = bucketlog_runtime::spawn(async move {
             // Boxed, so that an open connection does not keep the memory of the handshake's future.
-            let event = match Box::pin(open_stream(&*dialer, provider, &report_event)).await {
+            let event = match Box::pin(open_stream(&*dialer, provider, has_receipt, &report_event)).await {
                 Ok((stream, binding)) => {
                     report_event(SocketEvent::Opened(binding));
                     let Err(error) =
@@ -82,6 +83,7 @@ impl Socket {
 async fn open_stream<D: Dialer>(
     dialer: &D,
     provider: ProviderId,
+    has_receipt: bool,
     report_event: &(dyn Fn(SocketEvent) + Sync),
 ) -> Result<(Box<Mutex<impl AsyncBufRead + AsyncWrite + Unpin + use<D>>>, SessionBinding), SocketEvent> {
     let address = dialer
@@ -93,7 +95,7 @@ async fn open_stream<D: Dialer>(
         let stream = open_socket(connector, &address).await?;
         report_event(SocketEvent::Connected);
         let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
-        let stream = timeout(HANDSHAKE_TIMEOUT, tls.connect(stream, provider)).await??;
+        let stream = timeout(HANDSHAKE_TIMEOUT, tls.connect_with_hint(stream, provider, has_receipt)).await??;
         let binding = stream.get_ref().1.export_keying_material([0; _], SESSION_BINDING_LABEL, None);
         io::Result::Ok((Box::new(Mutex::new(stream)), binding.map_err(io::Error::other)?))
     };

@@ -150,12 +150,12 @@ impl<H: Host> CoreTask<H> {
 
     fn execute_output(&mut self, output: Output) {
         match output {
-            Output::Connect { connection, provider } => {
+            Output::Connect { connection, provider, has_receipt } => {
                 let handle = self.handle.clone();
                 let report_event = move |event| {
                     handle.send_input(move |task, now| task.handle_socket_event(connection, event, now));
                 };
-                self.sockets.insert(connection, Socket::spawn(self.host.clone(), provider, report_event));
+                self.sockets.insert(connection, Socket::spawn(self.host.clone(), provider, has_receipt, report_event));
             }
             Output::Transmit { connection, bytes } => self.sockets[&connection].queue_bytes(bytes),
             Output::Close { connection } => drop(self.sockets.remove(&connection)),

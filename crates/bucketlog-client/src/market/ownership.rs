@@ -7,6 +7,7 @@ use bucketlog_proof::market::{Delegation, DelegationRequest, ManagementOperation
 use bucketlog_proof::{BucketId, Credits, Operation, PublicKey, SigningKey};
 use bucketlog_runtime::time::{sleep, timeout};
 
+use crate::transaction::report_mismatch;
 use crate::{Client, Error};
 
 /// How long a deletion waits for the whole refund. Without two primaries' reports, it arrives 10 minutes later.
@@ -34,6 +35,38 @@ impl Client {
     ) -> Result<(), Error> {
         let version = self.get_bucket_status(bucket).await?.summary.delegation_version;
         self.replace_delegation(owner, bucket, version, delegation).await
+    }
+
+    /// Removes the manager of `owner`'s current bucket `vault` if one of the revoked `devices` has appointed it, and
+    /// returns the removed managers. A shared folder copies the vault's delegation, so it loses any other one.
+    pub async fn remove_managers_appointed_by(
+        &self,
+        owner: &SigningKey,
+        vault: BucketId,
+        devices: &[PublicKey],
+    ) -> Result<Vec<PublicKey>, Error> {
+        if devices.is_empty() {
+            return Ok(Vec::new());
+        }
+        // In this order, a concurrent `set_delegation` outdates each removal.
+        let (identity, mut statuses) = (owner.account_key(), Vec::new());
+        for index in self.list_share_indexes(&identity).await? {
+            statuses.push(self.get_bucket_status(BucketId::derive(&identity, index)).await?);
+        }
+        let status = self.get_bucket_status(vault).await?;
+        let MarketAnswer::Appointer(appointer) = self.ledger().query_market(&MarketQuery::Appointer(vault)).await?
+        else {
+            return Err(report_mismatch());
+        };
+        let kept = status.delegation.clone().filter(|_| appointer.is_none_or(|key| !devices.contains(&key)));
+        let mut managers = BTreeSet::new();
+        for status in statuses.into_iter().chain([status]).filter(|status| status.delegation != kept) {
+            let Some(delegation) = status.delegation else { continue };
+            self.replace_delegation(owner, status.summary.record.bucket, status.summary.delegation_version, None)
+                .await?;
+            managers.insert(delegation.manager);
+        }
+        Ok(managers.into_iter().collect())
     }
 
     /// Like [`Self::set_delegation`], but has no effect if the bucket's delegation is later than `version`.

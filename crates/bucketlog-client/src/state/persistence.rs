@@ -97,8 +97,9 @@ impl Persistence {
         drop(queue);
         if !is_writing {
             let mut writer = Box::pin(self.clone().write_queued_updates());
-            // A store in memory needs no task.
-            if (&mut writer).now_or_never().is_none() {
+            // A store in memory needs no task. In a browser, the task starts after the caller has queued all changes
+            // of one message, such as a receipt and its checkpoint, which then share a transaction.
+            if cfg!(target_family = "wasm") || (&mut writer).now_or_never().is_none() {
                 bucketlog_runtime::spawn(writer);
             }
         }

@@ -118,7 +118,7 @@ impl Device {
         self.core.handle_timeout(now);
         while let Some(output) = self.core.poll_output() {
             match output {
-                Output::Connect { connection, provider } => {
+                Output::Connect { connection, provider, .. } => {
                     let index = (0..3).find(|index| self.world.get_provider_id(*index) == provider).unwrap();
                     let (provider, open_at) = (MockConnection::new(index), Some(now.elapsed + 4 * ONE_WAY_DELAY));
                     self.sockets.insert(connection, Socket { provider, open_at, pipes: Default::default() });

@@ -1,4 +1,4 @@
-//! A vault together with its shared folders, as one tree of paths. `docs/sharing.md` describes the behavior.
+//! A vault together with its shared folders, as one tree of paths. `docs/reference/access.md` describes the behavior.
 //!
 //! [`Namespace::route`] is the only code that selects the bucket of a path. An operation on a tree runs once in the bucket
 //! of its root, and once in each shared folder below that.

@@ -12,9 +12,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::{BucketId, NetworkId, decode, encode};
 use bucketlog_runtime::run_blocking;
-use bucketlog_state::{Durability, StateError, StateStore};
+use bucketlog_state::{Durability, ReadResult, StateError, StateStore};
 use bytes::Bytes;
-use futures::stream::{self, StreamExt};
 
 use super::contents::compute_content_id;
 use super::error::{FileError, Result};
@@ -25,7 +24,6 @@ use crate::{BlobCipher, BucketAccess, ENVELOPE_OVERHEAD_BYTES, Keys, MAX_PLAINTE
 const FORMAT_VERSION: u8 = 4;
 /// Exceeds every [`QueuedEdit::depth`] of version 2.
 const FIRST_DEPTH: u64 = 1 << 32;
-const READ_CONCURRENCY: usize = 16;
 
 pub(super) struct Queue {
     store: Arc<dyn StateStore>,
@@ -117,9 +115,14 @@ impl Queue {
 
     /// Returns the edit of each editor of `path`, or of all paths. Those of one path are in the order of queueing.
     pub async fn load_edits(&self, path: Option<&VaultPath>) -> Result<Vec<Result<QueuedEdit>>> {
-        let reads = stream::iter(self.list_keys(path).await?).map(|key| self.load_edit(key));
-        let results: Vec<_> = reads.buffered(READ_CONCURRENCY).boxed().collect().await;
-        let mut edits = Vec::from_iter(results.into_iter().filter_map(Result::transpose));
+        self.migrate_edits().await?;
+        let values = self.store.read_values(&self.get_prefix(path)).await?;
+        if values.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (cipher, root) = (self.cipher.clone(), self.root.clone());
+        let decode_value = move |value| decode_edit(&cipher, &root, value).transpose();
+        let mut edits = run_blocking(move || Vec::from_iter(values.into_iter().filter_map(decode_value))).await;
         edits.sort_by_key(|edit| edit.as_ref().ok().map(|edit| (edit.depth, edit.modified)));
         Ok(edits)
     }
@@ -161,11 +164,16 @@ impl Queue {
         self.store.update_value(key, Durability::Strict, select_later).await.map(drop)
     }
 
-    async fn list_keys(&self, path: Option<&VaultPath>) -> Result<Vec<String>> {
+    async fn migrate_edits(&self) -> Result<()> {
         #[cfg(not(target_family = "wasm"))]
         if let Some(migration) = &self.migration {
             migration.move_edits(self).await?;
         }
+        Ok(())
+    }
+
+    async fn list_keys(&self, path: Option<&VaultPath>) -> Result<Vec<String>> {
+        self.migrate_edits().await?;
         Ok(self.store.list_keys(&self.get_prefix(path)).await?)
     }
 
@@ -174,23 +182,6 @@ impl Queue {
         match self.store.read_value(key).await {
             Err(StateError::Damaged { .. }) => Ok(None),
             result => Ok(result?.and_then(|value| split_value(&value).map(|(header, _)| header))),
-        }
-    }
-
-    /// Returns `None` if the edit has left the queue.
-    async fn load_edit(&self, key: String) -> Result<Option<QueuedEdit>> {
-        let Some(value) = self.store.read_value(&key).await? else { return Ok(None) };
-        let cipher = self.cipher.clone();
-        let decode_value = move || {
-            let (Header { has_version_2_attempt, .. }, ciphertext) = split_value(&value)?;
-            decrypt_edit(&cipher, ciphertext).map(|edit| QueuedEdit { has_version_2_attempt, ..edit })
-        };
-        match run_blocking(decode_value).await {
-            Some(edit) if edit.path.is_within(&self.root) => {
-                Ok(Some(QueuedEdit { path: edit.path.strip_prefix(&self.root), ..edit }))
-            }
-            None if self.root.is_root() => Err(StateError::Damaged { location: key }.into()),
-            _ => Ok(None),
         }
     }
 
@@ -218,6 +209,18 @@ fn encrypt_edit(cipher: &BlobCipher, edit: &QueuedEdit) -> Result<Bytes> {
         value.extend(cipher.encrypt_blob(piece)?);
     }
     Ok(value.into())
+}
+
+/// Returns `None` unless the edit is in the tree `root`, to which its path is then relative.
+fn decode_edit(cipher: &BlobCipher, root: &VaultPath, (key, value): ReadResult) -> Result<Option<QueuedEdit>> {
+    let edit = split_value(&value?).and_then(|(Header { has_version_2_attempt, .. }, ciphertext)| {
+        decrypt_edit(cipher, ciphertext).map(|edit| QueuedEdit { has_version_2_attempt, ..edit })
+    });
+    match edit {
+        Some(edit) if edit.path.is_within(root) => Ok(Some(QueuedEdit { path: edit.path.strip_prefix(root), ..edit })),
+        None if root.is_root() => Err(StateError::Damaged { location: key }.into()),
+        _ => Ok(None),
+    }
 }
 
 /// Returns the header and the ciphertext.

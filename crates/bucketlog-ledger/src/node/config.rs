@@ -36,6 +36,9 @@ pub struct LedgerConfig {
     /// The log growth after which the node takes a snapshot. It keeps twice as much log in memory.
     #[serde(default = "get_default_snapshot_interval_bytes")]
     pub snapshot_interval_bytes: u64,
+    /// The most ledger uptime between two snapshots. A restart repeats the work of every tick since the last one.
+    #[serde(default = "get_default_snapshot_interval", with = "humantime_serde")]
+    pub snapshot_interval: Duration,
     /// The most older log that the node keeps on disk while another node lacks it.
     #[serde(default = "get_default_archive_bytes")]
     pub archive_bytes: u64,
@@ -64,6 +67,7 @@ impl LedgerConfig {
             threads: get_default_threads(),
             cache_bytes: get_default_cache_bytes(),
             snapshot_interval_bytes: get_default_snapshot_interval_bytes(),
+            snapshot_interval: get_default_snapshot_interval(),
             archive_bytes: DEFAULT_ARCHIVE_BYTES,
             history_retention: get_default_history_retention(),
             departure_delay: get_default_departure_delay(),
@@ -87,6 +91,10 @@ fn get_default_cache_bytes() -> u64 {
 
 fn get_default_snapshot_interval_bytes() -> u64 {
     16 << 20
+}
+
+fn get_default_snapshot_interval() -> Duration {
+    Duration::from_mins(2)
 }
 
 fn get_default_archive_bytes() -> u64 {

@@ -6,7 +6,6 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use openraft::raft::TransferLeaderRequest;
-use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::Node;
@@ -22,41 +21,6 @@ const BASE_LEASE: Duration = Duration::from_millis(300);
 const BASE_ELECTION_TIMEOUT: Duration = Duration::from_millis(150);
 /// An election also needs two syncs, whose duration is unknown, so each term without a leader doubles that timeout.
 const MAX_DOUBLING_COUNT: u64 = 5;
-
-/// When a leader last sent entries, a heartbeat or a part of a snapshot.
-pub struct LeaderContact(Mutex<ContactState>);
-
-struct ContactState {
-    /// Initially the time of the start.
-    time: Instant,
-    active_request_count: usize,
-}
-
-/// Counts as contact until it is dropped, because the leader sends nothing while it waits for this node's disk.
-pub struct LeaderRequest<'a>(&'a LeaderContact);
-
-impl LeaderContact {
-    pub fn new() -> Self {
-        Self(Mutex::new(ContactState { time: Instant::now(), active_request_count: 0 }))
-    }
-
-    pub fn get_time(&self) -> Instant {
-        let state = self.0.lock();
-        if state.active_request_count > 0 { Instant::now() } else { state.time }
-    }
-
-    pub fn start_request(&self) -> LeaderRequest<'_> {
-        self.0.lock().active_request_count += 1;
-        LeaderRequest(self)
-    }
-}
-
-impl Drop for LeaderRequest<'_> {
-    fn drop(&mut self) {
-        let mut state = self.0.0.lock();
-        *state = ContactState { time: Instant::now(), active_request_count: state.active_request_count - 1 };
-    }
-}
 
 /// Runs until Raft stops.
 pub async fn run_election_timer(node: &Node, replica: &Replica) -> io::Result<Infallible> {

@@ -9,13 +9,27 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(250);
-/// The interval between two groups is this much for each transaction of the previous period, so a few providers hardly wait.
-const INTERVAL_PER_TRANSACTION: Duration = Duration::from_micros(80);
-const MAX_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The interval between two groups.
+#[derive(Clone, Copy)]
+pub struct GroupSpacing {
+    /// It is this much for each transaction of the previous period, so a few providers hardly wait.
+    interval_per_transaction: Duration,
+    max_interval: Duration,
+}
+
+impl GroupSpacing {
+    pub const DEFAULT: Self =
+        Self { interval_per_transaction: Duration::from_micros(80), max_interval: Duration::from_millis(20) };
+    /// Each provider posts an anchor every second, and only the first after its start delays writes. See `journal/full-size-cost.md`.
+    pub const ANCHORS: Self =
+        Self { interval_per_transaction: Duration::from_millis(8), max_interval: Duration::from_millis(100) };
+}
 
 pub struct GroupCommit<T>(Mutex<State<T>>);
 
 struct State<T> {
+    spacing: GroupSpacing,
     /// The open group.
     members: Vec<T>,
     /// That of the latest group.
@@ -26,9 +40,16 @@ struct State<T> {
 }
 
 impl<T> GroupCommit<T> {
-    pub fn new() -> Self {
+    pub fn new(spacing: GroupSpacing) -> Self {
         let (now, members, interval) = (Instant::now(), Vec::new(), Duration::ZERO);
-        Self(Mutex::new(State { members, release_time: now, period_start: now, transaction_count: 0, interval }))
+        Self(Mutex::new(State {
+            spacing,
+            members,
+            release_time: now,
+            period_start: now,
+            transaction_count: 0,
+            interval,
+        }))
     }
 
     /// Adds `member` to the open group. The call that has opened the group returns all members once they are due, and must not be
@@ -48,8 +69,8 @@ impl<T> State<T> {
     fn add_member(&mut self, member: T, now: Instant) -> Option<Instant> {
         let elapsed = now.saturating_duration_since(self.period_start);
         if elapsed >= SAMPLE_PERIOD {
-            let interval = INTERVAL_PER_TRANSACTION * std::mem::take(&mut self.transaction_count);
-            self.interval = interval.mul_f64(SAMPLE_PERIOD.div_duration_f64(elapsed)).min(MAX_INTERVAL);
+            let interval = self.spacing.interval_per_transaction * std::mem::take(&mut self.transaction_count);
+            self.interval = interval.mul_f64(SAMPLE_PERIOD.div_duration_f64(elapsed)).min(self.spacing.max_interval);
             self.period_start = now;
         }
         self.transaction_count += 1;
@@ -83,12 +104,28 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn many_transactions_share_few_groups_and_few_transactions_do_not_wait() {
-        let group_commit = GroupCommit::new();
+        let group_commit = GroupCommit::new(GroupSpacing::DEFAULT);
         assert_eq!(run_second(&group_commit, 1).await, (100, Duration::ZERO));
         run_second(&group_commit, 30).await;
         let (group_count, max_wait) = run_second(&group_commit, 30).await;
-        assert!(group_count <= 51 && max_wait <= MAX_INTERVAL, "{group_count} groups, waits of up to {max_wait:?}");
+        assert!(
+            group_count <= 51 && max_wait <= GroupSpacing::DEFAULT.max_interval,
+            "{group_count} groups, waits of up to {max_wait:?}"
+        );
         tokio::time::sleep(Duration::from_secs(60)).await;
         assert_eq!(run_second(&group_commit, 1).await, (100, Duration::ZERO));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn anchors_of_many_providers_share_few_groups_and_those_of_three_do_not_wait() {
+        let group_commit = GroupCommit::new(GroupSpacing::ANCHORS);
+        for _ in 0..9 {
+            tokio::time::sleep(Duration::from_secs(1) / 3).await;
+            assert_eq!(group_commit.join_group(Instant::now()).await[0].elapsed(), Duration::ZERO);
+        }
+        run_second(&group_commit, 1).await;
+        let (group_count, max_wait) = run_second(&group_commit, 1).await;
+        assert!(group_count <= 11, "{group_count} groups");
+        assert!(max_wait <= GroupSpacing::ANCHORS.max_interval, "waits of up to {max_wait:?}");
     }
 }

@@ -5,18 +5,16 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::membership::{Certificate, NodeSignature, count_majority};
 use bucketlog_proof::{
     Canonical, Digest, DirectVerifier, LedgerHead, Member, Membership, Signature, SignatureVerifier, SignedDigest,
 };
-use bucketlog_rpc::LedgerError;
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+use super::confirmed_heads::SignedHead;
 use super::read_barrier::wait_until_applied;
 use super::replica::Replica;
 use super::{Node, NodeError};
@@ -27,41 +25,6 @@ pub(super) const COMPARISON_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the requests that calls for new records cause at the other nodes.
 const MIN_COMPARISON_INTERVAL: Duration = Duration::from_millis(5);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
-
-pub struct SignedHead {
-    pub head: LedgerHead,
-    pub certificate: Certificate,
-}
-
-#[derive(Default)]
-pub struct ConfirmedHeads {
-    latest: watch::Sender<Option<Arc<SignedHead>>>,
-    /// Signals that a call waits for a later head. One comparison serves all that wait.
-    demand: Notify,
-}
-
-impl ConfirmedHeads {
-    pub fn has_head(&self) -> bool {
-        self.latest.borrow().is_some()
-    }
-
-    /// Returns a head of at least `size` records, which the published state already has.
-    pub async fn wait_for_head(&self, size: u64) -> Result<Arc<SignedHead>, LedgerError> {
-        let mut receiver = self.latest.subscribe();
-        let receive_head = async {
-            loop {
-                if let Some(signed) = receiver.borrow_and_update().clone().filter(|signed| signed.head.size >= size) {
-                    return signed;
-                }
-                self.demand.notify_one();
-                receiver.changed().await.expect("self holds the sender");
-            }
-        };
-        let result = timeout(CONFIRMATION_TIMEOUT, receive_head).await;
-        result.map_err(|_| LedgerError::Unavailable(format!("no majority has confirmed the first {size} records")))
-    }
-}
 
 /// Keeps `replica.heads` current. Returns only if this node's history can have no majority.
 pub async fn confirm_heads(node: &Node, replica: &Replica) -> Result<Infallible, NodeError> {
@@ -74,9 +37,9 @@ pub async fn confirm_heads(node: &Node, replica: &Replica) -> Result<Infallible,
         if replica.has_recent_state()
             && let Some(certificate) = certify_head(node, &known.membership, applied_index, head).await?
         {
-            replica.heads.latest.send_replace(Some(Arc::new(SignedHead { head, certificate })));
+            replica.heads.publish_head(SignedHead { head, certificate });
             sleep(MIN_COMPARISON_INTERVAL).await;
-            _ = timeout(COMPARISON_INTERVAL, replica.heads.demand.notified()).await;
+            _ = timeout(COMPARISON_INTERVAL, replica.heads.wait_for_demand()).await;
         } else {
             sleep(RETRY_DELAY).await;
         }

@@ -17,7 +17,11 @@ const MAX_MEMTABLE_INTERVAL_COUNT: u64 = 6;
 
 /// Runs until Raft stops.
 pub async fn maintain_replica(node: &Node, replica: &Replica) -> io::Result<Infallible> {
-    let mut previous_snapshot_index = None;
+    let get_interval_index = || {
+        let uptime_ms = replica.publisher.get_state().summary.clock.uptime_ms;
+        u128::from(uptime_ms) / node.config.snapshot_interval.as_millis().max(1)
+    };
+    let (mut previous_snapshot_index, mut interval_index) = (None, get_interval_index());
     loop {
         let (running_state, indexes) = {
             let metrics = replica.raft.metrics();
@@ -31,6 +35,11 @@ pub async fn maintain_replica(node: &Node, replica: &Replica) -> io::Result<Infa
         let [snapshot_index, applied_index] = indexes;
         if previous_snapshot_index.replace(snapshot_index) != Some(snapshot_index) {
             replica.compaction_trigger.notify_one();
+        }
+        // A tick is a few bytes of the log, but can search the replacements of hundreds of buckets.
+        let previous_interval_index = std::mem::replace(&mut interval_index, get_interval_index());
+        if interval_index != previous_interval_index {
+            replica.raft.trigger().snapshot().await.map_err(io::Error::other)?;
         }
         trigger_snapshot(replica, node.config.snapshot_interval_bytes, snapshot_index, applied_index).await?;
         propose_tick(replica).await?;

@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use super::Node;
-use super::elections::LeaderContact;
-use super::group_commit::GroupCommit;
-use super::heads::ConfirmedHeads;
+use super::confirmed_heads::ConfirmedHeads;
+use super::group_commit::{GroupCommit, GroupSpacing};
+use super::leader_contact::LeaderContact;
 use super::publisher::{AppliedState, Publisher};
 use super::read_barrier::ReadBarrier;
 use crate::raft::machine::StateMachine;
@@ -69,6 +69,7 @@ pub struct Replica {
     pub is_commit_stalled: AtomicBool,
     read_barrier: ReadBarrier,
     group_commit: GroupCommit<(Command, oneshot::Sender<AppliedCommand>)>,
+    anchor_group_commit: GroupCommit<(Command, oneshot::Sender<AppliedCommand>)>,
     peers: Arc<Peers>,
     initial_report: NodeReport,
     is_voter: AtomicBool,
@@ -111,7 +112,8 @@ impl Replica {
             Raft::new(node.get_index(), config, network, log.clone(), machine).await.map_err(io::Error::other)?;
         Ok(Self {
             read_barrier: ReadBarrier::start(raft.clone(), node.peers.clone()),
-            group_commit: GroupCommit::new(),
+            group_commit: GroupCommit::new(GroupSpacing::DEFAULT),
+            anchor_group_commit: GroupCommit::new(GroupSpacing::ANCHORS),
             snapshot_receiver: SnapshotReceiver::new(trees),
             compaction_trigger: Notify::new(),
             proposal_time: Mutex::new(Instant::now()),
@@ -263,7 +265,9 @@ impl Replica {
     pub async fn propose_in_group(&self, command: Command) -> Result<AppliedCommand, LedgerError> {
         self.check_capacity()?;
         let (sender, receiver) = oneshot::channel();
-        let members = self.group_commit.join_group((command, sender)).await.into_iter();
+        let is_anchor = matches!(command, Command::PostAnchor(_));
+        let group_commit = if is_anchor { &self.anchor_group_commit } else { &self.group_commit };
+        let members = group_commit.join_group((command, sender)).await.into_iter();
         let (commands, senders): (Vec<_>, Vec<_>) =
             members.map(|(command, sender)| (self.stamp_command(command), sender)).unzip();
         let mut senders = senders.into_iter();

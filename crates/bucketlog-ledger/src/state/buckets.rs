@@ -5,7 +5,8 @@ use bucketlog_proof::{
     BucketId, BucketProgress, BucketRecord, Digest, Primaries, ProviderId, PublicKey, Record, RoundValue, VerifyError,
 };
 
-use super::market::{InitialPurchase, encode_agreement_key};
+use super::devices::encode_device_keys;
+use super::market::{InitialPurchase, encode_agreement_key, encode_reservation_key, encode_successor_key};
 use super::store::{Table, TableId};
 use super::{
     ApplyError, Audience, BucketEntry, Command, InvalidOwner, Ledger, Outcome, Rejection, Store, StoreError,
@@ -85,7 +86,7 @@ impl<S: Store> Ledger<S> {
     /// Checks that `primaries` are registered providers of three different operators, and not evicted.
     pub(super) fn check_operators(&self, primaries: &Primaries) -> Result<(), Rejection> {
         let is_evicted =
-            |provider: &ProviderId| self.get_provider_row(provider).is_ok_and(|row| row.standing.is_evicted);
+            |provider: &ProviderId| self.get_provider_row(provider).is_ok_and(|row| row.penalties.is_evicted);
         if let Some(provider) = primaries.0.into_iter().find(is_evicted) {
             return Err(Rejection::EvictedProvider { provider });
         }
@@ -164,21 +165,41 @@ impl<S: Store> View<'_, S> {
     }
 }
 
-/// Lists the store keys of the bucket rows that `command` reads.
-pub(crate) fn list_bucket_keys(command: &Command) -> Vec<Vec<u8>> {
+/// Lists the store keys that `command` reads for each of its buckets, so that a node can prefetch them in parallel.
+pub fn list_bucket_keys(command: &Command) -> Vec<Vec<u8>> {
     match command {
         Command::CreateBuckets { requests, .. } | Command::CreateBucketsWithLimit { requests, .. } => {
-            let buckets = requests.iter().flatten().map(|item| BucketId::derive(&item.owner, item.bucket_index));
-            buckets.map(|bucket| BUCKETS.encode_key(&bucket)).collect()
+            requests.iter().flatten().flat_map(list_creation_keys).collect()
         }
         Command::SubmitRounds { submissions, .. } => {
             submissions.iter().map(|submission| BUCKETS.encode_key(&submission.value.bucket)).collect()
         }
         Command::Migration(command) => list_keys_with_agreements(&command.list_buckets()),
         Command::Management(command) => list_keys_with_agreements(&command.list_buckets()),
-        Command::Market { operation, .. } => list_keys_with_agreements(operation.action.buckets()),
+        Command::Market { operation, .. } => operation.action.buckets().iter().flat_map(list_purchase_keys).collect(),
         _ => Vec::new(),
     }
+}
+
+fn list_creation_keys(request: &VerifiedBucketRequest) -> impl Iterator<Item = Vec<u8>> {
+    let bucket = BucketId::derive(&request.owner, request.bucket_index);
+    let bucket_keys = [BUCKETS.encode_key(&bucket), encode_reservation_key(&bucket), encode_successor_key(&bucket)];
+    bucket_keys.into_iter().chain(encode_device_keys(&request.owner))
+}
+
+fn list_purchase_keys(bucket: &BucketId) -> [Vec<u8>; 8] {
+    use TableId::*;
+    [
+        Buckets,
+        Agreements,
+        Reservations,
+        PayerTerms,
+        EscrowShares,
+        UsedGracePeriods,
+        UnacceptedDelegations,
+        ReplacedBuckets,
+    ]
+    .map(|table| Table::<BucketId, ()>::new(table).encode_key(bucket))
 }
 
 fn list_keys_with_agreements(buckets: &[BucketId]) -> Vec<Vec<u8>> {

@@ -68,7 +68,7 @@ impl Clock {
         let slew_ms = (self.uptime_ms + working_ms) / SLEW_DIVISOR - self.uptime_ms / SLEW_DIVISOR;
         self.uptime_ms += working_ms;
         if rules >= RulesVersion::V3 {
-            self.time_ms += working_ms - slew_ms;
+            self.time_ms = self.time_ms.saturating_add(working_ms - slew_ms);
         }
         // Providers extrapolate ledger time while they cannot read it, so it must also pass during an outage.
         self.time_ms = self.time_ms.saturating_add(elapsed_ms.filter(|_| is_outage).unwrap_or(0));
@@ -253,5 +253,14 @@ mod tests {
             clock.advance(START_MS + 500, None, RulesVersion::V4);
             assert_eq!((clock.time_ms, clock.uptime_ms), (START_MS + 500, expected_uptime_ms));
         }
+    }
+
+    #[test]
+    fn time_stops_at_the_largest_timestamp() {
+        let mut clock = Clock::default();
+        for timestamp_ms in [u64::MAX, 0, 1000] {
+            clock.advance(timestamp_ms, None, RulesVersion::V4);
+        }
+        assert_eq!(clock.time_ms, u64::MAX);
     }
 }

@@ -7,7 +7,7 @@ use bucketlog_proof::{Digest, ProviderId};
 
 use bucketlog_proof::BucketId;
 
-use super::standing::Demotion;
+use super::penalties::Demotion;
 use super::store::{OrderedIndex, Table, TableId};
 use super::{Ledger, Store, StoreError};
 

@@ -8,7 +8,8 @@ use std::borrow::Cow;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::devices::{
     Device, DeviceConsent, DeviceKeys, DeviceOperation, DeviceRecord, DeviceSet, Enrollment, FIRST_SHARED_BUCKET_INDEX,
-    MAX_DEVICE_BUCKETS, MAX_DEVICES, PAIRING_TIMEOUT_MS, PairingMessage, Revocation, SHARED_BUCKET_STRIDE,
+    MAX_DEVICE_BUCKETS, MAX_DEVICES, PAIRING_TIMEOUT_MS, PairingMessage, Revocation, RevocationRecord,
+    SHARED_BUCKET_STRIDE,
 };
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::market::MarketAction;
@@ -70,6 +71,11 @@ impl From<DeviceRejection> for ApplyError {
     }
 }
 
+/// Returns the store keys of the rows that show whether `key` is a device, and whether it has devices.
+pub(super) fn encode_device_keys(key: &PublicKey) -> [Vec<u8>; 2] {
+    [DEVICE_OWNERS.encode_key(key), DEVICE_SETS.encode_key(key)]
+}
+
 impl<S: Store> Ledger<S> {
     pub(super) fn execute_device_operation(
         &mut self,
@@ -85,7 +91,8 @@ impl<S: Store> Ledger<S> {
         Ok(Outcome::Applied)
     }
 
-    /// Returns `command` with each device replaced by its owner. Fails if its sender is a revoked device.
+    /// Returns `command` with each device replaced by its owner. Fails if its sender is a revoked device. A delegation
+    /// keeps its signer, which the ledger records.
     pub(super) fn resolve_devices<'a>(&self, command: &'a Command) -> Result<Cow<'a, Command>, ApplyError> {
         let is_client_command = match command {
             Command::Audit(AuditCommand { action, .. }) => matches!(action, AuditAction::OpenChallenges(_)),
@@ -99,7 +106,7 @@ impl<S: Store> Ledger<S> {
             | Command::CreateBucketsWithLimit { .. }
             | Command::Market { .. }
             | Command::PostCheckpointWithSender { .. }
-            | Command::Management(_) => true,
+            | Command::Management(ManagementCommand::DeleteBucket { .. }) => true,
             _ => false,
         };
         if !is_client_command || self.summary.rules < RulesVersion::V4 {
@@ -128,9 +135,6 @@ impl<S: Store> Ledger<S> {
             Command::Audit(AuditCommand { sender, .. })
             | Command::PostCheckpointWithSender { sender, .. }
             | Command::Management(ManagementCommand::DeleteBucket { sender, .. }) => resolve_sender(sender)?,
-            Command::Management(ManagementCommand::Delegate { requests, .. }) => {
-                view.resolve_signers(requests, |request| &mut request.owner)?
-            }
             Command::Migration(
                 MigrationCommand::Request(requests) | MigrationCommand::RequestWithLimits(requests, _),
             ) => view.resolve_signers(requests, |request| &mut request.owner)?,
@@ -210,7 +214,7 @@ impl<S: Store> Ledger<S> {
     fn revoke_devices(&mut self, sender: &PublicKey, revocation: &Revocation) -> Result<(), ApplyError> {
         // The repeated request of a device that has revoked itself succeeds too.
         let owner = self.view().get_device_owner(sender)?.unwrap_or(*sender);
-        let mut row = DEVICE_SETS.get(&self.store, &owner)?.ok_or(DeviceRejection::UnknownOwner { owner })?;
+        let row = DEVICE_SETS.get(&self.store, &owner)?.ok_or(DeviceRejection::UnknownOwner { owner })?;
         if row.set.group == revocation.group {
             return Ok(());
         }
@@ -219,17 +223,38 @@ impl<S: Store> Ledger<S> {
         if !(min_version..=row.set.version).contains(&revocation.version) || row.set.group.key == revocation.group.key {
             return Err(DeviceRejection::Outdated.into());
         }
-        let find_secret = |device: &Device| revocation.sealed_secrets.iter().find(|(key, _)| *key == device.key);
         // The number of enrollments bounds that of the revocations that remove a device.
-        if row.set.devices.iter().all(|device| find_secret(device).is_some()) {
+        if row.set.devices.iter().all(|device| find_sealed_secret(revocation, device).is_some()) {
             let unit = self.check_device_allowance(sender, &owner)?;
             self.spend_allowance(unit);
         }
+        Ok(self.apply_revocation(owner, row, revocation, is_owner)?)
+    }
+
+    /// Repeats a revocation that `ledger resume --accept-data-loss` has given up. It also revokes the devices that were
+    /// enrolled since the loss. A record of the current history has no effect, because its keys are no devices.
+    pub(super) fn restore_revocation(&mut self, record: &RevocationRecord) -> Result<(), StoreError> {
+        let RevocationRecord { owner, revoked_keys, revocation, .. } = record;
+        let is_lost = |row: &DeviceRow| revoked_keys.iter().any(|key| row.set.find_device(key).is_some());
+        let Some(mut row) = DEVICE_SETS.get(&self.store, owner)?.filter(is_lost) else { return Ok(()) };
+        // The buckets' policies have the lost version.
+        row.set.version = row.set.version.max(revocation.version.saturating_sub(1));
+        self.apply_revocation(*owner, row, revocation, true)
+    }
+
+    /// With `outdates_owner_requests`, no revocation that the owner has signed before can follow.
+    fn apply_revocation(
+        &mut self,
+        owner: PublicKey,
+        mut row: DeviceRow,
+        revocation: &Revocation,
+        outdates_owner_requests: bool,
+    ) -> Result<(), StoreError> {
         let previous_uptime_ms = std::mem::replace(&mut row.revocation_uptime_ms, self.summary.clock.uptime_ms);
         row.revoked_keys.retain(|_| self.summary.clock.uptime_ms < previous_uptime_ms + ADMITTED_ENTRY_TIMEOUT_MS);
         for device in std::mem::take(&mut row.set.devices) {
-            match find_secret(&device) {
-                Some((_, secret)) => row.set.devices.push(Device { sealed_secret: secret.clone(), ..device }),
+            match find_sealed_secret(revocation, &device) {
+                Some(secret) => row.set.devices.push(Device { sealed_secret: secret.clone(), ..device }),
                 None => {
                     DEVICE_OWNERS.put(&mut self.store, &device.key, &(owner, false));
                     row.revoked_keys.push((device.key, row.set.version + 1));
@@ -242,10 +267,27 @@ impl<S: Store> Ledger<S> {
         set.revoked_devices.drain(..set.revoked_devices.len().saturating_sub(MAX_DEVICES));
         set.version += 1;
         (set.revocation_version, set.group) = (set.version, revocation.group.clone());
-        if is_owner {
+        if outdates_owner_requests {
             row.owner_revocation_version = set.version;
         }
-        Ok(self.save_device_row(&owner, row)?)
+        self.append_revocation_record(owner, &row)?;
+        self.save_device_row(&owner, row)
+    }
+
+    /// Selects a bucket that is not replaced, because a replaced one may have lost its primaries.
+    fn append_revocation_record(&mut self, owner: PublicKey, row: &DeviceRow) -> Result<(), StoreError> {
+        for record in self.view().list_open_buckets(&row.buckets)? {
+            if !self.view().has_open_successor(&record.bucket)? {
+                let DeviceSet { version, group, devices, revoked_devices, .. } = row.set.clone();
+                let sealed_secrets = devices.into_iter().map(|device| (device.key, device.sealed_secret)).collect();
+                let revocation = Revocation { version, group, sealed_secrets };
+                let revoked_keys = revoked_devices.iter().map(|device| device.key).collect();
+                let item = RevocationRecord { bucket: record.bucket, owner, revoked_keys, revocation };
+                self.append_record(Record::Revocation(item.into()), Audience::Primaries(record.primaries));
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn post_pairing_message(&mut self, sender: &PublicKey, message: &PairingMessage) -> Result<(), ApplyError> {
@@ -320,7 +362,7 @@ impl<S: Store> View<'_, S> {
     }
 
     /// Returns the owner of the current device `key`, or `key` itself if it has never been a device.
-    fn resolve_key(&self, key: &PublicKey) -> Result<PublicKey, ApplyError> {
+    pub(super) fn resolve_key(&self, key: &PublicKey) -> Result<PublicKey, ApplyError> {
         match DEVICE_OWNERS.get(self.store, key)? {
             None => Ok(*key),
             Some((owner, true)) => Ok(owner),
@@ -372,4 +414,8 @@ impl<S: Store> View<'_, S> {
         }
         Ok(records)
     }
+}
+
+fn find_sealed_secret<'a>(revocation: &'a Revocation, device: &Device) -> Option<&'a Vec<u8>> {
+    revocation.sealed_secrets.iter().find(|(key, _)| *key == device.key).map(|(_, secret)| secret)
 }

@@ -1,4 +1,4 @@
-//! Counts each provider's faults, and decides which providers are avoided. See `docs/evidence.md`.
+//! Counts each provider's faults, and decides which providers are avoided. See `docs/reference/accountability.md`.
 //!
 //! A bucket's other primaries can cause a verdict against an honest provider, and at times one of them suffices. So a
 //! provider is avoided only once no two operators can have caused all of its recent verdicts.

@@ -22,13 +22,13 @@ mod market;
 mod membership;
 mod migration;
 mod outages;
+mod penalties;
 mod providers;
 mod pruning;
 mod recovery;
 mod registry;
 mod rejection;
 mod rules;
-mod standing;
 mod store;
 mod verdicts;
 
@@ -39,7 +39,7 @@ pub use bucketlog_rpc::ledger::{BucketEntry, FeedBatch, FeedRecord, Outcome, Pro
 
 pub use self::audits::{AuditAction, AuditCommand, MAX_RUNNING_CHALLENGES, SAMPLE_DEPOSIT, SAMPLES_PER_SECOND};
 pub use self::boot_clocks::{BootClocks, BootTime};
-pub(crate) use self::buckets::list_bucket_keys;
+pub use self::buckets::list_bucket_keys;
 pub use self::clock::{Clock, TICK_INTERVAL_MS};
 pub use self::command::{Command, InvalidOwner, VerifiedBucketRequest, VerifiedRegistration, VerifiedSubmission};
 use self::deadlines::DeadlineQueue;
@@ -56,13 +56,13 @@ pub use self::migration::{
     EpochCause, MAX_OPEN_REPAIRS, MIN_REPAIR_TIMEOUT_MS, MigrationCommand, MigrationRejection,
     OPEN_REPAIRS_PER_PROVIDER, SEAL_TIMEOUT_MS, VerifiedMigrationRequest,
 };
+pub use self::penalties::{ABSENCE_INTERVAL_MS, MIN_ABSENT_INTERVAL_COUNT, MIN_ABSENT_ROUND_COUNT, SUSPENSION_MS};
 pub use self::providers::HEARTBEAT_TIMEOUT_MS;
 pub use self::pruning::{DEFAULT_RETENTION_MS, MIN_RETENTION_MS, Pruning};
 pub use self::registry::MAX_PROVIDER_COUNT;
 use self::registry::Registry;
 pub use self::rejection::Rejection;
 pub use self::rules::RulesVersion;
-pub use self::standing::{ABSENCE_INTERVAL_MS, MIN_ABSENT_INTERVAL_COUNT, MIN_ABSENT_ROUND_COUNT, SUSPENSION_MS};
 pub use self::store::{MemoryStore, RowVisitor, Store, StoreError};
 use self::store::{Table, TableId};
 

@@ -3,11 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::{BatchPosition, Credits, ProviderId, ProviderRecord, ProviderStatus, Record};
-use bucketlog_rpc::ledger::Custody;
+use bucketlog_rpc::ledger::BucketCountsByRole;
 
 use super::allowances::Allowance;
+use super::penalties::{Demotion, PenaltyState};
 use super::registry::Registry;
-use super::standing::{Demotion, Standing};
 use super::store::{Table, TableId};
 use super::{
     ApplyError, Audience, Clock, Ledger, Outcome, ProviderEntry, Rejection, RulesVersion, Store, StoreError,
@@ -38,12 +38,12 @@ pub(super) struct ProviderRow {
     /// Stays set while the provider has another status.
     pub is_exiting: bool,
     pub is_offline: bool,
-    pub standing: Standing,
+    pub penalties: PenaltyState,
 }
 
 impl ProviderRow {
     fn new(record: ProviderRecord) -> Self {
-        let standing = Standing::default();
+        let penalties = PenaltyState::default();
         Self {
             record,
             record_index: 0,
@@ -52,7 +52,7 @@ impl ProviderRow {
             heartbeat_time_ms: 0,
             is_exiting: false,
             is_offline: false,
-            standing,
+            penalties,
         }
     }
 
@@ -63,13 +63,13 @@ impl ProviderRow {
     fn derive_status(&self) -> ProviderStatus {
         match self {
             _ if self.is_offline && self.has_departed() => ProviderStatus::Departed,
-            _ if self.standing.is_evicted => ProviderStatus::Evicted,
+            _ if self.penalties.is_evicted => ProviderStatus::Evicted,
             _ if self.is_offline => ProviderStatus::Offline,
-            _ if self.standing.is_demoted(Demotion::Suspension) => ProviderStatus::Suspended,
+            _ if self.penalties.is_demoted(Demotion::Suspension) => ProviderStatus::Suspended,
             _ if self.is_exiting => ProviderStatus::Exiting,
             // The statuses above end it, and so does a registration. The provider then reports again.
             _ if self.record.status == ProviderStatus::Unreachable => ProviderStatus::Unreachable,
-            _ if self.standing.is_demoted(Demotion::Deprioritization) => ProviderStatus::Deprioritized,
+            _ if self.penalties.is_demoted(Demotion::Deprioritization) => ProviderStatus::Deprioritized,
             _ => ProviderStatus::Active,
         }
     }
@@ -77,11 +77,11 @@ impl ProviderRow {
     fn mark_online(&mut self, clock: &Clock) {
         (self.heartbeat_uptime_ms, self.heartbeat_time_ms) = (clock.uptime_ms, clock.time_ms);
         if std::mem::take(&mut self.is_offline) {
-            self.standing.record_return(clock.time_ms);
+            self.penalties.record_return(clock.time_ms);
         }
     }
 
-    fn into_entry(self, custody: Custody) -> ProviderEntry {
+    fn into_entry(self, custody: BucketCountsByRole) -> ProviderEntry {
         ProviderEntry { record: self.record, record_index: self.record_index, position: self.position, custody }
     }
 }
@@ -130,7 +130,7 @@ impl<S: Store> Ledger<S> {
         };
         row.mark_online(&self.summary.clock);
         if current > 0 && incarnation > current {
-            row.standing.disk_loss_time_ms = Some(self.summary.clock.time_ms);
+            row.penalties.disk_loss_time_ms = Some(self.summary.clock.time_ms);
         }
         row.record.status = row.derive_status();
         row.record_index = self.append_provider_record(&row.record);
@@ -267,7 +267,7 @@ impl<S: Store> View<'_, S> {
 
     /// Returns false for a key that has only registered, which may have cost nothing.
     pub fn has_stake_or_custody(&self, provider: &ProviderId) -> Result<bool, StoreError> {
-        Ok(self.get_custody(provider)? != Custody::default() || self.get_stake(provider)? > Credits::ZERO)
+        Ok(self.get_custody(provider)? != BucketCountsByRole::default() || self.get_stake(provider)? > Credits::ZERO)
     }
 
     /// Returns the uptime since the provider's last heartbeat, or 0 if it is not registered.

@@ -26,6 +26,10 @@ pub const MIN_RETENTION_MS: u64 = 2 * DISPUTE_WINDOW_MS;
 const BATCH_LENGTH: u64 = 512;
 const BACKLOG_INTERVAL_MS: u64 = 20;
 const IDLE_INTERVAL_MS: u64 = 1000;
+/// A step ends once it has this many feed entries behind the cursor to remove. Each is in another row, and takes a scan.
+const MAX_OLD_ENTRY_COUNT: usize = 128;
+/// The scans that pruning may make in a second. One takes about 0.1 ms, in which the ledger applies no command.
+const SCANS_PER_SECOND: u64 = 2000;
 
 const PRUNING: Table<(), Pruning> = Table::new(TableId::Pruning);
 /// The last record of each subject that the cursor has passed and kept, with the feeds that include it. A permanent
@@ -65,11 +69,17 @@ enum Retention {
 struct Deletions {
     records: Vec<FeedRecord>,
     feed_indexes: BTreeMap<FeedId, Vec<u64>>,
+    /// The index at which the step began, and the count of `feed_indexes` below it.
+    first_index: u64,
+    old_entry_count: usize,
 }
 
 impl Deletions {
     fn add_feed_entries(&mut self, index: u64, feeds: impl IntoIterator<Item = FeedId>) {
-        feeds.into_iter().for_each(|feed| self.feed_indexes.entry(feed).or_default().push(index));
+        for feed in feeds {
+            self.feed_indexes.entry(feed).or_default().push(index);
+            self.old_entry_count += usize::from(index < self.first_index);
+        }
     }
 
     fn add_record(&mut self, item: FeedRecord, feeds: Vec<FeedId>) {
@@ -114,19 +124,16 @@ impl<S: Store> Ledger<S> {
         let first_time_ms = records.first().map_or(clock.time_ms, |item| item.time_ms);
         let min_age_ms = retention_ms.saturating_add(self.view().count_downtime_ms(first_time_ms..clock.time_ms)?);
         records.retain(|item| clock.time_ms - item.time_ms >= min_age_ms);
-        let interval_ms = if records.len() as u64 == BATCH_LENGTH { BACKLOG_INTERVAL_MS } else { IDLE_INTERVAL_MS };
-        self.summary.pruning.next_index += records.len() as u64;
-        self.summary.pruning.next_uptime_ms = clock.uptime_ms + interval_ms;
-        PRUNING.put(&mut self.store, &(), &self.summary.pruning);
+        let (end_index, is_paced) = (next_index + records.len() as u64, self.summary.rules >= RulesVersion::V4);
 
         let has_only_anchors = records.iter().all(|item| matches!(item.record, Record::Anchor(_)));
-        let mut feeds = if has_only_anchors {
-            BTreeMap::new()
-        } else {
-            self.find_feeds(next_index..self.summary.pruning.next_index)?
-        };
-        let mut deletions = Deletions::default();
+        let mut feeds = if has_only_anchors { BTreeMap::new() } else { self.find_feeds(next_index..end_index)? };
+        let mut deletions = Deletions { first_index: next_index, ..Deletions::default() };
         for item in records {
+            if is_paced && deletions.old_entry_count >= MAX_OLD_ENTRY_COUNT {
+                break;
+            }
+            self.summary.pruning.next_index += 1;
             let mut feeds = feeds.remove(&item.index).unwrap_or_default();
             match self.expire_rows(&item, &mut deletions)? {
                 Retention::Expired => deletions.add_record(item, feeds),
@@ -144,6 +151,14 @@ impl<S: Store> Ledger<S> {
                 }
             }
         }
+        let has_backlog = end_index == next_index + BATCH_LENGTH || self.summary.pruning.next_index < end_index;
+        let mut interval_ms = if has_backlog { BACKLOG_INTERVAL_MS } else { IDLE_INTERVAL_MS };
+        if is_paced && !has_only_anchors {
+            let scan_count = self.providers.keys().count() + deletions.old_entry_count;
+            interval_ms = interval_ms.max(scan_count as u64 * 1000 / SCANS_PER_SECOND);
+        }
+        self.summary.pruning.next_uptime_ms = clock.uptime_ms + interval_ms;
+        PRUNING.put(&mut self.store, &(), &self.summary.pruning);
         for (feed, mut indexes) in deletions.feed_indexes {
             indexes.sort_unstable();
             FEEDS.remove_indexes(&mut self.store, feed, &indexes)?;
@@ -181,6 +196,7 @@ impl<S: Store> Ledger<S> {
                     return Ok(Retention::UntilReplaced(Subject::Decision(value.bucket)));
                 }
             }
+            Record::Revocation(_) => {}
             Record::Anchor(anchor) => self.delete_anchor(anchor),
             Record::Checkpoint(checkpoint) => self.delete_posted_checkpoint(checkpoint),
             // A verdict names only its case, and this record says what was promised.

@@ -91,6 +91,7 @@ pub(crate) enum TableId {
     DeviceSets = 160,
     DeviceOwners = 161,
     Pairings = 162,
+    Appointers = 163,
     Cases = 23,
     Verdicts = 24,
     Disputes = 25,
@@ -158,6 +159,7 @@ pub(crate) enum TableId {
     PlanReductions = 214,
     UsedGracePeriods = 215,
     FirstRepairFailures = 216,
+    WriteDebts = 217,
 }
 
 /// An integer key whose encoding sorts in numeric order.

@@ -5,7 +5,7 @@ use bucketlog_proof::{Credits, Digest, ProviderId, PublicKey, Record};
 
 use super::faults::FaultContext;
 use super::history::get_record;
-use super::standing::Demotion;
+use super::penalties::Demotion;
 use super::store::{OrderedIndex, Table, TableId};
 use super::{Audience, FeedRecord, Ledger, RulesVersion, Store, StoreError, View};
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use bucketlog_ledger::state::{BucketEntry, USAGE_REPORT_TIMEOUT_MS, VerifiedMigrationRequest};
+use bucketlog_ledger::state::{BucketEntry, Store, USAGE_REPORT_TIMEOUT_MS, VerifiedMigrationRequest};
 use bucketlog_proof::market::{Agreement, DAY_MS, GIB, MarketAction, MarketAnswer, MarketConfig, MarketQuery, Plan};
 use bucketlog_proof::{BucketId, BucketRecord, Credits, MigrationStep, Primaries, PublicKey};
 use rand::rngs::StdRng;
@@ -17,6 +17,7 @@ use crate::migration::create_seal;
 const SEED_COUNT: u64 = 200;
 const STEP_COUNT: usize = 200;
 const BUCKET_COUNT: u32 = 12;
+const WRITE_DEBT_TABLE_ID: u8 = 217;
 const BUYERS: [PublicKey; 3] = [PAYER, OWNER, MANAGER];
 
 #[test]
@@ -32,6 +33,47 @@ fn credits_are_conserved() {
         }
         check_final_supply(&mut harness);
     }
+}
+
+#[test]
+fn credits_are_conserved_through_moves_of_buckets_that_have_written_in_advance() {
+    let mut debt_count = 0;
+    for seed in 0..SEED_COUNT {
+        println!("seed {seed}");
+        let (mut harness, mut random) = (Harness::with_bucket(), StdRng::seed_from_u64(seed));
+        let (mut reservations, mut byte_count) = (ReservationModel::default(), 0);
+        harness.pay_until(1000).unwrap();
+        for _ in 0..STEP_COUNT / 2 {
+            let BucketEntry { record, migration, .. } = harness.get_entry(0);
+            match (random.random_range(0..6), migration.target) {
+                (0, _) => {
+                    let mut offer = create_offer(random.random_range(0..3), 40);
+                    offer.prices.storage_price = Credits::from_millis(random.random_range(10..40));
+                    _ = harness.publish_offer(random.random_range(0..PROVIDER_COUNT), offer);
+                }
+                (1 | 2, Some(_)) => {
+                    let mut seal = create_seal(&record);
+                    byte_count =
+                        random.random_range(0..harness.get_agreement(0).limits.write_limit_bytes).max(byte_count);
+                    seal.checkpoint.byte_count = byte_count;
+                    harness.activate_with_seal(0, seal);
+                }
+                (1..4, None) => advance_migration(&mut harness, &mut random, 0),
+                _ => apply_random_step(&mut harness, &mut random),
+            }
+            check_totals(&harness, &mut reservations);
+            debt_count += u32::from(has_write_debt(&harness));
+        }
+        _ = harness.close_bucket(OWNER, 0);
+        assert!(!has_write_debt(&harness));
+        check_final_supply(&mut harness);
+    }
+    assert!(debt_count > 200, "{debt_count}");
+}
+
+fn has_write_debt(harness: &Harness) -> bool {
+    let key = [&[WRITE_DEBT_TABLE_ID][..], &get_bucket_id(0).0].concat();
+    harness.view().store.get(&key).unwrap().is_some()
 }
 
 #[test]

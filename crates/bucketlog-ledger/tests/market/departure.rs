@@ -107,8 +107,11 @@ fn limit_on_open_repairs_grows_with_the_providers_that_hold_buckets() {
     let provider = get_numbered_id(0);
     let exit = harness.build_command(provider, MarketAction::Exit { provider });
     apply_command(&mut harness, exit).unwrap();
-    // The providers stay online for this long without a heartbeat.
-    pass_time(&mut harness, 4_900);
+    // No repair times out within these 20 s.
+    for _ in 0..5 {
+        pass_time(&mut harness, 4_000);
+        (0..HOLDER_COUNT + 20).for_each(|number| send_heartbeat(&mut harness, get_numbered_id(number)).unwrap());
+    }
     let (open_count, limit) =
         (harness.view().get_custody(&provider).unwrap().repair_count, HOLDER_COUNT as u64 * OPEN_REPAIRS_PER_PROVIDER);
     assert!(open_count > MAX_OPEN_REPAIRS && (limit - 32..=limit).contains(&open_count), "{open_count}");

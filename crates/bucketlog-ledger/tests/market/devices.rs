@@ -1,6 +1,8 @@
 //! An owner's devices: what they may do in its name, their revocation, and the messages of a pairing.
 
-use bucketlog_ledger::state::{Command, DeviceRejection, Rejection};
+use bucketlog_ledger::state::{
+    Command, DeviceRejection, ManagementCommand, MigrationCommand, Rejection, VerifiedDelegationRequest,
+};
 use bucketlog_proof::devices::*;
 use bucketlog_proof::market::*;
 use bucketlog_proof::*;
@@ -98,6 +100,44 @@ fn device_acts_for_its_owner_until_it_is_revoked() {
     assert_eq!(harness.enroll_device(OWNER, PHONE), Err(DeviceRejection::UsedKey { key: PHONE }.into()));
     assert!(harness.enroll_device(PAYER, create_key(1)).is_err());
     assert_eq!(harness.list_device_keys(), [LAPTOP]);
+}
+
+#[test]
+fn device_cannot_use_up_the_delegation_versions() {
+    let mut harness = create_harness();
+    let delegation = Some(Delegation { manager: PAYER, operators: None });
+    for version in [u32::MAX, 3, 2] {
+        let requests = vec![Ok(VerifiedDelegationRequest { owner: PHONE, bucket: get_bucket_id(0), version })];
+        let command = ManagementCommand::Delegate { delegation: delegation.clone(), requests };
+        harness.apply_command(&Command::Management(command)).unwrap();
+        assert_eq!(harness.view().get_delegation(&get_bucket_id(0)).unwrap().is_some(), version == 2);
+    }
+    harness.delegate_bucket(0, 3, None).unwrap();
+}
+
+#[test]
+fn restored_revocation_applies_only_if_the_ledger_has_lost_it() {
+    let (mut original, mut resumed) = (create_harness(), create_harness());
+    for keys in [&[LAPTOP][..], &[LAPTOP]] {
+        let revocation = original.build_revocation(keys);
+        original.execute_device_operation(LAPTOP, revocation).unwrap();
+    }
+    let records = original.view().list_records(0..original.view().summary.frontier.size()).unwrap();
+    let build_command = |record| match record {
+        Record::Revocation(record) => Some(Command::Migration(MigrationCommand::RestoreRevocation(record))),
+        _ => None,
+    };
+    let commands = Vec::from_iter(records.into_iter().filter_map(|item| build_command(item.record)));
+    let expected = original.get_device_set();
+    resumed.enroll_device(PHONE, create_key(1)).unwrap();
+    for harness in [&mut original, &mut resumed] {
+        for index in [1, 0, 1] {
+            harness.apply_command(&commands[index]).unwrap();
+            let set = harness.get_device_set();
+            assert_eq!((set.to_policy_devices(), &set.group), (expected.to_policy_devices(), &expected.group));
+        }
+    }
+    assert_eq!(resumed.close_bucket(PHONE, 0), Err(DeviceRejection::Revoked { key: PHONE }.into()));
 }
 
 #[test]

@@ -72,6 +72,31 @@ fn the_state_stops_growing_under_anchors_decisions_purchases_and_challenges() {
 }
 
 #[test]
+fn pruning_the_agreements_that_a_large_renewal_has_replaced_is_spread_over_many_commands() {
+    const BUCKET_COUNT: u32 = 2000;
+    let mut harness = Harness::with_offers();
+    harness.apply_command(&Command::SetRetention { retention_ms: RETENTION_MS }).unwrap();
+    (0..3).for_each(|index| harness.publish_offer(index, create_offer(1, BUCKET_COUNT.into())).unwrap());
+    harness.create_buckets(PAYER, 0..BUCKET_COUNT, [0, 1, 2]);
+    harness.post_anchors(30);
+    let first_index = harness.view().summary.frontier.size();
+    let purchase = Purchase { buckets: (0..BUCKET_COUNT).map(get_bucket_id).collect(), ..create_purchase(0, 0, 60) };
+    harness.execute_action(PAYER, MarketAction::Purchase(purchase)).unwrap();
+    harness.post_anchors(9);
+    let mut pruned_counts = Vec::new();
+    for _ in 0..300 {
+        harness.time_ms += 20;
+        harness.apply_command(&Command::Tick).unwrap();
+        pruned_counts
+            .push(harness.view().summary.pruning.next_index.saturating_sub(first_index).min(BUCKET_COUNT.into()));
+    }
+    let get_max_count =
+        |step_count| pruned_counts.windows(step_count + 1).map(|counts| counts[step_count] - counts[0]).max();
+    assert!(get_max_count(1) <= Some(43) && get_max_count(50) <= Some(700), "{pruned_counts:?}");
+    assert_eq!(pruned_counts.last(), Some(&BUCKET_COUNT.into()));
+}
+
+#[test]
 fn a_migration_leaves_less_than_the_documented_size() {
     const MIGRATION_COUNT: u32 = 64;
     let mut harness = Harness::with_bucket();

@@ -169,6 +169,85 @@ fn repeated_moves_pay_once_for_the_bytes_written_in_advance() {
     }
 }
 
+/// The write price of 100 GiB at each primary of [`Harness::with_bucket`].
+const ADVANCE_COST: Credits = Credits::from_millis(500);
+
+impl Harness {
+    /// Moves bucket 0, which has written 100 GiB, and confirms the move.
+    fn move_with_advance_writes(&mut self, epoch: u32, target: [u8; 3]) {
+        self.request_migration(epoch, Some(target)).unwrap();
+        self.activate_with_usage(1, 0, 100 * GIB);
+        self.report_step(get_provider(target[0]), MigrationStep::Confirm { bucket: get_bucket_id(0), epoch });
+    }
+
+    /// The bucket has written the allowance of 1,500 of its 3,000 days, and has moved to providers 3 to 5, which have the
+    /// same monthly cost but free writes.
+    fn with_write_debt() -> Self {
+        let (mut harness, mut offer) = (Self::with_bucket(), create_offer(0, 10));
+        harness.pay_until(3000).unwrap();
+        offer.prices.storage_price = MONTHLY_COST / 3;
+        (3..6).for_each(|index| harness.publish_offer(index, offer.clone()).unwrap());
+        harness.move_with_advance_writes(1, [3, 4, 5]);
+        assert_eq!((harness.get_end_day(0), harness.get_listing(0).finances.earnings), (3000, Credits::ZERO));
+        harness
+    }
+}
+
+#[test]
+fn each_refund_after_a_move_to_free_writes_first_pays_for_the_bytes_written_in_advance() {
+    let refunds: [fn(&mut Harness); 4] = [
+        |_| {},
+        |harness| {
+            harness.lower_plan(PAYER, 0, Plan::default()).unwrap();
+            harness.activate_with_usage(1, 0, 100 * GIB);
+        },
+        |harness| {
+            (3..6).for_each(|index| harness.publish_offer(index, create_offer(0, 10)).unwrap());
+            harness.pay_until(3000).unwrap();
+        },
+        |harness| {
+            harness.publish_offer(2, create_offer(0, 10)).unwrap();
+            harness.move_with_advance_writes(2, [2, 4, 5]);
+        },
+    ];
+    for (index, refund) in refunds.into_iter().enumerate() {
+        let mut harness = Harness::with_write_debt();
+        refund(&mut harness);
+        let earnings = harness.get_listing(0).finances.earnings;
+        assert_eq!(earnings, if index == 0 { Credits::ZERO } else { ADVANCE_COST }, "case {index}");
+        harness.delete_bucket(OWNER, 0).unwrap();
+        let earnings = [0, 1, 2].map(|index| harness.get_listing(index).finances.earnings);
+        assert_eq!(earnings, [ADVANCE_COST; 3], "case {index}");
+    }
+}
+
+#[test]
+fn write_debt_ends_with_the_paid_time_and_not_with_a_free_allowance() {
+    for (day_count, expected) in [(750, ADVANCE_COST / 2), (1500, Credits::ZERO)] {
+        let mut harness = Harness::with_write_debt();
+        let mut purchase = create_purchase(0, 0, 0);
+        purchase.min_plan.monthly_write_bytes = 1000 * GIB;
+        harness.execute_action(PAYER, MarketAction::Purchase(purchase)).unwrap();
+        harness.advance_days(day_count);
+        harness.delete_bucket(OWNER, 0).unwrap();
+        assert_eq!(harness.get_listing(0).finances.earnings, expected, "{day_count} days");
+    }
+}
+
+#[test]
+fn moves_to_free_writes_and_back_pay_once_for_the_bytes_written_in_advance() {
+    for move_count in [2, 3] {
+        let mut harness = Harness::with_write_debt();
+        for (epoch, target) in (2..=move_count).zip([[0, 1, 2], [3, 4, 5]]) {
+            harness.move_with_advance_writes(epoch, target);
+        }
+        harness.close_bucket(OWNER, 0).unwrap();
+        (0..2).for_each(|index| harness.report_usage(index, [0, 1], 100 * GIB));
+        let paid = INITIAL_BALANCE - harness.get_balance(PAYER);
+        assert!((ADVANCE_COST * 3..=(ADVANCE_COST + DAILY_RATE) * 3).contains(&paid), "{move_count} moves: {paid}");
+    }
+}
+
 #[test]
 fn refund_is_complete_if_the_primaries_never_report() {
     let mut harness = Harness::with_bucket();

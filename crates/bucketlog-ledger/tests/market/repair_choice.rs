@@ -1,8 +1,11 @@
-//! Which provider a repair chooses, and how much work that takes.
+//! Which provider a repair chooses, and how many reads a repair and a bucket's creation take.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 
-use bucketlog_ledger::state::{Command, Ledger, MemoryStore, RowVisitor, Store, StoreError, VerifiedRegistration};
+use bucketlog_ledger::state::{
+    Command, Ledger, MemoryStore, RowVisitor, Store, StoreError, VerifiedBucketRequest, VerifiedRegistration,
+    list_bucket_keys,
+};
 use bucketlog_proof::market::MarketAction;
 use bucketlog_proof::{MigrationStep, ProviderStatus, PublicKey};
 
@@ -11,12 +14,12 @@ use crate::management::create_delegation;
 
 struct CountingStore {
     store: MemoryStore,
-    read_count: Cell<u32>,
+    read_keys: RefCell<Vec<Vec<u8>>>,
 }
 
 impl Store for CountingStore {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        self.read_count.set(self.read_count.get() + 1);
+        self.read_keys.borrow_mut().push(key.to_vec());
         self.store.get(key)
     }
 
@@ -33,13 +36,38 @@ impl Store for CountingStore {
     }
 }
 
+/// Returns the number of reads of `command`, without those of `ignored_keys`.
+fn count_reads(harness: &Harness, command: &Command, ignored_keys: &[Vec<u8>]) -> usize {
+    let store = CountingStore { store: harness.view().store.clone(), read_keys: RefCell::default() };
+    let mut ledger = Ledger::open(store).unwrap();
+    ledger.view().store.read_keys.take();
+    ledger.apply(command, harness.time_ms).unwrap().result.unwrap();
+    ledger.view().store.read_keys.take().iter().filter(|key| !ignored_keys.contains(key)).count()
+}
+
 fn build_exit(harness: &Harness) -> Command {
     harness.build_command(get_operator(0), MarketAction::Exit { provider: get_provider(0) })
 }
 
 #[test]
+fn creation_reads_no_row_per_bucket_that_is_not_prefetched() {
+    let mut harness = Harness::with_offers();
+    (0..3).for_each(|index| harness.publish_offer(index, create_offer(1, 200)).unwrap());
+    let create_request = |index| {
+        let mut owner = OWNER;
+        owner.0[0] = index;
+        Ok(VerifiedBucketRequest { owner, bucket_index: 0, primaries: get_primaries([0, 1, 2]) })
+    };
+    let command = Command::CreateBuckets { payer: PAYER, requests: (0..200).map(create_request).collect() };
+    let read_count = count_reads(&harness, &command, &list_bucket_keys(&command));
+    assert!(read_count < 100, "200 buckets take {read_count} reads");
+    harness.apply_command(&command).unwrap();
+    assert_eq!(harness.get_custody(0).primary_count, 200);
+}
+
+#[test]
 fn repair_step_reads_each_provider_without_a_stake_once() {
-    let count_reads = |free_provider_count: u8| {
+    let count_exit_reads = |free_provider_count: u8| {
         let mut harness = Harness::with_offers();
         harness.create_buckets(PAYER, 0..10, [0, 1, 2]);
         (3..6).for_each(|index| harness.publish_offer(index, create_offer(1, 0)).unwrap());
@@ -51,13 +79,9 @@ fn repair_step_reads_each_provider_without_a_stake_once() {
                 VerifiedRegistration { provider, operator, address, incarnation: 1, previous_record_index: None };
             harness.apply_command(&Command::RegisterProvider(registration)).unwrap();
         }
-        let store = CountingStore { store: harness.view().store.clone(), read_count: Cell::new(0) };
-        let mut ledger = Ledger::open(store).unwrap();
-        ledger.view().store.read_count.set(0);
-        ledger.apply(&build_exit(&harness), harness.time_ms).unwrap().result.unwrap();
-        ledger.view().store.read_count.get()
+        count_reads(&harness, &build_exit(&harness), &[])
     };
-    assert_eq!(count_reads(250), count_reads(0) + 250);
+    assert_eq!(count_exit_reads(250), count_exit_reads(0) + 250);
 }
 
 #[test]

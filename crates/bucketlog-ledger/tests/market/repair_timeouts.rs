@@ -1,6 +1,6 @@
 //! No provider that is online and idle can stall a repair or a release.
 
-use bucketlog_ledger::state::{MAX_OPEN_REPAIRS, MIN_REPAIR_TIMEOUT_MS};
+use bucketlog_ledger::state::{Command, MAX_OPEN_REPAIRS, MIN_REPAIR_TIMEOUT_MS};
 use bucketlog_proof::market::MarketAction;
 use bucketlog_proof::migration::AbortReason;
 use bucketlog_proof::{Checkpoint, MigrationStep, ProviderId};
@@ -121,4 +121,29 @@ fn full_replacement_blocks_neither_a_more_expensive_one_nor_the_owner() {
         let expected = get_primaries([if is_requested { 4 } else { 5 }, 1, 2]);
         assert_eq!(harness.get_entry(0).migration.target.unwrap().primaries, expected);
     }
+}
+
+#[test]
+fn repairs_open_more_slowly_while_earlier_ones_are_unfinished() {
+    const BUCKET_COUNT: u32 = 500;
+    let count_repairs_in_1_s = |are_finished: bool| {
+        let mut harness = Harness::with_offers();
+        for index in 0..PROVIDER_COUNT {
+            let stake = MarketAction::Stake { provider: get_provider(index), amount: MIN_STAKE * 5 };
+            harness.execute_action(get_operator(index), stake).unwrap();
+            harness.publish_offer(index, create_offer(1, 1500)).unwrap();
+        }
+        harness.create_buckets(PAYER, 0..BUCKET_COUNT, [0, 1, 2]);
+        harness.start_exit(0);
+        for _ in 0..25 {
+            let is_open = |index: &u32| are_finished && harness.get_entry(*index).migration.target.is_some();
+            Vec::from_iter((0..BUCKET_COUNT).filter(is_open))
+                .into_iter()
+                .for_each(|index| harness.finish_migration(index));
+            harness.time_ms += 40;
+            harness.apply_command(&Command::Tick).unwrap();
+        }
+        (0..BUCKET_COUNT).filter(|index| harness.get_entry(*index).migration.latest_epoch > 0).count()
+    };
+    assert_eq!([true, false].map(count_repairs_in_1_s), [13 * 32, 3 * 32]);
 }

@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
@@ -24,6 +25,8 @@ use crate::workload::read_feed;
 
 const PROVIDER_COUNT: u32 = 60;
 const CREATION_BATCH: u32 = 4000;
+/// The parts of a large state's creation that are measured separately.
+const CREATION_STEP_COUNT: u32 = 20;
 /// The buckets of the first transactions have one owner, so that decisions can name them.
 const KNOWN_BUCKET_COUNT: u32 = 600_000;
 const BUCKET_COUNT: u32 = 3_000_000;
@@ -38,7 +41,7 @@ type PendingDecisions = Arc<Mutex<HashMap<Digest, (Instant, u8)>>>;
 async fn measure_full_size() {
     let mut cluster = start_cluster(5).await;
     measure_phase(&cluster, "idle", sleep(Duration::from_secs(10))).await;
-    measure_phase(&cluster, "creation of 3,000,000 buckets", create_buckets(&cluster, BUCKET_COUNT)).await;
+    measure_phase(&cluster, "creation of 3,000,000 buckets", create_buckets(&cluster, 0..BUCKET_COUNT)).await;
     let size = cluster.client.get_status().await.unwrap().history_size;
     let records = read_feed(&cluster.client, cluster.parties.get_provider(0).public_key(), size);
     let records = measure_phase(&cluster, "one provider's whole feed", records).await;
@@ -58,20 +61,32 @@ async fn measure_full_size() {
 }
 
 /// Measures the memory, restart and rebuild of three nodes with `BUCKET_COUNT` buckets. A node needs about 1 KB for each.
+/// No part of the creation starts after `CREATION_SECONDS`.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes about 15 minutes and 90 GB of disk"]
 async fn measure_large_state() {
     let bucket_count = std::env::var("BUCKET_COUNT").map_or(10 * BUCKET_COUNT, |count| count.parse().unwrap());
-    let mut cluster = start_cluster(3).await;
-    measure_phase(&cluster, "creation", create_buckets(&cluster, bucket_count)).await;
+    let max_seconds = std::env::var("CREATION_SECONDS").map_or(u64::MAX, |seconds| seconds.parse().unwrap());
+    let (mut cluster, start) = (create_cluster(3), Instant::now());
+    // The rate limit lets one address create about 10,000 buckets a second.
+    cluster.configs.iter_mut().for_each(|config| config.admission.source_cpu_percent = 0);
+    cluster.start_network().await;
+    let step_count = bucket_count.div_ceil(CREATION_STEP_COUNT * CREATION_BATCH) * CREATION_BATCH;
+    for first_index in
+        (0..bucket_count).step_by(step_count as usize).take_while(|_| start.elapsed().as_secs() < max_seconds)
+    {
+        let indexes = first_index..bucket_count.min(first_index + step_count);
+        measure_phase(&cluster, &format!("creation of {indexes:?}"), create_buckets(&cluster, indexes)).await;
+    }
     let byte_count: u64 = list_files(&cluster.configs[0].data_directory)
         .iter()
         .filter_map(|path| Some(path.metadata().ok()?.len()))
         .sum();
     println!("one node's files: {} MB", byte_count / 1_000_000);
     measure_failovers(&mut cluster).await;
-    measure_phase(&cluster, "20,000 decisions/s", decide_rounds(&cluster, 1, 20_000, 10)).await;
-    measure_rebuild(&mut cluster, 2).await;
+    measure_rebuild(&mut cluster, 1).await;
+    measure_phase(&cluster, "20,000 decisions/s", decide_rounds(&cluster, u32::MAX.into(), 20_000, 10)).await;
+    measure_phase(&cluster, "renewal of 600,000 buckets", renew_buckets(&cluster)).await;
 }
 
 /// Empties a follower, and submits 2,000 decisions/s from `first_round` on until it is ready again.
@@ -96,7 +111,7 @@ async fn measure_rebuild(cluster: &mut Cluster, first_round: u64) {
 #[ignore = "takes about two minutes"]
 async fn measure_overload() {
     let cluster = start_cluster(5).await;
-    create_buckets(&cluster, KNOWN_BUCKET_COUNT).await;
+    create_buckets(&cluster, 0..KNOWN_BUCKET_COUNT).await;
     for (round, flood) in (1..).zip([None, Some(Flood::Lookups), Some(Flood::Proofs), Some(Flood::Creations)]) {
         let (call_count, start) = (Arc::new(AtomicU32::new(0)), Instant::now());
         let _callers = flood.map(|flood| start_flood(&cluster, flood, &call_count));
@@ -116,7 +131,7 @@ async fn measure_decisions() {
     let bucket_count = std::env::var("BUCKET_COUNT").map_or(BUCKET_COUNT, |count| count.parse().unwrap());
     let mut cluster = start_cluster(5).await;
     measure_failovers(&mut cluster).await;
-    measure_phase(&cluster, "creation", create_buckets(&cluster, bucket_count)).await;
+    measure_phase(&cluster, "creation", create_buckets(&cluster, 0..bucket_count)).await;
     measure_phase(&cluster, "30,000 lookups", look_up_buckets(&cluster, 30_000)).await;
     measure_phase(&cluster, "10,000 decisions/s", decide_rounds(&cluster, 1, 10_000, 4)).await;
     let sign_transactions = |provider_index| {
@@ -161,7 +176,7 @@ async fn measure_growth() {
     cluster.configs[0].history_retention = Duration::from_secs(10);
     cluster.configs[0].snapshot_interval_bytes = 2 << 20;
     cluster.start_network().await;
-    create_buckets(&cluster, 2 * CREATION_BATCH).await;
+    create_buckets(&cluster, 0..2 * CREATION_BATCH).await;
     let (parties, mut interval) = (&cluster.parties, tokio::time::interval(Duration::from_secs(1)));
     let clients: Vec<_> = (0..PROVIDER_COUNT).map(|index| cluster.connect_as_provider(index)).collect();
     for round in 1..=480 {
@@ -232,13 +247,18 @@ fn start_flood(cluster: &Cluster, flood: Flood, call_count: &Arc<AtomicU32>) -> 
 }
 
 async fn start_cluster(node_count: u16) -> Cluster {
+    let mut cluster = create_cluster(node_count);
+    cluster.start_network().await;
+    cluster
+}
+
+fn create_cluster(node_count: u16) -> Cluster {
     let mut cluster = Cluster::new(node_count, PROVIDER_COUNT as usize);
     cluster.has_disk_faults = false;
     cluster.parties.third_primary_count = PROVIDER_COUNT - 2;
     for config in &mut cluster.configs {
         *config = LedgerConfig::new(config.data_directory.clone(), config.listen_address, config.http_address);
     }
-    cluster.start_network().await;
     cluster
 }
 
@@ -263,14 +283,14 @@ async fn measure_phase<T>(cluster: &Cluster, name: &str, phase: impl Future<Outp
     output
 }
 
-async fn create_buckets(cluster: &Cluster, bucket_count: u32) {
+async fn create_buckets(cluster: &Cluster, indexes: Range<u32>) {
     let create_batch = async |first_index: u32| {
         let parties = cluster.parties.clone();
         let transaction = spawn_blocking(move || sign_creation(&parties, first_index)).await.unwrap();
         let outcome = cluster.client.submit(&transaction).await.unwrap();
         assert!(matches!(outcome, Outcome::Buckets(results) if results.iter().all(Result::is_ok)));
     };
-    stream::iter((0..bucket_count).step_by(CREATION_BATCH as usize)).for_each_concurrent(16, create_batch).await;
+    stream::iter(indexes.step_by(CREATION_BATCH as usize)).for_each_concurrent(16, create_batch).await;
 }
 
 async fn renew_buckets(cluster: &Cluster) {

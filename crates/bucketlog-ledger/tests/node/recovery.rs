@@ -50,6 +50,20 @@ async fn a_volume_rollback_does_not_form_a_majority_with_lagging_nodes() {
 }
 
 #[tokio::test]
+async fn ticks_alone_cause_snapshots_so_that_a_restart_replays_few_of_them() {
+    let mut cluster = Cluster::new(1, 0);
+    (cluster.configs[0].snapshot_interval_bytes, cluster.configs[0].snapshot_interval) =
+        (64 << 20, Duration::from_secs(1));
+    cluster.start_network().await;
+    let list_state_files = || list_files(&cluster.configs[0].data_directory.join("raft/state"));
+    for _ in 0..3 {
+        let previous_files = list_state_files();
+        wait_until("the node has taken a snapshot", async || (list_state_files() != previous_files).then_some(()))
+            .await;
+    }
+}
+
+#[tokio::test]
 async fn a_flipped_bit_in_the_last_log_record_does_not_form_a_majority_with_lagging_nodes() {
     let corrupt_log = |data: &Path, _: &Path| flip_bit(&get_segment_path(data), find_synced_end(data) - 1);
     check_recovery(Cluster::start(5).await, corrupt_log).await;

@@ -1,4 +1,4 @@
-//! Storage challenges, their answers, and a provider's declarations of lost data. See `docs/audits.md`.
+//! Storage challenges, their answers, and a provider's declarations of lost data. See `docs/reference/accountability.md`.
 
 mod challenge;
 mod liability;

@@ -1,4 +1,4 @@
-//! Self-contained JSON files that anyone can verify offline with the genesis file. See `docs/formats.md`.
+//! Self-contained JSON files that anyone can verify offline with the genesis file. See `crates/bucketlog-proof/README.md`.
 
 pub mod archive;
 mod challenge;

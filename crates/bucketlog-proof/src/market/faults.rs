@@ -1,4 +1,4 @@
-//! The part of a provider's track record that counts its faults. See `docs/evidence.md`.
+//! The part of a provider's track record that counts its faults. See `docs/reference/accountability.md`.
 
 use std::fmt;
 

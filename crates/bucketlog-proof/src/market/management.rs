@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::io;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -30,7 +31,17 @@ pub enum ManagementOperation {
 pub struct Delegation {
     pub manager: PublicKey,
     /// The operators to whose providers the manager may move the bucket. `None` allows all, also future ones.
+    #[borsh(deserialize_with = "read_operators")]
     pub operators: Option<BTreeSet<PublicKey>>,
+}
+
+/// Borsh accepts a set in any order, which would give one delegation several encodings.
+fn read_operators(reader: &mut impl io::Read) -> io::Result<Option<BTreeSet<PublicKey>>> {
+    let operators = Option::<Vec<PublicKey>>::deserialize_reader(reader)?;
+    if operators.as_ref().is_some_and(|operators| !operators.is_sorted_by(|left, right| left < right)) {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "a delegation's operators must be in ascending order"));
+    }
+    Ok(operators.map(BTreeSet::from_iter))
 }
 
 impl Delegation {
@@ -127,4 +138,20 @@ impl FromStr for SignUpRequest {
 
 fn hash_request(network: &NetworkId, bucket: &BucketId, version: u32, delegation: Option<Digest>) -> Digest {
     hash_tagged("bucketlog/delegation-request/1", &(network, bucket, version, delegation))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn operators_decode_only_in_ascending_order() {
+        let decode_operators = |bytes: [u8; 2]| {
+            let operators = Vec::from(bytes.map(|byte| PublicKey([byte; 32])));
+            crate::decode::<Delegation>(&crate::encode(&(PublicKey([0; 32]), Some(operators))))
+        };
+        assert_eq!(decode_operators([1, 2]).unwrap().operators.unwrap().len(), 2);
+        assert!(decode_operators([2, 1]).is_err());
+        assert!(decode_operators([1, 1]).is_err());
+    }
 }

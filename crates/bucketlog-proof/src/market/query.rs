@@ -7,7 +7,7 @@ use super::{
     AccountStatement, Delegation, FaultRecord, Limits, MarketConfig, Offer, PeriodicJob, Plan, Prices, Purchase,
     Renewal, ReplacementState,
 };
-use crate::migration::{AbortReason, Custody};
+use crate::migration::{AbortReason, BucketCountsByRole};
 use crate::{
     BucketId, BucketRecord, Credits, MigrationRecord, Primaries, ProviderId, ProviderRecord, ProviderStatus, PublicKey,
 };
@@ -62,6 +62,8 @@ pub enum MarketQuery {
     DeviceOwner(PublicKey),
     /// The messages of the pairing with this channel, by step.
     PairingMessages(u32),
+    /// The device that has appointed this bucket's manager. An import or a switch keeps it.
+    Appointer(BucketId),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -91,6 +93,7 @@ pub enum MarketAnswer {
     Devices(Option<Box<crate::devices::DeviceSet>>),
     DeviceOwner(Option<PublicKey>),
     PairingMessages(Vec<Vec<u8>>),
+    Appointer(Option<PublicKey>),
 }
 
 /// Records that have no effect on a provider that has missed nothing.
@@ -226,7 +229,7 @@ pub struct Listing {
     pub faults: FaultRecord,
     /// The sum of the quotas of its buckets, including those in their grace period and those that are moving to it.
     pub reserved_bytes: u64,
-    pub custody: Custody,
+    pub custody: BucketCountsByRole,
     /// What its paid buckets earn in a month.
     pub monthly_income: Credits,
 }
@@ -304,7 +307,7 @@ impl Listing {
             track_record: TrackRecord::default(),
             faults: FaultRecord::default(),
             reserved_bytes: 0,
-            custody: Custody::default(),
+            custody: BucketCountsByRole::default(),
             monthly_income: Credits::ZERO,
         }
     }

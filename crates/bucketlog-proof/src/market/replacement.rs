@@ -1,4 +1,4 @@
-//! The ledger's part in replacing one of an owner's buckets with another. See `docs/export.md`.
+//! The ledger's part in replacing one of an owner's buckets with another. See `docs/reference/archives.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -53,6 +53,25 @@ fn range_may_replace_exactly_the_listed_run() {
 }
 
 #[test]
+fn split_run_is_that_of_the_latest_collapse_entry() {
+    let bounds = [3, 5].map(|end| Fixture::new().load_run(1, end).bounds);
+    let fixture = Fixture::with_entries(|entries| {
+        for (sequence, run) in [5, 6].into_iter().zip(bounds.clone()) {
+            let collapse = Collapse { runs: vec![run] };
+            entries[sequence] = collapse.to_entry(entries[0].header.bucket, PublicKey([1; 32]), HORIZON).unwrap();
+        }
+    });
+    let checkpoint = fixture.verify_checkpoint(fixture.get_signed_checkpoint()).unwrap();
+    for sequences in [[5, 6], [6, 5]] {
+        let proofs = sequences.map(|sequence| DeletionProof {
+            entry: fixture.entries[sequence].clone(),
+            proof: fixture.prove_entry(sequence),
+        });
+        assert_eq!(checkpoint.find_split_run(2, &proofs).unwrap().0, bounds[1]);
+    }
+}
+
+#[test]
 fn altered_run_or_collapse_entry_is_rejected() {
     let (fixture, checkpoint) = build_log(1, 5);
     let changes: [fn(&mut LogRange); 7] = [

@@ -1,13 +1,14 @@
 //! Decides which of its clients' work a provider takes on. `journal/admission-controller.md` has the measurements.
 //!
-//! Work is shed where that costs least. As the workers' steps grow longer, the controller first refuses new devices, and
-//! then reads beyond their share. It refuses the appends of connected clients only once those take half a second. It never
-//! sees the messages of peers.
+//! Work is shed where that costs least. As the workers' steps grow longer, the controller first refuses devices that it
+//! has refused before, then all new devices, and then reads beyond their share. It refuses the appends of connected clients
+//! only once those take half a second. It never sees the messages of peers.
 //!
 //! A step takes all input that has arrived during the previous one, so its duration is the delay that a lack of CPU time
 //! adds to each hop. Unlike the latency of saves, it does not depend on distance, the ledger or a failed peer.
 
 mod rate_gate;
+mod refused_sources;
 #[cfg(test)]
 mod tests;
 mod work_limit;
@@ -17,10 +18,14 @@ use std::hash::Hash;
 use foldhash::HashMap;
 
 use self::rate_gate::RateGate;
+use self::refused_sources::RefusedSources;
 use self::work_limit::WorkLimit;
 
-/// New devices are refused while steps take longer. An append takes about five, and so ends before its device repeats it.
-const MAX_DEVICE_STEP_US: u64 = 15_000;
+/// A device that was refused before is refused again while steps take longer. The backlog of a peak so gets only the
+/// capacity that other devices leave, and does not lengthen their writes.
+const MAX_RETRY_STEP_US: u64 = 10_000;
+/// All new devices are refused while steps take longer. An append then takes about 200 ms.
+const MAX_DEVICE_STEP_US: u64 = 25_000;
 /// Reads are limited to their share while steps take longer.
 const MAX_READ_STEP_US: u64 = 30_000;
 /// A longer step counts as this long, so that one pause of the process restricts nothing.
@@ -65,6 +70,7 @@ pub struct Work<S> {
     class: WorkClass,
     weight: usize,
     is_light: bool,
+    has_receipt: bool,
 }
 
 impl<S> Work<S> {
@@ -74,13 +80,18 @@ impl<S> Work<S> {
             true => (WorkClass::Upload, blob_length / UPLOAD_UNIT_BYTES),
             false => (WorkClass::Append, 1),
         };
-        Self { source, class, weight, is_light: stream_append_count < LIGHT_STREAM_APPEND_COUNT }
+        Self { source, class, weight, is_light: stream_append_count < LIGHT_STREAM_APPEND_COUNT, has_receipt: false }
+    }
+
+    /// Marks an append whose device connected because of an overdue receipt. A light one has a further margin.
+    pub fn with_receipt(self, has_receipt: bool) -> Self {
+        Self { has_receipt, ..self }
     }
 
     /// Describes a read that may have to wait for a read thread.
     pub fn from_read(source: S, is_bulk: bool) -> Self {
         let class = if is_bulk { WorkClass::BulkDiskRead } else { WorkClass::SmallDiskRead };
-        Self { source, class, weight: 1, is_light: false }
+        Self { source, class, weight: 1, is_light: false, has_receipt: false }
     }
 }
 
@@ -102,6 +113,9 @@ pub struct AdmissionController<S> {
     restriction_ends_us: [u64; 2],
     device_gate: RateGate,
     max_device_rate: f64,
+    /// The devices of `refused_sources` must pass it before `device_gate`.
+    retry_gate: RateGate,
+    refused_sources: RefusedSources<S>,
     read_gate: RateGate,
     /// The reads of each source beyond the gate, in the interval with the given index.
     exempt_reads: (u64, HashMap<S, u32>),
@@ -115,6 +129,8 @@ impl<S: Copy + Eq + Hash> AdmissionController<S> {
             restriction_ends_us: [0; 2],
             device_gate: RateGate::default(),
             max_device_rate: MAX_DEVICE_RATE * thread_count as f64,
+            retry_gate: RateGate::default(),
+            refused_sources: RefusedSources::default(),
             read_gate: RateGate::default(),
             exempt_reads: Default::default(),
         }
@@ -130,12 +146,23 @@ impl<S: Copy + Eq + Hash> AdmissionController<S> {
     }
 
     /// Returns how long the handshake of a new device must wait, or `None` if the device is refused.
-    pub fn try_admit_device(&mut self, now_us: u64) -> Option<u64> {
-        // A bulk writer keeps the steps long by itself, and must not keep devices out.
-        let is_closed = now_us < self.restriction_ends_us[1]
-            || (self.is_saturated(MAX_DEVICE_STEP_US, now_us)
-                && self.limits[WorkClass::Append as usize].is_mostly_light());
-        self.device_gate.try_admit(is_closed, MIN_DEVICE_RATE..self.max_device_rate, MAX_HANDSHAKE_WAIT_US, now_us)
+    ///
+    /// A device with an overdue receipt is admitted without this call, because it brings work that was already promised.
+    pub fn try_admit_device(&mut self, source: S, now_us: u64) -> Option<u64> {
+        let is_retry = self.refused_sources.contains_source(&source, now_us);
+        if is_retry {
+            let is_closed = self.is_saturated_by_devices(MAX_RETRY_STEP_US, now_us);
+            self.retry_gate.try_admit(is_closed, MIN_DEVICE_RATE..UNLIMITED_RATE, 0, now_us)?;
+        }
+        let (is_closed, rates) =
+            (self.is_saturated_by_devices(MAX_DEVICE_STEP_US, now_us), MIN_DEVICE_RATE..self.max_device_rate);
+        let wait_us = self.device_gate.try_admit(is_closed, rates, MAX_HANDSHAKE_WAIT_US, now_us);
+        match (wait_us, is_retry) {
+            (Some(_), true) => self.refused_sources.remove_source(&source),
+            (None, false) => self.refused_sources.insert_source(source),
+            _ => {}
+        }
+        wait_us
     }
 
     /// Reverses [`Self::try_admit_device`] for a device that has left before its handshake.
@@ -188,6 +215,12 @@ impl<S: Copy + Eq + Hash> AdmissionController<S> {
     pub fn finish_work(&mut self, ticket: Ticket<S>, completion_us: Option<u64>) {
         let latency_us = completion_us.map(|now_us| now_us.saturating_sub(ticket.start_us));
         self.limits[ticket.work.class as usize].remove_work(&ticket, latency_us);
+    }
+
+    /// A bulk writer keeps the steps long by itself, and must not keep devices out.
+    fn is_saturated_by_devices(&mut self, max_step_us: u64, now_us: u64) -> bool {
+        now_us < self.restriction_ends_us[1]
+            || (self.is_saturated(max_step_us, now_us) && self.limits[WorkClass::Append as usize].is_mostly_light())
     }
 
     fn is_saturated(&mut self, max_step_us: u64, now_us: u64) -> bool {

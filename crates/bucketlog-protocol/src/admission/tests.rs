@@ -1,5 +1,6 @@
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
+use super::refused_sources::{GENERATION_INTERVAL_US, MAX_GENERATION_LENGTH};
 use super::work_limit::{INITIAL_LIMIT, STALL_INTERVAL_US};
 use super::*;
 
@@ -15,6 +16,8 @@ struct Server {
     now_us: u64,
     /// The time that work spends in transit.
     min_latency_us: u64,
+    /// Also the source of the latest device.
+    device_count: u32,
 }
 
 impl Server {
@@ -25,7 +28,14 @@ impl Server {
             in_transit: VecDeque::new(),
             now_us: 0,
             min_latency_us: 0,
+            device_count: 0,
         }
+    }
+
+    /// Returns true if a device of a new source is admitted.
+    fn connect_new_device(&mut self) -> bool {
+        self.device_count += 1;
+        self.controller.try_admit_device(self.device_count, self.now_us).is_some()
     }
 
     /// Offers up to `max_count` appends, and returns how many are admitted.
@@ -51,7 +61,7 @@ impl Server {
     fn run_devices(&mut self, device_rate: usize, capacity: usize, second_count: usize) -> [usize; 3] {
         let (mut handshakes, [mut device_count, mut saved_count, mut max_length]) = (VecDeque::from([0; 5]), [0; 3]);
         for _ in 0..100 * second_count {
-            let count = (0..device_rate / 100).filter_map(|_| self.controller.try_admit_device(self.now_us)).count();
+            let count = (0..device_rate / 100).filter(|_| self.connect_new_device()).count();
             handshakes.push_back(count);
             self.add_appends(Work::from_append(0, 1, 0), 8 * handshakes.pop_front().unwrap());
             (device_count, max_length) = (device_count + count, max_length.max(self.queue.len()));
@@ -75,6 +85,37 @@ fn excess_devices_are_refused_and_the_others_fill_the_capacity() {
     }
 }
 
+/// Each refused device returns after 5 to 10 s, until it is admitted.
+#[test]
+fn backlog_of_a_peak_keeps_no_later_device_out_and_gets_the_remaining_capacity() {
+    let (mut server, mut backlog, mut late_refusal_count) = (Server::new(), BTreeSet::new(), 0);
+    for step in 0..6000 {
+        let (now_us, first_source) = (server.now_us, server.device_count + 1);
+        server.device_count += if step < 1000 { 6 } else { 1 };
+        let due = backlog.extract_if(..(now_us, 0), |_| true);
+        for source in Vec::from_iter(due.map(|(_, source)| source).chain(first_source..=server.device_count)) {
+            if server.controller.try_admit_device(source, now_us).is_some() {
+                server.add_appends(Work::from_append(source, 1, 0), 8);
+            } else {
+                backlog.insert((now_us + 5_000_000 + 50_000 * u64::from(source % 100), source));
+                late_refusal_count += usize::from(step >= 1200 && source >= first_source);
+            }
+        }
+        assert!(step != 1200 || backlog.len() > 3000, "the peak has left only {} devices", backlog.len());
+        server.run_step(1600);
+    }
+    assert_eq!((late_refusal_count, backlog.len()), (0, 0));
+}
+
+#[test]
+fn refused_sources_are_bounded_in_count_and_age() {
+    let (mut sources, last_source) = (RefusedSources::default(), MAX_GENERATION_LENGTH);
+    (0..=last_source).for_each(|source| sources.insert_source(source));
+    sources.remove_source(&1);
+    assert_eq!([0, 1, last_source].map(|source| sources.contains_source(&source, 0)), [true, false, false]);
+    assert_eq!([1, 0, 2].map(|index| sources.contains_source(&0, index * GENERATION_INTERVAL_US)), [true, true, false]);
+}
+
 #[test]
 fn neither_latency_without_load_nor_one_long_step_refuses_a_device() {
     let mut server = Server { min_latency_us: 400_000, ..Server::new() };
@@ -88,17 +129,17 @@ fn refusal_of_a_light_stream_restricts_new_devices_although_steps_are_short() {
     for (stream_append_count, expected_count) in [(BULK_STREAM, 100), (0, 2)] {
         let mut server = Server::new();
         server.add_appends(Work::from_append(0, 1, stream_append_count), usize::MAX);
-        assert_eq!((0..100).filter_map(|_| server.controller.try_admit_device(0)).count(), expected_count);
+        assert_eq!((0..100).filter(|_| server.connect_new_device()).count(), expected_count);
     }
 }
 
 #[test]
 fn burst_of_devices_waits_for_the_handshake_rate() {
     let mut controller = AdmissionController::<u32>::new(2, 0);
-    let waits_us = Vec::from_iter(std::iter::from_fn(|| controller.try_admit_device(0)));
+    let waits_us = Vec::from_iter(std::iter::from_fn(|| controller.try_admit_device(0, 0)));
     assert_eq!((waits_us.len(), waits_us[599], waits_us[6599]), (6600, 0, MAX_HANDSHAKE_WAIT_US));
     controller.cancel_device();
-    assert_eq!([(); 2].map(|()| controller.try_admit_device(0)), [Some(MAX_HANDSHAKE_WAIT_US), None]);
+    assert_eq!([(); 2].map(|()| controller.try_admit_device(0, 0)), [Some(MAX_HANDSHAKE_WAIT_US), None]);
 }
 
 #[test]
@@ -111,7 +152,7 @@ fn bulk_writer_restricts_reads_to_their_share_and_keeps_no_device_or_light_reade
         let count = (0..300).filter(|_| controller.try_admit_read(Work::from_read(0, false), *now_us)).count();
         read_count += if step >= 1000 { count } else { 0 };
         assert!(controller.try_admit_read(Work::from_read(1 + step % 10, false), *now_us));
-        assert_eq!(controller.try_admit_device(*now_us), Some(0));
+        assert_eq!(controller.try_admit_device(0, *now_us), Some(0));
     }
     assert!((27_000..33_000).contains(&read_count), "{read_count} reads in 10 s");
 }
@@ -174,6 +215,14 @@ fn light_stream_is_admitted_while_a_bulk_writer_is_refused() {
 }
 
 #[test]
+fn append_with_a_receipt_has_a_margin_only_on_a_light_stream() {
+    let mut server = Server::new();
+    server.add_appends(Work::from_append(0, 0, 0), usize::MAX);
+    assert_eq!(server.add_appends(Work::from_append(0, 0, BULK_STREAM).with_receipt(true), 1), 0);
+    assert_eq!(server.add_appends(Work::from_append(0, 0, 0).with_receipt(true), usize::MAX), INITIAL_LIMIT / 2);
+}
+
+#[test]
 fn uploads_are_limited_by_their_bytes_and_apart_from_small_writes() {
     let (mut server, upload) = (Server::new(), Work::from_append(0, 1 << 20, 0));
     while server.controller.check_upload(0, 1 << 20, 0) {
@@ -198,7 +247,7 @@ fn appends_that_wait_for_an_overloaded_ledger_block_neither_healthy_buckets_nor_
             }
             if index % 40 == 0 {
                 controller.finish_work(waiting.pop_front().unwrap(), Some(now_us));
-                assert_eq!(controller.try_admit_device(now_us), Some(0));
+                assert_eq!(controller.try_admit_device(0, now_us), Some(0));
             }
         }
     }

@@ -66,10 +66,10 @@ impl<S: Copy + Eq + Hash> WorkLimit<S> {
         }
     }
 
-    /// A light stream may exceed the limit by half, so bulk writers cannot crowd it out.
+    /// A light stream may exceed the limit by half, so bulk writers cannot crowd it out, and by as much again for a receipt.
     pub fn check_capacity(&mut self, work: &Work<S>, now_us: u64) -> bool {
         self.adjust_limit(now_us);
-        let limit = if work.is_light { self.limit / 2 * 3 } else { self.limit };
+        let limit = if work.is_light { self.limit / 2 * (3 + usize::from(work.has_receipt)) } else { self.limit };
         // One source can open any number of light streams, so a source below its equal share is admitted in any case.
         let has_capacity = self.count_pending(now_us) < limit
             || self.source_counts.get(&work.source).copied().unwrap_or(0) < self.limit / (self.source_counts.len() + 1);

@@ -1,4 +1,4 @@
-//! The decisions of audits. See `docs/audits.md`.
+//! The decisions of audits. See `docs/reference/accountability.md`.
 
 mod answer;
 pub mod fetch_authorization;

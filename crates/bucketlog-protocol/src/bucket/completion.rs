@@ -68,7 +68,9 @@ impl Bucket {
         let peer = self.get_peer(context, peer_index);
         let expected_us = round.proposal_sent_us.unwrap_or(vote_us) + context.timeouts.get_peer_us(&peer.delay);
         let deadline_us = expected_us.max(vote_us + context.get_vote_timeout_us());
-        Some((peer_index, if peer.is_responsive() { deadline_us } else { vote_us }))
+        let is_takeover =
+            round.proposal_sent_us.is_some_and(|sent_us| self.has_forward_timed_out(context, peer_index, sent_us));
+        Some((peer_index, if peer.is_responsive() && !is_takeover { deadline_us } else { vote_us }))
     }
 
     fn get_retry_deadline_us(&self, context: &Context<impl Storage>, round: &Round) -> u64 {
@@ -79,7 +81,7 @@ impl Bucket {
         });
         // A follower steps in sooner if the round delays other work.
         let timeout_us = match awaited.filter(|_| !self.queue.is_empty() || !self.read_waiters.is_empty()) {
-            Some(candidate) if !self.get_peer(context, candidate.sender_index).is_connected => 0,
+            Some(candidate) if !self.get_peer(context, candidate.sender_index).is_responsive() => 0,
             Some(_) => self.get_takeover_timeout_us(context),
             // What was sent while a link was down is lost.
             None if connected_us > round.attempt_us && round.retry_count > 0 => 0,

@@ -1,6 +1,6 @@
 //! Keeps a primary able to defend itself when both peers collude and control the log that it copies.
 //!
-//! With at most one adversary, no check here ever fails. `docs/audits.md` explains what each one prevents.
+//! With at most one adversary, no check here ever fails. The ledger's `audits` module explains what each one prevents.
 
 use bucketlog_proof::{Checkpoint, Deletion, Entry, Frontier, LogPosition};
 use foldhash::HashSet;

@@ -80,6 +80,9 @@ impl Bucket {
         if context.usage.attempts.is_bulk() && self.is_lagging(context) {
             self.yield_leadership(context);
         }
+        if self.is_deferring_to_peers(context) {
+            self.refuse_waiting_appends(context);
+        }
         let leader_index = self.select_leader(context);
 
         let should_propose =
@@ -109,7 +112,21 @@ impl Bucket {
             );
         }
         let takeover_us = start_us + self.get_takeover_timeout_us(context);
-        Some(if takeover_us > last_visit_us { takeover_us } else { last_visit_us + interval_us })
+        Some(if takeover_us <= last_visit_us {
+            last_visit_us + interval_us
+        } else if self.is_proposing() {
+            takeover_us
+        } else {
+            // A round of another bucket may show before the takeover that the awaited peer is slow.
+            takeover_us.min(last_visit_us.max(start_us) + context.get_vote_timeout_us() / 2)
+        })
+    }
+
+    /// Returns true if the oldest queued entry was forwarded to primary `index`, and the takeover was due at `time_us`.
+    pub(super) fn has_forward_timed_out(&self, context: &Context<impl Storage>, index: usize, time_us: u64) -> bool {
+        let is_due = |start_us| start_us + self.get_takeover_timeout_us(context) <= time_us;
+        self.queue.get_oldest().is_some_and(|oldest| oldest.is_forwarded[index])
+            && self.get_waiting_start_us().is_some_and(is_due)
     }
 
     pub(super) fn get_takeover_timeout_us(&self, context: &Context<impl Storage>) -> u64 {
@@ -216,19 +233,37 @@ impl Bucket {
         if self.select_leader(context) == self.own_index {
             self.leadership.record_winner(self.list_peer_indexes()[0], context.now_us());
         }
+        self.refuse_waiting_appends(context);
+    }
+
+    /// Sends the waiting clients to another primary. Their entries stay queued, so a client that reaches no other one still
+    /// gets them saved.
+    fn refuse_waiting_appends(&mut self, context: &mut Context<impl Storage>) {
         for queued in self.queue.values_mut() {
             queued.tokens.drain(..).for_each(|token| context.refuse_append(token, Refusal::CatchingUp));
             queued.is_delegated = false;
         }
     }
 
+    /// Returns true if the ledger has deprioritized this primary, and a peer can lead. Clients with stored state do not read
+    /// the ledger, so only a refusal makes them stop waiting for this primary's steps. See `journal/slow-leaders.md`.
+    fn is_deferring_to_peers(&self, context: &Context<impl Storage>) -> bool {
+        let can_lead = |index| self.get_peer(context, index).is_connected && self.get_peer(context, index).is_active;
+        self.get_peer(context, self.own_index).is_deprioritized && self.list_peer_indexes().into_iter().any(can_lead)
+    }
+
     fn select_leader(&self, context: &Context<impl Storage>) -> usize {
         let record = &self.info.record;
         let ranking = rank_primaries(&context.config.window, &record.bucket, &record.primaries, context.now.unix_ms);
         let ranked_indexes = ranking.iter().filter_map(|primary| record.primaries.get_index(primary).ok());
+        let is_deferring = self.is_deferring_to_peers(context);
         let is_available = |index: &usize| {
             let peer = self.get_peer(context, *index);
-            *index == self.own_index || (peer.is_responsive() && peer.is_active)
+            match is_deferring {
+                // Every peer's votes seem late to a slow primary.
+                true => peer.is_connected && peer.is_active,
+                false => *index == self.own_index || (peer.is_responsive() && peer.is_active),
+            }
         };
         let contest_winner = get_recent_index(self.leadership.last_contest, context);
         contest_winner.into_iter().chain(ranked_indexes).find(is_available).unwrap_or(self.own_index)

@@ -25,14 +25,19 @@ pub(super) struct Reservation {
 impl Bucket {
     /// Returns true if this primary may propose in the next round without the risk of an undecidable contest.
     ///
-    /// A disconnected peer cannot grant, and without it the round waits for the ledger in any case.
+    /// A disconnected peer cannot grant, and without it the round waits for the ledger in any case. While the ledger is
+    /// live, the same holds for a slow peer.
     pub(super) fn is_round_reserved(&self, context: &Context<impl Storage>) -> bool {
         // A censoring leader would withhold its grant from overdue work.
         if context.is_ledger_live() && (self.get_handoff_end_us(context).is_none() || self.has_overdue_work(context)) {
             return true;
         }
         let Phase::Reserving(reservation) = &self.phase else { return false };
-        let is_awaited = |index: usize| !reservation.is_granted[index] && self.get_peer(context, index).is_connected;
+        let is_awaited = |index: usize| {
+            let peer = self.get_peer(context, index);
+            !reservation.is_granted[index]
+                && if context.is_ledger_live() { peer.is_responsive() } else { peer.is_connected }
+        };
         !self.list_peer_indexes().into_iter().any(is_awaited)
     }
 

@@ -2,6 +2,8 @@
 //!
 //! It runs on any ordered byte stream. The device speaks first, and gives each request an ID that it has not used on
 //! that connection. Every response carries the ID of its request. Nothing that a provider returns is verified here.
+//!
+#![cfg_attr(doc, doc = include_str!("README.md"))]
 
 mod frames;
 mod reads;

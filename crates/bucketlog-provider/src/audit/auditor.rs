@@ -4,26 +4,21 @@
 //! distances. The cost of a tick and the memory are therefore independent of the number of buckets.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use bucketlog_proof::audit::{ByteRange, MAX_SAMPLE_COUNT};
+use bucketlog_proof::audit::MAX_SAMPLE_COUNT;
 use bucketlog_proof::random::{create_generator, generate_bytes};
-use bucketlog_proof::{BucketId, Checkpoint, Digest, ProviderId};
+use bucketlog_proof::{BucketId, Checkpoint};
 use bucketlog_protocol::LogReader;
-use bucketlog_protocol::api::Refusal;
-use bucketlog_protocol::storage::{BucketState, Role};
-use foldhash::HashMap;
+use bucketlog_protocol::storage::BucketState;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
 
-use super::answer::read_entry;
+use super::create_ticker;
 use super::escalation::{Escalations, investigate_failure};
-use super::{PeerAudit, create_ticker};
+use super::sample::{AUDIT_TIMEOUT, AuditFailure, PreparedAudit};
+use crate::blocking::run_blocking;
 use crate::error::SessionError;
-use crate::node::run_blocking;
-use crate::peer;
 use crate::reader::ReadError;
 use crate::session::Session;
 
@@ -33,25 +28,8 @@ const MAX_DRAW_COUNT: usize = 32;
 /// If those are all deleted, up to this many pages of entries are scanned for live ones.
 const MAX_SCANNED_PAGE_COUNT: usize = 256;
 const PAGE_ENTRY_COUNT: u64 = 256;
-/// Allows the peer to catch up, or to declare a loss and repair it.
-pub(super) const AUDIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Further audits are skipped. A silent peer holds a slot for [`AUDIT_TIMEOUT`].
 const MAX_AUDITS_IN_PROGRESS: usize = 256;
-
-/// An audit of some entries, with their expected hashes from each of the other primaries.
-pub(super) struct PreparedAudit {
-    audit: PeerAudit,
-    entry_bytes: Vec<ByteRange>,
-    expected_hashes: HashMap<ProviderId, Vec<Digest>>,
-}
-
-/// The entries for which a peer did not return the expected hash.
-pub(super) struct AuditFailure {
-    pub peer: ProviderId,
-    pub bucket: BucketId,
-    /// Each entry's sequence number and bytes. A peer that answers nothing fails all of them.
-    pub entries: Vec<(u64, ByteRange)>,
-}
 
 pub(super) async fn audit_peers(session: Arc<Session>) -> Result<(), SessionError> {
     let samples_per_tick = f64::from(session.node.config.audit_samples_per_second);
@@ -150,50 +128,6 @@ fn list_live_entries(session: &Session, checkpoint: &Checkpoint) -> Result<Vec<(
         }
     }
     Ok(blobs)
-}
-
-impl PreparedAudit {
-    /// Leaves out deleted entries. Requires that `sequences` lie below the stored checkpoint. Blocks.
-    pub fn new(session: &Session, state: &BucketState, sequences: Vec<u64>) -> Result<Self, ReadError> {
-        let (checkpoint, record) = (&state.checkpoint, &state.info.record);
-        if !matches!(state.info.role, Role::Active { .. }) || checkpoint.epoch != record.epoch || checkpoint.is_sealed {
-            return Err(Refusal::CatchingUp.into());
-        }
-        let nonce = Digest(generate_bytes());
-        let mut audit = PeerAudit { bucket: record.bucket, min_round: checkpoint.round, nonce, sequences: Vec::new() };
-        let (mut entry_bytes, mut expected_hashes) = (Vec::new(), HashMap::<_, Vec<_>>::default());
-        for sequence in sequences {
-            let stored = read_entry(session, checkpoint, sequence)?;
-            if stored.deleted_by.is_some() {
-                continue;
-            }
-            audit.sequences.push(sequence);
-            let end = stored.byte_offset + u64::from(stored.entry.header.blob_length);
-            entry_bytes.push(ByteRange { start: stored.byte_offset, end });
-            for peer in record.primaries.0.into_iter().filter(|primary| *primary != session.id()) {
-                expected_hashes.entry(peer).or_default().push(audit.hash_blob(&peer, &stored.entry.blob));
-            }
-        }
-        Ok(Self { audit, entry_bytes, expected_hashes })
-    }
-
-    /// Returns `None` if `peer` passes within `answer_timeout`.
-    pub async fn audit_peer(
-        &self,
-        session: &Session,
-        peer: ProviderId,
-        answer_timeout: Duration,
-    ) -> Option<AuditFailure> {
-        let (expected_hashes, PeerAudit { bucket, sequences, .. }) = (self.expected_hashes.get(&peer)?, &self.audit);
-        let counters = &session.audits.counters;
-        let hashes = timeout(answer_timeout, peer::call_audit(session, &peer, &self.audit)).await.ok().flatten();
-        let hashes = hashes.unwrap_or_default();
-        let failed_indexes = (0..sequences.len()).filter(|index| hashes.get(*index) != Some(&expected_hashes[*index]));
-        let entries: Vec<_> = failed_indexes.map(|index| (sequences[index], self.entry_bytes[index])).collect();
-        counters.passed_samples.add(sequences.len() - entries.len());
-        counters.failed_audits.add(usize::from(!entries.is_empty()));
-        (!entries.is_empty()).then_some(AuditFailure { peer, bucket: *bucket, entries })
-    }
 }
 
 #[cfg(test)]

@@ -13,7 +13,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 
-use super::auditor::{AUDIT_TIMEOUT, AuditFailure, PreparedAudit};
+use super::sample::{AUDIT_TIMEOUT, AuditFailure, PreparedAudit};
 use crate::reader::find_round_start;
 use crate::session::Session;
 

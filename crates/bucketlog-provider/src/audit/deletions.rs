@@ -96,5 +96,5 @@ pub(crate) async fn serve_deletion(
             _ => Err(Refusal::Unauthorized.into()),
         }
     };
-    session.reader.peer_threads.read_bucket(session, bucket, read).await
+    session.reader.peer_threads.read_blobs(session, bucket, read).await
 }

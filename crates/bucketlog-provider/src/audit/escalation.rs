@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::ages::get_entry_age;
-use super::auditor::{AUDIT_TIMEOUT, AuditFailure, PreparedAudit};
 use super::commitment::{find_cosigned_checkpoint, find_failure_under_vote};
+use super::sample::{AUDIT_TIMEOUT, AuditFailure, PreparedAudit};
 use super::submit_audit;
 use crate::session::Session;
 

@@ -1,4 +1,4 @@
-//! Proves that this provider holds its blobs, and checks that its peers hold theirs. See `docs/audits.md`.
+//! Proves that this provider holds its blobs, and checks that its peers hold theirs. See `docs/reference/accountability.md`.
 
 mod ages;
 mod answer;
@@ -14,6 +14,7 @@ mod possession;
 mod recovery;
 mod repair;
 mod responder;
+mod sample;
 mod scrub;
 mod supplies;
 

@@ -14,8 +14,8 @@ use tokio::time::{Instant, sleep};
 
 use super::hook::is_evasive;
 use super::{TICK_INTERVAL, create_ticker, submit_audit};
+use crate::blocking::run_blocking;
 use crate::error::SessionError;
-use crate::node::run_blocking;
 use crate::session::Session;
 
 /// The consecutive ticks with a lagging bucket before a lag is declared, and without one before a period ends.

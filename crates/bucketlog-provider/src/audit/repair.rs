@@ -23,8 +23,8 @@ use tokio::time::{sleep, timeout};
 use super::declarations::{declare_entry_loss, declare_large_damage};
 use super::scrub::run_disk_step;
 use super::{RepairMode, TICK_INTERVAL};
+use crate::blocking::run_blocking;
 use crate::error::SessionError;
-use crate::node::run_blocking;
 use crate::peer;
 use crate::session::Session;
 

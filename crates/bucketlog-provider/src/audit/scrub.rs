@@ -8,9 +8,9 @@ use bucketlog_store::{ScrubStep, Store};
 use tokio::time::{Instant, Interval, sleep, timeout};
 
 use super::{TICK_INTERVAL, create_ticker};
+use crate::blocking::run_blocking;
 use crate::error::SessionError;
 use crate::metadata;
-use crate::node::run_blocking;
 use crate::session::Session;
 
 /// A scan reads 2 MiB at a time, so a smaller step would read much more than it verifies.

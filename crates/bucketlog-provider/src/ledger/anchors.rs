@@ -16,9 +16,10 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::registration::check_registration;
 use super::submit_operation;
 use crate::audit;
+use crate::blocking::run_blocking;
 use crate::disk_confirmation::LedgerTime;
 use crate::error::SessionError;
-use crate::node::{Node, run_blocking};
+use crate::node::Node;
 use crate::session::{Session, StartupCheck};
 
 const ANCHOR_INTERVAL: Duration = Duration::from_secs(1);

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
+use super::LEDGER_TIMEOUT;
 use super::disputes::{restore_disputes, track_disputes};
 use super::lookups::track_lookups;
 use super::missed_records::MissedRecordScan;
@@ -21,9 +22,6 @@ use super::restoration::report_ledger_loss;
 use crate::error::SessionError;
 use crate::session::Session;
 use crate::{metadata, peer};
-
-/// The silence after which the ledger counts as unreachable. It allows for one failover or election.
-pub(super) const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The silence after which the ledger counts as late: two of its keepalive intervals, and a margin.
 const LATE_TIMEOUT: Duration = Duration::from_millis(450);

@@ -19,9 +19,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::restoration::{fetch_activations, list_outdated_closures, restore_epochs, store_closure};
+use super::restoration::{fetch_activations, list_outdated_closures, restore_epochs, store_closure, store_revocation};
+use crate::blocking::run_blocking;
 use crate::error::SessionError;
-use crate::node::run_blocking;
 use crate::session::Session;
 
 /// The pause after each lookup and each page of the scan, which bounds the load on the ledger and the disk.
@@ -33,6 +33,8 @@ const SCAN_PAGE_LENGTH: usize = 256;
 pub(crate) struct StoredLookups {
     /// The buckets whose files are outdated, each with the history index of its closure, if any.
     outdated: Mutex<BTreeMap<BucketId, Option<u64>>>,
+    /// The history index of each bucket's latest revocation whose proof is not stored yet.
+    revocations: Mutex<BTreeMap<BucketId, u64>>,
     /// Set if a provider's address has changed since the files were last scanned.
     has_new_address: AtomicBool,
     wakeup: Notify,
@@ -65,12 +67,17 @@ fn get_lookup_path(session: &Session, bucket: &BucketId) -> PathBuf {
     get_directory(session).join(format!("{bucket:.2}/{bucket}"))
 }
 
-/// Queues the buckets that `records` activate or close. Call it before the feed cursor passes them.
+/// Queues the buckets that `records` activate or close, and their revocations. Call it before the feed cursor passes them.
 pub(super) fn track_lookups(session: &Session, records: &[FeedRecord]) {
     for item in records {
         let (bucket, closure_index) = match &item.record {
             Record::Migration(MigrationRecord::Activated { target, .. }) => (target.bucket, None),
             Record::Migration(MigrationRecord::Closed { bucket }) => (*bucket, Some(item.index)),
+            Record::Revocation(record) => {
+                session.lookups.revocations.lock().insert(record.bucket, item.index);
+                session.lookups.wakeup.notify_one();
+                continue;
+            }
             _ => continue,
         };
         let mut outdated = session.lookups.outdated.lock();
@@ -121,6 +128,15 @@ pub(crate) async fn store_lookups(session: Arc<Session>) -> Result<(), SessionEr
     loop {
         if lookups.has_new_address.swap(false, Ordering::Relaxed) {
             scan_addresses(&session).await;
+        }
+        let revocation = lookups.revocations.lock().pop_first();
+        if let Some((bucket, index)) = revocation {
+            if let Err(error) = store_revocation(&session, bucket, index).await {
+                tracing::debug!(%bucket, %error, "cannot store the proof of a revocation");
+                lookups.revocations.lock().entry(bucket).or_insert(index);
+                sleep(RETRY_INTERVAL).await;
+            }
+            lookups.wakeup.notify_one();
         }
         let next = lookups.outdated.lock().pop_first();
         let Some((bucket, closure_index)) = next else {

@@ -10,9 +10,9 @@ use bucketlog_proof::market::{MAX_SUMMARIES_PER_QUERY, MarketAnswer, MarketQuery
 use bucketlog_protocol::Input;
 use bucketlog_rpc::ledger::FeedBatch;
 
-use super::feed::LEDGER_TIMEOUT;
+use super::LEDGER_TIMEOUT;
+use crate::blocking::run_blocking;
 use crate::error::SessionError;
-use crate::node::run_blocking;
 use crate::session::Session;
 
 /// Exists from before the feed cursor passes a pruned part until every bucket has been examined.

@@ -1,5 +1,7 @@
 //! Everything that a provider exchanges with the ledger.
 
+use std::time::Duration;
+
 mod anchors;
 mod batching;
 mod claims;
@@ -33,6 +35,9 @@ pub(crate) use self::registration::{get_own_entry, register_incarnation};
 pub(crate) use self::route::{LedgerRoute, maintain_route};
 pub(crate) use self::submissions::{SubmissionQueue, post_submissions};
 use crate::node::Node;
+
+/// The silence after which the ledger counts as unreachable. It allows for one failover or election.
+pub(super) const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) async fn submit_operation(node: &Node, operation: Operation) -> Result<Outcome, LedgerError> {
     node.ledger.submit(&Transaction::sign(operation, &node.key, &node.tls.network())).await

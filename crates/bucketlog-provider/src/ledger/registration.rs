@@ -12,9 +12,10 @@ use bucketlog_rpc::ledger::ProviderEntry;
 use bucketlog_store::{Loss, Store};
 
 use super::submit_operation;
+use crate::blocking::run_blocking;
 use crate::disk_consent::{remove_consent, save_consent};
 use crate::error::SessionError;
-use crate::node::{Node, run_blocking};
+use crate::node::Node;
 use crate::session::Session;
 use crate::{RunError, metadata};
 

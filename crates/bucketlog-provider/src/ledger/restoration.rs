@@ -1,4 +1,5 @@
-//! Returns to the ledger the activations and closures that it gave up with `ledger resume --accept-data-loss`.
+//! Returns to the ledger the activations, closures and revocations of devices that it gave up with
+//! `ledger resume --accept-data-loss`.
 //!
 //! The ledger's own signature is their authority, so each stored lookup has the proofs of the latest ones.
 
@@ -17,8 +18,8 @@ use tokio::time::{sleep, timeout};
 
 use super::lookups::{STEP_INTERVAL, get_directory, list_stored_buckets, load_file, prepare_directory};
 use super::submit_operation;
+use crate::blocking::run_blocking;
 use crate::error::SessionError;
-use crate::node::run_blocking;
 use crate::session::Session;
 
 /// The most consecutive activations of one bucket that a provider can restore.
@@ -85,7 +86,33 @@ pub(super) async fn store_closure(session: &Arc<Session>, bucket: BucketId, reco
     };
     let mut proofs = fetch_activations(session, bucket, entry.record_index).await.map_err(io::Error::other)?;
     proofs.push(closure);
-    let (path, session) = (get_closure_path(session, &bucket), session.clone());
+    write_proofs(session, get_closure_path(session, &bucket), proofs).await
+}
+
+fn get_revocation_path(session: &Session, bucket: &BucketId) -> PathBuf {
+    get_directory(session).join(format!("revoked/{bucket}"))
+}
+
+/// Stores the proof of the revocation at `record_index`, unless the ledger has lost or pruned it.
+pub(super) async fn store_revocation(session: &Arc<Session>, bucket: BucketId, record_index: u64) -> io::Result<()> {
+    let proof = session.node.ledger.prove_record(record_index).await.map_err(io::Error::other)?;
+    match proof.filter(|proof| matches!(&proof.record, Record::Revocation(record) if record.bucket == bucket)) {
+        Some(proof) => write_proofs(session, get_revocation_path(session, &bucket), vec![proof]).await,
+        None => Ok(()),
+    }
+}
+
+async fn restore_revocation(session: &Arc<Session>, bucket: BucketId) -> io::Result<()> {
+    let path = get_revocation_path(session, &bucket);
+    let load_proof = move || decode::<Vec<RecordProof>>(&std::fs::read(path).ok()?).ok()?.pop();
+    match run_blocking(load_proof).await {
+        Some(proof) => submit_proof(session, proof).await,
+        None => Ok(()),
+    }
+}
+
+async fn write_proofs(session: &Arc<Session>, path: PathBuf, proofs: Vec<RecordProof>) -> io::Result<()> {
+    let session = session.clone();
     run_blocking(move || {
         prepare_directory(&session, path.parent().expect("the file is in a directory"))?;
         replace_locked_file(&path, |mut file| file.write_all(&encode(&proofs))).map(drop)
@@ -132,7 +159,7 @@ pub(super) async fn restore_epochs(session: Arc<Session>) -> Result<(), SessionE
         loss.notified().await;
         let mut backoff = RETRY_BACKOFF;
         while let Err(error) = restore_buckets(&session).await {
-            tracing::warn!(%error, "cannot restore every migration that the ledger has lost; retrying");
+            tracing::warn!(%error, "cannot restore every record that the ledger has lost; retrying");
             timeout(backoff.take_delay(), loss.notified()).await.ok();
         }
         std::fs::remove_file(get_marker_path(&session)).ok();
@@ -143,6 +170,7 @@ pub(super) async fn restore_epochs(session: Arc<Session>) -> Result<(), SessionE
 async fn restore_buckets(session: &Arc<Session>) -> io::Result<()> {
     let (task_session, mut result) = (session.clone(), Ok(()));
     for bucket in run_blocking(move || list_stored_buckets(&task_session)).await? {
+        result = result.and(restore_revocation(session, bucket).await);
         result = result.and(restore_bucket(session, bucket).await).and(restore_closure(session, bucket).await);
         sleep(STEP_INTERVAL).await;
     }

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::feed::LEDGER_TIMEOUT;
+use super::LEDGER_TIMEOUT;
 use crate::error::SessionError;
 use crate::session::Session;
 

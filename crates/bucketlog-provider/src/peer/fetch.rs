@@ -19,8 +19,8 @@ use tokio::time::{Instant, timeout};
 
 use super::{Peer, bulk};
 use crate::audit;
+use crate::blocking::run_blocking;
 use crate::error::SessionError;
-use crate::node::run_blocking;
 use crate::session::Session;
 
 /// The slots for responses from all peers. A call takes one for each `FULL_BATCH_BYTES` that it expects.

@@ -1,4 +1,4 @@
-//! Keeps a dialer running for each provider that the [`LinkPlan`] selects.
+//! Keeps a dialer running for each provider that the `LinkPlan` selects.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +10,8 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::link::maintain_link;
+use crate::blocking::run_blocking;
 use crate::error::SessionError;
-use crate::node::run_blocking;
 use crate::session::{Session, StartupCheck};
 
 const PAGE_BUCKET_COUNT: usize = 256;

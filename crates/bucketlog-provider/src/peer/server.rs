@@ -96,7 +96,7 @@ async fn serve_batch(session: &Arc<Session>, caller: PublicKey, mut requests: Ve
         }
         encode_bytes(&responses)
     };
-    session.reader.peer_threads.run_read(session, read_rest).await
+    session.reader.peer_threads.run_blob_read(session, read_rest).await
 }
 
 async fn serve_range(
@@ -110,7 +110,7 @@ async fn serve_range(
     let threads = &session.reader.peer_threads;
     match may_repair {
         true => threads.read_with_repair(session, request.bucket, read).await,
-        false => threads.read_bucket(session, request.bucket, read).await,
+        false => threads.read_blobs(session, request.bucket, read).await,
     }
 }
 

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::Peer;
 use crate::node::Node;
 use crate::session::Session;
-use crate::startup::get_clock_offset;
+use crate::worker::get_unix_ms;
 
 /// The first byte of a notice that holds the sender's [`BatchPosition`].
 pub(super) const POSITION_FRAME_TAG: u8 = u8::MAX - 1;
@@ -74,4 +74,9 @@ async fn poll_peer(node: &Node, record: &ProviderRecord) -> io::Result<PeerAnswe
     let (signed_position, clock_offset_ms) =
         (hello.verify_signed_position(node), get_clock_offset(hello.ledger_time_ms));
     Ok(PeerAnswer { state: hello.witness, signed_position, clock_offset_ms })
+}
+
+/// Returns `time_ms` minus the local time.
+pub(crate) fn get_clock_offset(time_ms: u64) -> i64 {
+    i64::try_from(time_ms).unwrap_or(i64::MAX).saturating_sub_unsigned(get_unix_ms())
 }

@@ -44,9 +44,9 @@ impl SharedController {
         self.controller.lock().record_step(duration.as_micros() as u64);
     }
 
-    pub(super) fn try_admit_device(&self) -> Option<Duration> {
+    pub(super) fn try_admit_device(&self, source: Source) -> Option<Duration> {
         let now_us = self.get_time_us(Instant::now());
-        self.controller.lock().try_admit_device(now_us).map(Duration::from_micros)
+        self.controller.lock().try_admit_device(source, now_us).map(Duration::from_micros)
     }
 
     pub(super) fn cancel_device(&self) {

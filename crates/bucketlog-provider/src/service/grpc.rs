@@ -51,7 +51,7 @@ impl Provider for ClientService {
         let registration = self.0.clients.append_streams.register_value(sender);
         let stream = Box::new(AppendStream {
             session: self.0.clone(),
-            appends: Appends::new(self.0.clone(), budget.clone(), registration.id),
+            appends: Appends::new(self.0.clone(), budget.clone(), registration.id, false),
             _registration: registration,
             shard_responses,
             budget,

@@ -19,7 +19,7 @@ use std::time::Duration;
 use bucketlog_proof::{BucketId, PublicKey};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::device::Overload;
-use bucketlog_rpc::{CallerClass, ConnectionHandler, DeviceSocket, LinkStream};
+use bucketlog_rpc::{CallerClass, ConnectionHandler, DeviceSocket, LinkStream, Source};
 use tokio::time::timeout;
 
 pub(crate) use self::clients::{Clients, wait_for_round};
@@ -45,8 +45,8 @@ impl ConnectionHandler for Session {
         if self.peers.is_registered(caller) { CallerClass::Provider } else { CallerClass::Client }
     }
 
-    fn try_admit_device(&self) -> Option<Duration> {
-        self.clients.admission.try_admit_device()
+    fn try_admit_device(&self, source: Source) -> Option<Duration> {
+        self.clients.admission.try_admit_device(source)
     }
 
     fn cancel_device(&self) {

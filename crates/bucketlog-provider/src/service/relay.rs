@@ -15,9 +15,9 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::RequestError;
 use super::costs::QUEUE_RETRY_DELAY;
+use crate::blocking::run_blocking;
 use crate::error::SessionError;
 use crate::ledger::load_lookup;
-use crate::node::run_blocking;
 use crate::session::Session;
 
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);

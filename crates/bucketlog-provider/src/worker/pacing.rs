@@ -20,7 +20,7 @@ const MAX_INTERVAL_PER_BUCKET: Duration = Duration::from_micros(250);
 ///
 /// A few clients that wait for each write would lose throughput, and they open as many rounds as hundreds of devices that
 /// save once a second. So the rule counts connections, whose number also does not grow with the interval.
-const INTERVAL_PER_WRITER: Duration = Duration::from_micros(10);
+const INTERVAL_PER_WRITER: Duration = Duration::from_micros(4);
 const UNPACED_WRITER_COUNT: usize = 100;
 /// A busy worker's interval is this much for each of its open rounds beyond `UNPACED_BUCKET_COUNT`. A round takes about
 /// three times as much of its CPU time, so the rounds wait longer for each other than for the interval.
@@ -178,7 +178,7 @@ mod tests {
     fn interval_of_several_threads_follows_only_the_writing_devices() {
         let mut pacer = Pacer { totals: SchedulerTimes::default(), ..Pacer::new(MAX_INTERVAL, 2) };
         pacer.record_totals(SchedulerTimes { run_ns: 1e6, wait_ns: 1e8 });
-        let intervals = [64, 300, 100_000].map(|writer_count| pacer.get_interval(1000, writer_count));
+        let intervals = [300, 600, 100_000].map(|writer_count| pacer.get_interval(1000, writer_count));
         assert_eq!(intervals, [None, Some(Duration::from_millis(2)), Some(MAX_UNCONTENDED_INTERVAL)]);
         assert_eq!(Pacer::new(Duration::ZERO, 2).get_interval(1000, 100_000), None);
     }

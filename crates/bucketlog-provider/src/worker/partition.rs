@@ -14,6 +14,9 @@ use crate::hook::ShardHook;
 use crate::service::ReplyQueue;
 use crate::session::Session;
 
+/// The capacity that a list of inputs keeps after a burst.
+const RETAINED_INPUT_COUNT: usize = 512;
+
 /// Everything but the shard, which its worker's group holds.
 pub(super) struct Partition {
     pub index: usize,
@@ -53,6 +56,10 @@ impl Partition {
         self.inbox.take_delivery(delivery);
         if !delivery.inputs.is_empty() {
             move_inputs(&mut delivery.inputs, inputs);
+        }
+        // The lists are exchanged, so each of them would otherwise keep the size of the feed's largest batch.
+        if inputs.len() <= RETAINED_INPUT_COUNT / 4 {
+            inputs.shrink_to(RETAINED_INPUT_COUNT);
         }
         if let Some(hook) = &mut self.hook {
             hook.intercept_inputs(inputs, &session.store);

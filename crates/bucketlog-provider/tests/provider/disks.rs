@@ -4,17 +4,22 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 use std::{fs, io};
 
 use bucketlog_client::ExportOptions;
-use bucketlog_proof::{Deletion, EntryKind, SigningKey};
+use bucketlog_proof::audit::AuditOperation;
+use bucketlog_proof::{Deletion, EntryKind, Operation, SigningKey, Transaction};
 use bucketlog_provider::{RunError, run_provider_until};
+use bucketlog_rpc::TlsIdentity;
+use bucketlog_rpc::proto::replication_client::ReplicationClient;
 use bucketlog_store::platform::{FileWriter, Interceptor, intercept_platform};
 use bucketlog_vault::files::Vault;
 use bucketlog_vault::{Keys, RecoveryPhrase};
 
 use crate::bucket::Bucket;
 use crate::cluster::{Cluster, TIMEOUT, copy_directory, wait_until};
+use crate::limits::build_fetch;
 use crate::sdk::create_client;
 use crate::startup::{
     append_anchored_blob, assert_refusal, create_snapshot, read_files, spawn_failing_provider, swap_snapshot,
@@ -342,5 +347,83 @@ async fn salvage_calls_no_entry_lost_after_read_errors() {
         failure_mask.store(mask, Relaxed);
         let summary = bucket.export_archive(&path, options, |_| ()).await.unwrap();
         assert_eq!((summary.checkpoint.size, summary.lost_count), (1, 0), "failure_mask is {mask:#b}");
+    }
+}
+
+/// Counts the reads of bulk disks, which block while `is_blocked`.
+#[derive(Debug, Default)]
+struct BulkReads {
+    count: AtomicU64,
+    is_blocked: AtomicBool,
+}
+
+#[derive(Debug)]
+struct BlockingBulkDisk(Arc<BulkReads>);
+
+impl Interceptor for BlockingBulkDisk {
+    fn get_available_bytes(&self, _directory: &Path) -> io::Result<u64> {
+        Ok(DISK_BYTES)
+    }
+
+    fn check_read(&self) -> io::Result<()> {
+        if std::thread::current().name() == Some("store-read") {
+            self.0.count.fetch_add(1, Relaxed);
+            while self.0.is_blocked.load(Relaxed) {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fetch_from_the_journal_does_not_wait_for_copies_from_a_bulk_disk() {
+    const THREAD_COUNT: u64 = 4;
+    let (mut cluster, reads) = (Cluster::new(), Arc::new(BulkReads::default()));
+    add_extra_directory(&mut cluster);
+    for config in &mut cluster.configs {
+        (config.audit_samples_per_second, config.scrub_interval) = (0, Duration::ZERO);
+    }
+    cluster.configs[0].platform = Some(intercept_platform(BlockingBulkDisk(reads.clone())));
+    cluster.configs[0].move_window_bytes = Some(1 << 20);
+    cluster.start_all().await;
+    let (bucket, client) = (Bucket::create(&cluster).await, cluster.connect_provider(0));
+    // A blob under 128 bytes never moves.
+    bucket.append_blob(&client, "tail").await;
+    for byte in 0..8 {
+        bucket.append_blob(&client, vec![byte; 200_000]).await;
+    }
+    // A start ends the segment.
+    cluster.stop_provider(0);
+    cluster.start_provider(0).await;
+    cluster.wait_for_metric(0, "entries", 9).await;
+    // The test fetches as provider 1, which may then copy every entry.
+    cluster.stop_provider(1);
+    let (operation, network) = (Operation::Audit(AuditOperation::DeclareDiskDamage), cluster.identity.network());
+    cluster.ledger.submit(&Transaction::sign(operation, &cluster.keys[1], &network)).await.unwrap();
+    let primary = TlsIdentity::new(&cluster.keys[1], network);
+    let start_fetch = |sequence| {
+        let (mut client, call) =
+            (ReplicationClient::new(cluster.open_channel(0, &primary)), build_fetch(&bucket, sequence));
+        tokio::spawn(async move { client.fetch(call).await.map(drop) })
+    };
+    wait_until("entry 1 has moved", async || {
+        start_fetch(1).await.unwrap().ok().filter(|()| reads.count.load(Relaxed) > 0)
+    })
+    .await;
+
+    reads.is_blocked.store(true, Relaxed);
+    reads.count.store(0, Relaxed);
+    let copies = Vec::from_iter((0..2 * THREAD_COUNT).map(|_| start_fetch(1)));
+    wait_until("all threads are blocked", async || (reads.count.load(Relaxed) >= THREAD_COUNT).then_some(())).await;
+    let result = start_fetch(0).await.unwrap();
+    // A read that times out frees its thread, and counts as damage.
+    let timeout_count = cluster.get_metric(0, "damaged_entries_total").await;
+    let finished_count = copies.iter().filter(|copy| copy.is_finished()).count();
+    reads.is_blocked.store(false, Relaxed);
+    result.unwrap();
+    assert_eq!((timeout_count, finished_count), (Some(0), 0));
+    for copy in copies {
+        copy.await.unwrap().unwrap();
     }
 }

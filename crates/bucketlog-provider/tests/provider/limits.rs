@@ -28,7 +28,7 @@ fn build_request(bucket: &Bucket, request_id: u64) -> AppendRequest {
     }
 }
 
-fn build_fetch(bucket: &Bucket, first_sequence: u64) -> proto::Payload {
+pub fn build_fetch(bucket: &Bucket, first_sequence: u64) -> proto::Payload {
     proto::Payload { data: encode_bytes(&(0u8, FetchRequest { bucket: bucket.id, first_sequence, max_count: 1 })) }
 }
 

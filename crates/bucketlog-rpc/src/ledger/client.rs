@@ -19,12 +19,10 @@ use super::feed::{Feed, FeedCursor, FeedEvent};
 use super::membership::{NodeConnections, NodeList};
 use super::{
     AuditStatus, BucketEntry, FeedBatch, FeedRecord, LedgerDirectory, LedgerError, LedgerStatus, MembershipStatus,
-    Outcome, ProviderEntry,
+    NodeClient, Outcome, ProviderEntry, report_malformed,
 };
 use crate::wire::{decode_list, decode_optional};
-use crate::{Channel, Connector, SystemConnector, TlsIdentity, Wire, encode_bytes, proto};
-
-pub(super) type NodeClient = proto::ledger_client::LedgerClient<Channel>;
+use crate::{Connector, SystemConnector, TlsIdentity, Wire, encode_bytes, proto};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a call waits, for each node that has not answered it, before it is also sent to another one.
@@ -460,8 +458,4 @@ fn decode_proof(response: proto::RecordProofResponse) -> Result<Option<RecordPro
         }
         proof => Ok(proof),
     }
-}
-
-pub(super) fn report_malformed(error: VerifyError) -> LedgerError {
-    LedgerError::Unavailable(error.to_string())
 }

@@ -11,9 +11,8 @@ use bucketlog_proof::{ProviderId, PublicKey};
 use bucketlog_runtime::time::{Instant, sleep, timeout};
 use tonic::{Response, Status, Streaming};
 
-use super::client::report_malformed;
 use super::membership::NodeConnections;
-use super::{FeedBatch, FeedRecord, LedgerError};
+use super::{FeedBatch, FeedRecord, LedgerError, report_malformed};
 use crate::{Wire, encode_bytes, proto};
 
 /// How long a feed may be silent before it moves to another node.

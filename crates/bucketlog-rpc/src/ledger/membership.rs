@@ -17,8 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tonic::metadata::MetadataMap;
 
-use super::LedgerError;
-use super::client::{NodeClient, report_malformed};
+use super::{LedgerError, NodeClient, report_malformed};
 use crate::{Connector, MAX_MESSAGE_BYTES, TlsIdentity, connect_through, proto};
 
 /// The metadata key of the configuration's number. Configuration 0 has none.

@@ -12,10 +12,10 @@ mod server;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::migration::AbortReason;
-use bucketlog_proof::{BatchPosition, BucketRecord, ProviderRecord, Record, RoundValue};
+use bucketlog_proof::{BatchPosition, BucketRecord, ProviderRecord, Record, RoundValue, VerifyError};
 
 pub use audit::AuditStatus;
-pub use bucketlog_proof::migration::Custody;
+pub use bucketlog_proof::migration::BucketCountsByRole;
 pub use client::LedgerClient;
 pub use feed::{FeedCursor, FeedEvent};
 pub use membership::{LedgerDirectory, MembershipChange, MembershipStatus, MembershipStore};
@@ -94,7 +94,7 @@ pub struct ProviderEntry {
     pub record_index: u64,
     /// The position in the provider's latest anchor or heartbeat.
     pub position: Option<BatchPosition>,
-    pub custody: Custody,
+    pub custody: BucketCountsByRole,
 }
 
 /// One message of a provider's feed. A node with a live leader sends one, possibly empty, about twice a second.
@@ -118,3 +118,10 @@ pub struct FeedRecord {
 
 /// One node's view: `role` is `leader`, `follower`, `candidate` or `recovering`.
 pub use crate::proto::LedgerStatus;
+use crate::{Channel, proto};
+
+pub(super) type NodeClient = proto::ledger_client::LedgerClient<Channel>;
+
+pub(super) fn report_malformed(error: VerifyError) -> LedgerError {
+    LedgerError::Unavailable(error.to_string())
+}

@@ -17,8 +17,7 @@ use tokio_rustls::{TlsAcceptor, server};
 use super::link::LINK_PROTOCOL;
 use super::outdated::OUTDATED_DEVICE_PROTOCOL;
 use super::tunnel::TUNNEL_PROTOCOL;
-use crate::device::DEVICE_PROTOCOL;
-use crate::tls::{CRYPTO, EXTENSION_HEADER, HTTP2_PROTOCOL, SERVER_NAME, hash_binding};
+use crate::tls::{CRYPTO, DEVICE_PROTOCOL, EXTENSION_HEADER, HTTP2_PROTOCOL, SERVER_NAME, hash_binding};
 use crate::{IDENTITY_EXTENSION_OID, TlsIdentity};
 
 impl TlsIdentity {

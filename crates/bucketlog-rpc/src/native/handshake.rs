@@ -15,16 +15,16 @@ use tokio_rustls::server::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::connection::HANDSHAKE_TIMEOUT;
-use crate::device::DEVICE_PROTOCOL;
 use crate::native::admission::Resource;
 use crate::native::channel::{Socket, buffer_socket};
 use crate::native::link::LINK_PROTOCOL;
 use crate::native::outdated::OUTDATED_DEVICE_PROTOCOL;
 use crate::native::proxy_header::read_client_budget;
-use crate::native::server::get_node_source;
 use crate::native::tunnel::TUNNEL_PROTOCOL;
-use crate::tls::parse_binding;
-use crate::{ConnectionBudget, ConnectionHandler, LinkStream, Permit, Stream, TlsIdentity, TunnelRequest};
+use crate::tls::{DEVICE_PROTOCOL, RECEIPT_HINT, parse_binding};
+use crate::{
+    CallerClass, ConnectionBudget, ConnectionHandler, LinkStream, Permit, Source, Stream, TlsIdentity, TunnelRequest,
+};
 
 /// The estimated CPU time of accepting and closing one connection.
 const HANDSHAKE_COST: Duration = Duration::from_micros(200);
@@ -37,7 +37,7 @@ type HandshakeResult = Result<Accepted, Box<dyn Error + Send + Sync>>;
 
 /// Each `permit` counts the connection.
 pub(crate) enum Accepted {
-    Link(LinkStream),
+    Link(Box<LinkStream>),
     Tunnel(TunnelRequest),
     /// It needs [`Acceptor::finish_device`].
     Device {
@@ -92,21 +92,36 @@ impl<H: ConnectionHandler> Acceptor<H> {
     }
 
     async fn complete_handshake(&self, stream: TcpStream, budget: &ConnectionBudget) -> HandshakeResult {
-        stream.set_nodelay(true)?;
-        let start = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), stream).await?;
-        let [is_device, is_outdated_device, is_link, is_tunnel] =
-            [DEVICE_PROTOCOL, OUTDATED_DEVICE_PROTOCOL, LINK_PROTOCOL, TUNNEL_PROTOCOL]
-                .map(|protocol| offers_protocol(&start, protocol));
-        if is_device || is_outdated_device {
-            return self.accept_device(start, budget).await;
+        // The large values are boxed, or each refusal would copy them several times as part of its task.
+        let mut start = Box::new(Box::pin(LazyConfigAcceptor::new(rustls::server::Acceptor::default(), stream)).await?);
+        if !offers_protocol(&start, DEVICE_PROTOCOL) && !offers_protocol(&start, OUTDATED_DEVICE_PROTOCOL) {
+            return Box::pin(self.accept_other_protocol(*start, budget)).await;
         }
-        if is_link {
+        let has_receipt = offers_protocol(&start, RECEIPT_HINT);
+        let delay = if has_receipt { Some(Duration::ZERO) } else { self.handler.try_admit_device(budget.source()) };
+        let Some(delay) = delay else {
+            let overload = budget.admission().record_refusal(OverloadCause::NewDevices, Duration::ZERO);
+            start.io.write_all(&OVERLOAD_ALERT).await?;
+            return Err(overload.into());
+        };
+        start.io.set_nodelay(true)?;
+        Box::pin(self.accept_device(start, delay, budget)).await
+    }
+
+    /// Completes the handshake of a link, a tunnel or HTTP/2.
+    async fn accept_other_protocol(
+        &self,
+        start: StartHandshake<TcpStream>,
+        budget: &ConnectionBudget,
+    ) -> HandshakeResult {
+        start.io.set_nodelay(true)?;
+        if offers_protocol(&start, LINK_PROTOCOL) {
             let start = StartHandshake::from_parts(start.accepted, Stream::from(start.io));
             let stream = start.into_stream(self.default_config.clone()).await?;
             let peer = self.get_caller(stream.get_ref().1)?.ok_or("a link needs a client certificate")?;
-            return Ok(Accepted::Link(LinkStream::new(stream.into(), peer)?));
+            return Ok(Accepted::Link(LinkStream::new(stream.into(), peer)?.into()));
         }
-        if is_tunnel {
+        if offers_protocol(&start, TUNNEL_PROTOCOL) {
             let stream = start.into_stream(self.default_config.clone()).await?;
             let peer = self.get_caller(stream.get_ref().1)?.ok_or("a tunnel needs a client certificate")?;
             return Ok(Accepted::Tunnel(TunnelRequest { peer, stream: stream.into() }));
@@ -127,14 +142,14 @@ impl<H: ConnectionHandler> Acceptor<H> {
         certificate.map(|certificate| Ok(parse_binding(certificate, &self.network)?.signer)).transpose()
     }
 
-    async fn accept_device(&self, mut start: StartHandshake<TcpStream>, budget: &ConnectionBudget) -> HandshakeResult {
-        let Some(delay) = self.handler.try_admit_device() else {
-            let overload = budget.admission().record_refusal(OverloadCause::NewDevices, Duration::ZERO);
-            start.io.write_all(&OVERLOAD_ALERT).await?;
-            return Err(overload.into());
-        };
+    async fn accept_device(
+        &self,
+        start: Box<StartHandshake<TcpStream>>,
+        delay: Duration,
+        budget: &ConnectionBudget,
+    ) -> HandshakeResult {
         let overload = match budget.reserve_connection() {
-            Ok(permit) => return Ok(Accepted::Device { start: Box::new(start), delay, permit }),
+            Ok(permit) => return Ok(Accepted::Device { start, delay, permit }),
             Err(overload) => overload,
         };
         // Telling the device the cause takes a handshake, which must not delay those of admitted devices.
@@ -182,5 +197,14 @@ pub(crate) fn offers_protocol(start: &StartHandshake<TcpStream>, protocol: &[u8]
 pub async fn wait_unless_zero(delay: Duration) {
     if !delay.is_zero() {
         sleep(delay).await;
+    }
+}
+
+/// Returns the source of a `caller` that is a provider or a ledger node.
+pub(crate) fn get_node_source(handler: &impl ConnectionHandler, caller: PublicKey) -> Option<Source> {
+    match handler.classify_caller(&caller) {
+        CallerClass::Client => None,
+        CallerClass::Provider => Some(Source::Provider(caller)),
+        CallerClass::LedgerNode => Some(Source::LedgerNode(caller)),
     }
 }

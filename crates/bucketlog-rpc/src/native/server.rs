@@ -24,14 +24,15 @@ use tokio_rustls::server::TlsStream;
 use tonic::Status;
 use tonic::service::Routes;
 
+use super::handshake::get_node_source;
 use crate::connection::{CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES};
-use crate::device::DEVICE_PROTOCOL;
 use crate::native::admission::Resource;
 use crate::native::call::serve_call;
 use crate::native::channel::{KEEPALIVE_TIMEOUT, Socket};
 use crate::native::handshake::{Accepted, Acceptor, offers_protocol};
 use crate::native::outdated::refuse_device;
 use crate::native::paced_stream::PacedStream;
+use crate::tls::{DEVICE_PROTOCOL, RECEIPT_HINT};
 use crate::{Admission, AdmissionConfig, CallerClass, LinkStream, Permit, Source, TlsIdentity, TlsSocket};
 
 const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
@@ -47,6 +48,8 @@ pub struct DeviceSocket {
     pub permit: Permit,
     /// Completes when the connection must close for one of another address.
     pub eviction: BoxFuture<'static, ()>,
+    /// True if the device claims to have an overdue receipt. Nothing verifies that.
+    pub has_receipt: bool,
 }
 
 /// The parts of a listener that differ between nodes. The defaults serve only gRPC, and only to clients.
@@ -57,7 +60,9 @@ pub trait ConnectionHandler: Send + Sync + 'static {
     }
 
     /// Returns how long the handshake of a new device must wait, or `None` to refuse the device without one.
-    fn try_admit_device(&self) -> Option<Duration> {
+    ///
+    /// It does not run for a device that claims to have an overdue receipt.
+    fn try_admit_device(&self, _source: Source) -> Option<Duration> {
         Some(Duration::ZERO)
     }
 
@@ -128,7 +133,7 @@ pub async fn serve_callers(
                 }
             }
             Some((address, result)) = handshakes.join_next() => match result {
-                Ok(Accepted::Link(link)) => handler.clone().accept_link(link),
+                Ok(Accepted::Link(link)) => handler.clone().accept_link(*link),
                 Ok(Accepted::Tunnel(request)) => handler.clone().accept_tunnel(request),
                 Ok(Accepted::Device { start, delay, permit }) => {
                     connections.spawn(accept_device(start, delay, permit, acceptor.clone(), handler.clone()));
@@ -153,7 +158,7 @@ async fn accept_device<H: ConnectionHandler>(
     acceptor: Arc<Acceptor<H>>,
     handler: Arc<H>,
 ) {
-    let is_outdated = !offers_protocol(&start, DEVICE_PROTOCOL);
+    let (is_outdated, has_receipt) = (!offers_protocol(&start, DEVICE_PROTOCOL), offers_protocol(&start, RECEIPT_HINT));
     let handshake = pin!(async {
         let stream = acceptor.finish_device(start, delay).await?;
         if is_outdated {
@@ -163,7 +168,9 @@ async fn accept_device<H: ConnectionHandler>(
         Ok::<_, Box<dyn Error + Send + Sync>>(TlsSocket::new(stream.into_inner())?)
     });
     match select(watch_eviction(&permit), handshake).await {
-        Either::Right((Ok(socket), eviction)) => handler.accept_device(DeviceSocket { socket, permit, eviction }),
+        Either::Right((Ok(socket), eviction)) => {
+            handler.accept_device(DeviceSocket { socket, permit, eviction, has_receipt })
+        }
         Either::Right((Err(error), _)) => tracing::debug!(%error, "a device's handshake failed"),
         Either::Left(_) => {}
     }
@@ -178,15 +185,6 @@ fn watch_eviction(permit: &Permit) -> BoxFuture<'static, ()> {
 pub fn get_caller<T>(request: &tonic::Request<T>) -> Result<PublicKey, Status> {
     let caller = request.extensions().get::<Caller>();
     caller.map(|caller| caller.0).ok_or_else(|| Status::unauthenticated("the connection has no client certificate"))
-}
-
-/// Returns the source of a `caller` that is a provider or a ledger node.
-pub(crate) fn get_node_source(handler: &impl ConnectionHandler, caller: PublicKey) -> Option<Source> {
-    match handler.classify_caller(&caller) {
-        CallerClass::Client => None,
-        CallerClass::Provider => Some(Source::Provider(caller)),
-        CallerClass::LedgerNode => Some(Source::LedgerNode(caller)),
-    }
 }
 
 /// Waits out errors such as a lack of file descriptors.
@@ -298,21 +296,21 @@ mod tests {
     struct PacingHandler(Mutex<AdmissionController<Source>>, tokio::time::Instant);
 
     impl ConnectionHandler for PacingHandler {
-        fn try_admit_device(&self) -> Option<Duration> {
-            self.0.lock().try_admit_device(self.1.elapsed().as_micros() as u64).map(Duration::from_micros)
+        fn try_admit_device(&self, source: Source) -> Option<Duration> {
+            self.0.lock().try_admit_device(source, self.1.elapsed().as_micros() as u64).map(Duration::from_micros)
         }
     }
 
     struct RefusingHandler;
 
     impl ConnectionHandler for RefusingHandler {
-        fn try_admit_device(&self) -> Option<Duration> {
+        fn try_admit_device(&self, _: Source) -> Option<Duration> {
             None
         }
     }
 
     #[tokio::test]
-    async fn refused_device_learns_of_the_overload_and_a_link_is_still_accepted() {
+    async fn refused_device_learns_of_the_overload_and_a_receipt_or_a_link_is_still_accepted() {
         let (identity, listener) =
             (TlsIdentity::generate(NetworkId([1; 32])), bind_listener(([127, 0, 0, 1], 0).into()).unwrap());
         let (address, admission) = (listener.local_addr().unwrap(), Admission::new(&AdmissionConfig::default(), 1));
@@ -321,6 +319,11 @@ mod tests {
             let result = DeviceConnector::new(identity.network()).connect(stream, identity.public_key()).await;
             assert_eq!(result.unwrap_err().kind(), io::ErrorKind::ResourceBusy);
             assert_eq!(admission.list_recent_causes(), ["new_devices"]);
+            let (connector, provider) = (DeviceConnector::new(identity.network()), identity.public_key());
+            for has_receipt in [true, false] {
+                let stream = TcpStream::connect(address).await.unwrap();
+                assert_eq!(connector.connect_with_hint(stream, provider, has_receipt).await.is_ok(), has_receipt);
+            }
             assert!(LinkStream::connect(&identity, &address.to_string(), identity.public_key()).await.is_ok());
         };
         let serve =

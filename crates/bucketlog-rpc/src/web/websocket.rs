@@ -7,12 +7,12 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bucketlog_runtime::time::timeout;
-use bucketlog_runtime::{JoinHandle, spawn};
+use bucketlog_runtime::{JoinHandle, free_buffer, spawn};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use js_sys::Promise;
+use js_sys::{Promise, Uint8Array};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use wasm_bindgen::prelude::*;
@@ -40,7 +40,7 @@ extern "C" {
     #[wasm_bindgen(method, getter, js_name = closeReason)]
     fn get_close_reason(this: &RelaySocket) -> Option<String>;
     #[wasm_bindgen(method, js_name = takeMessage)]
-    fn take_message(this: &RelaySocket) -> Option<Vec<u8>>;
+    fn take_message(this: &RelaySocket) -> Option<Uint8Array>;
     #[wasm_bindgen(method, js_name = trySend)]
     fn try_send(this: &RelaySocket, bytes: &[u8]) -> bool;
     #[wasm_bindgen(method, js_name = waitForEvent)]
@@ -163,7 +163,8 @@ impl AsyncRead for WebSocketStream {
                     if !stream.has_answer {
                         stream.order.lock().record_answer(&stream.address, stream.relay_index);
                     }
-                    (stream.unread, stream.has_answer, stream.is_waiting) = (message.into(), true, false);
+                    (stream.unread, stream.has_answer, stream.is_waiting) = (message.to_vec().into(), true, false);
+                    free_buffer(&message);
                 }
                 None => {
                     stream.check_open()?;

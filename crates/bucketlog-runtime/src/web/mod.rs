@@ -9,6 +9,15 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{AbortHandle, abortable};
+use wasm_bindgen::prelude::*;
+
+#[wasm_bindgen(module = "/src/web/buffer.js")]
+extern "C" {
+    /// Frees the buffer of the typed array `view`, which nothing may use afterwards. The garbage collector would let
+    /// about 64 MB of such buffers accumulate.
+    #[wasm_bindgen(js_name = freeBuffer)]
+    pub fn free_buffer(view: &JsValue);
+}
 
 /// The task was aborted.
 #[derive(Debug, thiserror::Error)]

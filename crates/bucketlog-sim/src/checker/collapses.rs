@@ -1,4 +1,4 @@
-//! The checks of collapse entries, which follow the definitions in `docs/deletion.md` over the whole history.
+//! The checks of collapse entries, which follow the definitions in `crates/bucketlog-protocol/src/collapse.md` over the whole history.
 
 use std::ops::Range;
 

@@ -53,6 +53,7 @@ struct Link {
     decoder: FrameDecoder,
     /// While the handshake lasts: the time of its next packet, and its deadline.
     handshake_us: Option<(u64, u64)>,
+    has_receipt: bool,
     /// By the core's request ID. Each push is the reply to its own packet, so pushes keep their order.
     subscriptions: BTreeMap<u64, Subscription>,
 }
@@ -117,12 +118,14 @@ impl Device {
         self.core.handle_timeout(now);
         while let Some(output) = self.core.poll_output() {
             match output {
-                Output::Connect { connection, provider } => {
+                Output::Connect { connection, provider, has_receipt } => {
                     let (provider, decoder) =
                         (env.topology.get_provider_index(&provider), FrameDecoder::new(MAX_REQUEST_BYTES));
                     let handshake_us = Some((env.now_us, env.now_us + HANDSHAKE_TIMEOUT_US));
-                    self.links
-                        .insert(connection, Link { provider, decoder, handshake_us, subscriptions: BTreeMap::new() });
+                    self.links.insert(
+                        connection,
+                        Link { provider, decoder, handshake_us, has_receipt, subscriptions: BTreeMap::new() },
+                    );
                 }
                 Output::Transmit { connection, bytes } => self.send_frames(connection, &bytes, env),
                 Output::Close { connection } => drop(self.links.remove(&connection)),
@@ -229,7 +232,7 @@ impl Device {
                 }
                 Request::Locate { bucket, epoch } => Packet::Lookup { request_id, bucket, epoch },
                 Request::Checkpoint(signed) => Packet::Checkpoint(signed),
-                Request::Ping => Packet::Ping { request_id, is_handshake: false },
+                Request::Ping => Packet::Ping { request_id, is_handshake: false, has_receipt: false },
                 request => unreachable!("no simulated operation sends {request:?}"),
             };
             self.send_packet(recipient, packet, env);
@@ -262,12 +265,12 @@ impl Device {
         for (connection, link) in &mut self.links {
             if let Some((send_us, _)) = link.handshake_us.as_mut().filter(|(send_us, _)| *send_us <= env.now_us) {
                 *send_us += HANDSHAKE_RETRY_US;
-                due.push((*connection, Node::Provider(link.provider)));
+                due.push((*connection, Node::Provider(link.provider), link.has_receipt));
             }
         }
-        for (connection, recipient) in due {
+        for (connection, recipient, has_receipt) in due {
             let request_id = self.add_call(Call::Handshake(connection));
-            self.send_packet(recipient, Packet::Ping { request_id, is_handshake: true }, env);
+            self.send_packet(recipient, Packet::Ping { request_id, is_handshake: true, has_receipt }, env);
         }
     }
 

@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 
 use bucketlog_proof::{Digest, RoundValue, WindowConfig};
-use bucketlog_protocol::{Input, ShardConfig};
+use bucketlog_protocol::{Input, Message, RequestToken, ShardConfig};
 use bucketlog_sim::Cluster;
+use bucketlog_sim::adversary::Adversary;
 use bucketlog_sim::client::{Operation, WriteOptions};
 use bucketlog_sim::cpu::CpuCosts;
 use bucketlog_sim::packet::{Node, Packet};
 use bucketlog_sim::random::Random;
 use bucketlog_sim::topology::Topology;
 
-use crate::script::{A, SECOND_US, Script, X};
+use crate::script::{A, EXCHANGE_US, SECOND_US, Script, X};
 
 const PROVIDER_COUNT: usize = 6;
 const BUCKET_COUNT: usize = 600;
@@ -104,25 +105,37 @@ fn three_times_the_capacity_costs_only_the_excess() {
     assert!(finish_requests(&mut cluster, 30 * SECOND_US));
 }
 
-/// Starts `rate` new devices per second. Each reads a fresh head, and writes 4 times, one second apart.
-///
-/// Returns the counts of the last half, and the longest that a write with a receipt was unfinished, in seconds.
-fn run_sessions(rate: usize, duration_s: usize) -> (Counts, usize) {
+fn start_device_cluster() -> Cluster {
     let topology = Topology::new(3, &[[0, 1, 2]; BUCKET_COUNT], WindowConfig::default());
     let mut cluster = Cluster::start(topology, ShardConfig::default(), Random::from_seed(0));
     for provider in &mut cluster.providers {
         provider.conditions.cpu = CpuCosts { packet_us: 40, signature_us: 200, handshake_us: 2_000 };
     }
     cluster.run_for(SECOND_US);
+    cluster
+}
+
+/// Starts device `index` of `rate` per second, and runs until the next one is due.
+///
+/// Each device reads a fresh head, and writes 4 times, one second apart.
+fn start_session(cluster: &mut Cluster, index: usize, rate: usize) {
+    let get_bucket = |cluster: &Cluster, client: usize| cluster.env.topology.buckets[client % BUCKET_COUNT].id;
+    cluster.start_read(index, get_bucket(cluster, index), false);
+    for client in (0..4).filter_map(|age_s| index.checked_sub(age_s * rate)) {
+        let entry = cluster.create_entry(get_bucket(cluster, client));
+        cluster.start_write(entry, WriteOptions { client, ..WriteOptions::default() });
+    }
+    cluster.run_for(SECOND_US / rate as u64);
+}
+
+/// Starts `rate` new devices per second.
+///
+/// Returns the counts of the last half, and the longest that a write with a receipt was unfinished, in seconds.
+fn run_sessions(rate: usize, duration_s: usize) -> (Counts, usize) {
+    let mut cluster = start_device_cluster();
     let (mut before, mut receipt_ages_s) = ([0; 3], BTreeMap::<usize, usize>::new());
     for index in 0..rate * duration_s {
-        let get_bucket = |cluster: &Cluster, client: usize| cluster.env.topology.buckets[client % BUCKET_COUNT].id;
-        cluster.start_read(index, get_bucket(&cluster, index), false);
-        for client in (0..4).filter_map(|age_s| index.checked_sub(age_s * rate)) {
-            let entry = cluster.create_entry(get_bucket(&cluster, client));
-            cluster.start_write(entry, WriteOptions { client, ..WriteOptions::default() });
-        }
-        cluster.run_for(SECOND_US / rate as u64);
+        start_session(&mut cluster, index, rate);
         if index == rate * duration_s / 2 {
             before = count_rounds(&cluster);
         }
@@ -152,6 +165,39 @@ fn three_times_the_capacity_in_new_devices_costs_only_the_excess() {
     assert!(max_receipt_age_s <= 3, "a receipt is {max_receipt_age_s} s old");
 }
 
+/// Provider 0 sends receipts whose proposals never leave it, and loses power. The others refuse most new devices.
+#[test]
+fn devices_with_receipts_of_a_failed_primary_are_admitted_during_an_overload() {
+    const RATE: usize = 800;
+    let mut cluster = start_device_cluster();
+    let mut indexes = 0..;
+    let mut run_overload = |cluster: &mut Cluster, session_count: usize| {
+        indexes.by_ref().take(session_count).for_each(|index| start_session(cluster, index, RATE));
+    };
+    cluster.env.network.filter = Some(Box::new(|envelope| {
+        !matches!((envelope.sender, envelope.recipient), (Node::Provider(0), Node::Provider(_) | Node::Ledger))
+    }));
+    let start_write = |index: usize| {
+        let entry = cluster.create_entry(cluster.env.topology.buckets[index].id);
+        let options = WriteOptions { client: 1_000_000 + index, first_provider: Some(0), ..WriteOptions::default() };
+        cluster.start_write(entry, options)
+    };
+    let request_indexes = Vec::from_iter((0..20).map(start_write));
+    cluster.run_for(100_000);
+    cluster.cut_power(0);
+    // The devices reach the other primaries only once the overload has begun.
+    cluster.env.network.filter = Some(Box::new(|envelope| !matches!(envelope.sender, Node::Client(1_000_000..))));
+    run_overload(&mut cluster, 2 * RATE);
+    for request in request_indexes.iter().map(|index| &cluster.clients.requests[*index]) {
+        let has_receipt = matches!(&request.operation, Operation::Write(write) if !write.receipts.is_empty());
+        assert!(has_receipt && request.outcome.is_none(), "client {} does not wait with a receipt", request.client);
+    }
+    cluster.env.network.filter = None;
+    run_overload(&mut cluster, 6 * RATE);
+    let unsaved_count = request_indexes.iter().filter(|index| cluster.get_outcome(**index).is_none()).count();
+    assert_eq!(unsaved_count, 0, "writes are unsaved 8 s after their receipts");
+}
+
 #[test]
 fn backlog_of_one_client_causes_fewer_retries_than_writes() {
     const WRITE_COUNT: u64 = 4000;
@@ -166,6 +212,27 @@ fn backlog_of_one_client_causes_fewer_retries_than_writes() {
     }
     assert!(finish_requests(&mut cluster, 30 * SECOND_US));
     assert!(cluster.clients.retry_count <= WRITE_COUNT, "{} retries", cluster.clients.retry_count);
+}
+
+#[test]
+fn queue_that_is_full_for_clients_accepts_a_forwarded_entry() {
+    let mut script = Script::start_with_config(ShardConfig { max_queued_entries: 4, ..ShardConfig::default() });
+    script.adversary = Some(Adversary { index: X, withhold_probability: 1.0, ..Adversary::default() });
+    script.drop_packets(|envelope| envelope.sender == Node::Provider(A));
+    let count_queued = |script: &Script| {
+        script.providers[A].process.as_ref().expect("provider A is running").shard.get_statistics().queued_entry_count
+    };
+    // One bucket may take half of the queue, so the third write is refused.
+    for (request_id, expected_count) in (0..).zip([1, 2, 2]) {
+        let (token, entry) = (RequestToken { connection_id: 0, request_id }, script.create_entry());
+        script.send_input(A, Input::Append { token, entry, authenticators: Default::default() });
+        script.run_for(EXCHANGE_US);
+        assert_eq!(count_queued(&script), expected_count);
+    }
+    let (bucket, entries) = (script.bucket, vec![script.create_entry()]);
+    script.get_forger().send_message(A, Message::Forward { bucket, entries, authenticators: Vec::new() });
+    script.run_for(EXCHANGE_US / 2);
+    assert_eq!(count_queued(&script), 3);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Fills a store, counts its I/O, and extrapolates to a full provider. `docs/storage.md` has the commands and their results.
+//! Fills a store, counts its I/O, and extrapolates to a full provider. `journal/storage-scale.md` has the commands.
 //!
 //! A flush holds as many entries as with blobs of 30 KB, whatever `--blob-bytes` is.
 
@@ -16,7 +16,7 @@ use bucketlog_proof::{BucketId, Checkpoint, Digest, NetworkId};
 use bucketlog_protocol::leader::get_shard_index;
 use bucketlog_protocol::{LogReader, Storage};
 use bucketlog_store::platform::NativePlatform;
-use bucketlog_store::{ScrubCursor, Store, StoreConfig};
+use bucketlog_store::{ScrubCursor, ScrubStep, Store, StoreConfig};
 use clap::Parser;
 
 use self::disks::{CountedPlatform, Counts, Disks, FileKind};
@@ -32,6 +32,8 @@ const FULL_WRITE_BYTES: u64 = 31_700;
 const DAY_SECONDS: f64 = 86_400.0;
 /// Ten times the default rate of audits.
 const AUDITS_PER_SECOND: f64 = 40.0;
+/// The bytes of a full provider's data directory amid deletions, and of each of its bulk disks.
+const FULL_SCRUB_BYTES: [f64; 2] = [4e12, 45e12 / FULL_DISK_COUNT];
 const SAMPLE_COUNT: usize = 500;
 const ALL_KINDS: [FileKind; 4] = [FileKind::Index, FileKind::Journal, FileKind::Footer, FileKind::Bulk];
 
@@ -60,6 +62,10 @@ struct Options {
     /// Time saves for this long in an empty store without compaction, and in the full one while it is scrubbed.
     #[arg(long, default_value_t = 0)]
     save_seconds: u64,
+    /// Meanwhile scrub the journal and the bulk disks at the rates of a full provider's weekly pass, and not as fast as their
+    /// budgets allow.
+    #[arg(long)]
+    weekly_scrub: bool,
     /// The parent of the temporary data directory.
     #[arg(long, default_value = env!("CARGO_TARGET_TMPDIR"))]
     directory: PathBuf,
@@ -81,9 +87,8 @@ struct Machine {
 
 fn main() {
     let options = Options::parse();
-    let save_duration = Duration::from_secs(options.save_seconds);
     if options.save_seconds > 0 {
-        Machine::new(&options, false).measure_saves("empty store", save_duration);
+        Machine::new(&options, false).measure_saves("empty store", &options);
     }
     let (mut machine, mut entry_count) = (Machine::new(&options, true), 0);
     for &next_count in &options.entries {
@@ -100,7 +105,7 @@ fn main() {
         machine.measure_disk_time(entry_count, options.replacements);
     }
     if options.save_seconds > 0 {
-        machine.measure_saves("full store", save_duration);
+        machine.measure_saves("full store", &options);
     }
     machine.measure_restart();
 }
@@ -304,7 +309,8 @@ impl Machine {
         );
     }
 
-    fn measure_saves(&mut self, name: &str, duration: Duration) {
+    fn measure_saves(&mut self, name: &str, options: &Options) {
+        let duration = Duration::from_secs(options.save_seconds);
         let (store, config, is_done, previous) = (&self.store, &self.config, AtomicBool::new(false), self.get_counts());
         let latencies = thread::scope(|scope| {
             scope.spawn(|| {
@@ -312,7 +318,16 @@ impl Machine {
                     store.update_footers().unwrap().is_none().then(|| thread::sleep(Duration::from_secs(1)));
                 }
             });
-            if store.get_statistics().entry_count > 0 {
+            let is_full = store.get_statistics().entry_count > 0;
+            if is_full && options.weekly_scrub {
+                let (mut cursor, is_done) = (ScrubCursor::default(), &is_done);
+                let scrub_journal = move || store.scrub_entries(&mut cursor, 8 << 20).unwrap();
+                scope.spawn(move || scrub_weekly(FULL_SCRUB_BYTES[0], is_done, scrub_journal));
+                for disk_index in 0..config.extra_directories.len() {
+                    let scrub_disk = move || store.scrub_blobs(disk_index).unwrap();
+                    scope.spawn(move || scrub_weekly(FULL_SCRUB_BYTES[1], is_done, scrub_disk));
+                }
+            } else if is_full {
                 scope.spawn(|| {
                     while !is_done.load(Relaxed) {
                         scrub_store(store, config, &is_done);
@@ -323,8 +338,11 @@ impl Machine {
             is_done.store(true, Relaxed);
             latencies
         });
-        let [median, p99, p999] = [500, 990, 999].map(|rank| latencies[latencies.len() * rank / 1000]);
-        println!("\nsaves in the {name}: p50 {median:.2?}, p99 {p99:.2?}, p99.9 {p999:.2?}");
+        println!();
+        for (part, latencies) in ["saves", "calls", "syncs"].into_iter().zip(latencies) {
+            let [median, p99, p999] = [500, 990, 999].map(|rank| latencies[latencies.len() * rank / 1000]);
+            println!("{part} in the {name}: p50 {median:.2?}, p99 {p99:.2?}, p99.9 {p999:.2?}");
+        }
         self.print_counts("second", previous, duration.as_secs_f64());
     }
 
@@ -378,6 +396,18 @@ fn scrub_store(store: &Store, config: &StoreConfig, is_done: &AtomicBool) {
     while !is_done.load(Relaxed) && store.update_footers().unwrap().is_some() {}
     for disk_index in 0..config.extra_directories.len() {
         while !is_done.load(Relaxed) && !store.scrub_blobs(disk_index).unwrap().is_pass_complete {}
+    }
+}
+
+/// Repeats `run_step` at the rate that reads `pass_bytes` in a week, until `is_done` is set.
+fn scrub_weekly(pass_bytes: f64, is_done: &AtomicBool, mut run_step: impl FnMut() -> ScrubStep) {
+    let (start_time, mut byte_count) = (Instant::now(), 0);
+    while !is_done.load(Relaxed) {
+        if byte_count as f64 <= pass_bytes * start_time.elapsed().as_secs_f64() / (7.0 * DAY_SECONDS) {
+            let step = run_step();
+            byte_count += step.byte_count + step.index_bytes;
+        }
+        thread::sleep(Duration::from_millis(100));
     }
 }
 

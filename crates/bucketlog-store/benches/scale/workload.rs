@@ -59,22 +59,27 @@ impl Writer {
         self.save_entry(entry, self.template.entry.blob.len() as u64);
     }
 
-    /// Offers `WRITES_PER_SECOND` blobs and as many deletions, and returns the sorted times from each batch's scheduled start until
-    /// it is durable.
-    pub fn measure_saves(&mut self, duration: Duration) -> Vec<Duration> {
+    /// Offers `WRITES_PER_SECOND` blobs and as many deletions, and returns the sorted times of the batches: from the scheduled
+    /// start until durable, of the store's calls, and of the sync.
+    pub fn measure_saves(&mut self, duration: Duration) -> [Vec<Duration>; 3] {
         let (start_time, batch_count) = (Instant::now(), duration.div_duration_f64(BATCH_INTERVAL) as u32);
-        let mut latencies = Vec::from_iter((0..batch_count).map(|batch_index| {
+        let latencies = Vec::from_iter((0..batch_count).map(|batch_index| {
             let batch_time = start_time + BATCH_INTERVAL * batch_index;
             thread::sleep(batch_time.saturating_duration_since(Instant::now()));
+            let call_time = Instant::now();
             for _ in 0..(BATCH_INTERVAL.as_secs_f64() * WRITES_PER_SECOND as f64) as u32 {
                 self.save_blob(true);
                 self.delete_blob();
             }
+            let sync_time = Instant::now();
             self.store.sync_journal().unwrap();
-            batch_time.elapsed()
+            [batch_time.elapsed(), sync_time - call_time, sync_time.elapsed()]
         }));
-        latencies.sort_unstable();
-        latencies
+        std::array::from_fn(|index| {
+            let mut durations = Vec::from_iter(latencies.iter().map(|latency| latency[index]));
+            durations.sort_unstable();
+            durations
+        })
     }
 
     /// Returns the entry's sequence number. It writes no votes, which compaction drops and the index never sees.

@@ -11,7 +11,7 @@ use crate::StoreConfig;
 use crate::budget::DiskBudget;
 use crate::disks::{BULK_NAME, ID_FILE_NAME, list_copy_names};
 use crate::maintenance::Signal;
-use crate::platform::{Caching, Directory, FileReader, Platform, check_disk_access};
+use crate::platform::{Caching, Directory, FileReader, Platform, check_bulk_access};
 use crate::progress::{is_data_unreadable, is_disk_full};
 
 /// The most reads in progress, and so the most threads that a hung disk can block.
@@ -53,6 +53,8 @@ pub(super) struct Health {
     /// True if the next listing removes those files.
     pub is_foreign_removal_due: bool,
     pub error_count: u64,
+    /// The `error_count` when the disk last passed [`BulkDisk::check_reads`].
+    checked_error_count: u64,
     /// The time of the last error of a write or a check, and its message.
     pub failure: Option<(Instant, String)>,
     /// The time of the worker's last progress, while it uses the disk.
@@ -125,12 +127,24 @@ impl BulkDisk {
         list_copy_names(ID_FILE_NAME).into_iter().any(|name| read_file(name).is_ok())
     }
 
+    /// Fails if the disk has had an error and now answers no read. The kernel answers the other checks from its caches.
+    pub(super) fn check_reads(&self) -> io::Result<()> {
+        let health = self.health.lock();
+        let (error_count, checked_error_count) = (health.error_count, health.checked_error_count);
+        drop(health);
+        if error_count > checked_error_count && !self.is_readable() {
+            return Err(io::Error::other(format!("cannot read {ID_FILE_NAME} or its copy")));
+        }
+        self.health.lock().checked_error_count = error_count;
+        Ok(())
+    }
+
     /// Runs `read` on a thread of its own, so that a disk that hangs blocks no thread that also serves the other disks.
     pub(super) fn run_read<T: Send + 'static>(
         &self,
         read: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        check_disk_access()?;
+        check_bulk_access()?;
         let result = if self.platform.has_threads() { self.spawn_read(read) } else { read() };
         self.health.lock().error_count += u64::from(result.as_ref().is_err_and(|error| !is_data_unreadable(error)));
         result

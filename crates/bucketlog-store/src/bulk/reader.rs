@@ -16,7 +16,7 @@ use super::tables::ExtentCursor;
 use crate::index::{BucketKey, EntryRow};
 use crate::journal::frame::RecordKind;
 use crate::journal::verify_record;
-use crate::platform::{FileReader, check_disk_access};
+use crate::platform::{FileReader, check_bulk_access};
 use crate::progress::{is_data_unreadable, is_device_error};
 use crate::store::Shared;
 
@@ -167,7 +167,7 @@ impl Shared {
         id: u64,
         read: impl FnOnce(&dyn FileReader) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        check_disk_access()?;
+        check_bulk_access()?;
         let disk = self.find_segment_disk(id).ok_or(io::ErrorKind::NotFound)?;
         let file =
             self.bulk.open_files.get_or_insert_with(&id, || disk.open_file(get_file_name(id, SEGMENT_EXTENSION)))?;

@@ -106,6 +106,7 @@ impl Shared {
             health.is_draining = is_draining;
             (health.is_listed, health.is_journal_gone)
         };
+        disk.check_reads()?;
         if !is_listed {
             self.list_disk(disk)?;
         }

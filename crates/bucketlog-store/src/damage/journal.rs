@@ -134,8 +134,10 @@ impl Shared {
             let may_be_outage = check.has_read_errors && now - status.first_time < MIN_UNREADABLE_DURATION;
             let is_complete = check.step.damaged.is_empty() && !may_be_outage && check.unreadable_start.is_none();
             status.check_time = (!is_complete).then(|| status.check_time.unwrap_or(now));
-            if !is_complete || check.needs_rewrite {
-                ranges.insert(damaged.start.max(start), DamagedRange { end: check.end, status });
+            // A read can fail exactly at `check.end`, and `request_checks` cannot advance past an empty range.
+            let damage_start = damaged.start.max(start);
+            if damage_start < check.end && (!is_complete || check.needs_rewrite) {
+                ranges.insert(damage_start, DamagedRange { end: check.end, status });
             }
             drop(ranges);
             if is_new {
@@ -209,4 +211,36 @@ fn remove_ranges(ranges: &mut BTreeMap<u64, DamagedRange>, positions: Range<u64>
         }
     }
     overlapping.into_iter().next().map(|(_, range)| range.status)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use bucketlog_proof::{NetworkId, PublicKey};
+
+    use super::*;
+    use crate::StoreConfig;
+
+    #[test]
+    fn read_error_at_the_end_of_a_checked_range_requests_the_next_check() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(StoreConfig::new(directory.path(), NetworkId([1; 32]), PublicKey([2; 32]))).unwrap();
+        let journal_end = store.shared.journal.progress.get_durable_sequence();
+        let end = journal_end / 2;
+        let check = JournalCheck {
+            end,
+            damaged_positions: Some(end..journal_end),
+            has_read_errors: true,
+            unreadable_start: Some(end),
+            ..JournalCheck::default()
+        };
+        let (sender, receiver) = mpsc::channel();
+        std::thread::spawn(move || {
+            store.shared.record_check(0, &check);
+            let ranges = store.shared.damage.ranges.lock();
+            sender.send(Vec::from_iter(ranges.iter().map(|(&start, range)| (start, range.end)))).unwrap();
+        });
+        assert_eq!(receiver.recv_timeout(Duration::from_secs(30)), Ok(vec![(end, journal_end)]));
+    }
 }

@@ -20,6 +20,7 @@ use crate::progress::{is_data_unreadable, is_device_error};
 const DIRECTORY_NAME: &str = "journal-parity";
 /// The parity adds 1.6% to the journal's writes.
 const STRIPE_BYTES: u64 = 256 << 10;
+const CACHE_LINE_BYTES: usize = 64;
 const SLOT_BYTES: usize = 16 + BLOCK_BYTES;
 
 type Block = [u8; BLOCK_BYTES];
@@ -142,6 +143,10 @@ impl ParityWriter {
     /// Adds whole blocks at `offset` of the file, which follow the previous ones.
     fn add_blocks(&mut self, offset: u64, bytes: &[u8]) {
         for (offset, block) in (offset..).step_by(BLOCK_BYTES).zip(bytes.as_chunks().0) {
+            // Other threads have written the batch, and the hardware's prefetcher stops at the end of each page.
+            for next_offset in (BLOCK_BYTES..2 * BLOCK_BYTES).step_by(CACHE_LINE_BYTES) {
+                branches::prefetch_read_data::<u8, 0>(block.as_ptr().wrapping_add(next_offset));
+            }
             if offset.is_multiple_of(STRIPE_BYTES) {
                 self.slots.push(Slot { block_count: 0, checksum: 0, sum: [0; _] });
             }

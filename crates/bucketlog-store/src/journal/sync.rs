@@ -90,7 +90,8 @@ impl Journal {
     pub fn run_syncs(&self, count_pending_buckets: impl Fn() -> usize, handle_low_space: impl Fn()) {
         let Some(worker) = &mut *self.sync_worker.lock() else { return };
         let mut pacer = SyncPacer::new(worker.config.max_sync_delay);
-        while let Some(batch) = worker.wait_for_batch(self, &handle_low_space) {
+        let mut earliest_time = Instant::now();
+        while let Some(batch) = worker.wait_for_batch(self, earliest_time, &handle_low_space) {
             let (start_time, batch_bytes) = (Instant::now(), batch.get_end() - batch.start);
             drop(batch);
             while worker.commit_batch(self).is_err() {
@@ -99,8 +100,7 @@ impl Journal {
                 }
                 std::thread::sleep(SYNC_INTERVAL);
             }
-            let interval = pacer.get_interval(start_time, batch_bytes, &count_pending_buckets);
-            std::thread::sleep(interval.saturating_sub(start_time.elapsed()));
+            earliest_time = start_time + pacer.get_interval(start_time, batch_bytes, &count_pending_buckets);
         }
     }
 
@@ -122,8 +122,14 @@ impl Journal {
 }
 
 impl SyncWorker {
-    /// Closes the open batch once it is due, or returns `None` when the journal is closed and empty.
-    fn wait_for_batch(&mut self, journal: &Journal, handle_low_space: &dyn Fn()) -> Option<Arc<Batch>> {
+    /// Closes the open batch once it is due and `earliest_time` has passed, or returns `None` when the journal is closed and
+    /// empty.
+    fn wait_for_batch(
+        &mut self,
+        journal: &Journal,
+        earliest_time: Instant,
+        handle_low_space: &dyn Fn(),
+    ) -> Option<Arc<Batch>> {
         let mut queue = journal.queue.lock();
         let mut is_timer_expired = false;
         loop {
@@ -132,6 +138,10 @@ impl SyncWorker {
             }
             if !queue.open_batch.buffer.as_slice().is_empty() || self.needs_trailer {
                 if queue.is_sync_requested || queue.is_closing || is_timer_expired {
+                    // A paced worker's request comes later than that time, so this thread wakes only once for it.
+                    if let Some(delay) = earliest_time.checked_duration_since(Instant::now()) {
+                        MutexGuard::unlocked(&mut queue, || std::thread::sleep(delay));
+                    }
                     return Some(self.close_batch(journal, &mut queue));
                 }
                 is_timer_expired = journal.work_available.wait_for(&mut queue, SYNC_INTERVAL).timed_out();

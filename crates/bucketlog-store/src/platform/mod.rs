@@ -4,8 +4,8 @@
 //! it cannot reach a volume that was mounted over that path later.
 
 mod interceptor;
-mod memory_only;
 mod native;
+mod read_scope;
 mod simulated;
 
 use std::fmt::Debug;
@@ -17,11 +17,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 pub use self::interceptor::{Interceptor, intercept_platform};
-pub(crate) use self::memory_only::check_disk_access;
-pub use self::memory_only::read_from_memory;
 #[cfg(feature = "fuzzing")]
 pub(crate) use self::native::NativeFile;
 pub use self::native::NativePlatform;
+pub(crate) use self::read_scope::{check_bulk_access, check_disk_access};
+pub use self::read_scope::{read_from_memory, read_without_moved_blobs};
 pub use self::simulated::{Fault, IoCounts, SimulatedPlatform};
 
 pub trait Platform: Debug + Send + Sync {

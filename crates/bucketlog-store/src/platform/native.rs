@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rustix::fs::{AtFlags, Mode, OFlags};
 use rustix::io::Errno;
 
-use super::memory_only::{check_disk_access, is_memory_only};
+use super::read_scope::{check_disk_access, is_memory_only};
 use super::{Caching, Directory, FileReader, FileWriter, LockGuard, Platform};
 use crate::journal::batch::{BLOCK_BYTES, BUFFER_ALIGNMENT};
 use crate::progress::is_disk_full;
@@ -61,7 +61,13 @@ impl NativeDirectory {
 
     fn open_file(&self, name: &str, flags: OFlags) -> io::Result<File> {
         check_disk_access()?;
-        Ok(rustix::fs::openat(&self.file, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
+        match rustix::fs::openat(&self.file, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666)) {
+            // Callers match other errors by their number, which a message would replace.
+            Err(error @ Errno::ACCESS) => {
+                Err(io::Error::new(error.kind(), format!("{:?}: {error}", self.path.join(name))))
+            }
+            result => Ok(result?.into()),
+        }
     }
 
     fn open_native_file(&self, name: &str, flags: OFlags, caching: Caching) -> io::Result<Box<NativeFile>> {

@@ -141,6 +141,24 @@ fn blobs_leave_the_journal_and_a_rebuild_reads_no_bulk_segment() {
 }
 
 #[test]
+fn moved_blobs_leave_the_journal_before_an_old_segment_is_compacted_again() {
+    let machine = Machine::new();
+    let (mut store, mut old_buckets) = machine.fill_and_move(64);
+    old_buckets.iter_mut().for_each(|bucket| bucket.delete_log(&mut store).unwrap());
+    let (mut buckets, moved_bytes) =
+        (Vec::from_iter((8..16).map(ModelBucket::new)), store.get_statistics().moved_bytes);
+    save_rounds(&mut store, &mut buckets, 96);
+    let other_tasks = BackgroundTask::ALL.into_iter().filter(|task| *task != BackgroundTask::CompactJournal);
+    while other_tasks.clone().filter(|task| store.run_task(*task).unwrap()).count() > 0 {}
+    let statistics = store.get_statistics();
+    assert!(statistics.moved_bytes > moved_bytes);
+    while store.get_statistics().compacted_bytes == statistics.compacted_bytes {
+        assert!(store.run_task(BackgroundTask::CompactJournal).unwrap());
+    }
+    assert_eq!(machine.count_copies("/fast", &buckets[0].entries[0].blob), 0);
+}
+
+#[test]
 fn store_with_one_disk_writes_a_blob_once() {
     let mut machine = Machine::new();
     machine.config.extra_directories.clear();
@@ -308,6 +326,22 @@ fn read_from_memory_never_waits_for_a_bulk_disk() {
     assert!(bucketlog_store::platform::read_from_memory(|| store.read_entries(&buckets[0].id, 0..1, 0)).is_none());
     assert_eq!(machine.sum_bulk_counts(|counts| counts.read_count), read_count);
     assert_eq!(store.get_statistics().damaged_entry_count, 0);
+}
+
+#[test]
+fn disk_that_answers_no_read_stays_failed_and_one_with_a_bad_sector_is_healthy() {
+    let machine = Machine::new();
+    let (store, buckets) = machine.fill_and_move(32);
+    // The kernel still answers for the names and the free space.
+    for (path, bytes) in machine.list_files("/bulk-1") {
+        machine.platform.add_bad_sectors(&path, 0..bytes.len());
+    }
+    machine.platform.add_bad_sectors(&machine.list_files("/bulk-2/bulk")[0].0, 5120..5632);
+    assert!(list_damaged_entries(&store, &buckets).len() > 1);
+    for _ in 0..2 {
+        machine.finish_tasks(&store);
+        assert_eq!(list_states(&store)[1..], [DiskState::Failed, DiskState::Healthy, DiskState::Healthy]);
+    }
 }
 
 #[test]

@@ -156,3 +156,23 @@ fn scrub_finds_a_bad_sector_that_the_page_cache_hides() {
     store.compact_journal().unwrap();
     assert_eq!(list_damaged(), [(bucket.id, 0)]);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn denied_access_names_the_file() {
+    use std::os::unix::fs::PermissionsExt;
+
+    use bucketlog_store::platform::{NativePlatform, Platform};
+
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let path = temporary_directory.path().join("0.segment");
+    std::fs::File::create(&path).unwrap().set_permissions(PermissionsExt::from_mode(0o444)).unwrap();
+    let directory = NativePlatform.open_directory(temporary_directory.path()).unwrap();
+    let open_file = move || {
+        // Root could open any file. This changes only the calling thread.
+        nix::unistd::setfsuid(65_534.into());
+        directory.open_writer("0.segment").err()
+    };
+    let error = std::thread::spawn(open_file).join().unwrap().unwrap();
+    assert!(error.to_string().contains(path.to_str().unwrap()), "{error}");
+}

@@ -9,14 +9,12 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use bucketlog_files::{Content, Node, Timestamp, VaultPath};
-use bucketlog_fs::PRIVATE_MODE;
 use bucketlog_vault_core::envelope::PACK_BYTES;
 use bucketlog_vault_core::record::{MODE_MASK, hash_chunk};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, ResolveFlags, SeekFrom, Timespec, Timestamps, UTIME_OMIT};
-use rustix::io::Errno;
+use rustix::fs::{AtFlags, Mode, OFlags, RenameFlags, SeekFrom, Timespec, Timestamps, UTIME_OMIT};
 
 use super::link::create_link_marker;
-use super::{Fingerprint, LocalItem, SkipReason};
+use super::{Fingerprint, LocalItem, SkipReason, open_path};
 
 /// The permission bits with which a directory's owner can change its children.
 pub(crate) const OWNER_ACCESS: u32 = 0o700;
@@ -38,15 +36,6 @@ impl LocalItem {
     /// Opens a scanned path, which may have become a link or a pipe since.
     pub fn open(path: &Path) -> io::Result<File> {
         open_path(path, OFlags::RDONLY | OFlags::NONBLOCK)
-    }
-}
-
-/// Fails if any component of `path` is a symbolic link. A new file is private.
-pub(super) fn open_path(path: &Path, flags: OFlags) -> io::Result<File> {
-    let mode = if flags.contains(OFlags::CREATE) { Mode::from_raw_mode(PRIVATE_MODE) } else { Mode::empty() };
-    match rustix::fs::openat2(CWD, path, flags | OFlags::CLOEXEC, mode, ResolveFlags::NO_SYMLINKS) {
-        Err(Errno::LOOP) => Err(io::Error::new(ErrorKind::NotADirectory, "it or an ancestor became a symbolic link")),
-        result => Ok(result?.into()),
     }
 }
 

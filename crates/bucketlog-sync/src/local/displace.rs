@@ -17,11 +17,10 @@ use bucketlog_files::{ContentId, Node, VaultPath};
 use rustix::fs::{OFlags, RenameFlags};
 
 use super::disk::{
-    create_directory, is_unchanged, open_parent, open_path, read_node, rename_to_copy, rename_to_unused, rename_with,
-    unlink_path,
+    create_directory, is_unchanged, open_parent, read_node, rename_to_copy, rename_to_unused, rename_with, unlink_path,
 };
 use super::link::was_linked;
-use super::{LocalItem, OWNER_ACCESS, UnflushedPaths, check_fault, install_item, read_clock};
+use super::{LocalItem, OWNER_ACCESS, UnflushedPaths, check_fault, install_item, open_path, read_clock};
 use crate::frames::{encode_frame, parse_frame};
 
 /// Holds the replaced and removed files that the bucket cannot restore. It is never transferred.

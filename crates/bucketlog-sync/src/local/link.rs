@@ -9,8 +9,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::OFlags;
 
-use super::disk::open_path;
-use super::{Fingerprint, is_temporary_name};
+use super::{Fingerprint, is_temporary_name, open_path};
 
 /// Precedes a link to `source`. Does nothing unless that is in a subdirectory of a staging directory.
 pub(super) fn create_link_marker(source: &Path) {

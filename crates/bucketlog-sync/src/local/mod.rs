@@ -10,11 +10,16 @@ mod staging;
 
 use std::fmt;
 use std::fs;
+use std::fs::File;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use bucketlog_files::internal::{IoContext, Result};
 use bucketlog_files::{FileError, VaultPath};
+use bucketlog_fs::PRIVATE_MODE;
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
+use rustix::io::Errno;
 
 use self::disk::{NEW_ROOT_MODE, initialize_root_mode};
 pub(super) use self::disk::{
@@ -164,5 +169,14 @@ impl fmt::Display for SkipReason {
             Self::IgnoredByOtherRules => "a .bucketlogignore in the bucket or in an enclosing directory ignores it",
             Self::Unreadable(message) | Self::Failed(message) => message,
         })
+    }
+}
+
+/// Fails if any component of `path` is a symbolic link. A new file is private.
+pub(super) fn open_path(path: &Path, flags: OFlags) -> io::Result<File> {
+    let mode = if flags.contains(OFlags::CREATE) { Mode::from_raw_mode(PRIVATE_MODE) } else { Mode::empty() };
+    match rustix::fs::openat2(CWD, path, flags | OFlags::CLOEXEC, mode, ResolveFlags::NO_SYMLINKS) {
+        Err(Errno::LOOP) => Err(io::Error::new(ErrorKind::NotADirectory, "it or an ancestor became a symbolic link")),
+        result => Ok(result?.into()),
     }
 }

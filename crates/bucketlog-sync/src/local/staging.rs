@@ -14,10 +14,10 @@ use bucketlog_files::{Content, Node};
 use parking_lot::Mutex;
 use rustix::fs::{Advice, OFlags};
 
-use super::disk::{create_directory, open_parent, open_path, set_file_mode, to_timestamps};
+use super::disk::{create_directory, open_parent, set_file_mode, to_timestamps};
 use super::displace::{MANIFEST_NAME, parse_removal_name};
 use super::link::get_marker_path;
-use super::{LocalItem, OWNER_ACCESS, check_fault, set_mode, set_modified};
+use super::{LocalItem, OWNER_ACCESS, check_fault, open_path, set_mode, set_modified};
 
 const STAGING_PREFIX: &str = ".bucketlog-partial-";
 const MAX_CREATION_ATTEMPTS: usize = 8;

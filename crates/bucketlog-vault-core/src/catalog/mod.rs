@@ -1,4 +1,6 @@
 //! The result of replaying the records: the versions of every path. It performs no I/O.
+//!
+#![cfg_attr(doc, doc = include_str!("README.md"))]
 
 mod attachments;
 mod chunks;

@@ -28,6 +28,18 @@ async fn repeated_deletion_finishes_an_interrupted_one() {
 }
 
 #[tokio::test]
+async fn deletion_reports_an_import_that_replaces_the_bucket_at_any_step() {
+    for append_count in 0.. {
+        let (device, path) = (TestBucket::new().open_device().await, parse_path("secret"));
+        device.vault.write_file(&path, generate_bytes(16_000), None).await.unwrap();
+        device.log.fail_after(append_count);
+        device.log.control.send_modify(|control| control.successor_index = Some(1));
+        let Err(error) = device.vault.delete_tree(&path).await else { break };
+        assert!(matches!(error, FileError::BucketReplaced { bucket_index: 1 }), "append_count {append_count}: {error}");
+    }
+}
+
+#[tokio::test]
 async fn pack_is_deleted_although_another_device_renames_one_of_its_files() {
     for append_count in 0..5 {
         let (bucket, path) = (TestBucket::new(), parse_path("tree/secret"));

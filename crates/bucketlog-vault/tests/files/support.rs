@@ -62,6 +62,8 @@ pub struct Control {
     /// True if the others wait instead of failing.
     pub is_pausing: bool,
     pub has_paused_append: bool,
+    /// The bucket that replaces this one at the first append beyond `allowed_append_count`, which is refused.
+    pub successor_index: Option<u32>,
     /// True if a saved append waits before it returns.
     pub delays_replies: bool,
     pub quota_bytes: Option<usize>,
@@ -206,6 +208,9 @@ impl MemoryLog {
             control.allowed_append_count = control.allowed_append_count.map(|count| count.saturating_sub(1));
             control.has_paused_append |= !is_allowed;
         });
+        if !is_allowed && self.control.borrow().successor_index.is_some() {
+            return Err(Error::Refused { bucket: BucketId([0; 32]), refusal: Refusal::Unauthorized });
+        }
         if !is_allowed && !is_pausing {
             return Err(create_outage_error());
         }
@@ -239,7 +244,9 @@ impl EntryLog for MemoryLog {
                 let policy = policies.last().map(|entry| Policy::from_blob(&entry.blob).unwrap());
                 hash_policy(&policy.unwrap_or_default(), policies.len() as u64)
             });
-            LogHead { size: entries.len() as u64, policy_hash, successor_index: None }
+            let Control { successor_index, has_paused_append, .. } = *self.control.borrow();
+            let successor_index = successor_index.filter(|_| has_paused_append);
+            LogHead { size: entries.len() as u64, policy_hash, successor_index }
         });
         if self.control.borrow().delays_heads {
             tokio::task::yield_now().map(|()| head).boxed()

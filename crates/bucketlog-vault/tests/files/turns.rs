@@ -1,7 +1,7 @@
 //! A seeded simulation in which devices edit one after another, so the bucket must equal a model after every event.
 //!
 //! Unlike the concurrent simulation, it needs no unique contents. Its users undo edits and restore old copies, and
-//! its providers save failed appends at any later time. See `docs/testing.md`.
+//! its providers save failed appends at any later time. See `crates/bucketlog-sim/README.md`.
 
 mod scenarios;
 

@@ -28,7 +28,7 @@ use crate::node::{KEY_FILE_NAME, ProviderIdentity, Role, write_node_config};
 /// The name of the genesis file in a cluster directory.
 pub const NETWORK_FILE_NAME: &str = "network.json";
 /// The most providers in a local cluster.
-pub const MAX_PROVIDERS: usize = 512;
+pub const MAX_PROVIDERS: usize = 1024;
 
 pub(super) const MANIFEST_FILE_NAME: &str = "cluster.json";
 const LEDGER_THREADS: usize = 2;

@@ -32,7 +32,8 @@ pub enum DeviceCommand {
     Revoke {
         /// The device's name, or at least 8 digits of its key
         name: String,
-        /// Also revoke the devices that it has paired, directly or through others, and the keys that they have granted
+        /// Also revoke the devices that it has paired, directly or through others, and the keys and the manager that
+        /// they have added
         #[arg(long)]
         with_enrolled: bool,
     },
@@ -117,17 +118,19 @@ async fn revoke_device(context: &Context, name: &str, with_enrolled: bool) -> Re
     let update_bucket = async || {
         let session = open_owner_bucket(context, &client, &keys).await?;
         let granters = if with_enrolled { &revoked_keys[..] } else { &[] };
+        let managers = client.remove_managers_appointed_by(keys.signing_key(), session.bucket.id(), granters).await?;
         let namespace = open_namespace(&session).await?;
         let (guests, members) =
             tokio::join!(devices::finish_revocation(&session.bucket, granters), namespace.finish_revocation(granters));
         let guests = [guests.map_err(convert_error)?, members.map_err(convert_error)?].concat();
-        Ok((guests, session.bucket.get_grants().await?, session.bucket.id()))
+        Ok((guests, managers, session.bucket.get_grants().await?, session.bucket.id()))
     };
-    let (guests, grants, bucket) = run_on_current_bucket(context, update_bucket).await.with_context(|| {
+    let (guests, managers, grants, bucket) = run_on_current_bucket(context, update_bucket).await.with_context(|| {
         format!("the ledger has revoked {names}, but the vault or a shared folder has no new file key yet; repeat this command")
     })?;
     let mut text = format!("Revoked {names}.");
     guests.iter().for_each(|key| text += &format!("\nRevoked the granted key {key}."));
+    managers.iter().for_each(|key| text += &format!("\nRemoved the manager {key}."));
     if !(grants.writers.is_empty() && grants.readers.is_empty()) {
         text += "\nOther keys still have access; check them with `bucketlog grants`.";
     }
@@ -135,7 +138,8 @@ async fn revoke_device(context: &Context, name: &str, with_enrolled: bool) -> Re
         text += "\nThe bucket has a manager; check it with `bucketlog manager`.";
     }
     let to_json = |device: &DeviceInfo| json!({ "name": device.name.as_str(), "key": device.key });
-    let json = json!({ "revoked": Value::from_iter(revoked.iter().map(to_json)), "revoked_keys": guests });
+    let revoked = Value::from_iter(revoked.iter().map(to_json));
+    let json = json!({ "revoked": revoked, "revoked_keys": guests, "removed_managers": managers });
     context.print_result(json, &text)
 }
 

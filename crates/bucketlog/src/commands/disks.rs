@@ -82,7 +82,7 @@ fn print_disks(context: &Context, disks: &[DiskStatus]) -> Result<()> {
             disk.error.clone(),
             (disk.pending_bytes > 0).then(|| format!("{pending_bytes} are being moved to the extra directories")),
             (disk.unknown_bytes > 0)
-                .then(|| format!("{unknown_bytes} in bulk/ are not of this data_directory, and are never deleted")),
+                .then(|| format!("{unknown_bytes} in bulk/ are damaged or of another data_directory; the latter are deleted after the recovery")),
             (disk.state == DiskState::Draining && !has_target)
                 .then(|| "it needs another extra directory with free space".into()),
         ];

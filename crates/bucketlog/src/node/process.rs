@@ -1,6 +1,7 @@
 //! Process-wide settings of a node.
 
 use std::io::IsTerminal;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Resource, Rlimit, getppid, getrlimit, setrlimit};
@@ -11,6 +12,9 @@ use tracing_subscriber::EnvFilter;
 pub(crate) const PARENT_PID_VARIABLE: &str = "BUCKETLOG_PARENT_PID";
 
 const MAX_THREADS: usize = 1024;
+/// An idle blocking thread exits after this time, which frees its allocator pages. With Tokio's 10 s, periodic tasks kept
+/// every thread of the largest burst alive. See `journal/provider-memory.md`.
+const IDLE_THREAD_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Sets up logging and the allocator, binds the process to its parent if requested, and raises the open-file limit.
 pub fn prepare_process() -> Result<()> {
@@ -50,5 +54,6 @@ pub fn raise_open_file_limit() -> std::io::Result<()> {
 pub(super) fn build_runtime(thread_count: usize) -> Result<Runtime> {
     ensure!((1..=MAX_THREADS).contains(&thread_count), "threads is {thread_count}, expected 1 to {MAX_THREADS}");
     let mut builder = if thread_count == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    builder.thread_keep_alive(IDLE_THREAD_TIMEOUT);
     builder.worker_threads(thread_count).enable_all().build().context("cannot start the async runtime")
 }

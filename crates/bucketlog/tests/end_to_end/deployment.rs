@@ -1,4 +1,4 @@
-//! A network built as `docs/operations.md` describes, with one directory standing for each machine.
+//! A network built as `docs/operator-guide.md` describes, with one directory standing for each machine.
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -1,4 +1,4 @@
-//! The disk procedures of docs/runbook.md, and released providers with an extra disk.
+//! The disk procedures of docs/reference/runbook.md, and released providers with an extra disk.
 
 use std::fs;
 use std::path::{Path, PathBuf};

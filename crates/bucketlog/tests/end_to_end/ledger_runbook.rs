@@ -193,6 +193,37 @@ fn providers_restore_a_migration_that_an_accepted_loss_gave_up() {
 }
 
 #[test]
+fn providers_restore_a_revocation_that_an_accepted_loss_gave_up() {
+    let (cluster, Owner { user, phrase, primaries }) = start_cluster();
+    let (phone, friend) = (crate::devices::pair_device(&cluster, &user, "phone"), cluster.create_owner().user);
+    friend.put_text("Trip/a.md", "first");
+    friend.share_folder("Trip", &user, "Trip", &[]);
+    // Each of the two logs that remain is then complete.
+    restart_nodes(&cluster, &["ledger-3", "ledger-4"], 0);
+    for name in ["ledger-3", "ledger-4"] {
+        let node = cluster.cluster.get_node(name).unwrap();
+        wait_until("the node is ready", || (block_on(node.check_health()) == Health::Ready).then_some(()));
+    }
+    ["ledger-3", "ledger-4"].into_iter().for_each(|name| cluster.kill_node(name));
+    user.get_json(&["devices", "revoke", "phone"]);
+    let directory = cluster.cluster.get_node(&primaries[0]).unwrap().data_directory().join("lookups/revoked");
+    let has_proof = || std::fs::read_dir(&directory).ok()?.flatten().find(|file| file.file_name().len() == 64);
+    wait_until("a provider has stored the proof", has_proof);
+    restart_nodes(&cluster, &["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"], 3);
+    user.get_stdout(&["ledger", "resume", "--config", &get_config_file(&cluster), "--accept-data-loss"], b"");
+    let is_revoked = || (user.get_json(&["devices"])["devices"].as_array().unwrap().len() == 1).then_some(());
+    wait_until("the ledger has the revocation", is_revoked);
+
+    // The shared folder's delegate is the group key of the lost revocation.
+    user.put_text("Trip/a.md", "second");
+    for device in [crate::devices::pair_device(&cluster, &user, "tablet"), cluster.recover_user(&phrase)] {
+        assert_eq!((device.read_blob(0), device.get_text("Trip/a.md")), (b"before".into(), "second".into()));
+    }
+    phone.assert_failure(&["fund", "--term", "300d"], b"", 1, "this device is revoked");
+    phone.assert_failure(&["append", "-"], b"blob", 1, "this device is revoked");
+}
+
+#[test]
 fn providers_use_a_peer_if_their_only_ledger_node_cannot_connect_to_the_leader() {
     let cluster = TestCluster::start_with(ClusterOptions { provider_count: 4, ..ClusterOptions::default() });
     let Owner { user, primaries: [first, second, stopped], .. } = cluster.create_owner();

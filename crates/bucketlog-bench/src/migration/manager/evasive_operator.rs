@@ -1,4 +1,4 @@
-//! The operator of provider 0, who uses every exemption from a slash in `docs/audits.md` and `docs/evidence.md`.
+//! The operator of provider 0, who uses every exemption from a slash that the ledger's rules allow.
 //!
 //! In its own process the provider never co-signs, fetches dropped blobs on demand, reports those that its peers refuse
 //! as undelivered, claims later deletions, and keeps each recovery period open.

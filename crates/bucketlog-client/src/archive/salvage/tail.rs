@@ -23,7 +23,7 @@ use super::gaps::SavedRounds;
 use super::{Copies, PAGE_TIMEOUT_FACTOR, to_unreachable};
 use crate::archive::partial::{PartialArchive, WrittenEntry};
 use crate::archive::run_blocking;
-use crate::successor::{OPTIONAL_REQUEST_TIMEOUT, try_within};
+use crate::optional_requests::{OPTIONAL_REQUEST_TIMEOUT, try_within};
 use crate::{Archive, Error, Failure, ImportConflict, LogEntry, ProviderFailures, UnavailableCause};
 
 /// An honest primary holds fewer proposals for one round.

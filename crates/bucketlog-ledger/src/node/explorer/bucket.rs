@@ -13,9 +13,10 @@ use bytesize::ByteSize;
 use maud::{Markup, html};
 use serde::Deserialize;
 
-use super::layout::{
-    Section, format_count, render_age, render_hash, render_notice, render_provider_link, render_statistic, render_table,
+use super::components::{
+    format_count, render_age, render_hash, render_notice, render_provider_link, render_statistic, render_table,
 };
+use super::layout::Section;
 use super::render_state;
 use crate::node::Node;
 use crate::state::{BucketEntry, EpochCause, FeedRecord, HEARTBEAT_TIMEOUT_MS, Store, StoreError, View};

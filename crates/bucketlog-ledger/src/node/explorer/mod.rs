@@ -3,6 +3,7 @@
 //! `maud` escapes every interpolated value, so text from operators and visitors stays text.
 
 mod bucket;
+mod components;
 mod layout;
 mod nodes;
 mod overview;
@@ -19,7 +20,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use maud::{Markup, html};
 
-use self::layout::{Section, render_notice, render_page};
+use self::components::render_notice;
+use self::layout::{Section, render_page};
 use super::Node;
 use super::admission::Query;
 use super::callers::Reader;

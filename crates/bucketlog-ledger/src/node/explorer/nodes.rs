@@ -4,7 +4,7 @@ use bucketlog_proof::Member;
 use bucketlog_rpc::Monitor;
 use maud::{Markup, html};
 
-use super::layout::{format_count, render_notice, render_table};
+use super::components::{format_count, render_notice, render_table};
 use crate::node::{Node, Phase};
 use crate::raft::rejoin::NodeReport;
 

@@ -8,9 +8,8 @@ use axum::response::Response;
 use bucketlog_proof::{AnchorRecord, Credits, Record};
 use maud::{Markup, html};
 
-use super::layout::{
-    Section, format_count, render_age, render_hash, render_provider_link, render_statistic, render_table,
-};
+use super::components::{format_count, render_age, render_hash, render_provider_link, render_statistic, render_table};
+use super::layout::Section;
 use super::nodes::render_nodes;
 use super::render_state;
 use crate::node::Node;

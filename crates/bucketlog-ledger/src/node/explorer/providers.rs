@@ -10,7 +10,8 @@ use bucketlog_proof::market::Listing;
 use bytesize::ByteSize;
 use maud::{Markup, html};
 
-use super::layout::{Section, format_count, render_hash, render_table};
+use super::components::{format_count, render_hash, render_table};
+use super::layout::Section;
 use super::render_state;
 use super::verdicts::describe_cause;
 use crate::node::Node;

@@ -15,9 +15,8 @@ use bucketlog_rpc::LedgerError;
 use maud::{Markup, html};
 use serde::Deserialize;
 
-use super::layout::{
-    Section, format_count, render_age, render_hash, render_notice, render_page, render_provider_link, render_table,
-};
+use super::components::{format_count, render_age, render_hash, render_notice, render_provider_link, render_table};
+use super::layout::{Section, render_page};
 use super::render_state;
 use crate::node::Node;
 use crate::node::callers::Reader;

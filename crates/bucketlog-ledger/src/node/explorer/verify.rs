@@ -17,7 +17,8 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
-use super::layout::{Section, render_notice, render_page};
+use super::components::render_notice;
+use super::layout::{Section, render_page};
 use crate::node::Node;
 
 /// An archive is verified as it arrives, so this limits time and not memory.

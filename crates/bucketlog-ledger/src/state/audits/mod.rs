@@ -1,6 +1,8 @@
-//! Storage challenges, loss declarations and recovery periods. See `docs/audits.md`.
+//! Storage challenges, loss declarations and recovery periods.
 //!
 //! Each provider has one row with its running challenges and declarations, and a queue of challenges that wait.
+//!
+#![cfg_attr(doc, doc = include_str!("README.md"))]
 
 mod challenges;
 mod command;

@@ -7,7 +7,7 @@ use bucketlog_proof::{Credits, Digest, ProviderId, Record};
 use crate::state::allowances::Allowance;
 use crate::state::faults::FaultContext;
 use crate::state::history::get_record;
-use crate::state::standing::Demotion;
+use crate::state::penalties::Demotion;
 use crate::state::store::{Table, TableId};
 use crate::state::verdicts::Ruling;
 use crate::state::{ApplyError, Audience, Ledger, RulesVersion, Store, StoreError};
@@ -20,7 +20,7 @@ impl<S: Store> Ledger<S> {
     pub(super) fn convict_equivocation(&mut self, statements: &Equivocation) -> Result<(), ApplyError> {
         let provider = statements.provider();
         let case = Equivocation::get_case_id(&provider);
-        if self.get_provider_row(&provider)?.standing.is_evicted
+        if self.get_provider_row(&provider)?.penalties.is_evicted
             && (self.summary.rules < RulesVersion::V3 || self.has_eviction_verdict(&case)?)
         {
             return Ok(());

@@ -1,4 +1,6 @@
-//! Receipt disputes and equivocation reports. See `docs/evidence.md`.
+//! Receipt disputes and equivocation reports.
+//!
+#![cfg_attr(doc, doc = include_str!("README.md"))]
 
 mod command;
 mod equivocation;

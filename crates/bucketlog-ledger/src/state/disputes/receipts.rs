@@ -19,7 +19,7 @@ use crate::state::allowances::Allowance;
 use crate::state::deadlines::Deadline;
 use crate::state::faults::FaultContext;
 use crate::state::history::get_record;
-use crate::state::standing::Demotion;
+use crate::state::penalties::Demotion;
 use crate::state::store::{Table, TableId};
 use crate::state::verdicts::Ruling;
 use crate::state::{ApplyError, Audience, Ledger, Rejection, RulesVersion, Store, StoreError};

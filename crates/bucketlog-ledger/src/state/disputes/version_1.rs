@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketlog_proof::verdict::Sanction;
 use bucketlog_proof::{Credits, Digest, ProviderId, PublicKey};
 
-use crate::state::standing::Demotion;
+use crate::state::penalties::Demotion;
 use crate::state::store::{Table, TableId};
 use crate::state::{Ledger, Store, StoreError, split_error};
 
@@ -35,7 +35,7 @@ impl<S: Store> Ledger<S> {
         times.extend(rows.map(|row| (row.record.operator, uptime_ms)));
         TESTIMONY_TIMES.put(&mut self.store, provider, &times);
         let mut operators = BTreeSet::new();
-        for row in self.providers.values().filter(|row| !row.standing.is_evicted) {
+        for row in self.providers.values().filter(|row| !row.penalties.is_evicted) {
             if self.view().get_custody(&row.record.provider)?.primary_count > 0 {
                 operators.insert(row.record.operator);
             }

@@ -15,6 +15,8 @@ use super::escrow::EscrowBatch;
 use super::listings::Load;
 use super::purchases::{PAYER_TERMS, check_monthly_cost, get_monthly_cost};
 use super::reservations::Reservation;
+use super::shares::sum_payments;
+use super::write_debts::WriteDebt;
 use crate::state::store::{Table, TableId};
 use crate::state::{ApplyError, Ledger, RulesVersion, Store, StoreError, Summary, View};
 
@@ -118,6 +120,13 @@ impl AgreementRow {
     /// Includes the current period.
     pub fn count_paid_periods(&self, summary: &Summary) -> u64 {
         self.end_period.saturating_sub(summary.get_billing_period())
+    }
+
+    /// Returns how many of `written_bytes` exceed the allowance of the billing periods that have ended.
+    pub fn count_advance_bytes(&self, summary: &Summary, written_bytes: u64) -> u64 {
+        let mut unpaid_row = self.clone();
+        unpaid_row.set_term(summary, self.plan, 0);
+        written_bytes.saturating_sub(unpaid_row.write_limit_bytes)
     }
 
     /// Replaces the rest of the term, and the write allowance that it paid for, with `period_count` periods of `plan`.
@@ -259,7 +268,7 @@ impl<S: Store> Ledger<S> {
         written_bytes: u64,
     ) -> Result<(), StoreError> {
         let (mut batch, mut row, mut escrow) = self.view().reopen_agreement(source)?;
-        let (old_row, mut payments) = (row.clone(), [Credits::ZERO; 3]);
+        let (old_row, mut payments) = (row.clone(), Vec::new());
         if let Some(target) = row.target.take().filter(|target| target.0 == *primaries) {
             // A purchase during the migration may have changed the continuing primaries' prices.
             row.prices = self.merge_prices(source, &row.prices, &target);
@@ -268,10 +277,20 @@ impl<S: Store> Ledger<S> {
             if self.summary.rules >= RulesVersion::V4 {
                 // What the move saves pays for the bytes written in advance, so the rest of the term no longer has to.
                 let savings = escrow.saturating_sub(row.get_escrow(view.summary));
-                let paid_bytes;
-                (paid_bytes, payments) = view.price_advance_writes(&old_row, written_bytes, savings);
+                let debt = batch.load_write_debt(&view, &source.bucket)?;
+                payments = debt.take_payments(savings);
+                let advance_bytes = old_row.count_advance_bytes(view.summary, written_bytes);
+                let (paid_bytes, amounts) =
+                    old_row.price_advance_writes(advance_bytes, savings - sum_payments(&payments));
+                debt.add_move(
+                    view.summary,
+                    (&source.primaries, &old_row),
+                    (primaries, &row),
+                    advance_bytes - paid_bytes,
+                );
+                payments.extend(source.primaries.0.into_iter().zip(amounts));
                 row.write_limit_bytes = row.write_limit_bytes.saturating_add(paid_bytes);
-                escrow -= payments.into_iter().sum();
+                escrow -= sum_payments(&payments);
             }
             let max_period_count = count_periods(config, MAX_TERM_MS);
             let period_count = match escrow.0.checked_div(row.get_rate(config).0) {
@@ -291,7 +310,7 @@ impl<S: Store> Ledger<S> {
                 retention_period.min(row.end_period + row.count_paid_periods(view.summary) * (MAX_PRICE_FACTOR - 1));
         }
         let is_shortened = retention_period > row.end_period && requester != Some(source.owner);
-        if payments == [Credits::ZERO; 3] {
+        if sum_payments(&payments) == Credits::ZERO {
             batch.replace_agreement(&view, (source, &old_row), (*primaries, row), old_row.payer)?;
         } else {
             batch.reduce_agreement(&view, (source, &old_row), (*primaries, row), payments)?;
@@ -339,6 +358,7 @@ impl<S: Store> Ledger<S> {
                 self.hold_write_refund(&mut batch, record, &old_row, &row)?;
             }
         }
+        *batch.load_write_debt(&self.view(), &record.bucket)? = WriteDebt::default();
         self.save_used_grace(&record.bucket, 0)?;
         PAYER_TERMS.delete(&mut self.store, &record.bucket);
         super::manager_terms::MANAGER_TERMS.delete(&mut self.store, &record.bucket);

@@ -8,7 +8,8 @@ use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, ProviderId, Pu
 
 use super::agreements::{AGREEMENTS, AgreementRow};
 use super::listings::{EXPIRIES, ListingRow, Load, SettledListing};
-use super::shares::{Payment, Shares, split_amount};
+use super::shares::{Payment, Shares, split_amount, sum_payments};
+use super::write_debts::WriteDebt;
 use crate::state::{Ledger, RulesVersion, Store, StoreError, View};
 
 /// Changes that take effect in [`Ledger::commit_escrow`]. Dropping the batch discards them.
@@ -21,6 +22,7 @@ pub(in crate::state) struct EscrowBatch {
     expiries: BTreeMap<(ProviderId, u64), [Load; 2]>,
     agreements: Vec<(BucketId, Primaries, AgreementRow)>,
     shares: BTreeMap<BucketId, Shares>,
+    write_debts: BTreeMap<BucketId, WriteDebt>,
     /// What each account gets back from agreements whose escrow shrank.
     refunds: BTreeMap<PublicKey, Credits>,
     /// The part of them that each bucket's managers get, and under `None` its payer.
@@ -48,6 +50,17 @@ impl EscrowBatch {
         Ok(match self.listings.entry(*provider) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(view.settle_listing(provider)?),
+        })
+    }
+
+    pub(super) fn load_write_debt(
+        &mut self,
+        view: &View<'_, impl Store>,
+        bucket: &BucketId,
+    ) -> Result<&mut WriteDebt, StoreError> {
+        Ok(match self.write_debts.entry(*bucket) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(view.load_write_debt(bucket)?),
         })
     }
 
@@ -92,31 +105,42 @@ impl EscrowBatch {
             let repriced_escrow = (row.get_rate(&view.summary.market.config) * paid_count).clamp(old_escrow, escrow);
             shares.add_payment(sender, repriced_escrow - old_escrow, escrow - repriced_escrow);
         }
-        self.refund_shares(record, &row, shares, old_escrow.saturating_sub(escrow));
+        self.refund_shares(view, (record, &row), shares, old_escrow.saturating_sub(escrow))?;
         self.add_agreement(view, record.bucket, primaries, row, old_escrow.min(escrow))
     }
 
-    /// Replaces `old_row`, the removed agreement of `record`, with the cheaper `row`. Of the difference, the primaries
-    /// of `record` get `payments`, and the rest returns to the accounts that paid it.
+    /// Replaces `old_row`, the removed agreement of `record`, with the cheaper `row`. Of the difference, providers
+    /// get `payments`, and the rest returns to the accounts that paid it.
     pub(super) fn reduce_agreement(
         &mut self,
         view: &View<'_, impl Store>,
         (record, old_row): (&BucketRecord, &AgreementRow),
         (primaries, row): (Primaries, AgreementRow),
-        payments: [Credits; 3],
+        payments: Vec<Payment>,
     ) -> Result<(), StoreError> {
         let (mut shares, escrow) = (view.load_shares(record, old_row)?, row.get_escrow(view.summary));
-        for (provider, amount) in record.primaries.0.iter().zip(payments) {
-            self.settle_listing(view, provider)?.add_earnings(amount);
-            shares.consume_amount(amount);
-        }
-        let refund = old_row.get_escrow(view.summary) - escrow - payments.into_iter().sum();
-        self.refund_shares(record, &row, shares, refund);
+        let refund = old_row.get_escrow(view.summary) - escrow - self.pay_providers(view, &mut shares, payments)?;
+        self.refund_shares(view, (record, &row), shares, refund)?;
         self.add_agreement(view, record.bucket, primaries, row, escrow)
     }
 
-    /// Takes `amount` from the refunds in proportion, and returns each account's part. It stays in the escrow.
-    pub(super) fn take_refunds(&mut self, amount: Credits) -> Vec<Payment> {
+    /// Moves `payments` from `shares` to the providers' earnings, and returns their sum.
+    fn pay_providers(
+        &mut self,
+        view: &View<'_, impl Store>,
+        shares: &mut Shares,
+        payments: Vec<Payment>,
+    ) -> Result<Credits, StoreError> {
+        for (provider, amount) in &payments {
+            self.settle_listing(view, provider)?.add_earnings(*amount);
+            shares.consume_amount(*amount);
+        }
+        Ok(sum_payments(&payments))
+    }
+
+    /// Takes at most `max_amount` from the refunds in proportion, and returns each account's part. It stays in the escrow.
+    pub(super) fn take_refunds(&mut self, max_amount: Credits) -> Vec<Payment> {
+        let amount = max_amount.min(self.refunds.values().copied().sum());
         let parts = split_amount(amount, self.refunds.values().copied().collect());
         let take_part = |((account, refund), part): ((&PublicKey, &mut Credits), Credits)| {
             *refund -= part;
@@ -125,8 +149,18 @@ impl EscrowBatch {
         self.refunds.iter_mut().zip(parts).map(take_part).collect()
     }
 
-    /// Returns `total` of `shares` to the accounts that paid it, and stores the rest.
-    fn refund_shares(&mut self, record: &BucketRecord, row: &AgreementRow, mut shares: Shares, total: Credits) {
+    /// Returns `total` of `shares`, less the bucket's [`WriteDebt`], to the accounts that paid it, and stores the rest.
+    fn refund_shares(
+        &mut self,
+        view: &View<'_, impl Store>,
+        (record, row): (&BucketRecord, &AgreementRow),
+        mut shares: Shares,
+        mut total: Credits,
+    ) -> Result<(), StoreError> {
+        if total > Credits::ZERO {
+            let payments = self.load_write_debt(view, &record.bucket)?.take_payments(total);
+            total -= self.pay_providers(view, &mut shares, payments)?;
+        }
         for (account, amount) in shares.take_amount(total) {
             self.add_refund(account, amount);
             if account == row.payer || account != record.owner {
@@ -135,6 +169,7 @@ impl EscrowBatch {
             }
         }
         self.shares.insert(record.bucket, shares);
+        Ok(())
     }
 
     /// Returns `amount` of escrow to `account`.
@@ -201,6 +236,9 @@ impl<S: Store> Ledger<S> {
         }
         for ((bucket, manager), refund) in batch.prepayment_refunds {
             self.reduce_prepayment(&bucket, manager, refund)?;
+        }
+        for (bucket, debt) in &batch.write_debts {
+            self.save_write_debt(bucket, debt)?;
         }
         let has_long_outage = self.view().count_long_downtime_ms(0..u64::MAX)? > 0;
         for (bucket, primaries, row) in batch.agreements {

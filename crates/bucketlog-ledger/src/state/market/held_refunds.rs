@@ -9,7 +9,7 @@ use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, ProviderId};
 
 use super::agreements::AgreementRow;
 use super::escrow::EscrowBatch;
-use super::shares::{Payment, split_amount};
+use super::shares::{Payment, split_amount, sum_payments};
 use crate::state::deadlines::Deadline;
 use crate::state::store::{Table, TableId};
 use crate::state::{Ledger, Store, StoreError, View};
@@ -91,20 +91,11 @@ impl<S: Store> Ledger<S> {
     }
 }
 
-impl<S: Store> View<'_, S> {
-    /// Returns how many of the bytes that the bucket of `row` has written in advance `budget` pays for, and what each
-    /// primary gets for them.
-    pub(super) fn price_advance_writes(
-        &self,
-        row: &AgreementRow,
-        written_bytes: u64,
-        budget: Credits,
-    ) -> (u64, [Credits; 3]) {
-        let mut unpaid_row = row.clone();
-        unpaid_row.set_term(self.summary, row.plan, 0);
-        let earned_bytes = unpaid_row.get_limits(&self.summary.market.config).write_limit_bytes;
-        let used = Plan { quota_bytes: 0, monthly_write_bytes: written_bytes.saturating_sub(earned_bytes) };
-        let costs = row.prices.map(|prices| prices.get_monthly_cost(&used));
+impl AgreementRow {
+    /// Returns how many of `advance_bytes` `budget` pays for, and what each primary gets for them.
+    pub(super) fn price_advance_writes(&self, advance_bytes: u64, budget: Credits) -> (u64, [Credits; 3]) {
+        let used = Plan { quota_bytes: 0, monthly_write_bytes: advance_bytes };
+        let costs = self.prices.map(|prices| prices.get_monthly_cost(&used));
         let cost: Credits = costs.into_iter().sum();
         let amount = cost.min(budget);
         if amount == Credits::ZERO {
@@ -114,10 +105,12 @@ impl<S: Store> View<'_, S> {
         let mut payments = split_amount(amount, costs.into());
         (paid_bytes.map_or(0, |bytes| bytes.0 as u64), std::array::from_fn(|_| payments.next().unwrap_or_default()))
     }
+}
 
+impl<S: Store> View<'_, S> {
     /// Returns the credits that wait for the primaries' reports.
     pub(super) fn get_held_refund(&self, bucket: &BucketId) -> Result<Credits, StoreError> {
         let held = HELD_REFUNDS.get(self.store, bucket)?;
-        Ok(held.into_iter().flat_map(|held| held.refunds).map(|(_, amount)| amount).sum())
+        Ok(held.map_or(Credits::ZERO, |held| sum_payments(&held.refunds)))
     }
 }

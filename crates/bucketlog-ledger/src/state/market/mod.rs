@@ -1,6 +1,8 @@
 //! The marketplace: accounts, providers' listings, and buckets' agreements.
 //!
 //! Every credit that was issued is in a balance, a stake, earnings or escrow, held as a deposit, or burned.
+//!
+#![cfg_attr(doc, doc = include_str!("README.md"))]
 
 mod accounts;
 mod agreements;
@@ -18,6 +20,7 @@ mod rotation;
 mod shares;
 mod statements;
 mod successors;
+mod write_debts;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -34,6 +37,8 @@ use humantime::format_duration;
 pub use self::accounts::Supply;
 pub(super) use self::agreements::{InitialPurchase, PriceLimit, encode_agreement_key, get_max_repair_cost};
 pub use self::held_refunds::USAGE_REPORT_TIMEOUT_MS;
+pub(super) use self::reservations::encode_reservation_key;
+pub(super) use self::successors::encode_successor_key;
 use super::allowances::Allowance;
 use super::store::{Table, TableId};
 use super::{ApplyError, Ledger, Outcome, Rejection, Store, StoreError, Summary, View, split_error};
@@ -300,6 +305,7 @@ impl<S: Store> View<'_, S> {
             MarketQuery::HeldRefund(bucket) => MarketAnswer::HeldRefund(self.get_held_refund(bucket)?),
             MarketQuery::LeaseEnd(account, job) => MarketAnswer::LeaseEnd(self.get_lease_end_ms(account, *job)?),
             MarketQuery::Devices(owner) => MarketAnswer::Devices(self.get_device_set(owner)?.map(Box::new)),
+            MarketQuery::Appointer(bucket) => MarketAnswer::Appointer(self.get_appointer(bucket)?),
             MarketQuery::DeviceOwner(key) => MarketAnswer::DeviceOwner(self.get_device_owner(key)?),
             MarketQuery::PairingMessages(channel) => {
                 MarketAnswer::PairingMessages(self.list_pairing_messages(*channel)?)

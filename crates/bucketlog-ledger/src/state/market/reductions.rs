@@ -93,7 +93,8 @@ impl<S: Store> Ledger<S> {
         row.set_term(view.summary, plan, period_count);
         // The end of the migration publishes the limits.
         batch.is_silent = true;
-        batch.reduce_agreement(&view, (record, &old_row), (record.primaries, row), notice_payments)?;
+        let payments = record.primaries.0.into_iter().zip(notice_payments).collect();
+        batch.reduce_agreement(&view, (record, &old_row), (record.primaries, row), payments)?;
         self.lower_payer_plan(&record.bucket, plan)?;
         self.commit_escrow(batch)
     }
@@ -117,12 +118,11 @@ impl<S: Store> View<'_, S> {
 
     /// Returns the smallest plan whose limits hold the log at `seal`, in the remaining term of `row`.
     fn get_used_plan(&self, row: &AgreementRow, seal: &Checkpoint) -> Plan {
-        let (config, mut unpaid_row) = (&self.summary.market.config, row.clone());
-        unpaid_row.set_term(self.summary, row.plan, 0);
+        let config = &self.summary.market.config;
         // The write limit also bounds the entry count. See `Limits::check_entry_count`.
         let charged_bytes = seal.size.saturating_mul(ENTRY_CHARGE_BYTES).saturating_add(seal.byte_count);
         let used_bytes = seal.byte_count.max(charged_bytes.div_ceil(2));
-        let advance_bytes = used_bytes.saturating_sub(unpaid_row.get_limits(config).write_limit_bytes);
+        let advance_bytes = row.count_advance_bytes(self.summary, used_bytes);
         let term_ms = row.count_paid_periods(self.summary) * u64::from(config.billing_period_ms.get());
         let monthly_bytes = (u128::from(advance_bytes) * u128::from(MONTH_MS)).div_ceil(term_ms.max(1).into());
         Plan {

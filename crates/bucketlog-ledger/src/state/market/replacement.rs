@@ -72,6 +72,7 @@ impl<S: Store> Ledger<S> {
                 target_state.continues_unrecorded_import = state.continues_unrecorded_import;
                 if target != bucket {
                     target_state.has_outdated_grants = false;
+                    self.copy_appointer(&bucket, &target)?;
                     self.store_successor(bucket, Some(target_index))?;
                 }
                 self.store_successor(target, None)?;

@@ -24,6 +24,10 @@ pub(super) struct Reservation {
     pub is_target_unreserved: bool,
 }
 
+pub(in crate::state) fn encode_reservation_key(bucket: &BucketId) -> Vec<u8> {
+    RESERVATIONS.encode_key(bucket)
+}
+
 impl AgreementRow {
     /// Extends the reservation by what the current escrow pays for.
     pub(super) fn update_reservation(&mut self, summary: &Summary) {

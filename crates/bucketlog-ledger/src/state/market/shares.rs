@@ -3,6 +3,7 @@
 //! The escrow is a sequence of tranches, which the primaries earn in order. A longer term adds a tranche, and a higher
 //! rate adds to the existing ones. So an account is refunded what it has paid for the periods that remain.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -26,7 +27,7 @@ pub(super) type Payment = (PublicKey, Credits);
 
 /// Each account's positive share of the payment for some consecutive billing periods. They are earned in proportion.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-struct Tranche(Vec<Payment>);
+pub(super) struct Tranche(Vec<Payment>);
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Shares(Vec<Tranche>);
@@ -49,20 +50,29 @@ pub(super) fn split_amount(mut amount: Credits, weights: Vec<Credits>) -> impl I
     })
 }
 
+pub(super) fn sum_payments(payments: &[Payment]) -> Credits {
+    payments.iter().map(|(_, amount)| *amount).sum()
+}
+
 impl Tranche {
-    fn get_total(&self) -> Credits {
-        self.0.iter().map(|(_, share)| *share).sum()
+    pub fn get_total(&self) -> Credits {
+        sum_payments(&self.0)
     }
 
-    fn add_payment(&mut self, (account, amount): Payment) {
+    pub fn add_payment(&mut self, (account, amount): Payment) {
         match self.0.iter_mut().find(|(other, _)| *other == account) {
             Some((_, share)) => *share += amount,
             None => self.0.extend((amount > Credits::ZERO).then_some((account, amount))),
         }
     }
 
+    pub fn keep_largest(&mut self, share_count: usize) {
+        self.0.sort_by_key(|(_, share)| Reverse(*share));
+        self.0.truncate(share_count);
+    }
+
     /// Takes `amount`, which is at most the total, from the shares in proportion. Returns each account's part.
-    fn take_amount(&mut self, amount: Credits) -> Vec<Payment> {
+    pub fn take_amount(&mut self, amount: Credits) -> Vec<Payment> {
         let parts = split_amount(amount, self.0.iter().map(|(_, share)| *share).collect());
         let take_part = |((account, share), part): (&mut Payment, Credits)| {
             *share -= part;

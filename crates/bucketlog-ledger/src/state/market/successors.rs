@@ -11,6 +11,10 @@ use crate::state::{ApplyError, Audience, Ledger, Rejection, Store, StoreError};
 /// The index of each such bucket's successor among its owner's buckets. A fenced bucket has its own index.
 pub(super) const REPLACED_BUCKETS: Table<BucketId, u32> = Table::new(TableId::ReplacedBuckets);
 
+pub(in crate::state) fn encode_successor_key(bucket: &BucketId) -> Vec<u8> {
+    REPLACED_BUCKETS.encode_key(bucket)
+}
+
 impl<S: Store> Ledger<S> {
     pub(super) fn set_successor(
         &mut self,

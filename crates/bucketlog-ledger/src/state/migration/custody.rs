@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{BucketId, ProviderId, PublicKey, Record};
-use bucketlog_rpc::ledger::Custody;
+use bucketlog_rpc::ledger::BucketCountsByRole;
 
 use super::repair::RepairScan;
 use super::{Cause, Migration};
@@ -18,7 +18,7 @@ pub(in crate::state) const MEMBERSHIPS: Table<(ProviderId, OrderedIndex), Vec<u6
 
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct CustodyRow {
-    pub counts: Custody,
+    pub counts: BucketCountsByRole,
     /// Those of `counts.repair_count` that count against the limit on open repairs.
     pub limited_repair_count: u64,
     /// Those of `counts.primary_count` whose copy the provider has not confirmed.
@@ -43,7 +43,7 @@ impl CustodyTable {
         Ok(Self(rows))
     }
 
-    pub fn get_counts(&self, provider: &ProviderId) -> Custody {
+    pub fn get_counts(&self, provider: &ProviderId) -> BucketCountsByRole {
         self.get_row(provider).counts
     }
 
@@ -122,8 +122,8 @@ impl<S: Store> Ledger<S> {
 }
 
 impl<S: Store> View<'_, S> {
-    pub fn get_custody(&self, provider: &ProviderId) -> Result<Custody, StoreError> {
-        Ok(CUSTODY.get(self.store, provider)?.map_or_else(Custody::default, |(_, row)| row.counts))
+    pub fn get_custody(&self, provider: &ProviderId) -> Result<BucketCountsByRole, StoreError> {
+        Ok(CUSTODY.get(self.store, provider)?.map_or_else(BucketCountsByRole::default, |(_, row)| row.counts))
     }
 
     /// Returns true if `epoch` is the active one of `bucket`, and `provider` has not yet proven its copy in it.

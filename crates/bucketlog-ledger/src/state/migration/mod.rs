@@ -138,6 +138,7 @@ impl<S: Store> Ledger<S> {
             MigrationCommand::RestoreClosure { sender, bucket, time_ms } => {
                 self.restore_closure(sender, bucket, *time_ms).map(|()| Outcome::Applied)
             }
+            MigrationCommand::RestoreRevocation(record) => self.restore_revocation(record).map(|()| Outcome::Applied),
             MigrationCommand::Report { sender, steps } => {
                 steps.iter().try_for_each(|step| self.handle_migration_step(sender, step))?;
                 Ok(Outcome::Applied)

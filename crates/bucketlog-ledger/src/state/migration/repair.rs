@@ -28,6 +28,9 @@ const MAX_STEP_BUCKETS: usize = 256;
 const MAX_STEP_REPAIRS: u64 = 32;
 /// The uptime between two steps, of all providers together.
 const STEP_INTERVAL_MS: u64 = 80;
+/// Each open repair lengthens that interval by this much, up to one step's repairs. Under load a repair takes longer, so
+/// the rate falls from 400 to 80 a second and leaves CPU time to writes. See `journal/repair-pacing.md`.
+const INTERVAL_PER_OPEN_REPAIR_MS: u64 = 10;
 /// The uptime between the end of one pass and the next.
 const PASS_INTERVAL_MS: u64 = 5_000;
 
@@ -55,7 +58,10 @@ impl<S: Store> Ledger<S> {
         let leaving = self.providers.values().filter(|row| self.needs_repair(row));
         let rows = leaving.map(|row| (row.record.provider, self.custody.get_row(&row.record.provider)));
         let rows: Vec<_> = rows.filter(|(_, row)| row.counts.primary_count > row.counts.repair_count).collect();
-        if rows.iter().any(|(_, row)| row.scan.has_step_within(STEP_INTERVAL_MS, uptime_ms)) {
+        let open_count: u64 = rows.iter().map(|(_, row)| row.limited_repair_count).sum();
+        let paced_count = if self.summary.rules >= RulesVersion::V4 { open_count.min(MAX_STEP_REPAIRS) } else { 0 };
+        let interval_ms = STEP_INTERVAL_MS + INTERVAL_PER_OPEN_REPAIR_MS * paced_count;
+        if rows.iter().any(|(_, row)| row.scan.has_step_within(interval_ms, uptime_ms)) {
             return Ok(());
         }
         let is_due = |scan: &RepairScan| scan.next_index > 0 || !scan.has_step_within(PASS_INTERVAL_MS, uptime_ms);
@@ -106,7 +112,7 @@ impl<S: Store> Ledger<S> {
     /// Returns true if the provider is evicted, or has been offline for too long.
     fn has_failed(&self, row: &ProviderRow) -> bool {
         let silence_ms = self.summary.clock.uptime_ms - row.heartbeat_uptime_ms;
-        row.standing.is_evicted || (row.is_offline && silence_ms >= self.summary.market.config.repair_delay_ms)
+        row.penalties.is_evicted || (row.is_offline && silence_ms >= self.summary.market.config.repair_delay_ms)
     }
 
     /// Opens a migration away from `provider`, if a replacement has an offer and capacity for the bucket.

@@ -1,5 +1,5 @@
 //! The export archive: a whole log and the checkpoint that proves it, as one stream. See
-//! `docs/archive-format.md`.
+//! `crates/bucketlog-client/src/archive/README.md`.
 //!
 //! Checksums locate accidental damage. Authenticity rests on the root, which is recomputed from every entry.
 

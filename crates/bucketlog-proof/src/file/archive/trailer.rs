@@ -157,7 +157,7 @@ impl fmt::Display for ArchiveSummary {
         }
         writeln!(formatter, "Checkpoint: epoch {epoch}, size {size}, root {root}")?;
         writeln!(formatter, "{}", self.ledger_signers)?;
-        let role = if self.exporter == self.owner { "the owner" } else { "not the owner" };
+        let role = if self.exporter == self.owner { "the owner" } else { "a device of the owner, or another user" };
         writeln!(formatter, "Key {:.12} ({role}) exported it at {}.", self.exporter, format_time(self.time_ms))?;
         if self.missing_count > 0 {
             let last = size + (self.missing_count - 1);

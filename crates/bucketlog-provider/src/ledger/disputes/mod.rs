@@ -1,4 +1,4 @@
-//! Answers the receipt disputes of this provider's buckets. See `docs/evidence.md`.
+//! Answers the receipt disputes of this provider's buckets. See `docs/reference/accountability.md`.
 
 mod answer;
 mod testimony;
@@ -25,8 +25,8 @@ use tokio::time::{Instant, sleep};
 use self::answer::{MAX_ANSWERS_PER_DISPUTE, build_answers};
 use self::testimony::build_non_inclusion_statement;
 use super::submit_operation;
+use crate::blocking::run_blocking;
 use crate::error::SessionError;
-use crate::node::run_blocking;
 use crate::session::Session;
 
 /// The most open disputes that are tracked: twice what the ledger queues against one provider.

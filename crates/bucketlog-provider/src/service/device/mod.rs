@@ -42,8 +42,7 @@ pub(super) struct DeviceConnection {
 impl DeviceConnection {
     pub fn new(session: Arc<Session>, device: DeviceSocket) -> Self {
         let now = Instant::now();
-        let requests =
-            Requests::new(session, device.permit.budget().clone(), device.socket.export_session_binding(), now);
+        let requests = Requests::new(session, &device, now);
         Self {
             device,
             requests,

@@ -13,7 +13,7 @@ use bucketlog_protocol::device::{
     Decoded, FrameDecoder, MAX_REQUEST_BYTES, MAX_WHOLE_MESSAGE_BYTES, OverloadCause, Request, Response,
 };
 use bucketlog_rpc::provider::{AppendRequest, AppendResponse};
-use bucketlog_rpc::{ConnectionBudget, Permit};
+use bucketlog_rpc::{DeviceSocket, Permit};
 use tokio::time::Instant;
 
 use super::calls::Calls;
@@ -29,6 +29,7 @@ pub(super) struct Requests {
     pub call: ReadCall,
     pub decoder: FrameDecoder,
     session_binding: SessionBinding,
+    has_receipt: bool,
     /// The time until which no request is decoded, because the address is above its rate.
     pub resume_time: Option<Instant>,
     /// The IDs and memory of the chunked requests that are arriving.
@@ -42,11 +43,12 @@ pub(super) struct Requests {
 }
 
 impl Requests {
-    pub fn new(session: Arc<Session>, budget: ConnectionBudget, session_binding: SessionBinding, now: Instant) -> Self {
+    pub fn new(session: Arc<Session>, device: &DeviceSocket, now: Instant) -> Self {
         Self {
-            call: ReadCall { session, session_key: None, budget },
+            call: ReadCall { session, session_key: None, budget: device.permit.budget().clone() },
             decoder: FrameDecoder::new(MAX_REQUEST_BYTES),
-            session_binding,
+            session_binding: device.socket.export_session_binding(),
+            has_receipt: device.has_receipt,
             resume_time: None,
             uploads: Vec::new(),
             appends: None,
@@ -165,7 +167,8 @@ impl Requests {
 
     fn start_append(&mut self, request: AppendRequest, context: &mut ConnectionContext<'_>) -> io::Result<()> {
         let ReadCall { session, budget, .. } = &self.call;
-        let create_appends = || Box::new(Appends::new(session.clone(), budget.clone(), context.connection_id));
+        let create_appends =
+            || Box::new(Appends::new(session.clone(), budget.clone(), context.connection_id, self.has_receipt));
         let appends = self.appends.get_or_insert_with(create_appends);
         let (request_id, blob_length) = (request.request_id, request.entry.entry.blob.len());
         if appends.has_conflict(&request) {

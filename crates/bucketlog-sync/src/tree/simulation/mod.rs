@@ -1,4 +1,4 @@
-//! A seeded simulation of three devices that share one directory. See `docs/testing.md`.
+//! A seeded simulation of three devices that share one directory. See `crates/bucketlog-sim/README.md`.
 //!
 //! It runs the real commands, from the scan to the encrypted log, on real directories. It replaces the network, the
 //! clock and the mount table, and injects a fault before any message or any change of the disk. The properties:

@@ -1,5 +1,6 @@
 //! Device keys on the command line: enrollment, pairing, revocation, and the migration of a profile that stores the phrase.
 
+mod delegated_access;
 mod model;
 
 use std::fs;

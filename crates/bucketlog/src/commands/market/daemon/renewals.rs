@@ -35,21 +35,22 @@ impl Daemon {
     }
 
     async fn renew_by_urgency(&self, seen_buckets: &mut HashSet<BucketId>, failures: &mut Failures) -> Result<()> {
-        let time_ms = self.client.get_ledger_time_ms().await?;
         for divisor in TERM_DIVISORS {
-            let expires_before_ms = Some(time_ms + self.options.term / divisor);
+            let expires_before_ms = Some(self.client.get_ledger_time_ms().await? + self.options.term / divisor);
             let filter = BucketFilter { expires_before_ms, ..BucketFilter::new(self.key.account_key()) };
             let mut buckets = self.client.list_accepted_bucket_ids(filter).await?;
             buckets.retain(|bucket| seen_buckets.insert(*bucket));
             for chunk in buckets.chunks(CHUNK_LENGTH) {
-                self.renew_chunk(chunk, time_ms + self.options.term, failures).await?;
+                self.renew_chunk(chunk, failures).await?;
             }
         }
         Ok(())
     }
 
     /// Renews as many of `buckets` as the budget pays for, and fails if that is not all of them.
-    async fn renew_chunk(&self, buckets: &[BucketId], min_paid_until_ms: u64, failures: &mut Failures) -> Result<()> {
+    async fn renew_chunk(&self, buckets: &[BucketId], failures: &mut Failures) -> Result<()> {
+        // If the term counted from the start of a long pass, its last buckets would expire before the next pass reached them.
+        let min_paid_until_ms = self.client.get_ledger_time_ms().await? + self.options.term;
         let purchase = Purchase {
             buckets: buckets.to_vec(),
             min_plan: Plan::default(),
