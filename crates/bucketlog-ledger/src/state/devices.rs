@@ -270,7 +270,9 @@ impl<S: Store> Ledger<S> {
         if outdates_owner_requests {
             row.owner_revocation_version = set.version;
         }
-        self.append_revocation_record(owner, &row)?;
+        if self.summary.rules >= RulesVersion::V5 {
+            self.append_revocation_record(owner, &row)?;
+        }
         self.save_device_row(&owner, row)
     }
 

@@ -147,12 +147,13 @@ impl<S: Store> Ledger<S> {
         if version <= previous.version {
             return Err(MarketRejection::OutdatedDelegation { current: previous.version, actual: version }.into());
         }
-        if signer != owner {
+        let device = Some(signer).filter(|signer| *signer != owner && self.summary.rules >= RulesVersion::V5);
+        if device.is_some() {
             // No request could follow the version `u32::MAX`.
             let next_version = previous.version.max(DelegationRequest::FIRST_VERSION).saturating_add(1);
             check_limit("delegation version of a device", version as usize, next_version as usize)?;
         }
-        let appointer = delegation.map(|_| signer).filter(|signer| *signer != owner);
+        let appointer = delegation.and(device);
         // A sign-up by the owner's own key reads no further row.
         if appointer.is_some() || previous.delegation.is_some() {
             self.store_appointer(&bucket, appointer)?;

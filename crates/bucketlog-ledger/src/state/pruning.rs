@@ -124,7 +124,7 @@ impl<S: Store> Ledger<S> {
         let first_time_ms = records.first().map_or(clock.time_ms, |item| item.time_ms);
         let min_age_ms = retention_ms.saturating_add(self.view().count_downtime_ms(first_time_ms..clock.time_ms)?);
         records.retain(|item| clock.time_ms - item.time_ms >= min_age_ms);
-        let (end_index, is_paced) = (next_index + records.len() as u64, self.summary.rules >= RulesVersion::V4);
+        let (end_index, is_paced) = (next_index + records.len() as u64, self.summary.rules >= RulesVersion::V5);
 
         let has_only_anchors = records.iter().all(|item| matches!(item.record, Record::Anchor(_)));
         let mut feeds = if has_only_anchors { BTreeMap::new() } else { self.find_feeds(next_index..end_index)? };

@@ -20,10 +20,11 @@ pub enum RulesVersion {
     V2 = 2,
     V3 = 3,
     V4 = 4,
+    V5 = 5,
 }
 
 impl RulesVersion {
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
 
     pub(super) fn load(store: &impl Store) -> Result<Self, StoreError> {
         Ok(RULES.get(store, &())?.unwrap_or_default())

@@ -282,12 +282,10 @@ impl<S: Store> Ledger<S> {
                 let advance_bytes = old_row.count_advance_bytes(view.summary, written_bytes);
                 let (paid_bytes, amounts) =
                     old_row.price_advance_writes(advance_bytes, savings - sum_payments(&payments));
-                debt.add_move(
-                    view.summary,
-                    (&source.primaries, &old_row),
-                    (primaries, &row),
-                    advance_bytes - paid_bytes,
-                );
+                if self.summary.rules >= RulesVersion::V5 {
+                    let unpaid_bytes = advance_bytes - paid_bytes;
+                    debt.add_move(view.summary, (&source.primaries, &old_row), (primaries, &row), unpaid_bytes);
+                }
                 payments.extend(source.primaries.0.into_iter().zip(amounts));
                 row.write_limit_bytes = row.write_limit_bytes.saturating_add(paid_bytes);
                 escrow -= sum_payments(&payments);

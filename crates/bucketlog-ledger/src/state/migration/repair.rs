@@ -59,7 +59,7 @@ impl<S: Store> Ledger<S> {
         let rows = leaving.map(|row| (row.record.provider, self.custody.get_row(&row.record.provider)));
         let rows: Vec<_> = rows.filter(|(_, row)| row.counts.primary_count > row.counts.repair_count).collect();
         let open_count: u64 = rows.iter().map(|(_, row)| row.limited_repair_count).sum();
-        let paced_count = if self.summary.rules >= RulesVersion::V4 { open_count.min(MAX_STEP_REPAIRS) } else { 0 };
+        let paced_count = if self.summary.rules >= RulesVersion::V5 { open_count.min(MAX_STEP_REPAIRS) } else { 0 };
         let interval_ms = STEP_INTERVAL_MS + INTERVAL_PER_OPEN_REPAIR_MS * paced_count;
         if rows.iter().any(|(_, row)| row.scan.has_step_within(interval_ms, uptime_ms)) {
             return Ok(());
