@@ -1,79 +1,100 @@
 //! Replays commands that earlier releases applied, and requires the results that they had.
 //!
-//! `data/rules-1.zst` (commit 678d78e), `data/rules-2.zst` (d96856e) and `data/rules-3.zst` (d99df104) hold the commands
-//! of those releases' state machine tests: registrations, purchases, billing, exits, migrations, repairs, challenges,
-//! disputes and each kind of verdict. They must never be regenerated.
+//! `data/rules-1.zst` (commit 678d78e), `data/rules-2.zst` (d96856e), `data/rules-3.zst` (d99df104) and
+//! `data/rules-4.zst` (d1672916) hold the commands of those releases' state machine tests: registrations, purchases,
+//! billing, exits, migrations, repairs, challenges, disputes and each kind of verdict. They must never be regenerated.
 
 use std::collections::{HashMap, HashSet};
 use std::mem::discriminant;
 use std::ops::ControlFlow;
 
 use borsh::BorshDeserialize;
-use bucketlog_ledger::state::{Command, Ledger, MemoryStore, RulesVersion, Store};
+use bucketlog_ledger::state::{BootClocks, Command, Ledger, MemoryStore, RulesVersion, Store};
 use bucketlog_proof::mmr::verify_inclusion;
 use bucketlog_proof::{Digest, MigrationRecord, Record, decode};
 
 /// The first keys of the tables of accounts and of the supply, and of the table after them.
-const BALANCE_KEYS: [[u8; 1]; 2] = [[201], [203]];
+const BALANCE_KEYS: KeyRange = [&[201], &[203]];
+const ALL_KEYS: KeyRange = [&[0], &[255, 255]];
+
+type KeyRange = [&'static [u8]; 2];
 
 #[derive(BorshDeserialize)]
-struct Log {
+struct Log<Clocks> {
     name: String,
     /// `None` is a change of leader.
-    steps: Vec<Option<Step>>,
+    steps: Vec<Option<Step<Clocks>>>,
     root: Digest,
-    balances_hash: [u8; 32],
+    /// It covers the balances up to version 3, and every row from version 4 on.
+    rows_hash: [u8; 32],
 }
 
 #[derive(BorshDeserialize)]
-struct Step {
+struct Step<Clocks> {
     timestamp_ms: u64,
     command: Command,
     is_accepted: bool,
     record_count: u32,
+    boot_clocks: Clocks,
 }
 
-fn load_logs(fixture: &[u8]) -> Vec<Log> {
-    decode(&zstd::decode_all(fixture).unwrap()).unwrap()
+/// Commands before version 4 have no readings of the boot clocks.
+#[derive(Clone, BorshDeserialize)]
+struct NoClocks;
+
+impl From<NoClocks> for BootClocks {
+    fn from(_: NoClocks) -> Self {
+        Self::default()
+    }
 }
 
-fn hash_balances(store: &MemoryStore) -> [u8; 32] {
+fn hash_rows(store: &MemoryStore, [start_key, end_key]: KeyRange) -> [u8; 32] {
     let mut hasher = blake3::Hasher::new();
     let mut add_row = |key: &[u8], value: &[u8]| {
         hasher.update(key).update(value);
         Ok(ControlFlow::Continue(()))
     };
-    store.scan(&BALANCE_KEYS[0], &BALANCE_KEYS[1], &mut add_row).unwrap();
+    store.scan(start_key, end_key, &mut add_row).unwrap();
     hasher.finalize().into()
 }
 
 #[test]
 fn released_logs_give_their_released_histories_and_continue_under_the_latest_rules() {
-    assert_eq!(replay_logs(include_bytes!("data/rules-1.zst")), (11, 10));
+    assert_eq!(replay_logs::<NoClocks>(include_bytes!("data/rules-1.zst"), BALANCE_KEYS), (11, 10));
 }
 
 #[test]
 fn logs_of_version_2_give_their_released_histories_and_continue_under_the_latest_rules() {
-    assert_eq!(replay_logs(include_bytes!("data/rules-2.zst")), (14, 10));
+    assert_eq!(replay_logs::<NoClocks>(include_bytes!("data/rules-2.zst"), BALANCE_KEYS), (14, 10));
 }
 
 #[test]
 fn logs_of_version_3_give_their_released_histories_and_continue_under_the_latest_rules() {
-    assert_eq!(replay_logs(include_bytes!("data/rules-3.zst")), (14, 10));
+    assert_eq!(replay_logs::<NoClocks>(include_bytes!("data/rules-3.zst"), BALANCE_KEYS), (14, 10));
+}
+
+#[test]
+fn logs_of_version_4_give_their_released_states_and_continue_under_the_latest_rules() {
+    assert_eq!(replay_logs::<BootClocks>(include_bytes!("data/rules-4.zst"), ALL_KEYS), (18, 11));
 }
 
 /// Returns the number of kinds of commands, and of records, in `fixture`.
-fn replay_logs(fixture: &[u8]) -> (usize, usize) {
+fn replay_logs<Clocks: BorshDeserialize + Clone + Into<BootClocks>>(
+    fixture: &[u8],
+    hashed_keys: KeyRange,
+) -> (usize, usize) {
     let (mut command_kinds, mut record_kinds) = (HashSet::new(), HashSet::new());
     let mut pruned_count = 0;
-    for Log { name, steps, root, balances_hash } in load_logs(fixture) {
+    let logs: Vec<Log<Clocks>> = decode(&zstd::decode_all(fixture).unwrap()).unwrap();
+    for Log { name, steps, root, rows_hash } in logs {
         let mut ledger = Ledger::open_replicated(MemoryStore::default()).unwrap();
         for (index, step) in steps.iter().enumerate() {
             let Some(step) = step else {
                 ledger.mark_outage();
                 continue;
             };
-            let applied = ledger.apply(&step.command, step.timestamp_ms).unwrap();
+            let boot_clocks = step.boot_clocks.clone().into();
+            let applied = ledger.apply_with_boot_clocks(&step.command, step.timestamp_ms, &boot_clocks).unwrap();
             let (actual, expected) =
                 ((applied.result.is_ok(), applied.records.len() as u32), (step.is_accepted, step.record_count));
             assert_eq!(actual, expected, "{name}, step {index}: {:?} gave {applied:?}", step.command);
@@ -81,7 +102,7 @@ fn replay_logs(fixture: &[u8]) -> (usize, usize) {
             record_kinds.extend(applied.records.iter().map(|appended| discriminant(&appended.record.record)));
         }
         assert_eq!(ledger.view().summary.get_head().root, root, "{name}");
-        assert_eq!(hash_balances(ledger.view().store), balances_hash, "{name}");
+        assert_eq!(hash_rows(ledger.view().store, hashed_keys), rows_hash, "{name}");
 
         let time_ms = ledger.view().summary.clock.time_ms;
         ledger.apply(&Command::AdoptRules(RulesVersion::LATEST), time_ms).unwrap().result.unwrap();
