@@ -6,6 +6,7 @@ pub use crate::cache::get_version_2_name;
 pub use crate::commit::{Change, Commit, CommitOptions, MAX_RECORD_CHANGES, Outcome, locate_uploaded_chunks};
 pub use crate::error::{IoContext, MAX_ATTEMPTS, Result};
 pub use crate::log::read_entry;
+pub use crate::namespace::ShareHost;
 pub use crate::packs::{ClaimedChunks, Pack, PackBuilder, Upload, add_pack_overhead, fetch_free_bytes, group_chunks};
 pub use crate::vault::Shared;
 pub use crate::window::run_transfers;

@@ -48,6 +48,8 @@ use bucketlog_vault_core::{
     envelope, keyring, path, record, replica,
 };
 pub use catalog::{Attachment, Conflict, ContentId, Item, NodeSummary, Share, Version, VersionState, VersionSummary};
+#[doc(hidden)]
+pub use catalog::{Location, Presence};
 pub use contents::{FileVersion, WriteReport};
 pub use document::{Document, FlushedEdit, SaveState};
 pub use envelope::is_file_entry;

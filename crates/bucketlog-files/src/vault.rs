@@ -111,11 +111,11 @@ impl Vault {
     /// Opens the files in `log`, which is a `Bucket` or an `Archive` of the SDK. It reads only the local cache.
     pub async fn open(log: impl EntryLog, keys: &Keys, access: &BucketAccess, options: VaultOptions) -> Result<Self> {
         let queue = Queue::new(&options, keys, access, log.get_network_id()).filter(|_| !log.is_archive());
-        Self::open_with_queue(log, keys, access, options, queue).await
+        Self::open_with_queue(Box::new(log), keys, access, options, queue).await
     }
 
     pub(super) async fn open_with_queue(
-        log: impl EntryLog,
+        log: Box<dyn EntryLog>,
         keys: &Keys,
         access: &BucketAccess,
         options: VaultOptions,
@@ -135,7 +135,7 @@ impl Vault {
         let (device, has_owner_key) = tokio::join!(load_device(store.as_deref(), keys), cache.has_owner_key());
         let vault = Self(Arc::new(Shared {
             removal_hooks: OnceLock::new(),
-            log: Box::new(log),
+            log,
             bucket,
             queue,
             editors: Mutex::default(),

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 
-use bucketlog_files::internal::Result;
+use bucketlog_files::internal::{Result, ShareHost};
 use bucketlog_files::{FileError, Mount, VaultPath};
 use parking_lot::Mutex;
 
@@ -50,6 +50,12 @@ impl Namespace {
     /// Calls [`bucketlog_files::Namespace::from_archive`].
     pub fn from_archive(vault: Vault, archive: bucketlog_client::Archive, keys: bucketlog_vault_core::Keys) -> Self {
         Self(bucketlog_files::Namespace::from_archive(vault.0.files, archive, keys))
+    }
+
+    /// Calls [`bucketlog_files::Namespace::with_host`].
+    #[doc(hidden)]
+    pub fn with_host(vault: Vault, host: impl ShareHost, keys: bucketlog_vault_core::Keys) -> Self {
+        Self(bucketlog_files::Namespace::with_host(vault.0.files, host, keys))
     }
 
     /// Calls [`bucketlog_files::Namespace::close`].

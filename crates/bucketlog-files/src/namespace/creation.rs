@@ -4,13 +4,13 @@
 //! still holds them. One record finally attaches the share, unless the folder has changed since the copy.
 
 use bucketlog_client::{Bucket, Error};
-use bucketlog_proof::bucket_index::get_first_index;
+use bucketlog_proof::bucket_index::{get_first_index, list_first_share_indexes};
 use bucketlog_proof::market::{MONTH_MS, Plan, Purchase, SignUpRequest};
 use bucketlog_proof::{Credits, Digest};
 
 use super::copy::capture_tree;
 use super::keys::derive_bucket_access;
-use super::{Mount, Namespace};
+use super::{Mount, Namespace, ShareSource};
 use crate::catalog::{AttachmentChange, Catalog, MAX_SHARE_COUNT};
 use crate::error::{FileError, Result};
 use crate::packs::add_pack_overhead;
@@ -32,12 +32,7 @@ impl Namespace {
         if attachment.number.is_some() {
             return Ok(attachment);
         }
-        let bucket = self.create_bucket(&attachment).await?;
-        // A log without a policy entry has a key that a revoked device may know.
-        if bucket.head().await?.checkpoint.size == 0 {
-            bucket.revoke_keys(&[]).await?;
-        }
-        bucket.update_devices().await?;
+        self.prepare_bucket(&attachment).await?;
         for _ in 0..MAX_ATTEMPTS {
             match self.run_in_share(&attachment, |mount| self.move_files(mount)).await {
                 Ok(None) | Err(FileError::ConcurrentCollection) => {}
@@ -74,20 +69,52 @@ impl Namespace {
             return Ok(());
         }
         if self.is_own(attachment) {
-            let (client, owner) = (self.get_client()?, self.get_identity());
-            let first_index = get_first_index(attachment.share.access.bucket_index);
-            for index in first_index..client.find_next_bucket_index(&owner, first_index).await? {
-                let bucket = bucketlog_proof::BucketId::derive(&owner, index);
-                if !client.get_agreement(bucket).await?.is_closed {
-                    client.delete_bucket(self.0.keys.signing_key(), bucket).await?;
-                }
-            }
+            self.delete_buckets(&attachment.share).await?;
         }
         if is_attached { self.change_attachments(removal).await.map(drop) } else { Ok(()) }
     }
 
+    /// Deletes the bucket of the user's own `share`, and those that imports have replaced.
+    pub(super) async fn delete_buckets(&self, share: &Share) -> Result<()> {
+        if let ShareSource::Host(host) = &self.0.source {
+            return host.delete_bucket(&share.access).await;
+        }
+        let (client, owner) = (self.get_client()?, self.get_identity());
+        let first_index = get_first_index(share.access.bucket_index);
+        for index in first_index..client.find_next_bucket_index(&owner, first_index).await? {
+            let bucket = bucketlog_proof::BucketId::derive(&owner, index);
+            if !client.get_agreement(bucket).await?.is_closed {
+                client.delete_bucket(self.0.keys.signing_key(), bucket).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Creates the bucket of `attachment` unless it exists, and gives the user's current devices access to it.
+    async fn prepare_bucket(&self, attachment: &Attachment) -> Result<()> {
+        if let ShareSource::Host(host) = &self.0.source {
+            return host.create_bucket(&attachment.share.access).await;
+        }
+        let bucket = self.create_bucket(attachment).await?;
+        // A log without a policy entry has a key that a revoked device may know.
+        if bucket.head().await?.checkpoint.size == 0 {
+            bucket.revoke_keys(&[]).await?;
+        }
+        Ok(bucket.update_devices().await?)
+    }
+
+    /// Returns the first index for a shared folder that has no bucket and is not `reserved`.
+    async fn find_unused_index(&self, reserved: &[u32]) -> Result<Option<u32>> {
+        if let ShareSource::Host(host) = &self.0.source {
+            let is_created = |index| host.has_bucket(&derive_bucket_access(&self.0.keys, index));
+            return Ok(list_first_share_indexes().find(|index| !reserved.contains(index) && !is_created(*index)));
+        }
+        Ok(self.get_client()?.find_unused_share_index(&self.get_identity(), reserved).await?)
+    }
+
     /// Attaches `share` at `path`, which must be absent or an empty directory. With `is_new`, it adds the share first.
-    pub(super) async fn attach_empty_directory(&self, share: &Share, path: &VaultPath, is_new: bool) -> Result<()> {
+    #[doc(hidden)]
+    pub async fn attach_empty_directory(&self, share: &Share, path: &VaultPath, is_new: bool) -> Result<()> {
         let check_directory = || {
             let catalog = &self.vault().0.state.read().catalog;
             check_location(catalog, path)?;
@@ -137,7 +164,7 @@ impl Namespace {
             self.check_share_count()?;
             let own = self.vault().list_shares().into_iter().filter(|attachment| self.is_own(attachment));
             let reserved = Vec::from_iter(own.map(|attachment| get_first_index(attachment.share.access.bucket_index)));
-            let bucket_index = self.get_client()?.find_unused_share_index(&self.get_identity(), &reserved).await?;
+            let bucket_index = self.find_unused_index(&reserved).await?;
             let to_error =
                 || FileError::InvalidInput("this user has created the most shared folders that one can".into());
             let access = derive_bucket_access(&self.0.keys, bucket_index.ok_or_else(to_error)?);

@@ -7,7 +7,9 @@ mod changes;
 mod copy;
 mod creation;
 mod documents;
+mod host;
 mod keys;
+mod locations;
 mod mount;
 mod opening;
 mod reads;
@@ -23,6 +25,7 @@ use bucketlog_proof::BucketId;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 
+pub use self::host::ShareHost;
 pub use self::keys::derive_bucket_access;
 pub use self::mount::Mount;
 use self::opening::{ShareSlot, ShareSource};

@@ -14,7 +14,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 
-use super::{LEDGER_TIMEOUT, Mount, Namespace};
+use super::{LEDGER_TIMEOUT, Mount, Namespace, ShareHost};
 use crate::catalog::AttachmentChange;
 use crate::error::{FileError, Result};
 use crate::{Attachment, BucketAccess, Share, Vault, VaultOptions, VaultPath};
@@ -26,6 +26,7 @@ const DELETION_CHECK_DELAY: Duration = Duration::from_millis(500);
 
 pub(super) enum ShareSource {
     Network(Client),
+    Host(Box<dyn ShareHost>),
     #[cfg(not(target_family = "wasm"))]
     Archive(bucketlog_client::Archive),
 }
@@ -79,6 +80,7 @@ impl Namespace {
     pub(super) fn get_client(&self) -> Result<&Client> {
         match &self.0.source {
             ShareSource::Network(client) => Ok(client),
+            ShareSource::Host(_) => Err(FileError::InvalidInput("this namespace has no network".into())),
             #[cfg(not(target_family = "wasm"))]
             ShareSource::Archive(_) => Err(FileError::InvalidInput("an archive cannot be changed".into())),
         }
@@ -133,6 +135,9 @@ impl Namespace {
         error: FileError,
     ) -> BoxFuture<'a, Result<Mount>> {
         let recover = async move {
+            if matches!(&self.0.source, ShareSource::Host(host) if host.open_log(&attachment.share.access).is_none()) {
+                return Err(FileError::ShareEnded { path: attachment.path.clone() });
+            }
             let Some(bucket) = &mount.bucket else { return Err(mount.to_outer_error(error)) };
             // The index in `error` is another bucket's if the operation uses two.
             if let FileError::BucketReplaced { .. } = error {
@@ -196,7 +201,13 @@ impl Namespace {
         let Share { access, file_keys } = &attachment.share;
         let file_keys = Some(file_keys.clone()).filter(|keys| !keys.is_empty());
         let options = VaultOptions { file_keys, allows_replaced_bucket: false, ..self.vault().0.options.clone() };
+        let queue = self.vault().0.queue.as_ref().map(|queue| queue.select_subtree(&attachment.path));
         let (vault, bucket) = match &self.0.source {
+            ShareSource::Host(host) => {
+                let log =
+                    host.open_log(access).ok_or_else(|| FileError::ShareEnded { path: attachment.path.clone() })?;
+                (Vault::open_with_queue(log, &self.0.keys, access, options, queue).await?, None)
+            }
             ShareSource::Network(client) => {
                 let keys = self.load_share_keys(access, false).await?;
                 let open_bucket =
@@ -211,9 +222,8 @@ impl Namespace {
                     Error::BucketNotFound { .. } => FileError::ShareEnded { path: attachment.path.clone() },
                     error => error.into(),
                 })?;
-                let queue = self.vault().0.queue.as_ref().map(|queue| queue.select_subtree(&attachment.path));
                 let access = BucketAccess { bucket_index, ..access.clone() };
-                (Vault::open_with_queue(bucket.clone(), &keys, &access, options, queue).await?, Some(bucket))
+                (Vault::open_with_queue(Box::new(bucket.clone()), &keys, &access, options, queue).await?, Some(bucket))
             }
             #[cfg(not(target_family = "wasm"))]
             ShareSource::Archive(archive) => {

@@ -49,8 +49,18 @@ pub enum AttachmentChange {
 #[derive(Clone, Debug, Default)]
 pub struct Attachments {
     shares: BTreeMap<BucketId, Attachment>,
-    /// The latest ones that were removed or moved, oldest first. An offline device may still have edits for them.
+    /// The latest ones that were removed or moved, oldest first, and the first one of each share. An offline device may
+    /// still have edits for them.
     former: VecDeque<Attachment>,
+}
+
+/// The directory from which a shared folder was created.
+pub(super) struct ShareOrigin<'a> {
+    pub id: BucketId,
+    /// The [`Attachment::number`].
+    pub number: u64,
+    /// The directory's path at that record.
+    pub path: &'a VaultPath,
 }
 
 impl Share {
@@ -95,13 +105,26 @@ impl Attachments {
         }
     }
 
+    /// Ignores a share that was never attached.
     pub(super) fn insert_former(&mut self, mut attachment: Attachment) {
+        if attachment.number.is_none() {
+            return;
+        }
         attachment.share.file_keys = Vec::new();
-        self.former.retain(|other| (&other.path, &other.share) != (&attachment.path, &attachment.share));
-        if self.former.len() == MAX_SHARE_COUNT {
-            self.former.pop_front();
+        let is_equal = |other: &Attachment| (&other.path, &other.share) == (&attachment.path, &attachment.share);
+        let repeated = self.former.iter().rposition(is_equal).filter(|index| !self.is_origin(*index));
+        let evicted = || (0..self.former.len()).find(|index| !self.is_origin(*index)).unwrap_or(0);
+        if let Some(index) = repeated.or_else(|| (self.former.len() == MAX_SHARE_COUNT).then(evicted)) {
+            self.former.remove(index);
         }
         self.former.push_back(attachment);
+    }
+
+    /// Returns true if the former attachment `index` is the first one of a share that the vault still has.
+    fn is_origin(&self, index: usize) -> bool {
+        let number = self.former[index].number;
+        self.list_attached().any(|attachment| attachment.number == number)
+            && self.former.iter().position(|former| former.number == number) == Some(index)
     }
 
     fn list_attached(&self) -> impl Iterator<Item = &Attachment> {
@@ -113,6 +136,19 @@ impl Catalog {
     /// Returns true if `path` is in a shared folder, or is one.
     pub fn is_attached(&self, path: &VaultPath) -> bool {
         self.attachments.find_enclosing(path).is_some()
+    }
+
+    /// Lists the origin of each current or former share that `is_own`. It needs the history.
+    pub(super) fn list_share_origins(&self, is_own: impl Fn(&Share) -> bool) -> Vec<ShareOrigin<'_>> {
+        let mut origins = BTreeMap::new();
+        let attachments = self.attachments.list_former().chain(self.attachments.list_shares());
+        for Attachment { share, path, number } in attachments.filter(|attachment| is_own(&attachment.share)) {
+            // Release 0.4 may have dropped the first attachment, and a later one's directory is newer than `number`.
+            if let Some(number) = number.filter(|number| self.has_existed(path, *number)) {
+                origins.entry(number).or_insert_with(|| ShareOrigin { id: share.get_id(), number, path });
+            }
+        }
+        origins.into_values().collect()
     }
 
     /// Returns a hash of the current paths below `root`, with their contents and attributes.
@@ -137,7 +173,7 @@ impl Catalog {
             AttachmentChange::Attach { id, path, tree_hash } => self.attach_share(&id, path, tree_hash, removal),
             AttachmentChange::Remove { id, is_attached } => {
                 self.attachments.get_share(&id).is_some_and(|attachment| attachment.number.is_some() == is_attached)
-                    && self.detach_share(&id, removal).is_some()
+                    && self.detach_share(&id, removal).map(|former| self.attachments.insert_former(former)).is_some()
             }
         }
     }
@@ -151,7 +187,7 @@ impl Catalog {
         {
             return false;
         }
-        let Some(Attachment { share, number, .. }) = self.detach_share(id, removal) else { return false };
+        let Some(previous) = self.detach_share(id, removal) else { return false };
         for descendant in self.list_paths(&path).into_iter().rev().filter(|descendant| *descendant != path) {
             self.remove_path(descendant, |_| true, removal);
         }
@@ -159,7 +195,9 @@ impl Catalog {
             let node = Node { content: Content::Directory, mode: IMPLICIT_DIRECTORY_MODE, modified: removal.time };
             self.write_path(path.clone(), None, node, removal, &mut RecordOutcome::default());
         }
-        self.attachments.insert_share(Attachment { share, path, number: number.or(Some(removal.number)) });
+        let number = previous.number.or(Some(removal.number));
+        self.attachments.insert_share(Attachment { share: previous.share.clone(), path, number });
+        self.attachments.insert_former(previous);
         true
     }
 
@@ -167,7 +205,6 @@ impl Catalog {
         let attachment = self.attachments.shares.remove(id)?;
         if attachment.number.is_some() {
             self.remove_path(attachment.path.clone(), |_| true, removal);
-            self.attachments.insert_former(attachment.clone());
         }
         Some(attachment)
     }

@@ -5,6 +5,7 @@
 mod attachments;
 mod chunks;
 mod edits;
+mod locations;
 mod recovery;
 mod renames;
 mod replay;
@@ -20,6 +21,7 @@ use bucketlog_proof::Digest;
 pub use self::attachments::{Attachment, AttachmentChange, Attachments, MAX_SHARE_COUNT, Share};
 pub use self::chunks::{ChunkIndex, ChunkLocation, PackUsage};
 pub use self::edits::{AppliedEdit, EditTable};
+pub use self::locations::{Location, Presence};
 use self::renames::Rename;
 pub use self::replay::{RecordOrigin, RecordOutcome};
 pub use self::summary::{ContentId, NodeSummary, VersionSummary};

@@ -154,7 +154,7 @@ impl Catalog {
     }
 
     /// Returns the first rename after `number` of `path` or an ancestor, and the path that results.
-    fn find_next_rename(&self, path: &VaultPath, number: u64) -> Option<(VaultPath, &Rename)> {
+    pub(super) fn find_next_rename(&self, path: &VaultPath, number: u64) -> Option<(VaultPath, &Rename)> {
         let find_rename = |source: VaultPath| {
             let renames = self.renames.get(&source)?;
             Some((source, renames.get(renames.partition_point(|rename| rename.number <= number))?))

@@ -71,6 +71,21 @@ impl Catalog {
         summaries
     }
 
+    /// Lists the number of every version that `path` ever had, oldest first, and false for a removal. It needs the history.
+    pub(super) fn list_transitions(&self, path: &VaultPath) -> Vec<(u64, bool)> {
+        let summaries = self.summaries.get(&hash_path(path)).into_iter().flatten();
+        let versions = self.get_versions(path).iter().map(|item| (item.number, item.state != VersionState::Removed));
+        let mut transitions = Vec::from_iter(summaries.map(|item| (item.number, item.node.is_some())).chain(versions));
+        transitions.sort_unstable();
+        transitions.dedup();
+        transitions
+    }
+
+    /// Returns true if `path` existed after the record `number`. It needs the history.
+    pub(super) fn has_existed(&self, path: &VaultPath, number: u64) -> bool {
+        self.list_transitions(path).iter().rfind(|item| item.0 <= number).is_some_and(|item| item.1)
+    }
+
     /// Returns the contents of the version number `version` of `path`, also if it is discarded. It needs the history.
     pub fn find_content_id(&self, path: &VaultPath, version: u64) -> Option<ContentId> {
         Some(self.list_summaries(path).into_iter().rfind(|summary| summary.number == version)?.node?.content_id)

@@ -154,13 +154,18 @@ fn is_loss_marker(entry: &StoredEntry) -> bool {
     entry.kind == EntryKind::Delete && Deletion::from_blob(&entry.blob).is_ok_and(|item| item.contains(entry.sequence))
 }
 
-fn push_entry(entries: &mut Vec<StoredEntry>, kind: EntryKind, blob: Bytes, author: Author) -> u64 {
+pub fn push_entry(entries: &mut Vec<StoredEntry>, kind: EntryKind, blob: Bytes, author: Author) -> u64 {
     let sequence = entries.len() as u64;
     entries.push(StoredEntry { sequence, kind, blob, author });
     sequence
 }
 
 impl MemoryLog {
+    /// Returns the same device's connection to the `entries` of `bucket`. It shares the `control`.
+    pub fn connect_bucket(&self, bucket: BucketId, entries: Arc<Mutex<Vec<StoredEntry>>>, author: Author) -> Self {
+        Self { entries, author, bucket: Some(bucket), failed_blobs: Arc::default(), ..self.clone() }
+    }
+
     pub fn fail_after(&self, append_count: usize) {
         self.control.send_replace(Control { allowed_append_count: Some(append_count), ..Control::default() });
     }
@@ -200,7 +205,7 @@ impl MemoryLog {
         if self.control.borrow().is_offline { Err(create_outage_error()) } else { Ok(()) }
     }
 
-    async fn admit_append(&self) -> Result<(), Error> {
+    pub async fn admit_append(&self) -> Result<(), Error> {
         self.admit_request()?;
         let (mut is_allowed, mut is_pausing) = (true, false);
         self.control.send_modify(|control| {

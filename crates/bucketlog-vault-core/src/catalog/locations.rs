@@ -1,0 +1,89 @@
+//! Where a file is now. A path alone does not say that, because another file or a shared folder may have taken it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::BucketId;
+
+use super::{Catalog, Share};
+use crate::VaultPath;
+
+/// A file or directory at one point of one bucket's log.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Location {
+    /// The [`Share::get_id`] of its shared folder, or `None` for the user's vault.
+    pub share: Option<BucketId>,
+    /// The path in that bucket.
+    pub path: VaultPath,
+    /// A sequence number of that bucket after which `path` and `presence` were true, such as the file's version number.
+    /// In a shared folder, 0 stands for the state at which it was attached.
+    pub version: u64,
+    /// Whether the bucket had the file then.
+    pub presence: Presence,
+}
+
+/// Whether a bucket has the file of a [`Location`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Presence {
+    /// It has the file.
+    Stored,
+    /// The file is not saved yet. It follows its nearest ancestor that exists.
+    New,
+    /// The file, or the ancestor of a new one, was removed. It follows its remaining ancestors, but never leaves its bucket.
+    Removed,
+}
+
+impl Catalog {
+    /// Applies the renames, removals and attachments after `location.version` to a `location` in this bucket. It needs
+    /// the history, unless [`Self::is_unmoved`].
+    ///
+    /// The result is in a shared folder only if the folder `is_own`, and was created from the file's directory while that
+    /// had the file. The caller then continues in that folder's catalog. Any other result is in this bucket, and cannot be
+    /// written if its path [is attached](Self::is_attached).
+    pub fn follow_path(&self, location: &Location, is_own: impl Fn(&Share) -> bool) -> Location {
+        let mut location = location.clone();
+        let origins = if location.share.is_none() { self.list_share_origins(is_own) } else { Vec::new() };
+        loop {
+            let Location { path, version, presence, .. } = &location;
+            let is_present = |ancestor: &VaultPath| match (*version, location.share) {
+                (0, Some(_)) => !self.list_transitions(ancestor).is_empty(),
+                _ => self.has_existed(ancestor, *version),
+            };
+            let anchor = match presence {
+                Presence::Stored => path.clone(),
+                _ => path.list_ancestors().skip(1).find(is_present).unwrap_or_default(),
+            };
+            let mut transitions = self.list_transitions(&anchor).into_iter();
+            let removal = transitions.find(|(number, exists)| number > version && !exists).map(|(number, _)| number);
+            let entries = origins.iter().filter(|origin| {
+                *presence != Presence::Removed
+                    && anchor.is_within(origin.path)
+                    && origin.number > *version
+                    && removal.is_none_or(|removal| origin.number <= removal)
+            });
+            if let Some(origin) = entries.min_by_key(|origin| origin.number) {
+                return Location {
+                    share: Some(origin.id),
+                    path: path.strip_prefix(origin.path),
+                    version: 0,
+                    ..location
+                };
+            }
+            let Some(removal) = removal else { return location };
+            let rename = self.find_next_rename(&anchor, removal - 1).filter(|(_, rename)| rename.number == removal);
+            match rename.and_then(|(destination, _)| path.rebase(&anchor, &destination).ok()) {
+                Some(path) => location.path = path,
+                None => location.presence = Presence::Removed,
+            }
+            location.version = removal;
+        }
+    }
+
+    /// Returns true if the current files show that [`Self::follow_path`] returns `location`.
+    pub fn is_unmoved(&self, location: &Location) -> bool {
+        let Location { path, version, presence, .. } = location;
+        let anchor = if *presence == Presence::Stored { Some(path.clone()) } else { path.parent() };
+        let is_unchanged = |anchor: VaultPath| {
+            anchor.is_root() || self.get_current(&anchor).is_some_and(|(current, _)| current.number <= *version)
+        };
+        anchor.is_none_or(is_unchanged) && !self.is_attached(path)
+    }
+}
