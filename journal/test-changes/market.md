@@ -19,3 +19,10 @@ A model that wrote none of these changes compared each with its predecessor by r
 | `credits_are_conserved` | Its assertions are stricter. The earlier operations are 6% fewer of the steps. |
 | The script | Stricter: exact days replace a bound of a third of the price. The case no longer runs on real processes. |
 | The refused import | As strict: the same refusal, message and override. |
+
+## Renewals by a common date, and the cost of an import
+
+| Test | Change | Reason |
+|---|---|---|
+| `daemon_renews_the_most_urgent_buckets_that_its_budget_pays_for` | Replaced by `daemon_spends_a_short_budget_on_the_buckets_that_end_first`, which checks each bucket's end to the day, and the 503. | It expected one whole term for one bucket and nothing for the other. That order was the bug `expensive-renewal-blocks-all-others`. |
+| Three tests in `replacement/`, and the script `empty-target-blocks-restore` | They stop an import with `--max-cost 10` instead of 0. The assertions are unchanged. | They need the empty bucket of a failed import. The limit now covers the creation too, so 0 creates none. |

@@ -79,7 +79,7 @@ pub enum FileError {
     UnversionedShare { path: VaultPath },
     /// Another account pays for the vault, and has not created the folder's bucket yet.
     #[error(
-        "the account {payer} pays for this vault, and has not created a bucket for {path}; send it the output of \
+        "the account {payer} pays for this vault, and has not paid for the bucket of {path}; send it the output of \
          `bucketlog share --request`, and then repeat this command"
     )]
     UnpaidShare { path: VaultPath, payer: bucketlog_proof::PublicKey },

@@ -19,7 +19,7 @@ def run_scenario():
     owner.run_json("export", "vault.archive")
     if not IS_CONTROL:
         result = owner.run_command(
-            "import", "vault.archive", *providers, "--term", "900d", "--max-cost", 0, check=False
+            "import", "vault.archive", *providers, "--term", "900d", "--max-cost", 10, check=False
         )
         assert result.returncode == 1, result.error_text
     for node in cluster.run_command("status")["nodes"]:

@@ -27,7 +27,7 @@ const CATCH_UP_COUNT: usize = 3;
 pub struct ImportOptions {
     /// The new bucket's primaries. The default is [`Client::select_primaries`].
     pub primaries: Option<Primaries>,
-    /// The most that the owner pays beyond a new bucket's initial plan and term.
+    /// The most that the owner pays, including a new bucket's initial plan and term.
     pub max_cost: Option<Credits>,
     /// Copies only the archive, whatever else the replaced bucket holds or may hold.
     pub is_rollback: bool,
@@ -51,8 +51,10 @@ pub struct Imported {
     pub resumed_count: u64,
     /// The number of entries that were copied from the replaced bucket, after those of the archive.
     pub later_count: u64,
-    /// What the owner paid beyond the bucket's creation.
+    /// What the owner paid, including the bucket's creation.
     pub cost: Credits,
+    /// The account that paid for the replaced bucket, if the owner has revoked its delegation and now pays itself.
+    pub former_payer: Option<PublicKey>,
     /// The archive's granted keys, if no fresh policy could confirm them. They have no access to the new bucket.
     pub ungranted_keys: Vec<PublicKey>,
     /// The entries that are lost or damaged in the archive, and that this call has left out.
@@ -72,6 +74,8 @@ pub struct ImportPlan {
     pub kept_plan: Plan,
     /// The end of the replaced bucket's term, or of [`ImportOptions::term_ms`].
     pub paid_until_ms: u64,
+    /// It replaces `paid_until_ms` if another account creates the bucket, and omits the time that a cheaper move has added.
+    pub prepaid_until_ms: u64,
     /// The replaced bucket's manager.
     pub delegation: Option<Delegation>,
 }
@@ -117,13 +121,14 @@ impl ImportPlan {
         &Agreement { payer, plan, limits, time_ms, .. }: &Agreement,
         options: &ImportOptions,
     ) -> Option<Purchase> {
+        let paid_until_ms = if payer == *owner { self.paid_until_ms } else { self.prepaid_until_ms };
         let is_sufficient = limits.check_entry_count(EntryKind::Blob, 2 * self.entry_count, self.byte_count).is_ok()
             && self.byte_count <= limits.write_limit_bytes
             && self.get_min_plan().quota_bytes <= limits.quota_bytes
             // A sign-up request cannot state a write allowance.
             && (payer != *owner || self.kept_plan.monthly_write_bytes <= plan.monthly_write_bytes)
-            && self.paid_until_ms.max(time_ms + 1) <= limits.paid_until_ms;
-        let min_paid_until_ms = self.paid_until_ms.max(time_ms.saturating_add(options.term_ms.unwrap_or(MONTH_MS)));
+            && paid_until_ms.max(time_ms + 1) <= limits.paid_until_ms;
+        let min_paid_until_ms = paid_until_ms.max(time_ms.saturating_add(options.term_ms.unwrap_or(MONTH_MS)));
         let (buckets, min_plan) = (vec![bucket], self.get_min_plan());
         (!is_sufficient).then_some(Purchase { buckets, min_plan, min_paid_until_ms, max_cost: Credits::ZERO })
     }
@@ -138,6 +143,7 @@ impl Imported {
             resumed_count,
             later_count: 0,
             cost: Credits::ZERO,
+            former_payer: None,
             ungranted_keys: Vec::new(),
             omitted_ranges: Vec::new(),
             is_repeated: false,
@@ -155,6 +161,7 @@ impl Client {
     ///
     /// The new bucket becomes the [successor](Bucket::get_successor_index) of the current one, and takes its later entries,
     /// grants, manager, plan and term. If that would discard a saved write, the error is [`InputError::ImportConflict`].
+    /// If another account renews the current bucket, it is [`InputError::RequestRequired`] until that one has created the next.
     pub async fn import_archive(
         &self,
         archive: &Archive,
@@ -184,11 +191,18 @@ impl Client {
             log.omit_forged_entries(archive, list_forged_entries(ImportSource(log.clone())).await?)?;
         }
         let (archive, archive_size) = (&log.archive.clone(), archive.checkpoint().size);
+        let mut cost = Credits::ZERO;
+        let create_bucket = async |index, primaries, paid| {
+            let max_cost = options.max_cost.map(|max_cost| max_cost.saturating_sub(paid));
+            Box::pin(self.create_bucket_within_limit(owner, index, primaries, max_cost)).await
+        };
         for index in self.find_lost_indexes(archive, &owner.account_key(), &options).await? {
             // The archive's primaries may still hold the log, so others would start a second one under its ID.
-            match self.create_bucket(owner, index, Some(archive.summary().primaries)).await {
-                Err(Error::LedgerRejected(_)) if options.is_rollback => self.create_bucket(owner, index, None).await?,
-                result => result?,
+            cost += match create_bucket(index, archive.summary().primaries, cost).await {
+                Err(Error::LedgerRejected(_)) if options.is_rollback => {
+                    create_bucket(index, self.select_primaries().await?, cost).await?.1
+                }
+                result => result?.1,
             };
         }
         let predecessor = self.inspect_predecessor(archive, owner, &options).await?;
@@ -212,6 +226,15 @@ impl Client {
                 });
             }
         }
+        let mut former_payer = None;
+        let is_self_paid = match &destination {
+            Some((imported, _)) => self.get_agreement(imported.bucket.id()).await?.payer == owner.account_key(),
+            None => true,
+        };
+        if is_self_paid {
+            let source_index = predecessor.as_ref().map_or(bucket_count, |item| item.replacer.source_index);
+            former_payer = Box::pin(self.check_self_paid_import(owner, source_index)).await?;
+        }
         let (mut imported, mut copier) = match destination {
             Some(destination) => destination,
             None => {
@@ -219,13 +242,14 @@ impl Client {
                     Some(primaries) => primaries,
                     None => self.select_primaries_with_quota(plan.get_min_plan().quota_bytes).await?,
                 };
-                let result = self.create_bucket(owner, bucket_count, Some(primaries)).await;
-                let bucket = result.map_err(|error| match error {
+                let result = create_bucket(bucket_count, primaries, cost).await;
+                let (bucket, creation_cost) = result.map_err(|error| match error {
                     Error::InvalidInput(InputError::BucketExists { bucket, .. }) => {
                         UnavailableCause::ReplacementConflict { bucket }.into()
                     }
                     error => error,
                 })?;
+                cost += creation_cost;
                 let copier = Copier::new(log, &bucket, 0);
                 (Imported::new(bucket, bucket_count, 0), copier)
             }
@@ -242,7 +266,7 @@ impl Client {
             }
         };
         predecessor.replacer.begin_replacement(ReplacementStep::BeginImport { target_index }).await?;
-        imported.cost = self.buy_capacity(&imported.bucket, &plan, &options, Credits::ZERO).await?;
+        imported.cost = cost + self.buy_capacity(&imported.bucket, &plan, &options, cost).await?;
 
         let max_group_length = self.select_group_length(&owner.account_key(), target_index).await?;
         let mut copy_entries = async |copier: &mut Copier, end: u64| {
@@ -300,6 +324,7 @@ impl Client {
         }
         imported.bucket.record_checkpoint(copier.target.get_checkpoint_with_peaks()).await?;
         Ok(Imported {
+            former_payer,
             later_count: copier.size - archive_size,
             omitted_ranges: copier.log.omitted_ranges.to_vec(),
             ..imported
@@ -388,11 +413,12 @@ impl Client {
             plan.delegation = status.delegation.as_deref().cloned();
             if let Agreement { is_closed: false, plan: kept_plan, limits, .. } = status.summary.agreement {
                 (plan.kept_plan, plan.paid_until_ms) = (kept_plan, limits.paid_until_ms);
+                plan.prepaid_until_ms = self.get_inherited_term_ms(&status).await?;
             }
         }
         if let Some(term_ms) = options.term_ms {
             plan.paid_until_ms = self.get_ledger_time_ms().await?.saturating_add(term_ms);
-            plan.kept_plan = Plan::default();
+            (plan.kept_plan, plan.prepaid_until_ms) = (Plan::default(), plan.paid_until_ms);
         }
         Ok(plan)
     }

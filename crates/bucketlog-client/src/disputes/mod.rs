@@ -66,6 +66,13 @@ impl Bucket {
         self.conclude_receipt(kept).await
     }
 
+    /// The part of [`Self::resolve_receipt`] that costs nothing. Returns false if `kept` needs a dispute.
+    pub async fn wait_for_saved_proof(&self, kept: &KeptReceipt) -> Result<bool, Error> {
+        self.wait_for_search_time(kept).await?;
+        let _permit = self.shared().watcher.acquire_permit().await;
+        Ok(timeout(SEARCH_TIMEOUT, self.confirm_honored(kept)).await.is_ok_and(|result| result.is_ok()))
+    }
+
     /// The deadline of a post-dated receipt counts from its dispute, so that is opened early.
     async fn wait_for_search_time(&self, kept: &KeptReceipt) -> Result<(), Error> {
         let (time_ms, age_ms) = (kept.receipt.proposal.time_ms, get_unix_ms().saturating_sub(kept.received_ms));

@@ -149,6 +149,10 @@ pub enum InputError {
     NotChallengeVerdict { index: u64 },
     #[error("the term of a quota of {byte_count} bytes costs {cost} credits, above the maximum of {max_cost}")]
     CostTooHigh { byte_count: u64, cost: Credits, max_cost: Credits },
+    #[error(
+        "the account {payer} renews this vault, and would not renew the new bucket; it must first pay a request for it"
+    )]
+    RequestRequired { payer: bucketlog_proof::PublicKey },
     #[error("{} {conflict}; choose another file name", path.display())]
     Destination { path: PathBuf, conflict: DestinationConflict },
     #[error("an archive is read-only; import it to change its files")]

@@ -1,6 +1,7 @@
 //! Accounts, offers and payments, and the management of other users' buckets.
 
 mod buckets;
+mod derived_bucket;
 mod ownership;
 mod rebalance;
 mod reduction;

@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use bucketlog_proof::bucket_index::{get_first_index, get_last_index};
+use bucketlog_proof::bucket_index::{get_first_index, get_last_index, is_share_index};
 use bucketlog_proof::limits::MAX_BUCKETS_PER_TRANSACTION;
 use bucketlog_proof::market::{
-    Delegation, DelegationRequest, MONTH_MS, ManagementOperation, MarketAnswer, MarketQuery, Plan, Purchase, Renewal,
-    SignUpRequest,
+    Delegation, DelegationRequest, MONTH_MS, ManagementOperation, Plan, Purchase, Renewal, SignUpRequest,
 };
-use bucketlog_proof::{BucketId, BucketRecord, BucketRequest, Credits, Operation, PublicKey, SigningKey, VerifyError};
+use bucketlog_proof::{
+    BucketId, BucketRecord, BucketRequest, Credits, Operation, Primaries, PublicKey, SigningKey, VerifyError,
+};
 
 use super::selection::MAX_PRICE_FACTOR;
-use crate::transaction::report_mismatch;
+use crate::optional_requests::{REPLACEMENT_TIMEOUT, try_within};
 use crate::{Client, Error};
 
 /// The earlier buckets of an owner among which the one that an import replaces is expected.
@@ -30,6 +31,31 @@ impl Client {
             index += 1;
         }
         Ok(index)
+    }
+
+    /// Returns the index and the primaries for the request of an import that replaces `owner`'s bucket `replaced_index`.
+    ///
+    /// Those are the next index and `primaries`, unless the bucket of an earlier request is still unused and reachable.
+    pub async fn find_request_target(
+        &self,
+        owner: &SigningKey,
+        replaced_index: u32,
+        primaries: Option<Primaries>,
+    ) -> Result<(u32, Option<Primaries>), Error> {
+        let next_index = self.find_next_bucket_index(&owner.account_key(), replaced_index).await?;
+        if next_index > get_first_index(replaced_index) + 1 {
+            let bucket = self.open_owned_bucket(owner, next_index - 1).await?;
+            let (state, agreement) = self.get_replacement_state(bucket.id()).await?;
+            let existing = bucket.record().primaries;
+            if (state.generation, agreement.is_closed, agreement.successor_index) == (0, false, None)
+                && agreement.payer != owner.account_key()
+                && primaries.is_none_or(|primaries| primaries.0.iter().all(|provider| existing.0.contains(provider)))
+                && try_within(REPLACEMENT_TIMEOUT, bucket.head()).await.is_some_and(|head| head.checkpoint.size == 0)
+            {
+                return Ok((next_index - 1, Some(existing)));
+            }
+        }
+        Ok((next_index, primaries))
     }
 
     /// Creates each request's bucket with its delegation and its quota, paid by `payer`, and returns each result.
@@ -137,6 +163,7 @@ impl Client {
             let version = request.delegation.as_ref().map_or(0, |(_, consent)| consent.version);
             if let Some(summary) = status.map(|status| status.summary)
                 && summary.agreement.payer == *payer
+                && !summary.agreement.is_closed
                 && summary.delegation_version >= version
             {
                 *result = Ok(summary.record);
@@ -145,31 +172,40 @@ impl Client {
         Ok(())
     }
 
-    /// Returns what `payer` buys beyond the initial plan and term, if `request` is for an import. That is the requested
-    /// quota, and the term that it has prepaid for the owner's earlier buckets.
+    /// Returns what `payer` buys beyond the initial plan and term, if `request` is for an import or a shared folder. That
+    /// is the requested quota, and the term that it has prepaid for the replaced buckets or for the vault.
     pub async fn plan_import_purchase(
         &self,
         payer: PublicKey,
         SignUpRequest { creation, quota_bytes, .. }: &SignUpRequest,
     ) -> Result<Option<Purchase>, Error> {
-        if *quota_bytes == 0 {
+        let (bucket_index, is_share) = (creation.bucket_index, is_share_index(creation.bucket_index));
+        if *quota_bytes == 0 && !is_share {
             return Ok(None);
         }
         let ((owner, bucket), mut min_paid_until_ms) = (self.find_requested_bucket(creation).await?, 0);
-        for index in (get_first_index(creation.bucket_index)..creation.bucket_index).rev().take(MAX_PREDECESSOR_COUNT) {
-            let query = MarketQuery::PrepaidUntil(payer, BucketId::derive(&owner, index));
-            let MarketAnswer::PrepaidUntil(time_ms) = self.ledger().query_market(&query).await? else {
-                return Err(report_mismatch());
-            };
+        let mut source_indexes = get_first_index(bucket_index)..bucket_index;
+        if is_share && source_indexes.is_empty() {
+            source_indexes = 0..self.find_unused_bucket_index(&owner).await?;
+        }
+        for index in source_indexes.rev().take(MAX_PREDECESSOR_COUNT) {
+            let time_ms = self.get_prepaid_until_ms(payer, BucketId::derive(&owner, index)).await?;
             min_paid_until_ms = min_paid_until_ms.max(time_ms);
         }
         let (config, time_ms) = (&self.genesis().market, self.get_ledger_time_ms().await?);
-        let (plan, paid_until_ms) = match self.get_agreement(bucket).await {
-            Err(Error::BucketNotFound { .. }) => (config.initial_plan, time_ms + config.initial_term_ms),
-            result => result.map(|agreement| (agreement.plan, agreement.limits.paid_until_ms))?,
-        };
+        let (mut plan, mut paid_until_ms, mut epoch) = (config.initial_plan, time_ms + config.initial_term_ms, 0);
+        if let Some(status) = self.get_bucket_statuses(&[bucket]).await?.swap_remove(0) {
+            let (state, agreement) = self.get_replacement_state(bucket).await?;
+            // A repeated request buys nothing for a bucket that has been the current one.
+            if agreement.is_closed || (state.generation > 0 && !state.is_unfinished_import) {
+                return Ok(None);
+            }
+            (plan, paid_until_ms, epoch) =
+                (agreement.plan, agreement.limits.paid_until_ms, status.summary.record.epoch);
+        }
         let mut min_plan = Plan::default();
-        if plan.quota_bytes < *quota_bytes {
+        // Each reduction of a plan opens an epoch, and a repeated request must not undo it.
+        if plan.quota_bytes < *quota_bytes && epoch == 0 {
             // An import that fills the quota uses half of the first month's writes.
             (min_plan, min_paid_until_ms) = (Plan::for_quota(*quota_bytes), min_paid_until_ms.max(time_ms + MONTH_MS));
         } else if min_paid_until_ms <= paid_until_ms {

@@ -3,10 +3,10 @@
 //! The vault first records the share, so that any device can continue or cancel it. The files are then copied while the vault
 //! still holds them. One record finally attaches the share, unless the folder has changed since the copy.
 
-use bucketlog_client::{Bucket, Error};
+use bucketlog_client::{Bucket, Error, InputError};
+use bucketlog_proof::Digest;
 use bucketlog_proof::bucket_index::{get_first_index, list_first_share_indexes};
-use bucketlog_proof::market::{MONTH_MS, Plan, Purchase, SignUpRequest};
-use bucketlog_proof::{Credits, Digest};
+use bucketlog_proof::market::SignUpRequest;
 
 use super::copy::capture_tree;
 use super::keys::derive_bucket_access;
@@ -25,7 +25,7 @@ const PATH_METADATA_BYTES: u64 = 512;
 impl Namespace {
     /// Makes the directory `path` a shared folder without members, unless it is one. A repeat continues an interrupted call.
     ///
-    /// The new bucket gets the vault's providers, manager and term. If another account pays for the vault, this fails with
+    /// The new bucket gets the vault's providers, manager and term. If another account renews the vault, this fails with
     /// [`FileError::UnpaidShare`] until that account has submitted the result of [`Self::create_share_request`].
     pub async fn create_share(&self, path: &VaultPath) -> Result<Attachment> {
         let attachment = self.add_share(path).await?;
@@ -53,11 +53,12 @@ impl Namespace {
     pub async fn create_share_request(&self, path: &VaultPath) -> Result<SignUpRequest> {
         let (attachment, client) = (self.add_share(path).await?, self.get_client()?);
         let status = client.get_bucket_status(self.vault().0.bucket).await?;
-        let (primaries, delegation) = (status.summary.record.primaries, status.delegation.as_deref().cloned());
+        let (quota_bytes, delegation) = (self.estimate_quota(path), status.delegation.as_deref().cloned());
+        let primaries = client.select_eligible_primaries(status.summary.record.primaries, quota_bytes).await?;
         let bucket_index = attachment.share.access.bucket_index;
         let request =
             SignUpRequest::sign(self.0.keys.signing_key(), client.network_id(), bucket_index, primaries, delegation);
-        Ok(SignUpRequest { quota_bytes: self.estimate_quota(path), ..request })
+        Ok(SignUpRequest { quota_bytes, ..request })
     }
 
     /// Detaches or cancels a share. If it is the user's own, its bucket is deleted.
@@ -197,39 +198,15 @@ impl Namespace {
         shares
     }
 
-    /// Creates the bucket unless it exists, and if the user pays for the vault, makes its plan fit the folder.
+    /// Creates the bucket unless it exists, and if the user pays for it, makes its plan fit the folder.
     async fn create_bucket(&self, Attachment { share, path, .. }: &Attachment) -> Result<Bucket> {
-        let (client, key, id) = (self.get_client()?, self.0.keys.signing_key(), share.access.bucket());
-        let [vault, existing] =
-            client.get_bucket_statuses(&[self.vault().0.bucket, id]).await?.try_into().expect("two IDs");
-        let vault = vault.ok_or(Error::BucketNotFound { bucket: self.vault().0.bucket })?;
-        if vault.summary.agreement.payer != self.get_identity() {
-            let payer = vault.summary.agreement.payer;
-            existing.ok_or_else(|| FileError::UnpaidShare { path: path.clone(), payer })?;
-            return Ok(client.open_bucket(id, key).await?);
+        let (client, key, vault) = (self.get_client()?, self.0.keys.signing_key(), self.vault().0.bucket);
+        match client.prepare_share_bucket(key, vault, share.access.bucket_index, self.estimate_quota(path)).await {
+            Err(Error::InvalidInput(InputError::RequestRequired { payer })) => {
+                Err(FileError::UnpaidShare { path: path.clone(), payer })
+            }
+            result => Ok(result?),
         }
-        let (bucket_index, quota_bytes) = (share.access.bucket_index, self.estimate_quota(path));
-        let primaries = existing.is_none().then_some(vault.summary.record.primaries);
-        let bucket = match client.create_bucket(key, bucket_index, primaries).await {
-            // One of the vault's providers takes no further bucket.
-            Err(Error::LedgerRejected(_)) => client.create_bucket(key, bucket_index, None).await?,
-            result => result?,
-        };
-        let status = client.get_bucket_status(id).await?;
-        if vault.delegation.is_some() && status.summary.delegation_version == 0 {
-            client.set_delegation(key, id, vault.delegation.as_deref().cloned()).await?;
-        }
-        let (agreement, mut min_paid_until_ms) =
-            (status.summary.agreement, vault.summary.agreement.limits.paid_until_ms);
-        let mut min_plan = Plan::default();
-        if agreement.plan.quota_bytes < quota_bytes {
-            (min_plan, min_paid_until_ms) =
-                (Plan::for_quota(quota_bytes), min_paid_until_ms.max(agreement.time_ms + MONTH_MS));
-        } else if min_paid_until_ms <= agreement.limits.paid_until_ms {
-            return Ok(bucket);
-        }
-        let purchase = Purchase { buckets: vec![id], min_plan, min_paid_until_ms, max_cost: Credits(u128::MAX) };
-        Ok(client.fund_buckets(key, &purchase).await.map(|()| bucket)?)
     }
 
     /// Returns a quota that holds the tree `path`, and leaves a quarter of that for its members.

@@ -54,7 +54,7 @@ pub enum MarketQuery {
     /// The ledger time at which this account's latest lease of this job ends, or 0.
     LeaseEnd(PublicKey, PeriodicJob),
     Listing(ProviderId),
-    /// The ledger time until which this account, as the payer of this open bucket, has paid its share, or else 0.
+    /// The ledger time until which this account has paid its share of this open bucket, or else 0.
     PrepaidUntil(PublicKey, BucketId),
     /// This owner's devices.
     Devices(PublicKey),
@@ -64,6 +64,8 @@ pub enum MarketQuery {
     PairingMessages(u32),
     /// The device that has appointed this bucket's manager. An import or a switch keeps it.
     Appointer(BucketId),
+    /// This bucket's manager, if that has agreed to pay for it.
+    AcceptedManager(BucketId),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -94,6 +96,7 @@ pub enum MarketAnswer {
     DeviceOwner(Option<PublicKey>),
     PairingMessages(Vec<Vec<u8>>),
     Appointer(Option<PublicKey>),
+    AcceptedManager(Option<PublicKey>),
 }
 
 /// Records that have no effect on a provider that has missed nothing.

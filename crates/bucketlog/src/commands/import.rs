@@ -69,6 +69,11 @@ pub async fn import_archive(
         ));
     }
 
+    if let Some(payer) = imported.former_payer {
+        print_diagnostic(&format!(
+            "warning: the account {payer} does not pay for the new bucket; renew it yourself with `bucketlog fund`"
+        ));
+    }
     warn_unless_fresh(context, &summary);
     let options =
         ImportOptions { max_cost: options.max_cost.map(|limit| limit.saturating_sub(imported.cost)), ..options };
@@ -202,6 +207,9 @@ fn add_advice(error: anyhow::Error, path: &Path) -> anyhow::Error {
     let advice = match error.downcast_ref() {
         Some(Error::LedgerRejected(_) | Error::InvalidInput(InputError::CostTooHigh { .. })) => {
             " (if another account pays for your bucket, see --request; to buy less than its term and plan, see --term)"
+        }
+        Some(Error::InvalidInput(InputError::RequestRequired { .. })) => {
+            " (see --request; to pay for your buckets yourself from now on, first run `bucketlog manager revoke`)"
         }
         Some(Error::InvalidInput(InputError::ImportConflict { conflict, .. })) => match conflict {
             ImportConflict::NoMajority => {

@@ -2,6 +2,7 @@
 
 mod company;
 pub mod daemon;
+mod derived_buckets;
 
 use std::fs;
 use std::io::{Read, Write};

@@ -220,13 +220,24 @@ impl<S: Store> Ledger<S> {
 }
 
 impl<S: Store> View<'_, S> {
-    pub(super) fn get_prepaid_until_ms(&self, payer: &PublicKey, bucket: &BucketId) -> Result<u64, StoreError> {
-        let agreement =
-            self.get_agreement(bucket)?.filter(|agreement| agreement.payer == *payer && !agreement.is_closed);
-        let Some(paid_until_ms) = agreement.map(|agreement| agreement.limits.paid_until_ms) else { return Ok(0) };
-        let period_ms = u64::from(self.summary.market.config.billing_period_ms.get());
-        let terms = PAYER_TERMS.get(self.store, bucket)?;
-        Ok(terms.map_or(paid_until_ms, |terms| paid_until_ms.min(terms.end_period.saturating_mul(period_ms))))
+    pub(super) fn get_prepaid_until_ms(&self, account: &PublicKey, bucket: &BucketId) -> Result<u64, StoreError> {
+        let Some((record, _)) = self.find_active_epoch(bucket)? else { return Ok(0) };
+        let Some(agreement) = self.get_agreement(bucket)?.filter(|agreement| !agreement.is_closed) else {
+            return Ok(0);
+        };
+        let config = &self.summary.market.config;
+        let end_period = if *account == agreement.payer {
+            PAYER_TERMS.get(self.store, bucket)?.map_or(u64::MAX, |terms| terms.end_period)
+        } else if *account == record.owner {
+            let row = self.load_agreement(bucket)?;
+            let amount = self.load_shares(&record, &row)?.sum_through_last_share(account);
+            let period_count = amount.0.div_ceil(row.get_rate(config).0.max(1)) as u64;
+            if period_count == 0 { 0 } else { self.summary.get_billing_period() + period_count }
+        } else {
+            let terms = self.load_manager_terms(bucket)?.into_iter().find(|(manager, _)| manager == account);
+            terms.map_or(0, |(_, terms)| terms.end_period)
+        };
+        Ok(agreement.limits.paid_until_ms.min(end_period.saturating_mul(config.billing_period_ms.get().into())))
     }
 
     pub(super) fn quote_purchase(&self, sender: &PublicKey, purchase: &Purchase) -> Result<Credits, ApplyError> {

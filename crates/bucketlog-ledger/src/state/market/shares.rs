@@ -96,6 +96,12 @@ impl Shares {
         self.0.iter().flat_map(|tranche| &tranche.0)
     }
 
+    /// Returns the part of the escrow that the primaries earn until `account` has no share left.
+    pub fn sum_through_last_share(&self, account: &PublicKey) -> Credits {
+        let lacks_account = |tranche: &&Tranche| tranche.0.iter().all(|(other, _)| other != account);
+        self.0.iter().rev().skip_while(lacks_account).map(Tranche::get_total).sum()
+    }
+
     /// Adds the payment of `account`: `surcharge` for the periods that are already paid, and `extension` for later ones.
     pub fn add_payment(&mut self, account: PublicKey, surcharge: Credits, extension: Credits) {
         for (index, part) in split_amount(surcharge, self.list_totals()).enumerate() {

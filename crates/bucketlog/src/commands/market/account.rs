@@ -146,7 +146,10 @@ pub(super) async fn submit_sign_ups(
     for chunk in requests.chunks(CREATION_CHUNK_LENGTH) {
         let results = client.sign_up_users_with_limit(payer, chunk, max_quota.unwrap_or(0), max_monthly_cost).await?;
         for (request, result) in chunk.iter().zip(results) {
-            let find_bucket = async || client.find_requested_bucket(&request.creation).await.map(|(_, bucket)| bucket);
+            let find_bucket = async || {
+                let owner = client.get_account_key(request.creation.owner).await;
+                owner.map(|owner| BucketId::derive(&owner, request.creation.bucket_index))
+            };
             match result {
                 Ok(record) => created.push(record.bucket),
                 Err(error @ Error::InvalidInput(_)) if request.quota_bytes > max_quota.unwrap_or(0) => {

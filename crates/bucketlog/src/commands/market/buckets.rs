@@ -69,31 +69,54 @@ pub async fn renew_buckets(
     context: &Context,
     key: &SigningKey,
     expiring_within_ms: Option<u64>,
-    mut skipped_buckets: Vec<BucketId>,
+    skipped_buckets: Vec<BucketId>,
     options: &FundOptions,
 ) -> Result<()> {
     let term_ms = options.get_term_ms().filter(|_| options.get_min_plan() == Plan::default());
     let expiring_within_ms = expiring_within_ms.or(term_ms.map(|term_ms| term_ms - term_ms / TERM_TOLERANCE_DIVISOR));
     let (client, spinner) = (context.create_transient_client()?, create_spinner("listing the buckets"));
     let filter = build_filter(&client, key.account_key(), expiring_within_ms).await?;
-    let mut unaccepted_buckets = client.list_bucket_ids(filter).await?;
-    let mut buckets = client.list_accepted_bucket_ids(filter).await?;
+    let RenewableBuckets { accepted, unaccepted, replaced_count } =
+        list_renewable_buckets(&client, filter, skipped_buckets).await?;
     drop(spinner);
-    skipped_buckets.sort_unstable();
-    buckets.retain(|bucket| skipped_buckets.binary_search(bucket).is_err());
-    unaccepted_buckets
-        .retain(|bucket| [&buckets, &skipped_buckets].iter().all(|ids| ids.binary_search(bucket).is_err()));
-    let mut statuses = client.get_bucket_statuses(&unaccepted_buckets).await?.into_iter();
-    let listed_count = unaccepted_buckets.len();
-    unaccepted_buckets
-        .retain(|_| statuses.next().flatten().is_none_or(|status| status.summary.agreement.successor_index.is_none()));
-    if let replaced_count @ 1.. = listed_count - unaccepted_buckets.len() {
+    if replaced_count > 0 {
         print_diagnostic(&format!(
             "Skipped {} that an import or a switch has replaced.",
             format_count(replaced_count, "bucket")
         ));
     }
-    fund_buckets(context, key, buckets, &unaccepted_buckets, options).await
+    fund_buckets(context, key, accepted, &unaccepted, options).await
+}
+
+/// The buckets of an account that match a filter.
+pub(super) struct RenewableBuckets {
+    pub accepted: Vec<BucketId>,
+    /// Those that the account manages, but has never agreed to pay for.
+    pub unaccepted: Vec<BucketId>,
+    pub replaced_count: usize,
+}
+
+pub(super) async fn list_renewable_buckets(
+    client: &Client,
+    filter: BucketFilter,
+    mut skipped_buckets: Vec<BucketId>,
+) -> Result<RenewableBuckets> {
+    let mut unaccepted = client.list_bucket_ids(filter).await?;
+    let mut accepted = client.list_accepted_bucket_ids(filter).await?;
+    skipped_buckets.sort_unstable();
+    accepted.retain(|bucket| skipped_buckets.binary_search(bucket).is_err());
+    unaccepted.retain(|bucket| [&accepted, &skipped_buckets].iter().all(|ids| ids.binary_search(bucket).is_err()));
+    let (mut replaced_count, statuses) = (0, client.get_bucket_statuses(&unaccepted).await?);
+    unaccepted.clear();
+    for BucketSummary { record, agreement, .. } in statuses.into_iter().flatten().map(|status| status.summary) {
+        // Another process may have renewed the bucket between the two listings.
+        let is_due = filter.expires_before_ms.is_none_or(|time_ms| agreement.limits.paid_until_ms < time_ms);
+        match agreement.successor_index {
+            Some(_) => replaced_count += 1,
+            None => unaccepted.extend((is_due && !agreement.is_closed).then_some(record.bucket)),
+        }
+    }
+    Ok(RenewableBuckets { accepted, unaccepted, replaced_count })
 }
 
 async fn build_filter(client: &Client, account: PublicKey, expiring_within_ms: Option<u64>) -> Result<BucketFilter> {

@@ -103,9 +103,10 @@ pub async fn print_import_request(
     let sign_request = async |archive: &Archive, import_options: ImportOptions| {
         let plan = client.plan_import(archive, owner, import_options).await?;
         let quota_bytes = plan.get_request_quota_bytes();
-        let (primaries, delegation) = resolve_options(&client, import_options.primaries, quota_bytes, options).await?;
         let replaced_index = import_options.replaced_index.unwrap_or(0);
-        let bucket_index = client.find_next_bucket_index(&owner.account_key(), replaced_index).await?;
+        let (bucket_index, primaries) =
+            client.find_request_target(owner, replaced_index, import_options.primaries).await?;
+        let (primaries, delegation) = resolve_options(&client, primaries, quota_bytes, options).await?;
         let request =
             SignUpRequest::sign(owner, client.network_id(), bucket_index, primaries, delegation.or(plan.delegation));
         anyhow::Ok(SignUpRequest { quota_bytes, ..request })

@@ -3,8 +3,10 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::{Child, Stdio};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use bucketlog_proof::Credits;
+use bucketlog_proof::market::DAY_MS;
 use serde_json::{Value, json};
 
 use super::company::{build_arguments, run_as_company, sign_up_users, start_market};
@@ -23,7 +25,8 @@ impl Daemon {
     }
 
     pub fn start_as(user: &User, options: &[&str]) -> Self {
-        let arguments = [&["--json", "run", "--listen", "127.0.0.1:0", "--interval", "200ms"], options].concat();
+        let interval = if options.contains(&"--interval") { &[][..] } else { &["--interval", "200ms"] };
+        let arguments = [&["--json", "run", "--listen", "127.0.0.1:0"], interval, options].concat();
         let mut command = user.build_command(&build_arguments(&arguments));
         let mut child = command.stderr(Stdio::inherit()).spawn().unwrap();
         let mut line = String::new();
@@ -54,8 +57,18 @@ impl Daemon {
         });
     }
 
+    /// Returns the body of the first answer 503 of `/health`.
+    fn wait_for_failure(&self) -> String {
+        let get_failure = || Some(self.send_request("GET /health", "", b"")).filter(|(status, _)| *status == 503);
+        wait_until("the daemon reports a failure", get_failure).1
+    }
+
     fn get_counter(&self, name: &str) -> u64 {
-        let (text, prefix) = (self.send_request("GET /metrics", "", b"").1, format!("bucketlog_account_{name}_total "));
+        self.get_metric(&format!("{name}_total"))
+    }
+
+    fn get_metric(&self, name: &str) -> u64 {
+        let (text, prefix) = (self.send_request("GET /metrics", "", b"").1, format!("bucketlog_account_{name} "));
         text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
     }
 }
@@ -131,19 +144,65 @@ fn concurrent_and_killed_daemons_renew_move_and_audit_each_once() {
     }
 }
 
+fn list_remaining_days(market: &Market) -> Vec<u64> {
+    let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    let get_days = |bucket: &Value| bucket["paid_until_ms"].as_u64().unwrap().saturating_sub(time_ms) / DAY_MS;
+    list_buckets(market, &["--no-usage"]).iter().map(get_days).collect()
+}
+
+fn fund_bucket(market: &Market, bucket: &Value, options: &[&str]) {
+    let arguments = build_arguments(&[&["fund", "-"], options].concat());
+    market.treasury.get_stdout(&arguments, bucket.as_str().unwrap().as_bytes());
+}
+
 #[test]
-fn daemon_renews_the_most_urgent_buckets_that_its_budget_pays_for() {
+fn daemon_spends_a_short_budget_on_the_buckets_that_end_first() {
     let market = start_market(3);
-    let users: [User; 2] = sign_up_users(&market);
-    let later_bucket = users[0].get_json(&["status"])["bucket"].take();
-    let arguments = build_arguments(&["fund", "-", "--term", "60d"]);
-    market.treasury.get_stdout(&arguments, later_bucket.as_str().unwrap().as_bytes());
-    // 3.6 credits are spent. The two renewals cost 12 and 13.2.
-    let daemon = Daemon::start(&market, &["--daily-budget", "20", "--term", "360d", "--samples", "0"]);
-    let get_failure = || Some(daemon.send_request("GET /health", "", b"")).filter(|(status, _)| *status == 503);
-    assert!(wait_until("the daemon reports its budget", get_failure).1.contains("--daily-budget"));
-    let expiring = list_buckets(&market, &["--expiring-within", "300d", "--no-usage"]);
-    assert_eq!(Vec::from_iter(expiring.iter().map(|bucket| &bucket["bucket"])), [&later_bucket]);
+    let _users: [User; 3] = sign_up_users(&market);
+    fund_bucket(&market, &list_buckets(&market, &["--no-usage"])[0]["bucket"], &["--term", "40d"]);
+    fund_bucket(&market, &list_buckets(&market, &["--no-usage"])[1]["bucket"], &["--term", "32d"]);
+    // A day costs 0.04 credits, and 4.1 are spent. The rest pays for 10 days, and no renewal for the whole term.
+    let daemon = Daemon::start(&market, &["--daily-budget", "4.55", "--term", "360d", "--samples", "0"]);
+    let failure = daemon.wait_for_failure();
+    assert!(failure.contains("--daily-budget") && failure.contains("3 buckets"), "{failure}");
+    let days = list_remaining_days(&market);
+    assert!(days[0] == 39 && days[1] == days[2] && (35..=36).contains(&days[1]), "{days:?}");
+}
+
+#[test]
+fn daemon_names_a_bucket_whose_renewals_fall_short_and_counts_an_unaccepted_one() {
+    let market = start_market(6);
+    let (account, user) = (run_as_company(&market, &[])["account"].take(), market.cluster.create_user());
+    let [expensive, cheap] =
+        [[0, 1, 2], [3, 4, 5]].map(|indexes| indexes.map(|index| market.get_provider_id(index)).join(","));
+    let request = user.get_stdout(&["init", "--request", "--providers", &cheap], b"");
+    market.treasury.get_stdout(&build_arguments(&["create-buckets", "-"]), &request);
+    let bucket = user.get_json(&["init"])["bucket"].take();
+    market.create_owner().get_json(&["manager", "set", account.as_str().unwrap()]);
+    // The move leaves 7 of the 30 days, and the payment for 50 more buys 12.
+    user.get_json(&["migrate", "--to", &expensive]);
+    let daemon = Daemon::start(&market, &["--daily-budget", "100", "--term", "80d", "--samples", "0"]);
+    wait_until("the daemon counts the unaccepted bucket", || {
+        (daemon.get_metric("unaccepted_buckets") == 1).then_some(())
+    });
+    assert_eq!(daemon.send_request("GET /health", "", b"").0, 200);
+    drop(daemon);
+    let options = ["--daily-budget", "100", "--term", "80d", "--samples", "0", "--interval", "20d"];
+    let daemon = Daemon::start(&market, &options);
+    let failure = daemon.wait_for_failure();
+    assert!(failure.contains(bucket.as_str().unwrap()) && failure.contains("--max-monthly-cost"), "{failure}");
+    assert_eq!(daemon.get_metric("expiring_buckets"), 1);
+}
+
+#[test]
+fn daemon_reports_a_receipt_that_it_cannot_resolve_until_the_receipt_is_gone() {
+    let market = start_market(3);
+    let daemon = Daemon::start(&market, &["--daily-budget", "10", "--samples", "0"]);
+    let path = market.treasury.get_path("account-state/receipts/damaged.json");
+    std::fs::write(&path, "{").unwrap();
+    assert!(daemon.wait_for_failure().contains("damaged.json"));
+    std::fs::remove_file(path).unwrap();
+    wait_until("the daemon is healthy", || (daemon.send_request("GET /health", "", b"").0 == 200).then_some(()));
 }
 
 #[test]

@@ -178,7 +178,8 @@ fn failed_rollback_keeps_access_although_the_target_of_an_earlier_failure_is_unr
     user.get_json(&["export", "archive"]);
     let others = list_other_providers(&user, &primaries);
     let fail_import = |providers: [&str; 3], options: &[&str]| {
-        let arguments = ["import", "archive", "--term", "900d", "--max-cost", "0", "--providers", &providers.join(",")];
+        let arguments =
+            ["import", "archive", "--term", "900d", "--max-cost", "10", "--providers", &providers.join(",")];
         user.assert_failure(&[&arguments, options].concat(), b"", 1, "above the maximum");
     };
     let stopped = [&primaries[0], &primaries[1], &others[0]].map(String::as_str);

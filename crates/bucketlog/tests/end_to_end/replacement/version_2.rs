@@ -306,7 +306,7 @@ fn incomplete_copy_with_a_write_of_an_earlier_release_is_protected() {
     let Owner { user, phrase, .. } = cluster.create_owner();
     (0..3).for_each(|_| _ = user.append_blob(b"archived"));
     user.get_json(&["export", "archive"]);
-    user.assert_failure(&["import", "archive", "--term", "300d", "--max-cost", "0"], b"", 1, "cost");
+    user.assert_failure(&["import", "archive", "--term", "300d", "--max-cost", "10"], b"", 1, "cost");
     let bucket = block_on(async {
         let bucket = create_client(&cluster).open_owned_bucket(&super::derive_key(&phrase), 1).await.unwrap();
         bucket.append("saved").await.unwrap();
@@ -363,7 +363,7 @@ fn successor_whose_commit_the_ledger_has_lost_stays_current() {
     let Owner { user, phrase, .. } = cluster.create_owner();
     user.append_blob(b"archived");
     user.get_json(&["export", "archive"]);
-    user.assert_failure(&["import", "archive", "--term", "300d", "--max-cost", "0"], b"", 1, "cost");
+    user.assert_failure(&["import", "archive", "--term", "300d", "--max-cost", "10"], b"", 1, "cost");
     let owner = super::derive_key(&phrase);
     block_on(async {
         let client = create_client(&cluster);

@@ -11,6 +11,7 @@ mod monitor;
 mod moves;
 mod options;
 mod receipts;
+mod renewal_plan;
 mod renewals;
 
 use std::convert::Infallible;

@@ -1,11 +1,11 @@
 //! The daemon's `/health` and `/metrics`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use axum::Router;
-use bucketlog_proof::Credits;
+use bucketlog_proof::{BucketId, Credits};
 use bucketlog_rpc::{Metrics, Monitor};
 use parking_lot::Mutex;
 
@@ -26,10 +26,26 @@ pub struct Statistics {
     pub bucket_count: AtomicU64,
     pub unmovable_bucket_count: AtomicU64,
     pub open_receipt_count: AtomicU64,
+    pub expiring_buckets: ReportedBuckets,
+    pub unaccepted_buckets: ReportedBuckets,
     /// `None` until the ledger has answered.
     pub balance_and_spending: Mutex<Option<[Credits; 2]>>,
     /// The error of each job whose latest run has failed.
     job_errors: Mutex<BTreeMap<&'static str, String>>,
+}
+
+/// The buckets for which the latest pass has found some condition.
+#[derive(Default)]
+pub struct ReportedBuckets(Mutex<HashSet<BucketId>>);
+
+impl ReportedBuckets {
+    /// Returns those of `buckets` that the previous pass has not found.
+    pub fn replace_buckets(&self, buckets: HashSet<BucketId>) -> Vec<BucketId> {
+        let mut current = self.0.lock();
+        let added = buckets.difference(&current).copied().collect();
+        *current = buckets;
+        added
+    }
 }
 
 impl Statistics {
@@ -80,6 +96,20 @@ impl Monitor for Daemon {
             ("account_open_receipts", "Receipts that wait for their result", &values.open_receipt_count),
         ] {
             metrics.add_gauge(name, help, gauge.load(Ordering::Relaxed));
+        }
+        for (name, help, buckets) in [
+            (
+                "account_expiring_buckets",
+                "Buckets that the latest renewal left close to their end",
+                &values.expiring_buckets,
+            ),
+            (
+                "account_unaccepted_buckets",
+                "Due buckets that the account manages but has not accepted",
+                &values.unaccepted_buckets,
+            ),
+        ] {
+            metrics.add_gauge(name, help, buckets.0.lock().len() as u64);
         }
         let failed_count = values.job_errors.lock().len() as u64;
         metrics.add_gauge("account_failed_jobs", "Jobs whose latest run has failed; /health names them", failed_count);

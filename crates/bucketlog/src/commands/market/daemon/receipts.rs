@@ -1,6 +1,6 @@
 //! Keeps each receipt that a device has handed over in a file, until it is honored or has become evidence.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::convert::Infallible;
 use std::fs;
 use std::io::ErrorKind;
@@ -43,14 +43,21 @@ impl Daemon {
 
     pub(super) async fn resolve_receipts(&self) -> Infallible {
         let (mut started_paths, mut resolutions) = (HashSet::new(), FuturesUnordered::new());
+        let mut errors = BTreeMap::new();
         loop {
             let paths = list_receipt_files(&get_directory(&self.options));
             self.statistics.record_job_result("listing of receipts", paths.as_ref().err());
             let paths = paths.unwrap_or_default();
             self.statistics.open_receipt_count.store(paths.len() as u64, Ordering::Relaxed);
+            if !errors.is_empty() {
+                let open_paths = HashSet::<_>::from_iter(&paths);
+                errors.retain(|path, _| open_paths.contains(path));
+            }
+            self.statistics.record_job_result("resolution of some receipts", errors.values().next());
             for path in paths {
                 if started_paths.len() < MAX_CONCURRENT_COUNT && started_paths.insert(path.clone()) {
-                    resolutions.push(async { (self.resolve_receipt(&path).await, path) });
+                    let is_retry = errors.contains_key(&path);
+                    resolutions.push(async move { (self.resolve_receipt(&path, is_retry).await, path) });
                 }
             }
             // The directory is read at most ten times a second, however fast the receipts arrive.
@@ -61,31 +68,34 @@ impl Daemon {
             let mut results =
                 std::pin::pin!(resolutions.by_ref().chain(futures::stream::pending()).take_until(wait_for_scan));
             while let Some((result, path)) = results.next().await {
+                started_paths.remove(&path);
                 if let Err(error) = result {
                     tracing::warn!(receipt = %path.display(), "cannot resolve the receipt yet: {error:#}");
+                    let error = error.context(path.display().to_string());
+                    errors.insert(path, error);
                 }
-                started_paths.remove(&path);
             }
         }
     }
 
-    async fn resolve_receipt(&self, path: &Path) -> Result<()> {
-        let result = self.try_resolve_receipt(path).await;
-        if result.is_err() {
+    async fn resolve_receipt(&self, path: &Path, is_retry: bool) -> Result<()> {
+        if is_retry {
             sleep(self.get_retry_delay()).await;
         }
-        result
-    }
-
-    async fn try_resolve_receipt(&self, path: &Path) -> Result<()> {
         let ReceiptFile { entry, receipt, .. } = serde_json::from_slice(&fs::read(path)?)?;
         let record = self.client.get_bucket_status(entry.bucket).await?.summary.record;
         let bucket = self.client.attach_bucket(record, self.key.clone(), None);
-        // A receipt's time may be ahead of this clock, which the SDK must be able to notice.
+        // The receipt may be of any age, which only the ledger's clock tells.
         let mut kept = KeptReceipt::new(entry, receipt);
-        kept.received_ms = kept.received_ms.min(kept.receipt.proposal.time_ms);
-        let _reservation = self.reserve_dispute_deposit().await?;
-        if let ReceiptOutcome::Lapsed(file) = bucket.resolve_receipt(&kept).await? {
+        let age_ms = self.client.get_ledger_time_ms().await?.saturating_sub(kept.receipt.proposal.time_ms);
+        kept.received_ms = kept.received_ms.saturating_sub(age_ms);
+        let outcome = if bucket.wait_for_saved_proof(&kept).await? {
+            ReceiptOutcome::Honored
+        } else {
+            let _reservation = self.reserve_dispute_deposit().await?;
+            bucket.resolve_receipt(&kept).await?
+        };
+        if let ReceiptOutcome::Lapsed(file) = outcome {
             let (_, summary) = write_evidence(&bucket, &file, &self.options.state_dir.join("evidence"))?;
             self.statistics.lapsed_receipts.fetch_add(1, Ordering::Relaxed);
             tracing::error!("a receipt has lapsed: {summary}");
