@@ -6,7 +6,7 @@ use std::time::Duration;
 use bucketlog_proof::market::{Listing, Plan};
 use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId};
 use bucketlog_runtime::time::timeout;
-use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 
@@ -52,6 +52,14 @@ pub struct MigrationPlan {
     pub proposed: ProviderSet,
 }
 
+/// In the order of preference.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ProbeState {
+    Answered,
+    Running,
+    Failed,
+}
+
 struct Candidate<'a> {
     listing: &'a Listing,
     monthly_cost: Credits,
@@ -63,7 +71,8 @@ impl Client {
     /// Selects at random 3 providers of distinct operators that can take a new bucket.
     ///
     /// It prefers providers that are not avoided for their track record, then those that answer this client
-    /// within 2 s, then healthy ones, then those that cost at most twice the median.
+    /// within 2 s, then healthy ones, then those that cost at most twice the median. If too few answer in that time, it
+    /// waits for the first ones that do.
     pub async fn select_primaries(&self) -> Result<Primaries, Error> {
         self.select_primaries_with_quota(0).await
     }
@@ -80,24 +89,39 @@ impl Client {
         let median_cost = candidates.get(candidates.len() / 2).map_or(Credits::ZERO, |median| median.monthly_cost);
         let health = self.get_provider_health().await;
         candidates.shuffle(&mut rand::rng());
-        // Whether each probed provider has answered.
-        let mut answers = HashMap::new();
+        let (mut states, mut probes) = (HashMap::new(), FuturesUnordered::new());
+        let probe_provider = async |provider: ProviderId| {
+            (provider, self.measure_latency(&provider).await.map_or(ProbeState::Failed, |_| ProbeState::Answered))
+        };
         loop {
             candidates.sort_by_cached_key(|candidate| {
-                let is_silent = answers.get(&candidate.listing.id()) == Some(&false);
+                // A provider that is not probed yet is as good as one that has answered.
+                let state = states.get(&candidate.listing.id()).copied().unwrap_or(ProbeState::Answered);
                 let is_unhealthy = health.get(&candidate.listing.id()).is_some_and(|health| health.is_avoided);
                 let is_expensive = candidate.monthly_cost > median_cost * MAX_PRICE_FACTOR;
-                (candidate.listing.faults.is_avoided(), is_silent, is_unhealthy, is_expensive)
+                (candidate.listing.faults.is_avoided(), state, is_unhealthy, is_expensive)
             });
             let primaries = select_set(&candidates)?.primaries;
-            let unprobed = Vec::from_iter(primaries.0.into_iter().filter(|provider| !answers.contains_key(provider)));
-            if unprobed.is_empty() || answers.len() >= MAX_SELECTION_PROBES {
+            let unprobed = Vec::from_iter(primaries.0.into_iter().filter(|provider| !states.contains_key(provider)));
+            if !unprobed.is_empty() && states.len() < MAX_SELECTION_PROBES {
+                states.extend(unprobed.iter().map(|provider| (*provider, ProbeState::Running)));
+                probes.extend(unprobed.iter().copied().map(probe_provider));
+                let wait_for_probes = async {
+                    while unprobed.iter().any(|provider| states[provider] == ProbeState::Running) {
+                        let result = probes.next().await;
+                        states.extend(result);
+                    }
+                };
+                _ = timeout(SELECTION_PROBE_TIMEOUT, wait_for_probes).await;
+                continue;
+            }
+            // On a slow link or a busy device, only a longer wait tells a slow provider from an unreachable one.
+            let lacks_answer = primaries.0.iter().any(|provider| states.get(provider) > Some(&ProbeState::Answered));
+            let is_alternative = |(provider, state)| state == &ProbeState::Running && !primaries.0.contains(provider);
+            if !lacks_answer || !states.iter().any(is_alternative) {
                 return Ok(primaries);
             }
-            let probe_provider = async |provider: ProviderId| {
-                (provider, matches!(timeout(SELECTION_PROBE_TIMEOUT, self.measure_latency(&provider)).await, Ok(Ok(_))))
-            };
-            answers.extend(join_all(unprobed.into_iter().map(probe_provider)).await);
+            states.extend(probes.next().await);
         }
     }
 

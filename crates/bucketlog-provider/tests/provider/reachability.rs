@@ -93,25 +93,40 @@ async fn bucket_with_an_unreachable_and_a_stopped_primary_migrates() {
     assert_eq!(bucket.pin_provider(spare).unwrap().read(0).await.unwrap().blob, "blob");
 }
 
-/// A device's network that cannot reach one address.
+/// A device's network that cannot reach one address, and that delays the connections to another.
 #[derive(Debug)]
-struct BlockedAddress(String);
+struct BlockedAddress(String, Option<String>);
 
 impl Connector for BlockedAddress {
     fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
         if address == self.0 {
             Box::pin(std::future::pending())
         } else {
-            Box::pin(async move { TcpStream::connect(address).await.map(Stream::from) })
+            Box::pin(async move {
+                if self.1.as_deref() == Some(address) {
+                    tokio::time::sleep(std::time::Duration::from_millis(2500)).await;
+                }
+                TcpStream::connect(address).await.map(Stream::from)
+            })
         }
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn device_selects_the_providers_that_it_can_reach() {
+    check_selection(None).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn device_prefers_a_slow_provider_to_an_unreachable_one() {
+    check_selection(Some(1)).await;
+}
+
+async fn check_selection(slow_index: Option<usize>) {
     let cluster = Cluster::start().await;
     let _spare = cluster.start_spare_provider(None).await;
-    let connector = Arc::new(BlockedAddress(cluster.configs[0].advertised_address.clone()));
+    let get_address = |index: usize| cluster.configs[index].advertised_address.clone();
+    let connector = Arc::new(BlockedAddress(get_address(0), slow_index.map(get_address)));
     let select_primaries = async |_| {
         let config = ClientConfig { connector: connector.clone(), ..ClientConfig::default() };
         let client = Client::new(cluster.genesis.clone(), config, Arc::new(MemoryStore::default())).unwrap();

@@ -1,0 +1,11 @@
+# A new bucket could get an unreachable provider in place of a slow one
+
+Status: fixed. Rank 4.
+
+**Found by** `device_selects_the_providers_that_it_can_reach`. It selected the blocked provider in two runs on a loaded machine.
+
+**Cause.** A probe was given up after 2 s. If a healthy provider also took that long, the selection chose between the two at random.
+
+**Fix.** Probes keep running. If the best three include a provider that has not answered, and another probe may still succeed, the selection waits for that.
+
+**Test.** `device_prefers_a_slow_provider_to_an_unreachable_one` in `bucketlog-provider/tests/provider/reachability.rs`.
