@@ -216,9 +216,11 @@ impl DeviceKeys {
     ///
     /// Primaries receive a revocation at different times, so it invalidates admitted entries only once the log has it.
     pub fn is_valid_writer(&self, policy: &Policy, key: &PublicKey) -> bool {
-        let logged_version = policy.devices.as_ref().map_or(0, |devices| devices.version);
+        let is_logged = |version: u32| {
+            policy.devices.as_ref().is_some_and(|devices| devices.version >= version && !devices.keys.contains(key))
+        };
         self.is_current(policy, key)
-            || self.revoked_keys.iter().any(|(revoked, version)| revoked == key && logged_version < *version)
+            || self.revoked_keys.iter().any(|(revoked, version)| revoked == key && !is_logged(*version))
     }
 }
 

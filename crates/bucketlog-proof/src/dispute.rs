@@ -128,6 +128,11 @@ pub enum Finding {
     },
     /// The policy does not grant the entry to its writer. The ledger checks that this is not the owner or its device.
     NotGranted,
+    /// The same, and the policy's list of devices, which has this version, lacks the writer. Primaries take that for
+    /// a revocation, so it also excludes a device that the ledger had enrolled by that version.
+    NotListed {
+        device_version: u32,
+    },
 }
 
 impl DisputeAnswer {
@@ -162,7 +167,9 @@ impl DisputeAnswer {
                 if is_revoked_by(entry, true, policy) {
                     return Ok(Finding::Revoked);
                 }
-                check_field("is_revoked", true, is_revoked_by(entry, false, policy)).map(|()| Finding::NotGranted)
+                check_field("is_revoked", true, is_revoked_by(entry, false, policy))?;
+                let device_version = find_omitting_version(&entry.writer, policy);
+                Ok(device_version.map_or(Finding::NotGranted, |device_version| Finding::NotListed { device_version }))
             }
             Defense::Withdrawn { proof } => {
                 let reason = "only a blob can be withdrawn";
@@ -199,4 +206,10 @@ pub fn is_revoked_by(entry: &EntryHeader, is_owner: bool, policy: &Entry) -> boo
     };
     let is_outdated = *entry != policy.header && entry.is_outdated_policy(policy.header.get_policy_version());
     policy.header.kind == EntryKind::Policy && (is_outdated || Policy::from_blob(&policy.blob).is_ok_and(is_excluded))
+}
+
+/// Returns the version of the list of devices in the policy entry `policy`, if that list lacks `writer`.
+pub fn find_omitting_version(writer: &PublicKey, policy: &Entry) -> Option<u32> {
+    let policy = Policy::from_blob(&policy.blob).ok()?;
+    policy.get_active_devices().filter(|devices| !devices.keys.contains(writer)).map(|devices| devices.version)
 }

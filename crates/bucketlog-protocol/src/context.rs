@@ -195,8 +195,8 @@ impl<S: Storage> Context<S> {
         self.is_ledger_connected && !self.is_ledger_late
     }
 
-    /// Returns true if the active buckets' limits are the ledger's current ones.
-    pub fn has_current_limits(&self) -> bool {
+    /// Returns true if the feed has delivered the ledger's latest records.
+    pub fn has_current_feed(&self) -> bool {
         self.is_ledger_live() && !self.is_feed_behind
     }
 

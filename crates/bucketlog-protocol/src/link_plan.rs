@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bucketlog_proof::{BucketRecord, MigrationRecord, ProviderId, ProviderRecord, ProviderStatus, Record};
+use bucketlog_proof::{BucketId, BucketRecord, MigrationRecord, ProviderId, ProviderRecord, ProviderStatus, Record};
 
 use crate::storage::{BucketState, Role};
 
@@ -20,13 +20,15 @@ pub struct LinkPlan {
     partners: Option<BTreeSet<ProviderId>>,
     /// The partners that a bucket or a record has named since the latest pass began.
     confirmed_partners: BTreeSet<ProviderId>,
+    /// The current epoch of each bucket to whose primaries this provider may have to forward entries with receipts.
+    transfer_targets: BTreeMap<BucketId, BucketRecord>,
     is_pass_due: bool,
 }
 
 impl LinkPlan {
     pub fn new(own_id: ProviderId) -> Self {
-        let (providers, partners, confirmed_partners) = Default::default();
-        Self { own_id, providers, partners, confirmed_partners, is_pass_due: true }
+        let (providers, partners, confirmed_partners, transfer_targets) = Default::default();
+        Self { own_id, providers, partners, confirmed_partners, transfer_targets, is_pass_due: true }
     }
 
     /// Applies a record whose effect on the stored buckets is complete. Returns true if the selection may have changed.
@@ -44,6 +46,12 @@ impl LinkPlan {
             }
             _ => false,
         }
+    }
+
+    /// Applies a lookup of a bucket's current epoch. Returns true if the selection may have changed.
+    pub fn apply_location(&mut self, record: BucketRecord) -> bool {
+        self.transfer_targets.insert(record.bucket, record);
+        self.add_partners([&record])
     }
 
     pub fn apply_provider(&mut self, &ProviderRecord { provider, status, .. }: &ProviderRecord) {
@@ -67,7 +75,13 @@ impl LinkPlan {
         std::mem::take(&mut self.is_pass_due)
     }
 
-    pub fn observe_bucket(&mut self, BucketState { info, end, .. }: &BucketState) {
+    pub fn observe_bucket(&mut self, BucketState { info, end, pending, .. }: &BucketState) {
+        if let Some(target) = self.transfer_targets.remove(&info.record.bucket)
+            && !matches!(info.role, Role::Active { .. })
+            && pending.as_ref().is_some_and(|pending| !pending.list_staged().is_empty())
+        {
+            self.apply_location(target);
+        }
         match &info.role {
             Role::Active { successor, .. } => self.add_partners(successor.iter().chain([&info.record])),
             Role::Joining { source } => self.add_partners([source, &info.record]),
@@ -112,10 +126,11 @@ impl LinkPlan {
 
 #[cfg(test)]
 mod tests {
-    use bucketlog_proof::{BucketId, Checkpoint, Primaries, PublicKey};
+    use bucketlog_proof::{Checkpoint, Primaries, PublicKey};
 
     use super::*;
-    use crate::storage::BucketInfo;
+    use crate::Pending;
+    use crate::storage::{BucketInfo, StagedId};
 
     fn get_id(index: u8) -> ProviderId {
         PublicKey([index; 32])
@@ -176,6 +191,23 @@ mod tests {
         assert_eq!(list_indexes(&plan), [0, 2, 3]);
         set_status(&mut plan, 2, ProviderStatus::Departed);
         assert_eq!(list_indexes(&plan), [0, 3]);
+    }
+
+    #[test]
+    fn former_primary_keeps_the_current_primaries_as_partners_while_it_holds_receipts() {
+        let mut plan = create_plan(100);
+        plan.finish_pass();
+        assert!(plan.apply_location(create_record([20, 21, 22])));
+        let mut state = create_state([1, 40, 41], Role::Retired);
+        for has_receipts in [true, true, false] {
+            state.pending =
+                has_receipts.then(|| Pending::from_staged(vec![StagedId { position: 1, length: 1 }]).into());
+            plan.request_pass();
+            assert!(plan.start_pass());
+            plan.observe_bucket(&state);
+            plan.finish_pass();
+            assert_eq!([20, 21, 22].map(|index| list_indexes(&plan).contains(&index)), [has_receipts; 3]);
+        }
     }
 
     #[test]

@@ -83,6 +83,16 @@ impl BucketInfo {
             || self.devices.as_ref().is_some_and(|devices| devices.is_valid_writer(&self.policy, key))
     }
 
+    /// Returns true if `key` may be a device that the ledger has enrolled after its record in [`Self::devices`].
+    pub fn may_be_unknown_device(&self, key: &PublicKey) -> bool {
+        self.devices.as_ref().is_none_or(|devices| !devices.keys.contains(key)) && !self.is_revoked_device(key)
+    }
+
+    /// Returns true if `key` is among the devices that the ledger has revoked last.
+    pub fn is_revoked_device(&self, key: &PublicKey) -> bool {
+        self.devices.as_ref().is_some_and(|devices| devices.revoked_keys.iter().any(|(revoked, _)| revoked == key))
+    }
+
     /// Returns true if the policy lets the header's writer append it, other than as a change of its delegate.
     pub fn may_append(&self, header: &EntryHeader) -> bool {
         let owner = if self.is_owner_writer(&header.writer) { &header.writer } else { &self.record.owner };

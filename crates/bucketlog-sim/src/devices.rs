@@ -2,7 +2,7 @@
 
 use bucketlog_ledger::state::Command;
 use bucketlog_proof::devices::{DeviceConsent, DeviceOperation, Enrollment, GroupKey, Revocation};
-use bucketlog_proof::{EntryKind, Policy, PublicKey, Signature, encode};
+use bucketlog_proof::{BucketId, EntryKind, Policy, PublicKey, Signature, SignedEntry, SigningKey, encode};
 
 use crate::client::WriteOptions;
 use crate::cluster::{Cluster, issue_entry};
@@ -13,7 +13,7 @@ impl Cluster {
     /// Changes the devices, or starts a write of a current or a revoked one.
     pub(crate) fn start_device_action(&mut self) {
         let Some(device) = self.env.random.choose_recent(&self.device_keys).cloned() else {
-            return self.enroll_device();
+            return drop(self.enroll_device());
         };
         let (topology, random) = (self.env.topology.clone(), &mut self.env.random);
         let (layout, client) = (random.draw_value(&topology.buckets), random.draw_index(CLIENT_COUNT));
@@ -21,7 +21,7 @@ impl Cluster {
         let options =
             WriteOptions { client, first_provider, is_receipt_final: random.draw_bool(0.15), clock_offset_ms: 0 };
         let (kind, blob) = match random.draw_index(8) {
-            0 => return self.enroll_device(),
+            0 => return drop(self.enroll_device()),
             1 => return self.revoke_device(&device.public_key()),
             2 | 3 => {
                 let devices = self.ledger.get_device_set(&self.env).map(|set| set.to_policy_devices().into());
@@ -33,18 +33,25 @@ impl Cluster {
         self.start_write(entry, options);
     }
 
-    fn enroll_device(&mut self) {
+    /// Returns a blob entry of `device`.
+    pub fn create_device_entry(&mut self, bucket: BucketId, device: &SigningKey) -> SignedEntry {
+        issue_entry(bucket, EntryKind::Blob, vec![1], device, &mut self.env)
+    }
+
+    /// Returns the new device's key, or `None` while the ledger is down.
+    pub fn enroll_device(&mut self) -> Option<SigningKey> {
         let (device, owner) = (derive_key("device", self.device_keys.len()), self.env.topology.owner_key.public_key());
         let group = self.ledger.get_device_set(&self.env).map_or_else(|| create_group(0), |set| set.group);
         let consent = DeviceConsent { owner, key: device.public_key(), signature: Signature([0; 64]) };
         let enrollment = Enrollment { consent, encrypted_name: Vec::new(), sealed_secret: Vec::new(), group };
-        if self.execute_device_operation(DeviceOperation::Enroll(enrollment.into())) {
+        self.execute_device_operation(DeviceOperation::Enroll(enrollment.into())).then(|| {
             self.env.checker.record_device(device.public_key(), u32::MAX);
-            self.device_keys.push(device);
-        }
+            self.device_keys.push(device.clone());
+            device
+        })
     }
 
-    fn revoke_device(&mut self, key: &PublicKey) {
+    pub fn revoke_device(&mut self, key: &PublicKey) {
         let Some(set) = self.ledger.get_device_set(&self.env).filter(|set| set.find_device(key).is_some()) else {
             return;
         };

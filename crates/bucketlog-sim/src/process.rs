@@ -22,6 +22,9 @@ use crate::provider::MachineConditions;
 use crate::read_service::ReadService;
 use crate::topology::derive_link_secret;
 
+/// The delay from which a provider knows that its feed lacks records.
+const FEED_TIMEOUT_MS: u64 = 450;
+
 const FETCH_TIMEOUT_US: u64 = 2_000_000;
 const STORAGE_ERROR: &str = "the simulated disk returns no error";
 
@@ -61,6 +64,7 @@ pub struct Process {
     feed_steps: VecDeque<FeedStep>,
     /// The journal record of the latest `FeedStep::Save`.
     feed_sequence: JournalSequence,
+    is_feed_late: bool,
     /// The end of the journal when the process started.
     start_sequence: JournalSequence,
     /// The durable sequence number at the shard's latest step.
@@ -115,6 +119,7 @@ impl Process {
             feed_cursor: image.feed_cursor,
             feed_steps: VecDeque::new(),
             feed_sequence: 0,
+            is_feed_late: false,
             start_sequence: image.sequence,
             stepped_sequence: 0,
         }
@@ -174,6 +179,13 @@ impl Process {
             let records: Vec<_> = due.map(|item| (item.index, &item.record)).collect();
             self.feed_cursor = page.records.get(records.len()).map_or(page.next_index, |item| item.index);
             self.feed_steps = plan_steps(&records).into();
+            let is_late = page
+                .records
+                .get(records.len())
+                .is_some_and(|item| item.time_ms + FEED_TIMEOUT_MS <= env.get_unix_ms(0));
+            if std::mem::replace(&mut self.is_feed_late, is_late) != is_late {
+                self.shard.set_feed_behind(is_late);
+            }
         }
         while let Some(step) = self.feed_steps.pop_front() {
             match step {

@@ -28,7 +28,9 @@ pub(super) struct Overlap {
 impl ClientCore {
     pub(super) fn accept_receipt(&mut self, operation: &mut PendingOperation, receipt: Receipt) {
         // A backdated receipt counts as none, or a provider could date its receipts so that they cannot be disputed.
-        let is_backdated = self.unix_ms.saturating_sub(receipt.proposal.time_ms) > DISPUTE_WINDOW_MS / 2;
+        // With a finished round in it, a policy or a full quota that has ended since would dismiss its dispute.
+        let is_backdated = self.unix_ms.saturating_sub(receipt.proposal.time_ms) > DISPUTE_WINDOW_MS / 2
+            || receipt.proposal.round <= operation.start_round;
         let key = (receipt.proposal.epoch, receipt.proposal.proposer);
         if !is_backdated && !operation.receipts.contains(&key) {
             // An append that has waited for its admission would otherwise time out just before it is saved.

@@ -32,6 +32,8 @@ pub(super) struct PendingOperation {
     pub timer_at: Option<Duration>,
     /// The number of times that it was written to a connection.
     pub send_count: u32,
+    /// The highest round of the bucket that the client knew to be finished at `started_at`.
+    pub start_round: u64,
     /// The epoch and proposer of each receipt that was reported.
     pub receipts: Vec<(u32, ProviderId)>,
     /// The time from which its first receipt is overdue, because no healthy round takes that long.
@@ -107,8 +109,10 @@ pub(super) enum Phase {
 
 impl PendingOperation {
     pub fn new(id: OperationId, request: Operation, purpose: Purpose, nonce: ReadNonce, now: Duration) -> Self {
+        let start_round = request.bucket.lock().known.highest().round;
         Self {
             id,
+            start_round,
             request,
             purpose,
             nonce,

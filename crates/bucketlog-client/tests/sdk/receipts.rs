@@ -75,6 +75,20 @@ async fn late_save_keeps_its_receipt_although_the_stored_time_of_arrival_is_rece
 }
 
 #[tokio::test]
+async fn receipt_of_a_round_that_was_finished_before_the_append_is_not_accepted() {
+    for (round, is_accepted) in [(1, false), (2, false), (3, true)] {
+        let world = World::start();
+        let bucket = world.open_bucket(LONG_TIMEOUT).await;
+        for index in 0..2 {
+            bucket.append(build_blob(index)).await.unwrap();
+        }
+        *world.receipt_round.lock() = Some(round);
+        let mut pending = bucket.submit(bucket.sign_blob(generate_write_id(), build_blob(2)).unwrap()).await.unwrap();
+        assert_eq!(pending.wait_for_receipt().await.is_some(), is_accepted);
+    }
+}
+
+#[tokio::test]
 async fn prompt_save_releases_its_receipt_although_the_clock_is_fast() {
     let world = World::start();
     let bucket = world.open_bucket(LONG_TIMEOUT).await;

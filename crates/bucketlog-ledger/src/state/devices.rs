@@ -30,6 +30,7 @@ const ADMITTED_ENTRY_TIMEOUT_MS: u64 = 3_600_000;
 const DEVICE_SETS: Table<PublicKey, DeviceRow> = Table::new(TableId::DeviceSets);
 /// The owner of every key that has ever been a device, and whether it still is one.
 const DEVICE_OWNERS: Table<PublicKey, (PublicKey, bool)> = Table::new(TableId::DeviceOwners);
+const ENROLLMENT_VERSIONS: Table<PublicKey, u32> = Table::new(TableId::EnrollmentVersions);
 /// By channel: the key that has opened it, and its messages.
 const PAIRINGS: Table<u32, (PublicKey, Vec<Vec<u8>>)> = Table::new(TableId::Pairings);
 
@@ -208,6 +209,9 @@ impl<S: Store> Ledger<S> {
             sealed_secret: sealed_secret.clone(),
         });
         DEVICE_OWNERS.put(&mut self.store, key, &(*owner, true));
+        if self.summary.rules >= RulesVersion::V5 {
+            ENROLLMENT_VERSIONS.put(&mut self.store, key, &row.set.version);
+        }
         Ok(self.save_device_row(owner, row)?)
     }
 
@@ -342,6 +346,12 @@ impl<S: Store> Ledger<S> {
 }
 
 impl<S: Store> View<'_, S> {
+    /// Returns the first version of its owner's devices that had `key`, or 0 if that precedes [`RulesVersion::V5`].
+    pub(super) fn get_enrollment_version(&self, key: &PublicKey) -> Result<Option<u32>, StoreError> {
+        let version = ENROLLMENT_VERSIONS.get(self.store, key)?.unwrap_or(0);
+        Ok(DEVICE_OWNERS.get(self.store, key)?.map(|_| version))
+    }
+
     pub fn get_device_set(&self, owner: &PublicKey) -> Result<Option<DeviceSet>, StoreError> {
         Ok(DEVICE_SETS.get(self.store, owner)?.map(|row| row.set))
     }

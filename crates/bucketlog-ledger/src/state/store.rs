@@ -92,6 +92,7 @@ pub(crate) enum TableId {
     DeviceOwners = 161,
     Pairings = 162,
     Appointers = 163,
+    EnrollmentVersions = 169,
     Cases = 23,
     Verdicts = 24,
     Disputes = 25,

@@ -1,10 +1,15 @@
 //! Receipt disputes.
 
+use bucketlog_ledger::state::Command;
+use bucketlog_proof::devices::{DeviceConsent, DeviceOperation, Enrollment, GroupKey, PolicyDevices};
 use bucketlog_proof::dispute::*;
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
 use bucketlog_proof::market::{ManagementOperation, MarketAction, MarketConfig, MarketOperation, Plan, Purchase};
 use bucketlog_proof::verdict::{Exemption, Sanction};
-use bucketlog_proof::{Checkpoint, Credits, Digest, Operation, SigningKey, Transaction, WriteId};
+use bucketlog_proof::{
+    Checkpoint, Credits, Digest, EntryKind, Operation, Policy, PublicKey, Signature, SigningKey, Transaction, WriteId,
+    encode,
+};
 
 use crate::harness::{ACCUSED, Harness};
 
@@ -85,6 +90,34 @@ fn schedule_11_owner_races_a_write_against_a_revocation_and_disputes_the_loser()
     harness.run_ticks(2 * ANSWER_TIMEOUT_MS);
     assert_eq!(harness.get_dismissal(&dispute), Some(DismissalReason::Invalid));
     assert_eq!(harness.get_balance(&harness.disputer), balance - DISPUTE_DEPOSIT);
+}
+
+#[test]
+fn list_of_devices_cancels_the_receipt_of_a_device_that_it_omits_after_its_enrollment() {
+    // The writer is the second device, so version 1 precedes it.
+    for (version, is_listed, is_dismissed) in
+        [(1, false, false), (2, false, true), (99, false, true), (99, true, false)]
+    {
+        let mut harness = Harness::new();
+        let (owner, group_key) = (harness.parties.owner.public_key(), PublicKey([3; 32]));
+        for key in [PublicKey([4; 32]), harness.writer] {
+            let group = GroupKey { key: group_key, sealed_secret: Vec::new(), earlier_secrets: Vec::new() };
+            let consent = DeviceConsent { owner, key, signature: Signature([0; 64]) };
+            let enrollment = Enrollment { consent, encrypted_name: Vec::new(), sealed_secret: Vec::new(), group };
+            let command = Command::Devices { sender: owner, operation: DeviceOperation::Enroll(enrollment.into()) };
+            harness.ledger.apply(&command, harness.time_ms).unwrap().result.unwrap();
+        }
+        let (_, dispute) = harness.acknowledge_entry();
+        let devices = PolicyDevices { version, group_key, keys: Vec::from_iter(is_listed.then_some(harness.writer)) };
+        let blob = encode(&Policy { devices: Some(devices.into()), ..Policy::default() });
+        let policy = harness.build_entry(EntryKind::Policy, owner, blob);
+        let round = harness.save_entry(&policy);
+        harness.run_ticks(RECEIPT_DEADLINE_MS);
+        harness.open_dispute(&dispute).unwrap();
+        let defense = Defense::Revoked { policy, proof: round.proof };
+        assert_eq!(harness.answer_dispute(ACCUSED, &dispute, &round.checkpoint, defense).is_ok(), is_dismissed);
+        assert_eq!(harness.get_dismissal(&dispute), is_dismissed.then_some(DismissalReason::Invalid));
+    }
 }
 
 #[test]

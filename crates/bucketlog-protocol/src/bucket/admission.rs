@@ -17,6 +17,16 @@ const MAX_ADMITTED_LAG: u64 = 8;
 /// A longer blob cannot take the last of the space that a deletion needs.
 const MAX_DELETION_RECORD_BYTES: u32 = 64 << 10;
 
+/// Who has sent an entry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Origin {
+    Client,
+    /// A primary of this provider's epoch, which has admitted the entry.
+    Primary,
+    /// Any other provider. It may be a former primary that holds a receipt, but anyone can register as a provider.
+    OtherProvider,
+}
+
 enum Admission {
     Queued,
     Duplicate { sequence: u64 },
@@ -32,7 +42,7 @@ impl Bucket {
         check: EntryCheck,
     ) -> Result<(), StorageError> {
         let kind = entry.entry.header.kind;
-        match self.admit_entry(context, check, entry, authenticators, false)? {
+        match self.admit_entry(context, check, entry, authenticators, Origin::Client)? {
             Admission::Queued => self.add_waiter(context, &check.id(), token),
             Admission::Duplicate { sequence } => {
                 let reply = self.prove_saved(context, sequence)?;
@@ -56,15 +66,16 @@ impl Bucket {
         authenticators: &[Authenticators],
         checks: &[EntryCheck],
     ) -> Result<(), StorageError> {
+        let origin =
+            if self.info.record.primaries.0.contains(sender) { Origin::Primary } else { Origin::OtherProvider };
         let mut resolved_ids = Vec::new();
         for (index, (entry, check)) in entries.into_iter().zip(checks).enumerate() {
             let authenticators = authenticators.get(index).copied().unwrap_or_default();
-            match self.admit_entry(context, *check, entry, authenticators, true)? {
+            match self.admit_entry(context, *check, entry, authenticators, origin)? {
                 Admission::Refused(Refusal::Invalid(_)) => {
                     context.statistics.invalid_message_count += 1;
                     break;
                 }
-                Admission::Refused(Refusal::Limit(_)) if !context.has_current_limits() => {}
                 Admission::Duplicate { .. }
                 | Admission::Refused(
                     Refusal::Unauthorized | Refusal::Limit(_) | Refusal::Expired { .. } | Refusal::Withdrawn,
@@ -75,7 +86,7 @@ impl Bucket {
             }
         }
         // A primary sees the outcome in its own log.
-        if !resolved_ids.is_empty() && !self.info.record.primaries.0.contains(sender) {
+        if !resolved_ids.is_empty() && origin == Origin::OtherProvider {
             context.send_message(*sender, Message::Resolved { bucket: self.id(), ids: resolved_ids });
         }
         Ok(())
@@ -108,7 +119,7 @@ impl Bucket {
         check: EntryCheck,
         entry: SignedEntry,
         authenticators: Authenticators,
-        is_delegated: bool,
+        origin: Origin,
     ) -> Result<Admission, StorageError> {
         if let Some(refusal) = self.get_membership_refusal() {
             return Ok(Admission::Refused(refusal));
@@ -133,7 +144,7 @@ impl Bucket {
                 LogStatus::Withdrawn => return Ok(find_forgery().unwrap_or(Admission::Refused(Refusal::Withdrawn))),
                 LogStatus::Absent => {}
             }
-            if let Err(refusal) = self.check_admission(context, &entry, check, is_delegated) {
+            if let Err(refusal) = self.check_admission(context, &entry, check, origin) {
                 return Ok(Admission::Refused(refusal));
             }
             if self.is_invalid_collapse(context, &entry.entry)? {
@@ -142,7 +153,7 @@ impl Bucket {
         }
         self.queue.acquire_capacity(&mut context.spare_queues);
         let queued = self.queue.insert(id, entry, context.now_us(), self.checkpoint.round);
-        queued.is_delegated |= is_delegated;
+        queued.is_delegated |= origin != Origin::Client;
         if !queued.has_authenticators() {
             queued.authenticators = authenticators;
         }
@@ -155,7 +166,7 @@ impl Bucket {
         context: &Context<impl Storage>,
         entry: &SignedEntry,
         check: EntryCheck,
-        is_delegated: bool,
+        origin: Origin,
     ) -> Result<(), Refusal> {
         if self.is_recovering(context) || self.get_fresh_round() > self.checkpoint.round + MAX_ADMITTED_LAG {
             return Err(Refusal::CatchingUp);
@@ -170,26 +181,31 @@ impl Bucket {
                 if !self.info.horizon.covers(&entry.entry.header) && (is_policy_pending || self.is_lagging(context)) {
                     Refusal::CatchingUp
                 } else {
-                    self.get_authorization_refusal(&entry.entry.header)
+                    self.get_authorization_refusal(context, &entry.entry.header)
                 },
             );
         }
-        if !is_delegated && self.is_blocked_by_fence(&entry.entry) {
+        if origin != Origin::Primary && self.is_blocked_by_fence(&entry.entry) {
             return Err(if self.is_fenced_by_ledger() { Refusal::Fenced } else { Refusal::Unauthorized });
         }
         // A forwarded entry may have a receipt from before the end of the paid term.
         let time_ms = context.get_ledger_time_ms();
-        let mut allowance = if is_delegated { self.get_round_allowance(time_ms) } else { self.get_allowance(time_ms) };
+        let mut allowance =
+            if origin == Origin::Client { self.get_allowance(time_ms) } else { self.get_round_allowance(time_ms) };
         if let Err(error) = allowance.add_entry(&entry.entry.header) {
-            return Err(if self.is_lagging(context) { Refusal::CatchingUp } else { error.into() });
+            let is_final = !self.is_lagging(context) && self.has_current_ledger_state(context);
+            return Err(if is_final { error.into() } else { Refusal::CatchingUp });
         }
         let is_silent = |index: usize| self.get_peer(context, index).silent_until_us > context.now_us();
         if !self.has_quorum(context) || self.list_peer_indexes().into_iter().all(is_silent) {
             return Err(Refusal::NoQuorum);
         }
         // A peer has admitted a delegated entry already. After a refusal it would take over, and compete with this primary.
-        let (factor, has_space) =
-            if is_delegated { (2, context.storage.has_reserve()) } else { (1, context.storage.has_capacity()) };
+        let (factor, has_space) = if origin == Origin::Primary {
+            (2, context.storage.has_reserve())
+        } else {
+            (1, context.storage.has_capacity())
+        };
         // A queued blob may be unable to start a round, and an entry behind it would wait as long.
         let has_space = has_space
             || fits_deletion_reserve(

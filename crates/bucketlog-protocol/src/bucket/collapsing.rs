@@ -7,7 +7,6 @@ use bucketlog_proof::{
 
 use super::Bucket;
 use super::persistence::Change;
-use crate::api::Refusal;
 use crate::collapse::{CollapseRules, count_lost_proofs, list_removed_ranges, select_current_runs};
 use crate::context::Context;
 use crate::storage::NewEntries;
@@ -17,24 +16,6 @@ use crate::{Storage, StorageError};
 const LOCAL_CLOCK_TOLERANCE_MS: u64 = 2 * 3_600_000;
 
 impl Bucket {
-    /// Returns true if the current policy and horizon let the writer of `entry` append it.
-    pub(super) fn is_authorized(&self, entry @ Entry { header, .. }: &Entry) -> bool {
-        if let Some(horizon) = Horizon::from_header(header) {
-            return self.info.record.primaries.0.contains(&header.writer) && self.info.horizon.precedes(&horizon);
-        }
-        (self.info.may_append(header) || self.info.policy.is_delegate_change(self.info.policy_version, entry))
-            && !header.is_outdated_policy(self.info.policy_version)
-            && !self.info.horizon.covers(header)
-    }
-
-    /// Returns the answer to an entry that fails [`Self::is_authorized`].
-    pub(super) fn get_authorization_refusal(&self, header: &EntryHeader) -> Refusal {
-        match self.info.horizon.covers(header) {
-            true => Refusal::Expired { horizon_us: self.info.horizon.write_time_us },
-            false => Refusal::Unauthorized,
-        }
-    }
-
     /// Returns true if `entry` is a collapse entry that this primary must not queue.
     ///
     /// Only another collapse entry can make a valid one invalid, and it then fails [`Self::is_authorized`].

@@ -271,19 +271,6 @@ impl Bucket {
             !is_withdrawn
         });
     }
-
-    pub(super) fn refuse_unauthorized_entries(&mut self, context: &mut Context<impl Storage>) {
-        let mut queue = std::mem::take(&mut self.queue);
-        queue.retain(|_, queued| {
-            let is_authorized = self.is_authorized(&queued.entry.entry);
-            if !is_authorized {
-                let refusal = self.get_authorization_refusal(&queued.entry.entry.header);
-                queued.tokens.iter().for_each(|token| context.refuse_append(*token, refusal.clone()));
-            }
-            is_authorized
-        });
-        self.queue = queue;
-    }
 }
 
 /// Returns the policy that a round sets, and its version. A policy entry is always the last of its round.

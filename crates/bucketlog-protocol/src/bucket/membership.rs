@@ -150,6 +150,8 @@ impl Bucket {
         let own_id = context.identity.key.public_key();
         let is_confirmed = first_checkpoint.signatures.iter().any(|signature| signature.signer == own_id);
         self.enter_epoch(context, record, Role::Active { successor: None, may_seal: false, is_confirmed });
+        self.activation_us = Some(context.now_us());
+        self.refuse_unauthorized_entries(context);
         // The role and its target are one update, so that a restart never votes on the previous epoch's log.
         // The log is in the new epoch already if the activation is repeated because its journal record was damaged.
         if first_checkpoint.checkpoint.epoch > self.checkpoint.epoch {
@@ -191,6 +193,7 @@ impl Bucket {
             self.info.devices = Some(devices);
             self.write_change(context, Change::INFO_AND_PENDING)?;
             self.refuse_unauthorized_entries(context);
+            self.restore_deferred_entries(context)?;
         }
         Ok(())
     }

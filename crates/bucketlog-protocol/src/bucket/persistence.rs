@@ -75,6 +75,7 @@ impl Bucket {
             phase: pending.target.take().map_or(Phase::Idle, Phase::Behind),
             unproven_deletion_count: pending.unproven_deletion_count,
             abandoned_checkpoint: None,
+            activation_us: None,
 
             ballot_sequence: 0,
             queue: Default::default(),

@@ -9,6 +9,7 @@ use bucketlog_proof::{Deletion, Entry, EntryHeader, EntryKind, SignedEntry};
 
 use super::Bucket;
 use super::persistence::Change;
+use crate::api::Refusal;
 use crate::candidate::EntryList;
 use crate::context::Context;
 use crate::timing::PROPOSAL_GRACE_MS;
@@ -75,12 +76,14 @@ impl Bucket {
         {
             return;
         }
+        let is_final = self.has_current_ledger_state(context);
         self.queue.retain(|_, queued| {
             let Err(error) = { allowance }.add_entry(&queued.entry.entry.header) else { return true };
-            if queued.is_promised && !context.has_current_limits() {
+            if queued.is_promised && !is_final {
                 self.retention.defer_entry();
             }
-            queued.tokens.iter().for_each(|token| context.refuse_append(*token, error.into()));
+            let refusal = if is_final { error.into() } else { Refusal::CatchingUp };
+            queued.tokens.iter().for_each(|token| context.refuse_append(*token, refusal.clone()));
             false
         });
     }

@@ -29,16 +29,15 @@ impl Bucket {
         self.retention.add_restored_proposal(staged);
         let list = EntryList::new(context.storage.read_staged(staged)?.into());
         for (id, signed) in list.ids.iter().zip(list.entries.iter()) {
-            if self.is_authorized(&signed.entry)
-                && self.find_in_log(context, &signed.entry.header, id)? == LogStatus::Absent
-            {
+            if self.find_in_log(context, &signed.entry.header, id)? == LogStatus::Absent {
                 self.queue.insert(*id, signed.clone(), context.now_us(), self.checkpoint.round).is_promised = true;
             }
         }
+        self.refuse_unauthorized_entries(context);
         Ok(())
     }
 
-    /// Has the limits judge the deferred entries again.
+    /// Has the limits and the devices judge the deferred entries again.
     pub(super) fn restore_deferred_entries(&mut self, context: &mut Context<impl Storage>) -> Result<(), StorageError> {
         // The entries of an unfinished proposal are kept only when it loses.
         if !self.is_proposing() {
@@ -56,7 +55,7 @@ impl Bucket {
         } else if self.retention.advance_transfer(&mut self.queue, &context.timeouts, context.now_us()) {
             context.outputs.push(Output::Locate(self.id()));
         }
-        if self.retention.has_deferred_entries() && (!self.is_active() || context.has_current_limits()) {
+        if self.retention.has_deferred_entries() && (!self.is_active() || self.has_current_ledger_state(context)) {
             self.restore_deferred_entries(context)?;
         }
         if self.retention.release_proposals(&self.queue) {

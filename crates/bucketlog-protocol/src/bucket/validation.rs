@@ -158,25 +158,29 @@ impl Bucket {
             return Err(reject_proposal("it lists an entry twice"));
         }
         let mut allowance = self.get_round_allowance(proposal.time_ms);
+        // One of two primaries that have supported a value is honest. It has checked the time, the devices and the limits,
+        // of which it may know more than this primary.
+        let has_two_supports =
+            matches!(evidence, BlobEvidence::None) || self.decision.is_some_and(|value| value == proposal.to_value());
         for ((signed, id), check) in list.entries.iter().zip(&list.ids).zip(checks) {
-            if !self.is_authorized(&signed.entry) {
+            let header = &signed.entry.header;
+            if !(self.is_authorized(&signed.entry) || has_two_supports && self.may_ledger_authorize(header)) {
                 return Err(reject_proposal("a writer is not authorized"));
             }
-            allowance.add_entry(&signed.entry.header).map_err(|error| reject_proposal(&error.to_string()))?;
+            if !has_two_supports {
+                allowance.add_entry(header).map_err(|error| reject_proposal(&error.to_string()))?;
+            }
             // A forwarded entry was verified when it was queued.
             if self.queue.get(id).is_none_or(|queued| queued.entry != *signed) {
                 self.verify_entry(context, signed, *check, evidence)?;
             }
-            // One of two primaries that have supported a value is honest, and has checked the time.
-            let is_time_checked = matches!(evidence, BlobEvidence::None)
-                || self.decision.is_some_and(|value| value == proposal.to_value());
-            if !is_time_checked && Self::has_premature_horizon(context, &signed.entry.header) {
+            if !has_two_supports && Self::has_premature_horizon(context, header) {
                 return Err(reject_proposal("the horizon of a collapse entry is too recent"));
             }
             if self.has_invalid_runs(context, &signed.entry)? {
                 return Err(reject_proposal("a collapse entry removes an entry that must stay"));
             }
-            if self.find_in_log(context, &signed.entry.header, id)? != LogStatus::Absent {
+            if self.find_in_log(context, header, id)? != LogStatus::Absent {
                 return Err(reject_proposal("an entry or its withdrawal is already in the log"));
             }
         }

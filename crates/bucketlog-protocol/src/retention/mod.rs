@@ -21,7 +21,7 @@ pub(crate) struct ReceiptRetention(Option<Box<State>>);
 struct State {
     /// The entries of this primary's proposals that lost their rounds, while any of them is queued or deferred.
     lost_proposals: Vec<StagedId>,
-    /// True if limits that may be outdated have removed entries of `lost_proposals` from the queue.
+    /// True if limits or devices that may be outdated have removed entries of `lost_proposals` from the queue.
     has_deferred_entries: bool,
     transfer: Option<Box<Transfer>>,
 }
@@ -65,7 +65,7 @@ impl ReceiptRetention {
         self.0.get_or_insert_default().lost_proposals.push(staged);
     }
 
-    /// Records that an entry with a receipt has left the queue, and must be judged again by later limits.
+    /// Records that an entry with a receipt has left the queue, and must be judged again by later records of the ledger.
     pub fn defer_entry(&mut self) {
         self.0.get_or_insert_default().has_deferred_entries = true;
     }

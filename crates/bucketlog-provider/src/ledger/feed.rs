@@ -12,7 +12,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::LEDGER_TIMEOUT;
 use super::disputes::{restore_disputes, track_disputes};
@@ -61,6 +61,23 @@ impl FeedState {
     /// Returns true if the feed has a backlog, or may still be reading batches that were sent before this process paused.
     pub fn is_behind(&self) -> bool {
         !self.is_current() || self.batch_times.lock().is_none_or(|(first, last)| last < first + LATE_TIMEOUT)
+    }
+
+    /// Returns true if the feed has delivered the ledger's latest records, as far as this provider can tell.
+    pub fn is_complete(&self) -> bool {
+        !self.is_behind() && !self.is_late(Instant::now())
+    }
+
+    /// Returns false if the feed is disconnected, or is not complete within [`LEDGER_TIMEOUT`].
+    pub async fn wait_until_complete(&self) -> bool {
+        let deadline = Instant::now() + LEDGER_TIMEOUT;
+        while !self.is_complete() {
+            if !self.is_connected() || Instant::now() >= deadline {
+                return false;
+            }
+            sleep(LATE_TIMEOUT / 10).await;
+        }
+        true
     }
 
     /// Returns the batches of `provider`'s feed from `cursor` on. Polling them updates `has_stream_failed`.
@@ -115,6 +132,10 @@ pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionErro
             session.shards.broadcast_input(Input::LedgerLink { is_connected });
         }
         let FeedBatch { records, next_index, is_current, .. } = batch.unwrap_or_default();
+        if !is_current {
+            // The batch may end between the records of one command, such as an activation and the owner's devices.
+            session.feed.is_current.send_if_modified(std::mem::take);
+        }
         apply_records(&session, &records).await?;
         session
             .feed

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep_until};
 use super::batching::Batcher;
 use super::submit_operation;
 use crate::error::SessionError;
+use crate::peer::update_links;
 use crate::session::Session;
 
 /// The shortest interval between two transactions, of which one is in flight at a time. Writes wait for an activation.
@@ -50,6 +51,10 @@ pub(crate) fn locate_bucket(session: &Arc<Session>, bucket: BucketId) {
         let input = if entry.migration.target.is_none() && is_closed(&task_session, bucket).await {
             Input::Migration(MigrationRecord::Closed { bucket })
         } else {
+            let has_new_partner = task_session.peers.link_plan.lock().apply_location(entry.record);
+            if has_new_partner {
+                update_links(&task_session, None);
+            }
             Input::Located(entry.record, entry.migration.target.map(Box::new))
         };
         task_session.shards.send_inputs(vec![input], 0).await;

@@ -245,7 +245,26 @@ impl ReadCall {
         }
         let Access { bucket, min_round, .. } = access;
         self.call_shard(&bucket, || wait_for_round(&self.session, bucket, min_round, is_fresh)).await?;
-        self.finish_read(self.attempt_read(&access, read).await)
+        let is_feed_complete = self.session.feed.is_complete();
+        let mut result = self.attempt_read(&access, read.clone()).await;
+        if matches!(result, Err(ReadError::Refused(Refusal::Unauthorized)))
+            && !is_feed_complete
+            && self.may_reader_be_device(&access)
+        {
+            result = match self.session.feed.wait_until_complete().await {
+                true => self.attempt_read(&access, read).await,
+                false => Err(Refusal::CatchingUp.into()),
+            };
+        }
+        self.finish_read(result)
+    }
+
+    /// Returns true if a later record of the feed can have enrolled the reader as a device of the owner.
+    fn may_reader_be_device(&self, access: &Access) -> bool {
+        let state = self.session.store.load_bucket(&access.bucket).ok().flatten();
+        state
+            .zip(access.reader)
+            .is_none_or(|(state, reader)| reader != state.info.record.owner && !state.info.is_revoked_device(&reader))
     }
 
     /// Runs `call`, and runs it again if the feed announces `bucket` soon after.

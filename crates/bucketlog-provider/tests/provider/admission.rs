@@ -115,7 +115,8 @@ async fn pushes_to_many_subscribers_of_one_bucket_are_combined() {
         for id in 1..=20 {
             let mut size = 1;
             while size < ENTRY_COUNT {
-                let Some(Response::Read(response)) = device.receive_response(id).await else { panic!("no push") };
+                let push = device.receive_response(id).await;
+                let Some(Response::Read(response)) = push else { panic!("expected a push, got {push:?}") };
                 size += response.range.map_or(0, |range| range.entries.len() as u64);
             }
         }

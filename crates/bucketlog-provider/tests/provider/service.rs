@@ -117,7 +117,26 @@ async fn access_needs_an_authorized_key_and_a_grant_for_this_session() {
     };
     assert_eq!(client.prove(request).await.unwrap_err(), unauthorized);
     let entry = bucket.sign_entry(&unauthorized_key, EntryKind::Blob, "intrusion");
-    assert_eq!(bucket.try_append(&client, &entry).await.unwrap_err(), unauthorized);
+    let append = async || {
+        Some(bucket.try_append(&client, &entry).await).filter(|result| *result != Err(Refusal::CatchingUp.into()))
+    };
+    assert_eq!(wait_until("the append has a final reply", append).await, Err(unauthorized));
+}
+
+#[tokio::test]
+async fn refusal_of_an_unknown_reader_is_not_final_without_the_ledger() {
+    let mut cluster = Cluster::start().await;
+    let (bucket, client) = (Bucket::create(&cluster).await, cluster.connect_provider(0));
+    bucket.append_blob(&client, "secret").await;
+    cluster.stop_ledger();
+    let request = ReadRequest { grant: Some(bucket.sign_grant(&SigningKey::generate())), ..bucket.build_read(0) };
+    cluster.wait_for_metric(0, "ledger_feed_current", 0).await;
+    assert_eq!(client.read(request.clone()).await.unwrap_err(), Refusal::CatchingUp.into());
+
+    cluster.start_ledger();
+    let is_refused =
+        async || (client.read(request.clone()).await.unwrap_err() == Refusal::Unauthorized.into()).then_some(());
+    wait_until("the reader is refused", is_refused).await;
 }
 
 #[tokio::test]

@@ -39,6 +39,11 @@ impl History {
         self.devices.get(key) == Some(&u32::MAX)
     }
 
+    /// Returns true for a blob of a device that the ledger has not revoked, in a log without a fence.
+    pub fn is_current_device_blob(&self, header: &EntryHeader) -> bool {
+        header.kind == EntryKind::Blob && self.is_current_device(&header.writer) && self.policy.successor.is_none()
+    }
+
     pub fn count_revoked_device_entries(&self) -> u64 {
         let is_revoked = |key: &PublicKey| self.devices.contains_key(key) && !self.is_current_device(key);
         self.entries.iter().filter(|entry| is_revoked(&entry.header.writer)).count() as u64

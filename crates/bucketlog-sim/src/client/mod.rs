@@ -301,7 +301,11 @@ impl Request {
                 env.checker.check_fresh_read(&head.checkpoint, read.saved_size);
                 Some(Outcome::Read { size: head.checkpoint.size })
             }
-            (Err(OperationError::Refused(Refusal::Unauthorized)), Operation::Write(_)) => Some(Outcome::Unauthorized),
+            (Err(OperationError::Refused(Refusal::Unauthorized)), Operation::Write(write)) => {
+                let (history, header) = (env.checker.get_history(&self.bucket), &write.entry.entry.header);
+                assert!(!history.is_current_device_blob(header), "false refusal: {header:?} is authorized");
+                Some(Outcome::Unauthorized)
+            }
             (Err(OperationError::Refused(Refusal::Fenced)), Operation::Write(_)) => Some(Outcome::Fenced),
             (Err(OperationError::Refused(Refusal::Limit(_))), Operation::Write(_)) => Some(Outcome::OverLimit),
             (Err(OperationError::Refused(Refusal::Expired { .. })), Operation::Write(write))

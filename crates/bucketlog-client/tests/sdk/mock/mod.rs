@@ -48,6 +48,8 @@ pub struct World {
     pub ledger_call_count: AtomicU64,
     /// The age of a receipt when it is issued.
     pub receipt_age_ms: AtomicU64,
+    /// The round in each receipt. By default, it is the next one.
+    pub receipt_round: Mutex<Option<u64>>,
     /// The provider index of each subscription.
     pub subscription_indexes: Mutex<Vec<usize>>,
     network: NetworkId,
@@ -95,6 +97,7 @@ impl World {
             connection_indexes: Mutex::default(),
             ledger_call_count: AtomicU64::default(),
             receipt_age_ms: AtomicU64::default(),
+            receipt_round: Mutex::default(),
             subscription_indexes: Mutex::default(),
             behaviors: Mutex::default(),
             record: Mutex::default(),

@@ -169,8 +169,13 @@ impl World {
 
     fn handle_append(&self, index: usize, entry: Entry) -> Vec<Response> {
         let age_ms = self.receipt_age_ms.load(Ordering::SeqCst);
-        let receipt =
-            Response::Acknowledged(sign_receipt(&entry.header, age_ms, &self.provider_keys[index], &self.network));
+        let round = self.receipt_round.lock().unwrap_or_else(|| self.log.lock().size() + 1);
+        let receipt = Response::Acknowledged(sign_receipt(
+            &entry.header,
+            (round, age_ms),
+            &self.provider_keys[index],
+            &self.network,
+        ));
         let append_to = |log: &mut super::Log| {
             let sequence = log.append_entry(entry.clone(), self.get_signers(), &self.network);
             log.prove_entry(sequence, log.size())

@@ -151,7 +151,12 @@ impl<S: Store> Ledger<S> {
             Finding::NotGranted if self.is_owner_disputed(&case, &row)? => {
                 return Err(DisputeRejection::OwnerEntry.into());
             }
-            Finding::Revoked | Finding::NotGranted | Finding::Usage { .. } => {
+            Finding::NotListed { device_version }
+                if self.is_owner_disputed(&case, &row)? && !self.is_writer_enrolled_by(&case, device_version)? =>
+            {
+                return Err(DisputeRejection::OwnerEntry.into());
+            }
+            Finding::Revoked | Finding::NotGranted | Finding::NotListed { .. } | Finding::Usage { .. } => {
                 return Ok(self.dismiss_dispute(&case, row, DismissalReason::Invalid, Credits::ZERO)?);
             }
         };
@@ -352,6 +357,12 @@ impl<S: Store> Ledger<S> {
         let record = self.get_active_record(&row.value.bucket)?;
         let entry = self.find_disputed_entry(case)?;
         Ok(entry.map_or(Ok(false), |entry| self.view().has_owner_access(&record, &entry.writer))?)
+    }
+
+    /// Returns true if the writer of the entry of `case` is a device that version `device_version` of the list had.
+    fn is_writer_enrolled_by(&self, case: &Digest, device_version: u32) -> Result<bool, StoreError> {
+        let Some(entry) = self.find_disputed_entry(case)? else { return Ok(false) };
+        Ok(self.view().get_enrollment_version(&entry.writer)?.is_some_and(|version| version <= device_version))
     }
 
     fn has_migrated(&self, row: &DisputeRow) -> Result<bool, StoreError> {

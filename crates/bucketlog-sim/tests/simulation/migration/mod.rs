@@ -2,6 +2,7 @@
 
 mod activation;
 mod byzantine;
+mod devices;
 mod failures;
 mod missed_records;
 mod receipts;
