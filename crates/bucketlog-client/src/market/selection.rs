@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bucketlog_proof::market::{Listing, Plan};
 use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId};
-use bucketlog_runtime::time::timeout;
+use bucketlog_runtime::time::{Instant, timeout};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
@@ -16,6 +16,7 @@ const MAX_CONCURRENT_PROBES: usize = 64;
 /// A selection stops probing after this many providers, which suggests that the client's own network is at fault.
 const MAX_SELECTION_PROBES: usize = 12;
 const SELECTION_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_PROBE_ATTEMPT_COUNT: usize = 4;
 /// A latency is the lowest of this many round trips, which removes most queueing delay.
 const PROBE_COUNT: usize = 3;
 /// A new bucket avoids providers that cost more than this multiple of the median.
@@ -90,9 +91,7 @@ impl Client {
         let health = self.get_provider_health().await;
         candidates.shuffle(&mut rand::rng());
         let (mut states, mut probes) = (HashMap::new(), FuturesUnordered::new());
-        let probe_provider = async |provider: ProviderId| {
-            (provider, self.measure_latency(&provider).await.map_or(ProbeState::Failed, |_| ProbeState::Answered))
-        };
+        let probe_provider = async |provider: ProviderId| (provider, self.probe_provider(&provider).await);
         loop {
             candidates.sort_by_cached_key(|candidate| {
                 // A provider that is not probed yet is as good as one that has answered.
@@ -123,6 +122,19 @@ impl Client {
             }
             states.extend(probes.next().await);
         }
+    }
+
+    /// Repeats a probe that has timed out, because a busy device or a slow link can be the cause.
+    async fn probe_provider(&self, provider: &ProviderId) -> ProbeState {
+        for _ in 0..MAX_PROBE_ATTEMPT_COUNT {
+            let start_time = Instant::now();
+            match self.measure_latency(provider).await {
+                Ok(_) => return ProbeState::Answered,
+                Err(_) if start_time.elapsed() < SELECTION_PROBE_TIMEOUT => break,
+                Err(_) => {}
+            }
+        }
+        ProbeState::Failed
     }
 
     /// Measures the round-trip time to each of `providers`. It is `None` for one that does not answer.

@@ -9,6 +9,7 @@ use bucketlog_client::{Client, ClientConfig, Connector, MemoryStore, Stream};
 use bucketlog_proof::{ProviderStatus, SigningKey};
 use bucketlog_rpc::bind_listener;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::io::copy_bidirectional;
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
@@ -93,21 +94,16 @@ async fn bucket_with_an_unreachable_and_a_stopped_primary_migrates() {
     assert_eq!(bucket.pin_provider(spare).unwrap().read(0).await.unwrap().blob, "blob");
 }
 
-/// A device's network that cannot reach one address, and that delays the connections to another.
+/// A device's network that cannot reach one address, and that loses the first connection to another.
 #[derive(Debug)]
-struct BlockedAddress(String, Option<String>);
+struct BlockedAddress(String, Mutex<Option<String>>);
 
 impl Connector for BlockedAddress {
     fn open_stream<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Stream>> {
-        if address == self.0 {
+        if address == self.0 || self.1.lock().take_if(|slow_address| slow_address == address).is_some() {
             Box::pin(std::future::pending())
         } else {
-            Box::pin(async move {
-                if self.1.as_deref() == Some(address) {
-                    tokio::time::sleep(std::time::Duration::from_millis(2500)).await;
-                }
-                TcpStream::connect(address).await.map(Stream::from)
-            })
+            Box::pin(async move { TcpStream::connect(address).await.map(Stream::from) })
         }
     }
 }
@@ -126,9 +122,9 @@ async fn check_selection(slow_index: Option<usize>) {
     let cluster = Cluster::start().await;
     let _spare = cluster.start_spare_provider(None).await;
     let get_address = |index: usize| cluster.configs[index].advertised_address.clone();
-    let connector = Arc::new(BlockedAddress(get_address(0), slow_index.map(get_address)));
     let select_primaries = async |_| {
-        let config = ClientConfig { connector: connector.clone(), ..ClientConfig::default() };
+        let connector = Arc::new(BlockedAddress(get_address(0), slow_index.map(get_address).into()));
+        let config = ClientConfig { connector, ..ClientConfig::default() };
         let client = Client::new(cluster.genesis.clone(), config, Arc::new(MemoryStore::default())).unwrap();
         client.select_primaries().await.unwrap()
     };
