@@ -6,6 +6,6 @@ Status: fixed. Rank 4.
 
 **Cause.** A probe was given up after 2 s. If a healthy provider also took that long, the selection chose between the two at random.
 
-**Fix.** Probes keep running. If the best three include a provider that has not answered, and another probe may still succeed, the selection waits for that. That alone left 6 failures in 32 loaded runs, presumably because a handshake is given up after 5 s, so a probe that times out is tried up to four times.
+**Fix.** Probes keep running. If the best three include a provider that has not answered, and another probe may still succeed, the selection waits for that. That alone left 6 failures in 32 loaded runs, so a failed probe is also tried up to four times. Repeating only those that had timed out was not enough: a starved provider also closed handshakes early.
 
 **Test.** `device_prefers_a_slow_provider_to_an_unreachable_one` in `bucketlog-provider/tests/provider/reachability.rs`.

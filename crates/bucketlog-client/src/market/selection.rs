@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bucketlog_proof::market::{Listing, Plan};
 use bucketlog_proof::{BucketId, Credits, Primaries, ProviderId};
-use bucketlog_runtime::time::{Instant, timeout};
+use bucketlog_runtime::time::timeout;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
@@ -124,14 +124,11 @@ impl Client {
         }
     }
 
-    /// Repeats a probe that has timed out, because a busy device or a slow link can be the cause.
+    /// Repeats a failed probe, because a busy device or a slow link can make either side give up a handshake.
     async fn probe_provider(&self, provider: &ProviderId) -> ProbeState {
         for _ in 0..MAX_PROBE_ATTEMPT_COUNT {
-            let start_time = Instant::now();
-            match self.measure_latency(provider).await {
-                Ok(_) => return ProbeState::Answered,
-                Err(_) if start_time.elapsed() < SELECTION_PROBE_TIMEOUT => break,
-                Err(_) => {}
+            if self.measure_latency(provider).await.is_ok() {
+                return ProbeState::Answered;
             }
         }
         ProbeState::Failed
