@@ -200,8 +200,7 @@ mod tests {
         assert!(plan.apply_location(create_record([20, 21, 22])));
         let mut state = create_state([1, 40, 41], Role::Retired);
         for has_receipts in [true, true, false] {
-            state.pending =
-                has_receipts.then(|| Pending::from_staged(vec![StagedId { position: 1, length: 1 }]).into());
+            state.pending = has_receipts.then(|| Pending::from_staged(vec![StagedId { position: 1, length: 1 }]));
             plan.request_pass();
             assert!(plan.start_pass());
             plan.observe_bucket(&state);
