@@ -9,6 +9,7 @@ use bucketlog_proof::{Checkpoint, Primaries, ProviderId, SignedCheckpoint};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::audit::supply::SupplyObservation;
 use futures::future::join_all;
+use parking_lot::Mutex;
 
 use self::direct::{CheckFailure, DirectCheck};
 use self::supply::{observe_supply, observe_supply_under_claims};
@@ -82,6 +83,8 @@ struct AuditTarget {
     primaries: Primaries,
     signed: SignedCheckpoint,
     scope: AuditScope,
+    /// The primaries that have failed the direct check, and whose challenge the ledger has cancelled.
+    cancelled_providers: Mutex<Vec<ProviderId>>,
 }
 
 impl Bucket {
@@ -90,26 +93,35 @@ impl Bucket {
     /// A primary that fails is challenged on the ledger, with deposits unless the key is the owner's. The call then takes
     /// about 35 s, because the primary has 30 s to answer. It takes about 7 s if a primary may have copied entries.
     pub async fn audit(&self, scope: AuditScope) -> Result<AuditReport, Error> {
-        let report = self.audit_primaries(scope).await?;
+        let (report, cancelled_providers) = self.audit_primaries(scope).await?;
         let outcomes = || report.providers.iter().map(|audit| &audit.outcome);
         // The answers of a later epoch are not valid for the audited checkpoint.
         let is_outdated = outcomes().any(|outcome| matches!(outcome, AuditOutcome::Inconclusive { .. }))
             && !outcomes().any(|outcome| matches!(outcome, AuditOutcome::Failed { .. }))
             && self.refresh_record().await.is_ok_and(|record| record.epoch != report.checkpoint.epoch);
-        if is_outdated { self.audit_primaries(scope).await } else { Ok(report) }
+        if !is_outdated {
+            return Ok(report);
+        }
+        let later = self.audit_primaries(scope).await?.0;
+        // A cancelled challenge is no pass, and the later audit does not cover a provider that has left.
+        let is_audited = |provider: &ProviderId| later.providers.iter().any(|audit| audit.provider == *provider);
+        let has_failure = later.providers.iter().any(|audit| matches!(audit.outcome, AuditOutcome::Failed { .. }));
+        Ok(if has_failure || cancelled_providers.iter().all(is_audited) { later } else { report })
     }
 
-    async fn audit_primaries(&self, scope: AuditScope) -> Result<AuditReport, Error> {
+    /// Also returns [`AuditTarget::cancelled_providers`].
+    async fn audit_primaries(&self, scope: AuditScope) -> Result<(AuditReport, Vec<ProviderId>), Error> {
         let head = self.head().await?;
         let record = self.refresh_record().await?;
         let Some(signed) = head.signed.filter(|signed| signed.checkpoint.byte_count > 0) else {
             let pass = |provider| ProviderAudit { provider, verified_count: 0, outcome: AuditOutcome::Passed };
-            return Ok(AuditReport { checkpoint: head.checkpoint, providers: record.primaries.0.map(pass).into() });
+            let providers = record.primaries.0.map(pass).into();
+            return Ok((AuditReport { checkpoint: head.checkpoint, providers }, Vec::new()));
         };
         if signed.checkpoint.epoch != record.epoch || signed.checkpoint.is_sealed {
             return Err(UnavailableCause::ChangingPrimaries { bucket: self.id() }.into());
         }
-        let target = AuditTarget { primaries: record.primaries, signed, scope };
+        let target = AuditTarget { primaries: record.primaries, signed, scope, cancelled_providers: Mutex::default() };
         let audits = join_all(record.primaries.0.map(|provider| self.audit_primary(provider, &target, false))).await;
         let mut providers = Vec::new();
         // A refusal of the key is one primary's failure only if the other two accept it.
@@ -120,7 +132,7 @@ impl Bucket {
             }
             providers.push(audit.ok_or(Error::Refused { bucket: self.id(), refusal: Refusal::Unauthorized })?);
         }
-        Ok(AuditReport { checkpoint: head.checkpoint, providers })
+        Ok((AuditReport { checkpoint: head.checkpoint, providers }, target.cancelled_providers.into_inner()))
     }
 
     /// Returns `None` if `provider` refuses the handle's key, unless the key is known to be authorized.
@@ -145,7 +157,7 @@ impl Bucket {
                 Err(CheckFailure { cause: Failure::Refused(Refusal::Unauthorized), .. }) if !is_authorized => {
                     return None;
                 }
-                Err(failure) => self.resolve_failure(&mut check, &target.signed, failure).await,
+                Err(failure) => self.resolve_failure(&mut check, target, failure).await,
             };
             if outcome == AuditOutcome::Passed
                 && let Err(supply) = start.check_no_supply(&observe_supply(provider, buckets).await[0])
@@ -167,16 +179,21 @@ impl Bucket {
     async fn resolve_failure(
         &self,
         check: &mut DirectCheck<'_>,
-        checkpoint: &SignedCheckpoint,
+        target: &AuditTarget,
         CheckFailure { cause, stages }: CheckFailure,
     ) -> AuditOutcome {
         for ranges in stages {
-            match self.run_challenges(check.provider, checkpoint, &ranges).await {
+            match self.run_challenges(check.provider, &target.signed, &ranges).await {
                 Ok(None) => {}
                 Ok(Some(evidence)) => {
                     return AuditOutcome::Failed { reason: cause.to_string(), evidence: Box::new(evidence) };
                 }
-                Err(error) => return AuditOutcome::Inconclusive { reason: format!("{cause}; {error}") },
+                Err(error) => {
+                    if error == (UnavailableCause::ChangingPrimaries { bucket: self.id() }).into() {
+                        target.cancelled_providers.lock().push(check.provider);
+                    }
+                    return AuditOutcome::Inconclusive { reason: format!("{cause}; {error}") };
+                }
             }
         }
         match check.run_to_end().await {

@@ -109,7 +109,7 @@ fn loss_that_a_challenge_of_an_ended_epoch_finds_is_a_verdict() {
 fn start_release() -> Harness {
     let mut harness = Harness::with_bucket();
     let mut seal = create_seal(&harness.get_entry(0).record);
-    seal.checkpoint.byte_count = 100;
+    (seal.checkpoint.size, seal.checkpoint.byte_count) = (1, 100);
     harness.request_migration(1, Some([3, 1, 2])).unwrap();
     harness.activate_with_seal(0, seal);
     harness
@@ -132,6 +132,8 @@ fn migration_by_the_owner_is_proven_with_64_samples_of_the_confirmed_bytes() {
     confirm_copy(&mut harness);
     let status = get_status(&harness, 3);
     assert_eq!((status.confirmed_byte_count, status.challenges[0].1.request.sample_count), (100, 64));
+    let (case, challenge) = &status.challenges[0];
+    assert_eq!(challenge.list_entry_positions(case).len(), 64);
 }
 
 #[test]

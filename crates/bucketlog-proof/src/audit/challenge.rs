@@ -17,6 +17,24 @@ pub const CHALLENGE_DEADLINE_MS: u64 = 30_000;
 pub const REPLACEMENT_DELAY_MS: u64 = 2 * CHALLENGE_DEADLINE_MS;
 /// A challenge ends after this many positions per sample, so a mostly deleted log has a bounded answer.
 pub const MAX_POSITIONS_PER_SAMPLE: u32 = 4;
+/// Names the ledger's own cases. It has small order, so nobody can sign for it.
+pub const LEDGER_CHALLENGER: PublicKey = PublicKey([0; 32]);
+/// With this bit in its nonce, a challenge of [`LEDGER_CHALLENGER`] also samples entries, however small they are.
+pub const ENTRY_SAMPLING_FLAG: u32 = 1 << 31;
+
+/// A random byte of one entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EntryPosition {
+    pub sequence: u64,
+    offset_seed: u64,
+}
+
+impl EntryPosition {
+    /// Returns the offset within the entry's blob, or `None` if that is empty.
+    pub fn get_offset(&self, blob_length: u32) -> Option<u64> {
+        self.offset_seed.checked_rem(blob_length.into())
+    }
+}
 
 /// Offsets `start..end` in the concatenation of a bucket's blobs, deleted ones included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -108,6 +126,24 @@ impl Challenge {
             let value = u128::from_le_bytes(std::array::from_fn(|index| hash.0[index]));
             Some(bytes.start + value.checked_rem(length)? as u64)
         })
+    }
+
+    /// Lists the entries that the answer to `case` covers after the byte offsets. See [`ENTRY_SAMPLING_FLAG`].
+    pub fn list_entry_positions(&self, case: &Digest) -> Vec<EntryPosition> {
+        let request @ ChallengeRequest { provider, sample_count, nonce, .. } = &self.request;
+        if nonce & ENTRY_SAMPLING_FLAG == 0 || *case != request.get_case(&LEDGER_CHALLENGER) {
+            return Vec::new();
+        }
+        let draw_position = |index: u8| {
+            let hash = hash_tagged("bucketlog/challenge-entry/1", &(self.seed, request.bucket(), provider, index));
+            let value = u128::from_le_bytes(std::array::from_fn(|index| hash.0[index]));
+            let offset_seed = u64::from_le_bytes(std::array::from_fn(|index| hash.0[16 + index]));
+            Some(EntryPosition {
+                sequence: value.checked_rem(request.checkpoint.checkpoint.size.into())? as u64,
+                offset_seed,
+            })
+        };
+        (0..*sample_count).filter_map(draw_position).collect()
     }
 }
 

@@ -9,8 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use self::challenge::{
-    ByteRange, CHALLENGE_DEADLINE_MS, Challenge, ChallengeFailure, ChallengeRequest, FailedChallenge,
-    MAX_POSITIONS_PER_SAMPLE, MAX_SAMPLE_COUNT, REPLACEMENT_DELAY_MS,
+    ByteRange, CHALLENGE_DEADLINE_MS, Challenge, ChallengeFailure, ChallengeRequest, ENTRY_SAMPLING_FLAG,
+    EntryPosition, FailedChallenge, LEDGER_CHALLENGER, MAX_POSITIONS_PER_SAMPLE, MAX_SAMPLE_COUNT,
+    REPLACEMENT_DELAY_MS,
 };
 pub use self::liability::{Commitment, Exoneration, ExonerationGround, ExonerationScope, SignedVote};
 pub use self::loss::{Loss, PossessionClaim, Recovery, RecoveryKind};

@@ -6,7 +6,7 @@ use bao_tree::{BaoTree, BlockSize, ChunkNum, ChunkRanges};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use super::Challenge;
+use super::{Challenge, EntryPosition};
 use crate::error::{check_field, check_limit};
 use crate::limits::MAX_BLOB_BYTES;
 use crate::{
@@ -24,7 +24,8 @@ pub struct ChallengeAnswer {
     /// The consistency proof from the challenged checkpoint. It is empty if that checkpoint ends inside a collapsed run,
     /// which an additional first sample then proves.
     pub path: Vec<Digest>,
-    /// One for each of [`Challenge::list_positions`], up to the last live one that the challenge requires.
+    /// One for each of [`Challenge::list_positions`], up to the last live one that the challenge requires, and then one
+    /// for each of [`Challenge::list_entry_positions`].
     pub samples: Vec<Sample>,
 }
 
@@ -54,6 +55,17 @@ impl ChallengeAnswer {
         network: &NetworkId,
         verifier: &impl SignatureVerifier,
     ) -> Result<usize, VerifyError> {
+        self.verify_with_entries(challenge, &[], network, verifier)
+    }
+
+    /// Like [`Self::verify`], for an answer that also covers `entry_positions`.
+    pub fn verify_with_entries(
+        &self,
+        challenge: &Challenge,
+        entry_positions: &[EntryPosition],
+        network: &NetworkId,
+        verifier: &impl SignatureVerifier,
+    ) -> Result<usize, VerifyError> {
         let challenged = &challenge.request.checkpoint.checkpoint;
         challenge.request.check_limits()?;
         check_field("epoch", challenged.epoch, self.checkpoint.checkpoint.epoch)?;
@@ -68,6 +80,12 @@ impl ChallengeAnswer {
             }
             _ => checkpoint.verify_extension(challenged.size, &challenged.root, &self.path).map(|()| &self.samples)?,
         };
+        let byte_sample_count = samples.len().checked_sub(entry_positions.len());
+        let (samples, entry_samples) =
+            samples.split_at(byte_sample_count.ok_or_else(|| to_malformed("samples of entries are missing".into()))?);
+        for (sample, position) in entry_samples.iter().zip(entry_positions) {
+            sample.verify_entry(position, &checkpoint)?;
+        }
         verify_samples(samples, challenge.list_positions(), challenge.request.sample_count, &checkpoint)
     }
 }
@@ -108,7 +126,24 @@ impl Sample {
         let sequence = proof.sequence;
         let offset = position.checked_sub(proof.byte_offset).filter(|offset| *offset < header.blob_length.into());
         let offset = offset.ok_or_else(|| to_malformed(format!("entry {sequence} lacks position {position}")))?;
-        match content {
+        self.verify_content(offset, checkpoint)
+    }
+
+    fn verify_entry(&self, position: &EntryPosition, checkpoint: &VerifiedCheckpoint) -> Result<(), VerifyError> {
+        if let SampleContent::Collapsed(_) = self.content {
+            let runs = self.verify_collapse(checkpoint)?.runs;
+            let is_collapsed = runs.iter().any(|run| run.sequences.contains(&position.sequence));
+            return check_field("is_entry_collapsed", true, is_collapsed);
+        }
+        check_field("sampled sequence number", position.sequence, self.proof.sequence)?;
+        self.proof.verify(&self.header, checkpoint)?;
+        position.get_offset(self.header.blob_length).map_or(Ok(()), |offset| self.verify_content(offset, checkpoint))
+    }
+
+    /// Requires that the entry's proof is verified, and that `offset` is within its blob.
+    fn verify_content(&self, offset: u64, checkpoint: &VerifiedCheckpoint) -> Result<(), VerifyError> {
+        let (header, sequence) = (&self.header, self.proof.sequence);
+        match &self.content {
             SampleContent::Chunk(encoded) => verify_chunk(header, offset, encoded),
             SampleContent::Deleted(deletion) if deletion.verify(checkpoint)?.releases(sequence, header) => Ok(()),
             _ => Err(to_malformed(format!("the delete entry does not cover entry {sequence}"))),

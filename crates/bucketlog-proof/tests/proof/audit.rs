@@ -91,6 +91,43 @@ fn only_live_positions_count_and_a_deleted_range_has_a_bounded_answer() {
 }
 
 #[test]
+fn release_challenge_needs_each_sampled_entry_however_small_it_is() {
+    let fixture = build_fixture();
+    let mut challenge = challenge_position(&fixture, 7000);
+    (challenge.request.nonce, challenge.request.sample_count) = (ENTRY_SAMPLING_FLAG, MAX_SAMPLE_COUNT);
+    assert_eq!(challenge.list_entry_positions(&challenge.request.get_case(&derive_key(99).public_key())), []);
+    let positions = challenge.list_entry_positions(&challenge.request.get_case(&LEDGER_CHALLENGER));
+    let build_entry_sample = |position: &EntryPosition| {
+        let (index, entry) = (position.sequence as usize, &fixture.entries[position.sequence as usize]);
+        let content = match position.get_offset(entry.header.blob_length) {
+            _ if index == DELETED_INDEX => prove_deletion(&fixture),
+            Some(offset) => SampleContent::from_blob(&entry.blob, offset),
+            None => SampleContent::Chunk(Vec::new()),
+        };
+        Sample { header: entry.header.clone(), proof: fixture.prove_entry(index), content }
+    };
+    let is_valid = |answer: &ChallengeAnswer| {
+        answer.verify_with_entries(&challenge, &positions, &fixture.network, &DirectVerifier).is_ok()
+    };
+    let mut answer = build_answer(&fixture, &challenge);
+    assert!(!is_valid(&answer));
+    answer.samples.extend(positions.iter().map(build_entry_sample));
+    assert!(is_valid(&answer));
+
+    // Entry 1 has one byte. Neither other bytes, another entry nor a deletion replace it.
+    let index = answer.samples.iter().position(|sample| sample.proof.sequence == 1).unwrap();
+    let sample = answer.samples[index].clone();
+    for replacement in [
+        Sample { content: SampleContent::from_blob(b"x", 0), ..sample.clone() },
+        Sample { content: prove_deletion(&fixture), ..sample },
+        answer.samples[0].clone(),
+    ] {
+        answer.samples[index] = replacement;
+        assert!(!is_valid(&answer));
+    }
+}
+
+#[test]
 fn sample_proves_exactly_the_chunk_of_its_position() {
     let fixture = build_fixture();
     // The first and the last byte of chunks, in blobs that start at 0, 3001, 4025 and 5050.

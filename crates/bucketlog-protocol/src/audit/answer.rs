@@ -3,7 +3,7 @@
 //! Each `read_position` returns the entry that contains a byte offset below a checkpoint, and its sequence number.
 
 use bucketlog_proof::audit::{
-    Challenge, ChallengeAnswer, Exoneration, ExonerationGround, ExonerationScope, Sample, SampleContent,
+    Challenge, ChallengeAnswer, EntryPosition, Exoneration, ExonerationGround, ExonerationScope, Sample, SampleContent,
 };
 use bucketlog_proof::mmr::prove_inclusion;
 use bucketlog_proof::{Checkpoint, EntryHeader, EntryKind, EntryProof, SignedCheckpoint};
@@ -33,11 +33,34 @@ enum SampledContent {
     DeletedBy(u64),
 }
 
+impl SampledEntry {
+    /// `offset` is within the entry's blob, or `None` if that is empty.
+    fn new(sequence: u64, StoredEntry { byte_offset, entry, deleted_by }: StoredEntry, offset: Option<u64>) -> Self {
+        let content = match (deleted_by, offset) {
+            (Some(delete_sequence), _) => SampledContent::DeletedBy(delete_sequence),
+            (None, Some(offset)) => SampledContent::Live(SampleContent::from_blob(&entry.blob, offset)),
+            (None, None) => SampledContent::Live(SampleContent::Chunk(Vec::new())),
+        };
+        Self { header: entry.header, sequence, byte_offset, content }
+    }
+}
+
 /// Answers `challenge` with proofs against the latest stored checkpoint.
 pub fn build_answer(
     store: &impl LogReader,
     challenge: &Challenge,
     read_position: impl Fn(&Checkpoint, u64) -> Result<(u64, StoredEntry), StorageError>,
+) -> Result<ChallengeAnswer, AnswerError> {
+    build_answer_with_entries(store, challenge, &[], read_position, |_, _| unreachable!("no entry is sampled"))
+}
+
+/// Like [`build_answer`], and also covers `entry_positions`. `read_entry` returns the entry with a sequence number.
+pub fn build_answer_with_entries(
+    store: &impl LogReader,
+    challenge: &Challenge,
+    entry_positions: &[EntryPosition],
+    read_position: impl Fn(&Checkpoint, u64) -> Result<(u64, StoredEntry), StorageError>,
+    read_entry: impl Fn(&Checkpoint, u64) -> Result<StoredEntry, StorageError>,
 ) -> Result<ChallengeAnswer, AnswerError> {
     let request = &challenge.request;
     request.check_limits().map_err(|error| Refusal::Invalid(error.to_string()))?;
@@ -48,12 +71,13 @@ pub fn build_answer(
         });
         Ok(signed.ok_or(Refusal::CatchingUp)?)
     };
-    let entries = read_samples(
-        read_position,
-        challenge,
-        &ExonerationScope::from_challenge(challenge),
-        &get_checkpoint()?.checkpoint,
-    )?;
+    let stored = get_checkpoint()?.checkpoint;
+    let mut entries = read_samples(read_position, challenge, &ExonerationScope::from_challenge(challenge), &stored)?;
+    for position in entry_positions {
+        let entry = read_entry(&stored, position.sequence)?;
+        let offset = position.get_offset(entry.entry.header.blob_length);
+        entries.push(SampledEntry::new(position.sequence, entry, offset));
+    }
     // The positions are public, so the owner can delete their blobs while they are read.
     let signed = get_checkpoint()?;
     let checkpoint = &signed.checkpoint;
@@ -128,13 +152,10 @@ fn read_samples(
         if live_count == challenge.request.sample_count {
             break;
         }
-        let (sequence, StoredEntry { byte_offset, entry, deleted_by }) = read_position(checkpoint, position)?;
-        live_count += u8::from(deleted_by.is_none());
-        let content = match deleted_by {
-            None => SampledContent::Live(SampleContent::from_blob(&entry.blob, position - byte_offset)),
-            Some(delete_sequence) => SampledContent::DeletedBy(delete_sequence),
-        };
-        entries.push(SampledEntry { header: entry.header, sequence, byte_offset, content });
+        let (sequence, entry) = read_position(checkpoint, position)?;
+        live_count += u8::from(entry.deleted_by.is_none());
+        let offset = position.checked_sub(entry.byte_offset);
+        entries.push(SampledEntry::new(sequence, entry, offset));
     }
     Ok(entries)
 }

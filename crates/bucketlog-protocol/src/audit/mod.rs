@@ -5,5 +5,6 @@ pub mod fetch_authorization;
 pub mod supply;
 
 pub use self::answer::{
-    AnswerError, build_answer, build_exoneration, build_partial_exoneration, build_scoped_exoneration,
+    AnswerError, build_answer, build_answer_with_entries, build_exoneration, build_partial_exoneration,
+    build_scoped_exoneration,
 };

@@ -1,7 +1,7 @@
 //! Reads the entries that an audit or a challenge samples.
 
 use bucketlog_proof::audit::{Challenge, ChallengeAnswer, Exoneration, ExonerationScope};
-use bucketlog_proof::{BucketRecord, Checkpoint, DirectVerifier};
+use bucketlog_proof::{BucketRecord, Checkpoint, Digest, DirectVerifier};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::audit::{self, AnswerError};
 use bucketlog_protocol::storage::StoredEntry;
@@ -21,11 +21,26 @@ impl From<AnswerError> for ReadError {
     }
 }
 
-/// Answers `challenge`, for the ledger or for a client. Blocks.
+/// Answers a client's `challenge`. Blocks.
 pub(crate) fn build_answer(session: &Session, challenge: &Challenge) -> Result<ChallengeAnswer, ReadError> {
     Ok(audit::build_answer(&session.store, challenge, |checkpoint, position| {
         read_position(session, checkpoint, position)
     })?)
+}
+
+/// Answers `challenge`, which the ledger tracks as `case`. Blocks.
+pub(super) fn build_case_answer(
+    session: &Session,
+    case: &Digest,
+    challenge: &Challenge,
+) -> Result<ChallengeAnswer, ReadError> {
+    Ok(audit::build_answer_with_entries(
+        &session.store,
+        challenge,
+        &challenge.list_entry_positions(case),
+        |checkpoint, position| read_position(session, checkpoint, position),
+        |checkpoint, sequence| read_entry(session, checkpoint, sequence),
+    )?)
 }
 
 /// Returns a verified exoneration for the commitment of round `signed_round`. Blocks.

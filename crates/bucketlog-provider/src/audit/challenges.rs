@@ -14,9 +14,9 @@ use foldhash::HashSet;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::answer::{build_exoneration, build_settlement};
+use super::answer::{build_case_answer, build_exoneration, build_settlement};
 use super::deletions::{copy_deletion, prove_later_deletion};
-use super::{build_answer, read_at_round};
+use super::read_at_round;
 use crate::reader::ReadError;
 use crate::session::Session;
 
@@ -65,7 +65,7 @@ async fn answer_challenge(session: &Arc<Session>, case: Digest, challenge: Chall
     session.shards.send_inputs(vec![Input::Message { sender: session.id(), message }], 0).await;
     let (challenge, threads) = (Box::new(challenge), &session.reader.challenge_threads);
     let terms = challenge.clone();
-    let read = move |session: &Session, _| build_answer(session, &terms);
+    let read = move |session: &Session, _| build_case_answer(session, &case, &terms);
     if let Ok(answer) = threads.read_bucket(session, checkpoint.bucket, read.clone()).await
         && submit_answer(session, case, challenge.clone(), answer).await.is_ok()
     {
@@ -102,9 +102,12 @@ async fn submit_exoneration(
     let exoneration = result.map_err(|error| error.to_string())?;
     // That read may have repaired the damage. An exoneration would then end the challenge without its answer.
     let terms = challenge.clone();
-    let read = move |session: &Session, _| build_answer(session, &terms);
+    let read = move |session: &Session, _| build_case_answer(session, &case, &terms);
     let answer = session.reader.challenge_threads.read_bucket(session, bucket, read).await;
-    if answer.is_ok_and(|answer| answer.verify(&challenge, &session.identity.network, &DirectVerifier).is_ok()) {
+    let (entry_positions, network) = (challenge.list_entry_positions(&case), &session.identity.network);
+    if answer
+        .is_ok_and(|answer| answer.verify_with_entries(&challenge, &entry_positions, network, &DirectVerifier).is_ok())
+    {
         return Ok(());
     }
     let operation = AuditOperation::Exonerate { case, challenge, exoneration };

@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use bucketlog_proof::audit::{ByteRange, Challenge, ChallengeRequest, SignedVote};
+use bucketlog_proof::audit::{
+    ByteRange, Challenge, ChallengeRequest, ENTRY_SAMPLING_FLAG, LEDGER_CHALLENGER, SignedVote,
+};
 use bucketlog_proof::*;
 use bucketlog_protocol::api::{FetchRequest, FetchResponse, read_range};
-use bucketlog_protocol::audit::{build_answer, build_exoneration};
+use bucketlog_protocol::audit::{build_answer_with_entries, build_exoneration};
 use bucketlog_protocol::collapse::CollapseRules;
 use bucketlog_protocol::message::ProposeMessage;
 use bucketlog_protocol::storage::{BucketInfo, BucketState, BucketUpdate, NewEntries};
@@ -101,15 +103,19 @@ impl Source {
         let round = disk.load_bucket(&bucket).unwrap().unwrap().checkpoint.round + 1;
         let value = RoundValue { bucket, epoch: 0, round, proposal: seed };
         let vote = Some(Box::new(SignedVote { value, signature: self.sign_statement(0, Statement::Vote(value)) }));
-        let request = ChallengeRequest { provider, checkpoint, bytes, sample_count: 1, nonce: 0, vote };
+        let request =
+            ChallengeRequest { provider, checkpoint, bytes, sample_count: 1, nonce: ENTRY_SAMPLING_FLAG, vote };
         let challenge = Challenge { request, primaries: self.record.primaries, seed };
         let read_position = |_: &Checkpoint, position: u64| {
             let entries = &disk.0.borrow().current.buckets[&bucket].entries;
             let index = entries.partition_point(|entry| entry.byte_offset <= position) - 1;
             Ok((index as u64, entries[index].clone()))
         };
-        match build_answer(disk, &challenge, read_position) {
-            Ok(answer) => _ = answer.verify(&challenge, network, verifier).unwrap(),
+        let read_entry =
+            |_: &Checkpoint, sequence: u64| Ok(disk.read_entries(&bucket, sequence..sequence + 1, 0)?.remove(0));
+        let positions = challenge.list_entry_positions(&challenge.request.get_case(&LEDGER_CHALLENGER));
+        match build_answer_with_entries(disk, &challenge, &positions, read_position, read_entry) {
+            Ok(answer) => _ = answer.verify_with_entries(&challenge, &positions, network, verifier).unwrap(),
             Err(_) => build_exoneration(disk, &challenge, read_position)
                 .unwrap()
                 .verify(&challenge, network, verifier)

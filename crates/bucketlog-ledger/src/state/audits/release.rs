@@ -1,7 +1,10 @@
 //! The challenge that each new primary must pass before the old ones are released.
 
-use bucketlog_proof::audit::{ByteRange, ChallengeFailure, ChallengeRequest, MAX_SAMPLE_COUNT, RecoveryKind};
-use bucketlog_proof::{BucketId, Digest, ProviderId, PublicKey, SignedCheckpoint};
+use bucketlog_proof::audit::{
+    ByteRange, ChallengeFailure, ChallengeRequest, ENTRY_SAMPLING_FLAG, LEDGER_CHALLENGER, MAX_SAMPLE_COUNT,
+    RecoveryKind,
+};
+use bucketlog_proof::{BucketId, Digest, ProviderId, SignedCheckpoint};
 
 use super::queue::{CASES, QueuedChallenge, get_queue_index};
 use super::{ProviderAudits, STARTED};
@@ -13,8 +16,6 @@ const RELEASE_SAMPLE_COUNT: u8 = 4;
 /// Nobody suspects a joining primary, and these challenges come in thousands when the network is busiest. A verdict on
 /// the first miss would evict a provider that is only overloaded, and its repair would overload the others.
 const MAX_RELEASE_ATTEMPTS: u32 = 20;
-/// Names the ledger's own cases. It has small order, so nobody can sign for it.
-const LEDGER_CHALLENGER: PublicKey = PublicKey([0; 32]);
 
 impl<S: Store> Ledger<S> {
     /// Challenges `provider` on `checkpoint`, the first of the active epoch, which must have blob bytes.
@@ -37,7 +38,9 @@ impl<S: Store> Ledger<S> {
             }
             _ => RELEASE_SAMPLE_COUNT,
         };
-        let request = ChallengeRequest { provider, checkpoint, bytes, sample_count, nonce: 0, vote: None };
+        // Positions in bytes almost never hit a small entry beside a large one.
+        let nonce = if self.summary.rules >= RulesVersion::V5 { ENTRY_SAMPLING_FLAG } else { 0 };
+        let request = ChallengeRequest { provider, checkpoint, bytes, sample_count, nonce, vote: None };
         let mut audits = self.load_audits(&provider)?;
         self.enqueue_release_challenge(&mut audits, request);
         // The caller is changing a migration, which the end of another challenge would change too.
@@ -83,7 +86,7 @@ impl<S: Store> Ledger<S> {
         failure: ChallengeFailure,
     ) -> Result<(), StoreError> {
         // A release challenge's nonce counts its attempts.
-        let nonce = STARTED.get_required(&self.store, &running.case)?.request.nonce.saturating_add(1);
+        let nonce = (STARTED.get_required(&self.store, &running.case)?.request.nonce & !ENTRY_SAMPLING_FLAG) + 1;
         let is_recovering =
             self.summary.rules >= RulesVersion::V3 && audits.row.declarations.has_lost_disk(&self.summary.clock);
         let is_excused = is_recovering || failure == ChallengeFailure::DiskLoss;
