@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bucketlog_client::ErrorKind;
 use bucketlog_proof::Digest;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use rangemap::RangeSet;
 
-use super::catalog::{Catalog, ChunkLocation, PackUsage};
+use super::catalog::{Attachment, AttachmentChange, Catalog, ChunkLocation, PackUsage};
 use super::envelope::{BodyKind, PACK_BYTES};
 use super::error::{FileError, MAX_ATTEMPTS, Result, retry_after_collection};
 use super::packs::{MAX_PACK_CHUNKS, Pack, PackBuilder, fetch_free_bytes, group_chunks};
@@ -50,18 +51,37 @@ pub struct GarbageReport {
     pub lacks_quota: bool,
 }
 
+/// A removal that [`Vault::prepare_removal`] has checked.
+pub(super) struct Removal<'a> {
+    path: &'a VaultPath,
+    discards_versions: bool,
+    /// It applies to the versions below this number.
+    pub log_size: u64,
+}
+
 impl Vault {
     /// Removes `path` and everything below it, and keeps their history. Returns the number of removed paths.
     ///
-    /// A path that another device changes concurrently stays.
+    /// This device's queued edits of the tree are saved first. A path that another device changes concurrently stays.
     pub async fn remove_tree(&self, path: &VaultPath) -> Result<usize> {
-        self.remove_paths(path, false).await
+        let removal = self.prepare_removal(path, false).await?;
+        self.commit_removal(&removal, &[]).await
     }
 
     /// Removes `path` and everything below it with all their versions, and frees the space. It cannot be undone.
     pub async fn delete_tree(&self, path: &VaultPath) -> Result<(usize, GarbageReport)> {
         let _token = self.0.deletion_token.clone();
-        match self.remove_paths(path, true).await {
+        let removal = self.prepare_removal(path, true).await?;
+        self.finish_deletion(path, self.commit_removal(&removal, &[]).await).await
+    }
+
+    /// Frees the space after [`Self::commit_removal`] has returned `result`.
+    pub(super) async fn finish_deletion(
+        &self,
+        path: &VaultPath,
+        result: Result<usize>,
+    ) -> Result<(usize, GarbageReport)> {
+        match result {
             Err(FileError::NotFound { .. }) => Ok((0, self.resume_collection(path).await?)),
             result => Ok((result?, self.run_collection(&GarbageOptions::default(), true).await?)),
         }
@@ -100,7 +120,7 @@ impl Vault {
         self.check_lost_entries()?;
         if let Some(keep_count) = options.keep_count {
             self.list_history(&options.path).await?;
-            let operations = list_discards(&self.0.state.read().catalog, &options.path, log_size, keep_count, false);
+            let operations = self.list_discards(&options.path, log_size, keep_count, false);
             if !operations.is_empty() {
                 self.append_freeing_record(operations).await?;
             }
@@ -150,15 +170,30 @@ impl Vault {
         Ok(report)
     }
 
-    async fn remove_paths(&self, path: &VaultPath, discards_versions: bool) -> Result<usize> {
+    /// Fails unless `path` may be removed, and ends this device's unfinished changes of it, which would restore it.
+    pub(super) async fn prepare_removal<'a>(
+        &self,
+        path: &'a VaultPath,
+        discards_versions: bool,
+    ) -> Result<Removal<'a>> {
         if path.is_root() {
             return Err(FileError::InvalidInput(
                 "the root cannot be removed; name the paths that `bucketlog ls` lists".into(),
             ));
         }
-        _ = if discards_versions { self.check_deletion_grant().await? } else { self.refresh().await? };
-        let hooks = self.0.removal_hooks.get();
-        if let Some(hooks) = hooks {
+        if discards_versions {
+            self.load_history(self.check_deletion_grant().await?).await?;
+            self.check_lost_entries()?;
+        } else {
+            self.refresh().await?;
+        }
+        match self.flush_tree(path).await {
+            // After an outage, a provider may still save the edit.
+            Err(FileError::Client(error)) if error.kind() == ErrorKind::Unavailable => Err(error)?,
+            Err(_) if discards_versions => self.discard_queued_tree(path).await?,
+            result => result?,
+        }
+        if let Some(hooks) = self.0.removal_hooks.get() {
             match hooks.prepare_removal(self, path).await {
                 Err(error) if error.is_quota_exceeded() && discards_versions && self.delete_reserves().await? => {
                     hooks.prepare_removal(self, path).await?
@@ -166,26 +201,65 @@ impl Vault {
                 result => result?,
             }
         }
-        let log_size = self.0.state.read().log_size;
-        let mut operations = vec![Operation::RemoveTree { path: path.clone(), log_size }];
-        // Deleting also applies to the history of a path that is already removed.
-        if discards_versions {
-            self.list_history(path).await?;
-            self.check_lost_entries()?;
-            let catalog = &self.0.state.read().catalog;
-            operations.extend(list_discards(catalog, path, log_size, 0, true));
-            // Its versions, if any, belong to a renamed file.
-            if operations.len() == 1 {
-                return Err(FileError::NotFound { path: path.clone() });
+        Ok(Removal { path, discards_versions, log_size: self.0.state.read().log_size })
+    }
+
+    /// Removes the tree, and in the same record its shared folders `detached`. Returns the number of removed paths.
+    pub(super) async fn commit_removal(&self, removal: &Removal<'_>, detached: &[Attachment]) -> Result<usize> {
+        let &Removal { path, discards_versions, log_size } = removal;
+        let to_operation = |Attachment { share, number, .. }: &Attachment| {
+            Operation::ChangeAttachment(AttachmentChange::Remove { id: share.get_id(), is_attached: number.is_some() })
+        };
+        let mut operations = Vec::from_iter(detached.iter().map(to_operation));
+        operations.push(Operation::RemoveTree { path: path.clone(), log_size });
+        // Deleting also applies to the history of a path that is already removed, unless that belongs to a renamed file.
+        let is_found = match discards_versions {
+            true if self.0.has_versions(path) => {
+                operations.extend(self.list_discards(path, log_size, 0, true));
+                operations.len() > 1
             }
-        } else {
-            self.0.state.read().catalog.list_tree(path, None)?;
+            _ => self.get_item(path).is_some(),
+        };
+        if !is_found && detached.is_empty() {
+            return Err(FileError::NotFound { path: path.clone() });
         }
-        let (_, outcome) = self.append_freeing_record(operations).await?;
-        if let Some(hooks) = hooks {
+        let (_, outcome) = match discards_versions {
+            true => self.append_freeing_record(operations).await?,
+            false => self.append_record(operations).await?,
+        };
+        if let Some(hooks) = self.0.removal_hooks.get() {
             hooks.finish_removal(self, path).await;
         }
-        Ok(outcome.removed_count)
+        let is_detached =
+            |(index, item): &(usize, &Attachment)| item.number.is_some() && !outcome.rejected_indexes.contains(index);
+        Ok(outcome.removed_count + detached.iter().enumerate().filter(is_detached).count())
+    }
+
+    /// Drops this device's queued edits of the tree `root`.
+    pub(super) async fn discard_queued_tree(&self, root: &VaultPath) -> Result<()> {
+        for path in self.list_queued_paths().await?.iter().filter(|path| path.is_within(root)) {
+            self.discard_queued_edits(path).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns true if the log has a pack that no record uses yet, as of the last replay.
+    pub(super) async fn has_unfinished_packs(&self) -> Result<bool> {
+        let log_size = self.0.state.read().log_size;
+        Ok(!self.list_packs(|pack| !pack.uncommitted_chunks.is_empty()).is_empty()
+            || !self.find_unindexed_entries(0..log_size, true).await?.is_empty())
+    }
+
+    /// Returns the operations that discard the old versions of `path`, and their contents in its removed conflict copies.
+    fn list_discards(&self, path: &VaultPath, log_size: u64, keep_count: u32, is_removed: bool) -> Vec<Operation> {
+        let (share_changes, catalog) = (self.0.get_share_changes(), &self.0.state.read().catalog);
+        let history = self.0.get_history(catalog, &share_changes);
+        let mut operations = history.list_discards(path, log_size, keep_count, is_removed);
+        let last_stored = catalog.get_versions(path).iter().rfind(|version| version.node().is_some());
+        let has_left = last_stored.is_some_and(|version| history.follow_file(path, version.number, true) != *path);
+        let paths = history.list_former_paths(path).into_iter().chain((!has_left).then(|| path.clone()));
+        operations.extend(paths.flat_map(|path| list_copy_discards(catalog, &path, keep_count)));
+        operations
     }
 
     /// Returns a fresh log size.
@@ -335,6 +409,15 @@ impl Vault {
     }
 }
 
+impl Shared {
+    /// Returns true if the tree `root` has a version, under whichever path. It needs the history.
+    fn has_versions(&self, root: &VaultPath) -> bool {
+        let (share_changes, catalog) = (self.get_share_changes(), &self.state.read().catalog);
+        catalog.walk_tree(root).next().is_some()
+            || !self.get_history(catalog, &share_changes).list_versions(root).is_empty()
+    }
+}
+
 /// Groups `chunks` into new packs, smallest first. No source pack is split, so each saved group makes some deletable.
 ///
 /// Packs are merged only up to half of `free_bytes`. `records` always are, because they compress well only together.
@@ -362,22 +445,6 @@ fn group_whole_packs(
     }
     groups.sort_by_key(|(byte_count, _)| *byte_count);
     groups.into_iter().map(|(_, group)| group).collect()
-}
-
-/// Returns the operations that discard the old versions of `path`, and their contents in its removed conflict copies.
-fn list_discards(
-    catalog: &Catalog,
-    path: &VaultPath,
-    log_size: u64,
-    keep_count: u32,
-    is_removed: bool,
-) -> Vec<Operation> {
-    let mut operations = catalog.list_discards(path, log_size, keep_count, is_removed);
-    let last_node = catalog.get_versions(path).iter().rev().find_map(|version| Some((version.number, version.node()?)));
-    let has_left = last_node.is_some_and(|(number, _)| catalog.follow_renames(path, number, true) != *path);
-    let paths = catalog.list_former_paths(path).into_iter().chain((!has_left).then(|| path.clone()));
-    operations.extend(paths.flat_map(|path| list_copy_discards(catalog, &path, keep_count)));
-    operations
 }
 
 fn list_copy_discards(catalog: &Catalog, path: &VaultPath, keep_count: u32) -> Vec<Operation> {

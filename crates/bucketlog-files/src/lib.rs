@@ -64,5 +64,5 @@ pub use path::VaultPath;
 pub use record::{Content, EditId, Node, Timestamp};
 pub use replica::{Author, StoredEntry};
 pub use streams::FileStream;
-pub use trees::MoveReport;
+pub use trees::{MoveConditions, MoveReport};
 pub use vault::{Progress, Vault};

@@ -48,12 +48,10 @@ impl Vault {
         self.append_record(vec![Operation::AddReserve { sequence }]).await.map(drop)
     }
 
-    /// Appends a record, and uses up the reserve if the record needs that and leads to a deletion.
+    /// Appends a record, which must lead to a deletion, and uses up the reserve if the record needs that.
     pub(super) async fn append_freeing_record(&self, operations: Vec<Operation>) -> Result<(u64, RecordOutcome)> {
         let result = self.append_record(operations.clone()).await;
-        // A removal keeps the history, and so frees nothing.
-        let is_removal = operations.iter().all(|item| matches!(item, Operation::RemoveTree { .. }));
-        if !is_removal && result.as_ref().is_err_and(FileError::is_quota_exceeded) && self.delete_reserves().await? {
+        if result.as_ref().is_err_and(FileError::is_quota_exceeded) && self.delete_reserves().await? {
             return self.append_record(operations).await;
         }
         result

@@ -1,10 +1,10 @@
 //! Renames and copies trees inside the bucket, and creates directories. Each is one record, and moves no contents.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bucketlog_proof::Digest;
 
-use super::catalog::{Catalog, ChunkLocation};
+use super::catalog::{Attachment, AttachmentChange, Catalog, ChunkLocation};
 use super::commit::{Change, Outcome};
 use super::error::{FileError, Result, retry_after_collection};
 use super::packs::group_chunks;
@@ -26,47 +26,78 @@ pub struct MoveReport {
     pub conflicts: Vec<Conflict>,
 }
 
+/// The state that the caller of [`crate::Namespace::rename_tree_if`] or [`crate::Namespace::copy_tree_if`] has seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MoveConditions {
+    /// The [`Item::version`] of the source.
+    pub source_version: u64,
+    /// That of the destination, which is then replaced with all its descendants, or `None` if it does not exist.
+    pub destination_version: Option<u64>,
+}
+
+/// How a tree is renamed or copied.
+#[derive(Clone, Copy, Default)]
+pub(super) struct MoveOptions {
+    pub is_rename: bool,
+    /// Without it, the rename of a tree with a shared folder fails.
+    pub moves_shares: bool,
+    pub conditions: Option<MoveConditions>,
+}
+
 impl Vault {
     /// Gives the file or directory `source` the path `destination`, which must not exist. Missing ancestors are created.
     ///
     /// The history continues under the new path. This device's queued edits of the tree are saved first.
     pub async fn rename_tree(&self, source: &VaultPath, destination: &VaultPath) -> Result<MoveReport> {
-        check_disjoint(source, destination)?;
-        self.flush_tree(source).await?;
-        self.refresh().await?;
-        let hooks = self.0.removal_hooks.get();
-        if let Some(hooks) = hooks {
-            hooks.prepare_removal(self, source).await?;
-        }
-        let report = self.transfer_tree(source, destination, true).await?;
-        if let Some(hooks) = hooks {
-            hooks.finish_removal(self, source).await;
-        }
-        Ok(report)
+        let options = MoveOptions { is_rename: true, ..MoveOptions::default() };
+        Ok(self.transfer_tree(source, destination, options).await?.expect("there are no conditions"))
     }
 
     /// Like [`Self::rename_tree`], but `source` stays and the copy has no history. The two share their chunks.
     pub async fn copy_tree(&self, source: &VaultPath, destination: &VaultPath) -> Result<MoveReport> {
-        check_disjoint(source, destination)?;
-        self.refresh().await?;
-        self.transfer_tree(source, destination, false).await
+        Ok(self.transfer_tree(source, destination, MoveOptions::default()).await?.expect("there are no conditions"))
     }
 
     /// Creates the empty directory `path`, which must not exist, and its missing ancestors. Returns its version number.
     pub async fn create_directory(&self, path: &VaultPath) -> Result<u64> {
         self.refresh().await?;
-        check_destination(&self.0.state.read().catalog, path)?;
+        check_destination(&self.0.state.read().catalog, path, false)?;
         let node = Node { content: Content::Directory, mode: NEW_DIRECTORY_MODE, modified: Timestamp::now() };
         let (change, id) = (Change::Write { path: path.clone(), base: None, node }, self.lock_next_edit(path).await);
         let mut commit = self.commit_whole(Vec::new(), vec![change], *id).await?;
         Ok(commit.outcomes.remove(0).into_result()?.expect("a write is never outdated"))
     }
 
-    async fn transfer_tree(&self, source: &VaultPath, destination: &VaultPath, is_rename: bool) -> Result<MoveReport> {
+    /// Returns `None`, and changes nothing, unless the conditions of `options` hold.
+    pub(super) async fn transfer_tree(
+        &self,
+        source: &VaultPath,
+        destination: &VaultPath,
+        options: MoveOptions,
+    ) -> Result<Option<MoveReport>> {
+        check_disjoint(source, destination, options)?;
+        let removed_roots =
+            [options.is_rename.then_some(source), options.replaces_destination().then_some(destination)];
+        for root in removed_roots.iter().flatten() {
+            self.flush_tree(root).await?;
+        }
+        self.refresh().await?;
+        // The versions of the new paths decide whether the folders keep their version numbers.
+        if options.moves_shares && self.0.state.read().catalog.attachments.list_within(source).next().is_some() {
+            self.refresh_history().await?;
+        }
+        let hooks = self.0.removal_hooks.get();
+        for (hooks, root) in removed_roots.iter().filter_map(|root| hooks.zip(*root)) {
+            hooks.prepare_removal(self, root).await?;
+        }
         let id = self.lock_next_edit(source).await;
-        let report = retry_after_collection(|| self.commit_tree(source, destination, is_rename, *id)).await?;
+        let report = retry_after_collection(|| self.commit_tree(source, destination, options, *id)).await?;
         self.cache_saved_write().await;
         self.store_snapshot_if_due().await;
+        drop(id);
+        for (hooks, root) in removed_roots.iter().filter_map(|root| hooks.zip(*root)).filter(|_| report.is_some()) {
+            hooks.finish_removal(self, root).await;
+        }
         Ok(report)
     }
 
@@ -75,19 +106,28 @@ impl Vault {
         &self,
         source: &VaultPath,
         destination: &VaultPath,
-        is_rename: bool,
+        options: MoveOptions,
         id: EditId,
-    ) -> Result<MoveReport> {
+    ) -> Result<Option<MoveReport>> {
         if let Some(applied) = self.0.find_applied_edit(id) {
             let path_count = self.0.state.read().catalog.list_tree(destination, None).map_or(0, |items| items.len());
-            return Ok(MoveReport { version: applied.sequence, path_count, ..MoveReport::default() });
+            return Ok(Some(MoveReport { version: applied.sequence, path_count, ..MoveReport::default() }));
         }
-        let (items, closed_chunks) = {
-            let catalog = &self.0.state.read().catalog;
+        let (items, replaced, closed_chunks, share_moves) = {
+            let state = self.0.state.read();
+            let (catalog, options) =
+                (&state.catalog, MoveOptions { moves_shares: options.moves_shares && state.has_history, ..options });
+            let get_version = |path| catalog.get_current(path).map(|(version, _)| version.number);
+            let versions = (get_version(source), get_version(destination));
+            if options.conditions.is_some_and(|seen| (Some(seen.source_version), seen.destination_version) != versions)
+            {
+                return Ok(None);
+            }
             let items = catalog.list_tree(source, None)?;
-            check_destination(catalog, destination)?;
+            check_destination(catalog, destination, options.replaces_destination())?;
+            let replaced = catalog.list_tree(destination, None).unwrap_or_default();
             let closed_chunks = list_closed_chunks(catalog, &items)?;
-            (items, closed_chunks)
+            (items, replaced, closed_chunks, self.list_share_moves(catalog, source, destination, options)?)
         };
         let mut operations = Vec::new();
         if !closed_chunks.is_empty() {
@@ -96,40 +136,94 @@ impl Vault {
             upload.refusal.map_or(Ok(()), |refusal| Err(FileError::clone(&refusal)))?;
             operations = upload.operations;
         }
-        let removed = if is_rename { &items[..] } else { &[] };
+        operations.extend(share_moves);
+        let removed = if options.is_rename { &items[..] } else { &[] };
         let to_removal = |item: &Item| Change::Remove { path: item.path.clone(), base: item.version };
-        let mut changes = Vec::from_iter(removed.iter().rev().map(to_removal));
+        let mut changes = Vec::from_iter(removed.iter().rev().chain(replaced.iter().rev()).map(to_removal));
         for item in &items {
             let path = item.path.rebase(source, destination)?;
-            let rename = is_rename.then(|| Operation::Rename { source: item.path.clone(), destination: path.clone() });
-            operations.extend(rename);
+            let rename = || Operation::Rename { source: item.path.clone(), destination: path.clone() };
+            operations.extend(options.is_rename.then(rename));
             changes.push(Change::Write { path, base: None, node: Node::clone(&item.node) });
         }
         let commit = self.commit_whole(operations, changes, id).await?;
-        let outcomes = removed.iter().rev().zip(&commit.outcomes);
-        let kept = outcomes.filter(|(_, outcome)| matches!(outcome, Outcome::Outdated));
-        let kept = kept.map(|(item, _)| item.path.clone()).rev().collect();
-        let version = commit.outcomes[removed.len()].clone().into_result()?.expect("a write is never outdated");
-        Ok(MoveReport { version, path_count: items.len(), kept, conflicts: commit.conflicts })
+        let first_write = commit.outcomes[removed.len() + replaced.len()].clone();
+        let version = first_write.into_result()?.expect("a write is never outdated");
+        // The ancestors of a shared folder are removed after its move, and the paths in a new one are that folder's.
+        let is_kept = |(item, outcome): &(&Item, &Outcome)| {
+            matches!(outcome, Outcome::Outdated)
+                && (self.get_item(&item.path).is_some() || self.check_detached(&item.path).is_err())
+        };
+        let kept = removed.iter().rev().zip(&commit.outcomes).filter(is_kept).map(|(item, _)| item.path.clone());
+        let kept = kept.rev().collect();
+        Ok(Some(MoveReport { version, path_count: items.len(), kept, conflicts: commit.conflicts }))
+    }
+
+    /// Returns the operations that follow the writes of a rename: they move the shared folders in `source`, and then
+    /// remove the directories that contained those.
+    fn list_share_moves(
+        &self,
+        catalog: &Catalog,
+        source: &VaultPath,
+        destination: &VaultPath,
+        options: MoveOptions,
+    ) -> Result<Vec<Operation>> {
+        let (mut operations, mut directories) = (Vec::new(), BTreeSet::new());
+        for attachment in catalog.attachments.list_within(source).filter(|_| options.is_rename) {
+            if !options.moves_shares {
+                return Err(FileError::Attached { path: attachment.path.clone() });
+            }
+            let (id, path) = (attachment.share.get_id(), attachment.path.rebase(source, destination)?);
+            let is_colliding =
+                [&attachment.path, &path].iter().any(|path| self.hides_versions(catalog, attachment, path));
+            let tree_hash = Catalog::default().hash_descendants(&path);
+            operations.push(Operation::ChangeAttachment(AttachmentChange::Attach { id, path, tree_hash }));
+            operations.extend(is_colliding.then(|| Operation::create_renumbering(id)));
+            directories.extend(attachment.path.list_ancestors().skip(1).take_while(|path| path.is_within(source)));
+        }
+        let to_removal = |path| Some(Operation::Remove { base: catalog.get_current(&path)?.0.number, path });
+        operations.extend(directories.into_iter().rev().filter_map(to_removal));
+        Ok(operations)
+    }
+
+    /// Returns true if a file of the tree `path` has a version whose number would be that of a version of `attachment`.
+    /// It needs the history.
+    pub(super) fn hides_versions(&self, catalog: &Catalog, attachment: &Attachment, path: &VaultPath) -> bool {
+        let offset = catalog.attachments.get_version_offset(attachment, self.is_own_share(&attachment.share));
+        let versions = self.0.get_history(catalog, &BTreeMap::new()).list_versions(path);
+        versions.iter().any(|(_, item)| item.number >= offset && item.node().is_some_and(|node| !node.is_directory()))
     }
 }
 
-fn check_disjoint(source: &VaultPath, destination: &VaultPath) -> Result<()> {
-    match destination.is_within(source) {
-        true => Err(FileError::InvalidInput(format!("the destination {destination} is {source} or inside it"))),
-        false => Ok(()),
+impl MoveOptions {
+    pub fn replaces_destination(&self) -> bool {
+        self.conditions.is_some_and(|conditions| conditions.destination_version.is_some())
     }
 }
 
-fn check_destination(catalog: &Catalog, path: &VaultPath) -> Result<()> {
+pub(super) fn check_disjoint(source: &VaultPath, destination: &VaultPath, options: MoveOptions) -> Result<()> {
+    if destination.is_within(source) {
+        return Err(FileError::InvalidInput(format!("the destination {destination} is {source} or inside it")));
+    } else if options.replaces_destination() && source.is_within(destination) {
+        return Err(FileError::InvalidInput(format!("{source} cannot replace {destination}, which contains it")));
+    }
+    Ok(())
+}
+
+/// Fails unless a new tree can be written at `path`, with `is_replaced` after the removal of the current one.
+pub(super) fn check_destination(catalog: &Catalog, path: &VaultPath, is_replaced: bool) -> Result<()> {
     if let Some(attachment) = catalog.attachments.find_enclosing(path).filter(|attachment| attachment.path != *path) {
         return Err(FileError::Attached { path: attachment.path.clone() });
     }
-    if path.is_root() || catalog.get_current(path).is_some() {
+    if path.is_root() || !is_replaced && catalog.get_current(path).is_some() {
         let message = format!("{path} already exists; choose another path, or remove it first");
         return Err(FileError::InvalidInput(message));
     }
-    match path.list_ancestors().find(|path| catalog.get_current(path).is_some() && !catalog.is_directory(path)) {
+    if let Some(Attachment { path, .. }) = catalog.attachments.list_within(path).next() {
+        return Err(FileError::InvalidInput(format!("the shared folder {path} cannot be replaced; remove it first")));
+    }
+    let is_file = |path: &VaultPath| catalog.get_current(path).is_some() && !catalog.is_directory(path);
+    match path.list_ancestors().skip(1).find(is_file) {
         Some(file) => Err(FileError::InvalidInput(format!("{file} is not a directory, so it cannot contain {path}"))),
         None => Ok(()),
     }

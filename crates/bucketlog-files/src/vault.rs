@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 
 use super::cache::Cache;
-use super::catalog::{Attachment, RecordOutcome};
+use super::catalog::{Attachment, Catalog, History, RecordOutcome, ShareChanges};
 use super::devices::get_device_prefix;
 use super::discovery::ReplayDepth;
 use super::error::{FileError, Result};
@@ -82,6 +82,8 @@ pub struct Shared {
     /// The record of the latest snapshot whose entries are known to be cached.
     pub(crate) cached_snapshot: Mutex<Option<u64>>,
     pub state: RwLock<Replica>,
+    /// A [`crate::Namespace`] loads these from its own shared folders before it uses their files' earlier versions.
+    pub(crate) share_changes: Mutex<Arc<BTreeMap<BucketId, ShareChanges>>>,
     /// See [`Vault::allow_lost_entries`].
     pub(crate) allows_lost_entries: AtomicBool,
     pub(crate) imported_packs: tokio::sync::Mutex<Option<ImportedPacks>>,
@@ -145,6 +147,7 @@ impl Vault {
             device,
             data_cipher: BlobCipher::new(access),
             state: RwLock::new(Replica::new(keyring.clone())),
+            share_changes: Mutex::default(),
             initial_keyring: keyring,
             has_owner_key: has_owner_key.into(),
             unshared_size: AtomicU64::new(0),
@@ -180,20 +183,14 @@ impl Vault {
     /// Lists `path` and everything below it, parents first, as of the version number `version` or now.
     pub async fn list_tree(&self, path: &VaultPath, version: Option<u64>) -> Result<Vec<Item>> {
         self.refresh().await?;
-        let is_current_file =
-            |items: &Vec<Item>| matches!(&items[..], [item] if item.path == *path && !item.node.is_directory());
-        let items = self.0.state.read().list_tree(path, version);
-        if version.is_none() || items.as_ref().is_ok_and(is_current_file) {
-            return Ok(items?);
+        let is_selected = |item: Item| !item.node.is_directory() && Some(item.version) <= version;
+        if let Some(version) = version.filter(|_| !self.get_item(path).is_some_and(is_selected)) {
+            self.refresh_history().await?;
+            if let Some(path) = self.0.state.read().catalog.list_incomplete_directories(path, version).pop() {
+                return Err(FileError::ContentDeleted { path, version });
+            }
         }
-        self.refresh_history().await?;
-        let state = self.0.state.read();
-        if let Some(version) = version
-            && let Some(path) = state.catalog.list_incomplete_directories(path, version).pop()
-        {
-            return Err(FileError::ContentDeleted { path, version });
-        }
-        Ok(state.list_tree(path, version)?)
+        self.0.list_replayed_tree(path, version)
     }
 
     /// Returns `path` as of the last [`Self::refresh`] or write. It sends no request, and the root is no item.
@@ -217,9 +214,9 @@ impl Vault {
     /// Lists the versions of `path` and of everything that was ever below it, also under earlier names, oldest first.
     pub async fn list_history(&self, path: &VaultPath) -> Result<Vec<(VaultPath, Version)>> {
         self.refresh_history().await?;
-        let mut history = Vec::new();
+        let (mut history, share_changes) = (Vec::new(), self.0.get_share_changes());
         let catalog = &self.0.state.read().catalog;
-        for (path, version) in catalog.list_history(path) {
+        for (path, version) in self.0.get_history(catalog, &share_changes).list_versions(path) {
             // A delete entry is valid even if the record that discarded these versions is not.
             let is_deleted = version.node().is_some_and(|node| !catalog.chunks.has_content(node))
                 && catalog.get_versions(path).last() != Some(version);
@@ -302,6 +299,33 @@ impl Vault {
 }
 
 impl Shared {
+    /// Like [`Vault::list_tree`], as of the last replay. A `version` needs the history.
+    pub fn list_replayed_tree(&self, path: &VaultPath, version: Option<u64>) -> Result<Vec<Item>> {
+        let (share_changes, state) = (self.get_share_changes(), self.state.read());
+        match version {
+            Some(version) if version < state.log_size => {
+                Ok(self.get_history(&state.catalog, &share_changes).list_tree(path, version)?)
+            }
+            Some(version) => Err(FileError::InvalidInput(format!(
+                "version {version} does not exist yet; `bucketlog history` lists the versions"
+            ))),
+            None => Ok(state.catalog.list_tree(path, None)?),
+        }
+    }
+
+    pub fn get_share_changes(&self) -> Arc<BTreeMap<BucketId, ShareChanges>> {
+        self.share_changes.lock().clone()
+    }
+
+    /// `catalog` is this bucket's, and `share_changes` the result of [`Self::get_share_changes`].
+    pub fn get_history<'a, 'b>(
+        &self,
+        catalog: &'a Catalog,
+        share_changes: &'b BTreeMap<BucketId, ShareChanges>,
+    ) -> History<'a, 'b> {
+        catalog.get_history(|share| self.initial_keyring.is_owner(&share.access.owner), share_changes)
+    }
+
     pub async fn load_cached_pack(&self, sequence: u64) -> Option<StoredEntry> {
         match self.cache.load_entry(sequence).await {
             None if self.is_unverified.load(Ordering::Relaxed) => self.version_2_cache.load_entry(sequence).await,

@@ -162,6 +162,18 @@ impl Vault {
 
     /// Appends and replays a record, and returns its sequence number and its outcome.
     pub(super) async fn append_record(&self, operations: Vec<Operation>) -> Result<(u64, RecordOutcome)> {
+        let (sequence, outcome) = self.append_record_at(operations, None).await?;
+        // If the outcome is missing, another device has collected the parts, or its snapshot has replaced the record.
+        Ok((sequence, outcome.ok_or(FileError::ConcurrentCollection)?))
+    }
+
+    /// Like [`Self::append_record`]. With a `log_size`, the record has no effect and no outcome if any other entry has
+    /// followed that. The caller must have [confirmed the key](Self::confirm_key) before it read `log_size`.
+    pub(super) async fn append_record_at(
+        &self,
+        operations: Vec<Operation>,
+        log_size: Option<u64>,
+    ) -> Result<(u64, Option<RecordOutcome>)> {
         let mut record = Record { device: self.0.device, time: Timestamp::now(), operations };
         let edit = record.find_commit_id().map(|commit| commit.edit);
         let compress_record = move |shared: &Shared| {
@@ -182,12 +194,11 @@ impl Vault {
         for piece in pieces {
             parts.push(self.append_entry(BodyKind::Part, piece).await?);
         }
-        let blob = self.encrypt_entry(BodyKind::Record { parts }, last_piece).await?;
+        let last_sequence = log_size.map(|log_size| log_size + parts.len() as u64);
+        let blob = self.encrypt_entry(BodyKind::create_record(parts, last_sequence), last_piece).await?;
         let report_receipt = || edit.into_iter().for_each(|edit| self.0.acknowledge_edit(edit));
         let sequence = self.append_observed_blob(blob, true, &report_receipt).await?;
-        // If the outcome is missing, another device has collected the parts, or its snapshot has replaced the record.
-        let outcome = self.0.outcomes.lock().remove(&sequence);
-        Ok((sequence, outcome.ok_or(FileError::ConcurrentCollection)?))
+        Ok((sequence, self.0.outcomes.lock().remove(&sequence)))
     }
 
     /// Returns the sequence number once the entry is saved and, if it is metadata, replayed.

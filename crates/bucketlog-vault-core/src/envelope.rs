@@ -120,6 +120,12 @@ pub enum BodyKind {
 }
 
 impl BodyKind {
+    /// Returns the kind of a record that has no effect if its sequence number exceeds `last_sequence`.
+    pub fn create_record(mut parts: Vec<u64>, last_sequence: Option<u64>) -> Self {
+        parts.extend(last_sequence.into_iter().flat_map(|last_sequence| [last_sequence, LAST_SEQUENCE_TAG]));
+        Self::Record { parts }
+    }
+
     /// Returns the parts of a record, without its last sequence number, or `None` for another kind.
     pub fn get_parts(&self) -> Option<&[u64]> {
         let Self::Record { parts } = self else { return None };
@@ -132,7 +138,7 @@ impl BodyKind {
         parts.take(MAX_PART_COUNT).filter(|part| *part < sequence).collect()
     }
 
-    /// Returns the sequence number beyond which the record has no effect. Only release 0.3 has stored one.
+    /// Returns the sequence number beyond which the record has no effect.
     pub fn get_last_sequence(&self) -> Option<u64> {
         let Self::Record { parts } = self else { return None };
         parts.get(self.get_parts()?.len()).copied()

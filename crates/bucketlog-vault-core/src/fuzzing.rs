@@ -76,7 +76,7 @@ pub fn replay_records(records: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
     assert_eq!(list_valid_tree(&catalog), list_valid_tree(&compacted));
     for (path, _) in catalog.walk_tree(&VaultPath::default()) {
         assert_eq!(catalog.list_summaries(path), compacted.list_summaries(path));
-        catalog.list_renamed_tree(path, third).ok();
+        catalog.get_history(|_| true, &Default::default()).list_tree(path, third).ok();
         check_discards(&pages, path);
     }
     pages
@@ -93,7 +93,7 @@ fn check_discards(pages: &[u8], root: &VaultPath) {
         Vec::from_iter(files.map(|(path, version)| (path.clone(), version.number)))
     };
     let mut operations = vec![Operation::RemoveTree { path: root.clone(), log_size: sequence }];
-    operations.extend(catalog.list_discards(root, sequence, 0, true));
+    operations.extend(catalog.get_history(|_| false, &Default::default()).list_discards(root, sequence, 0, true));
     let expected = list_files(&catalog, Some(root));
     let origin =
         RecordOrigin { sequence, is_version_1: false, is_privileged: true, is_trusted: true, inline_chunk: None };

@@ -5,7 +5,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::encoding::hash_tagged;
-use bucketlog_proof::{Digest, DirectVerifier, PublicKey, Signature, SignatureVerifier, SignedDigest, SigningKey};
+use bucketlog_proof::{
+    BucketId, Digest, DirectVerifier, PublicKey, Signature, SignatureVerifier, SignedDigest, SigningKey,
+};
 
 use crate::VaultPath;
 use crate::catalog::{AttachmentChange, ChunkLocation};
@@ -291,6 +293,15 @@ impl Operation {
         self.decode_extension() == Some([0])
     }
 
+    /// Returns the privileged operation after which the version numbers of the attached share `id` follow its record.
+    pub fn create_renumbering(id: BucketId) -> Self {
+        Self::encode_extension(encode_bucket_id(id))
+    }
+
+    pub fn decode_renumbering(&self) -> Option<BucketId> {
+        self.decode_extension().map(decode_bucket_id)
+    }
+
     fn encode_extension<const COUNT: usize>(words: [u64; COUNT]) -> Self {
         Self::CloseEntries { ranges: words.map(|end| Range { start: u64::MAX, end }).into() }
     }
@@ -336,6 +347,14 @@ impl SnapshotPointer {
             && self.key_entries.len() <= MAX_KEY_ENTRIES
             && self.key_entries.iter().all(|sequence| *sequence < self.log_size)
     }
+}
+
+pub(crate) fn encode_bucket_id(id: BucketId) -> [u64; 4] {
+    std::array::from_fn(|index| u64::from_le_bytes(id.0.as_chunks().0[index]))
+}
+
+pub(crate) fn decode_bucket_id(words: [u64; 4]) -> BucketId {
+    BucketId(std::array::from_fn(|index| words[index / 8].to_le_bytes()[index % 8]))
 }
 
 pub fn hash_chunk(chunk: &[u8]) -> Digest {

@@ -13,7 +13,6 @@ use crate::envelope::{BodyKind, Link, MAX_LINK_RUNS, MAX_RECORD_BYTES, PACK_BYTE
 use crate::error::{Result, VaultError};
 use crate::keyring::Keyring;
 use crate::record::{Operation, OutlinePage, PageReference, Record, RecordOutline, Snapshot, clip_ranges, hash_chunk};
-use crate::{Item, VaultPath};
 
 /// A snapshot is due once it would save a new device this many bytes beyond its own length.
 const SNAPSHOT_INTERVAL_BYTES: u64 = 256 << 10;
@@ -334,16 +333,6 @@ impl Replica {
 
     pub fn policy(&self) -> &Policy {
         self.keyring.policy()
-    }
-
-    pub fn list_tree(&self, path: &VaultPath, version: Option<u64>) -> Result<Vec<Item>> {
-        match version {
-            Some(version) if version < self.log_size => self.catalog.list_renamed_tree(path, version),
-            Some(version) => Err(VaultError::InvalidInput(format!(
-                "version {version} does not exist yet; `bucketlog history` lists the versions"
-            ))),
-            None => self.catalog.list_tree(path, None),
-        }
     }
 
     /// Returns a link with the last [`MAX_LINK_RUNS`] runs, and with every other one that ends after `min_start`.

@@ -1,18 +1,22 @@
 //! Copies a tree from one bucket to another. It transfers only the tree's current chunks, so the target learns nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use super::reads::allow_absence;
+use bucketlog_proof::Digest;
+
+use crate::catalog::{Catalog, ChunkLocation};
 use crate::commit::{Change, MAX_RECORD_CHANGES, locate_uploaded_chunks};
 use crate::error::{FileError, Result};
 use crate::packs::group_chunks;
+use crate::record::{CommitId, Operation};
 use crate::{Conflict, EditId, Node, Vault, VaultPath};
 
 /// The current paths of a tree, relative to its root.
 pub(super) type Tree = BTreeMap<VaultPath, TreeItem>;
 
+#[derive(Clone, PartialEq, Eq)]
 pub(super) struct TreeItem {
     pub version: u64,
     pub node: Arc<Node>,
@@ -37,22 +41,19 @@ impl Vault {
         expected: &Tree,
     ) -> Result<Option<(u64, Vec<Conflict>)>> {
         let changes = list_changes(root, current, expected)?;
-        let chunks = self.list_missing_chunks(source, &changes)?;
-        self.0.total_bytes.fetch_add(chunks.iter().map(|chunk| u64::from(chunk.1.length)).sum(), Ordering::Relaxed);
-        let groups = group_chunks(chunks.into_iter(), |chunk| chunk.1.length as usize);
-        let upload = self.upload_packs(groups.map(|group| source.clone().copy_chunks(group))).await?;
-        upload.refusal.map_or(Ok(()), |refusal| Err(FileError::clone(&refusal)))?;
-        let (uploaded, mut index, mut result) = (locate_uploaded_chunks(&upload.operations), upload.operations, None);
+        let mut index = self.copy_missing_chunks(source, &changes).await?;
+        let (uploaded, mut result) = (locate_uploaded_chunks(&index), None);
         for batch in changes.chunks(MAX_RECORD_CHANGES) {
-            let operations: Option<Vec<_>> = {
-                let catalog = &self.0.state.read().catalog;
-                batch.iter().map(|(change, edit)| change.clone().into_operation(catalog, &uploaded, *edit)).collect()
+            // With a commit ID, the record removes nothing if it cannot write.
+            let id = self.lock_next_edit(root).await;
+            let mut operations = {
+                let state = self.0.state.read();
+                let commit = CommitId { edit: *id, log_size: state.log_size }.to_operation();
+                [to_operations(&state.catalog, batch, &uploaded)?, vec![commit]].concat()
             };
-            let mut operations = operations.ok_or(FileError::ConcurrentCollection)?;
             operations.append(&mut index);
             let (number, outcome) = self.append_record(operations).await?;
-            let is_write = |index: &usize| matches!(batch.get(*index), Some((Change::Write { .. }, _)));
-            if outcome.rejected_indexes.iter().any(is_write) {
+            if outcome.is_rejected {
                 return self.check_detached(root).and(Err(FileError::ConcurrentCollection));
             }
             let conflicts = result.map_or(Vec::new(), |(_, conflicts)| conflicts);
@@ -62,12 +63,25 @@ impl Vault {
         Ok(result)
     }
 
+    /// Uploads the chunks of `changes` that this bucket lacks, and returns the index operations that are not appended yet.
+    pub(super) async fn copy_missing_chunks(
+        &self,
+        source: &Vault,
+        changes: &[(Change, Option<EditId>)],
+    ) -> Result<Vec<Operation>> {
+        let chunks = self.list_missing_chunks(source, changes)?;
+        self.0.total_bytes.fetch_add(chunks.iter().map(|chunk| u64::from(chunk.1.length)).sum(), Ordering::Relaxed);
+        let groups = group_chunks(chunks.into_iter(), |chunk| chunk.1.length as usize);
+        let upload = self.upload_packs(groups.map(|group| source.clone().copy_chunks(group))).await?;
+        upload.refusal.map_or(Ok(upload.operations), |refusal| Err(FileError::clone(&refusal)))
+    }
+
     /// Lists the chunks of `changes` that this bucket lacks, with their locations in `source`, in the order of those.
     fn list_missing_chunks(
         &self,
         source: &Vault,
         changes: &[(Change, Option<EditId>)],
-    ) -> Result<Vec<(bucketlog_proof::Digest, crate::catalog::ChunkLocation)>> {
+    ) -> Result<Vec<(Digest, ChunkLocation)>> {
         let mut missing = Vec::new();
         for (change, _) in changes {
             let catalog = &self.0.state.read().catalog;
@@ -83,14 +97,19 @@ impl Vault {
         }
         Ok(chunks.into_values().collect())
     }
-
-    /// Returns true if `path` exists, as of a fresh checkpoint.
-    pub(super) async fn has_path(&self, path: &VaultPath) -> Result<bool> {
-        Ok(allow_absence(self.list_tree(path, None).await)?.is_some())
-    }
 }
 
-pub(super) fn capture_tree(catalog: &crate::catalog::Catalog, root: &VaultPath) -> Tree {
+/// Fails if a chunk of a write is neither `uploaded` nor reusable.
+pub(super) fn to_operations(
+    catalog: &Catalog,
+    changes: &[(Change, Option<EditId>)],
+    uploaded: &HashMap<Digest, ChunkLocation>,
+) -> Result<Vec<Operation>> {
+    let operations = changes.iter().map(|(change, edit)| change.clone().into_operation(catalog, uploaded, *edit));
+    operations.collect::<Option<_>>().ok_or(FileError::ConcurrentCollection)
+}
+
+pub(super) fn capture_tree(catalog: &Catalog, root: &VaultPath) -> Tree {
     let capture_item = |(path, versions): (&VaultPath, &Vec<crate::Version>)| {
         let version = versions.last()?;
         let item = TreeItem { version: version.number, node: version.node()?.clone(), edit: version.edit };
@@ -106,7 +125,7 @@ pub(super) fn has_equal_nodes(left: &Tree, right: &Tree) -> bool {
 }
 
 /// Lists the removals, children first, and then the writes.
-fn list_changes(root: &VaultPath, current: &Tree, expected: &Tree) -> Result<Vec<(Change, Option<EditId>)>> {
+pub(super) fn list_changes(root: &VaultPath, current: &Tree, expected: &Tree) -> Result<Vec<(Change, Option<EditId>)>> {
     let (mut changes, to_target) = (Vec::new(), |path: &VaultPath| path.rebase(&VaultPath::default(), root));
     for (path, item) in current.iter().rev().filter(|(path, _)| !expected.contains_key(path)) {
         changes.push((Change::Remove { path: to_target(path)?, base: item.version }, None));

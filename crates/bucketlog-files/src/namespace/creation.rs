@@ -4,13 +4,11 @@
 //! still holds them. One record finally attaches the share, unless the folder has changed since the copy.
 
 use bucketlog_client::{Bucket, Error, InputError};
-use bucketlog_proof::Digest;
 use bucketlog_proof::bucket_index::{get_first_index, list_first_share_indexes};
 use bucketlog_proof::market::SignUpRequest;
 
-use super::copy::capture_tree;
 use super::keys::derive_bucket_access;
-use super::{Mount, Namespace, ShareSource};
+use super::{Namespace, ShareSource};
 use crate::catalog::{AttachmentChange, Catalog, MAX_SHARE_COUNT};
 use crate::error::{FileError, Result};
 use crate::packs::add_pack_overhead;
@@ -18,7 +16,7 @@ use crate::record::Operation;
 use crate::{Attachment, Share, VaultPath};
 
 /// How often a step is repeated because another device has changed the folder or the shares meanwhile.
-const MAX_ATTEMPTS: usize = 16;
+pub(super) const MAX_ATTEMPTS: usize = 16;
 /// A bound on the records and snapshots of one path, besides its name.
 const PATH_METADATA_BYTES: u64 = 512;
 
@@ -39,7 +37,9 @@ impl Namespace {
                 Ok(Some(attached)) => {
                     // Another device may have begun to share the same folder.
                     for other in self.list_pending_shares(path) {
-                        self.remove_share(&other).await?;
+                        let id = other.share.get_id();
+                        self.change_attachments([AttachmentChange::Remove { id, is_attached: false }]).await?;
+                        self.delete_cancelled_buckets(&[other]).await?;
                     }
                     return Ok(attached);
                 }
@@ -61,18 +61,15 @@ impl Namespace {
         Ok(SignUpRequest { quota_bytes, ..request })
     }
 
-    /// Detaches or cancels a share. If it is the user's own, its bucket is deleted.
-    pub(super) async fn remove_share(&self, attachment: &Attachment) -> Result<()> {
-        let (id, is_attached) = (attachment.share.get_id(), attachment.number.is_some());
-        let removal = [AttachmentChange::Remove { id, is_attached }];
-        // Until this record, another device may attach the share. An attached one stays visible until its bucket is deleted.
-        if !is_attached && !self.change_attachments(removal.clone()).await? {
-            return Ok(());
+    /// Deletes the buckets of the unfinished shares among `shares` that a record has removed. Until that record, another
+    /// device may attach them.
+    pub(super) async fn delete_cancelled_buckets(&self, shares: &[Attachment]) -> Result<()> {
+        for Attachment { share, .. } in shares.iter().filter(|item| item.number.is_none() && self.is_own(item)) {
+            if self.vault().0.state.read().catalog.attachments.get_share(&share.get_id()).is_none() {
+                self.delete_buckets(share).await?;
+            }
         }
-        if self.is_own(attachment) {
-            self.delete_buckets(&attachment.share).await?;
-        }
-        if is_attached { self.change_attachments(removal).await.map(drop) } else { Ok(()) }
+        Ok(())
     }
 
     /// Deletes the bucket of the user's own `share`, and those that imports have replaced.
@@ -116,22 +113,43 @@ impl Namespace {
     /// Attaches `share` at `path`, which must be absent or an empty directory. With `is_new`, it adds the share first.
     #[doc(hidden)]
     pub async fn attach_empty_directory(&self, share: &Share, path: &VaultPath, is_new: bool) -> Result<()> {
-        let check_directory = || {
-            let catalog = &self.vault().0.state.read().catalog;
-            check_location(catalog, path)?;
-            let message = || format!("{path} is not empty; choose a new path for the shared folder");
-            if catalog.has_children(path) { Err(FileError::InvalidInput(message())) } else { Ok(()) }
-        };
-        check_directory()?;
-        let tree_hash = Catalog::default().hash_descendants(path);
-        let (id, addition) = (share.get_id(), AttachmentChange::Add { share: share.clone(), path: path.clone() });
-        let changes = [addition, AttachmentChange::Attach { id, path: path.clone(), tree_hash }];
-        match self.change_attachments(changes.into_iter().skip(usize::from(!is_new))).await? {
-            true => Ok(()),
-            false => check_directory()
-                .and(self.check_share_count())
-                .and(Err(FileError::ChangingFolder { path: path.clone() })),
+        let (vault, id) = (self.vault(), share.get_id());
+        for attempt in 1..=MAX_ATTEMPTS {
+            vault.confirm_key().await?;
+            vault.refresh_history().await?;
+            let (operations, log_size) = {
+                let state = vault.0.state.read();
+                let catalog = &state.catalog;
+                match catalog.attachments.get_share(&id).filter(|other| other.number.is_some()) {
+                    Some(other) if other.path == *path => return Ok(()),
+                    Some(Attachment { path, .. }) => {
+                        let message = format!("the folder is already attached at {path}; `bucketlog mv` moves it");
+                        return Err(FileError::InvalidInput(message));
+                    }
+                    None => check_location(catalog, path)?,
+                }
+                if catalog.has_children(path) {
+                    let message = format!("{path} is not empty; choose a new path for the shared folder");
+                    return Err(FileError::InvalidInput(message));
+                }
+                let (path, tree_hash) = (path.clone(), Catalog::default().hash_descendants(path));
+                let attachment = Attachment { share: share.clone(), path: path.clone(), number: None };
+                let renumbering =
+                    vault.hides_versions(catalog, &attachment, &path).then(|| Operation::create_renumbering(id));
+                let addition = is_new.then(|| AttachmentChange::Add { share: share.clone(), path: path.clone() });
+                let changes = addition.into_iter().chain([AttachmentChange::Attach { id, path, tree_hash }]);
+                (Vec::from_iter(changes.map(Operation::ChangeAttachment).chain(renumbering)), state.log_size)
+            };
+            // `Attach` would move a folder that another device has attached meanwhile. The last attempt accepts that, so
+            // that another device's upload cannot block this one.
+            vault.append_record_at(operations, (attempt < MAX_ATTEMPTS).then_some(log_size)).await?;
+            vault.cache_saved_write().await;
+            if self.find_attachment(path).is_some_and(|other| (other.share.get_id(), &other.path) == (id, path)) {
+                return Ok(());
+            }
+            self.check_share_count()?;
         }
+        Err(FileError::ChangingFolder { path: path.clone() })
     }
 
     /// Appends `changes` in one record. Returns false if one has no effect.
@@ -144,7 +162,7 @@ impl Namespace {
 
     /// Fails for a guest of another user's vault.
     pub(super) fn check_own_vault(&self) -> Result<()> {
-        let message = "this profile is a guest in another user's vault, and only its owner can attach shared folders";
+        let message = "this profile is a guest in another user's vault, and only its owner can attach, move or remove shared folders";
         let is_own = self.vault().0.initial_keyring.is_owner(&self.get_identity());
         if is_own { Ok(()) } else { Err(FileError::InvalidInput(message.into())) }
     }
@@ -220,40 +238,10 @@ impl Namespace {
         let byte_count = catalog.walk_tree(path).filter_map(estimate_bytes).fold(0, u64::saturating_add);
         byte_count.saturating_add(byte_count / 4)
     }
-
-    /// Makes the share equal to the vault's folder, and attaches it. Returns `None` if either has changed meanwhile.
-    async fn move_files(&self, mount: Mount) -> Result<Option<Attachment>> {
-        let (vault, share, path, root) = (self.vault(), &mount.vault, mount.get_root(), VaultPath::default());
-        let id = mount.attachment.as_ref().expect("the mount is a share's").share.get_id();
-        // In this order, `current` has no member's edit, even if another device attaches the share first.
-        share.refresh().await?;
-        let current = share.capture_tree(&root);
-        vault.refresh().await?;
-        if let Some(attachment) = self.find_attachment(&path).filter(|attachment| attachment.path == path) {
-            return self.check_ownership(attachment).map(Some);
-        }
-        let (expected, tree_hash): (_, Digest) = {
-            let catalog = &vault.0.state.read().catalog;
-            check_location(catalog, &path)?;
-            let is_cancelled = catalog.attachments.get_share(&id).is_none() || catalog.get_current(&path).is_none();
-            if is_cancelled {
-                return Err(FileError::NotFound { path: root });
-            }
-            (capture_tree(catalog, &path), catalog.hash_descendants(&path))
-        };
-        share.mirror_tree(&root, &current, vault, &expected).await?;
-        let copied = share.capture_tree(&root);
-        let expected = expected.iter().filter(|(path, _)| !path.is_root()).map(|(path, item)| (path, &item.node));
-        if copied.iter().map(|(path, item)| (path, &item.node)).eq(expected) {
-            share.cache_saved_write().await;
-            self.change_attachments([AttachmentChange::Attach { id, path: path.clone(), tree_hash }]).await?;
-        }
-        Ok(self.find_attachment(&path).filter(|attachment| attachment.share.get_id() == id))
-    }
 }
 
 /// Fails unless a share can be attached at `path`.
-fn check_location(catalog: &Catalog, path: &VaultPath) -> Result<()> {
+pub(super) fn check_location(catalog: &Catalog, path: &VaultPath) -> Result<()> {
     let file = path.list_ancestors().find(|path| catalog.get_current(path).is_some() && !catalog.is_directory(path));
     let message = match (file, catalog.attachments.find_overlap(path)) {
         _ if path.is_root() => {

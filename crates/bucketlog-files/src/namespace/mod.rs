@@ -13,7 +13,10 @@ mod locations;
 mod mount;
 mod opening;
 mod reads;
+mod removal;
+mod renames;
 mod sharing;
+mod staging;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -22,6 +25,7 @@ use std::time::Duration;
 
 use bucketlog_client::Client;
 use bucketlog_proof::BucketId;
+use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 
@@ -102,11 +106,14 @@ impl Namespace {
         operation: impl Fn(Mount) -> Operation,
     ) -> Result<T> {
         let find_attachment = || self.find_attachment(path).filter(|item| self.is_share_version(item, version));
-        if find_attachment().is_some() {
+        if self.find_attachment(path).is_some() || version.is_some() {
             self.vault().refresh().await?;
         }
         if let Some(attachment) = find_attachment() {
             return self.run_in_share(&attachment, operation).await;
+        } else if let Some(attachment) = self.find_attachment(path) {
+            // Without the folder, the version is that of the file that had the path before `share`.
+            self.load_share_changes(&attachment).await.ok();
         }
         match (operation(self.get_root_mount()).await, find_attachment()) {
             (Err(_), Some(attachment)) => self.run_in_share(&attachment, operation).await,
@@ -173,13 +180,35 @@ impl Namespace {
         Mount::for_vault(self.vault().clone())
     }
 
-    /// Returns false for a version that the user's own folder had before it was shared.
+    /// Returns false for a version that the vault had at the folder's path, or that a file had before it was shared.
     fn is_share_version(&self, attachment: &Attachment, version: Option<u64>) -> bool {
         version.is_none_or(|version| version >= self.get_version_offset(attachment))
     }
 
     fn get_version_offset(&self, attachment: &Attachment) -> u64 {
-        attachment.number.filter(|_| self.is_own(attachment)).unwrap_or(0)
+        self.vault().0.state.read().catalog.attachments.get_version_offset(attachment, self.is_own(attachment))
+    }
+
+    /// Tells the vault which paths its versions from before `share` have in the folder `attachment` now.
+    fn load_share_changes<'a>(&'a self, attachment: &'a Attachment) -> BoxFuture<'a, Result<()>> {
+        let load_changes = async {
+            let (vault, id) = (self.vault(), attachment.share.get_id());
+            if !self.is_own(attachment) {
+                return Ok(());
+            }
+            vault.refresh_history().await?;
+            let paths = &vault.0.get_history(&vault.0.state.read().catalog, &BTreeMap::new()).list_shared_paths(&id);
+            let list_changes = |mount: Mount| async move {
+                mount.vault.refresh_history().await?;
+                Ok(mount.vault.0.state.read().catalog.list_share_changes(paths.clone()))
+            };
+            if paths.iter().any(|path| !path.is_root()) {
+                let changes = self.run_in_share(attachment, list_changes).await?;
+                Arc::make_mut(&mut vault.0.share_changes.lock()).insert(id, changes);
+            }
+            Ok(())
+        };
+        load_changes.boxed()
     }
 
     /// Runs `operation` in each of `attachments`.

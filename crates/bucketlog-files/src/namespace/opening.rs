@@ -100,7 +100,7 @@ impl Namespace {
                     == (&attachment.path, attachment.number, &attachment.share.file_keys)
             })
         };
-        mount.filter(is_current)
+        mount.filter(is_current).filter(|mount| mount.version_offset == self.get_version_offset(attachment))
     }
 
     /// It needs the network only if this device has not opened the bucket before.

@@ -26,7 +26,7 @@ impl Namespace {
         }
         let mut attachments = self.list_attachments(path);
         if let Some(version) = version {
-            attachments.retain(|attachment| attachment.number <= Some(version));
+            attachments.retain(|attachment| attachment.number <= Some(version) && attachment.path != *path);
             let to_failure = |path: VaultPath| (path.clone(), FileError::UnversionedShare { path });
             let failures = attachments.into_iter().map(|attachment| to_failure(attachment.path)).collect();
             return Ok(Partial { value: items, failures });
@@ -44,16 +44,20 @@ impl Namespace {
 
     /// Like [`crate::Vault::list_history`]. The versions of each bucket are in order, and those of the vault come first.
     pub async fn list_history(&self, path: &VaultPath) -> Result<Partial<Vec<(VaultPath, Version)>>> {
-        let mut history = allow_absence(self.vault().list_history(path).await)?.unwrap_or_default();
+        self.vault().refresh().await?;
         let enclosing = self.find_attachment(path);
+        if let Some(attachment) = enclosing.as_ref().filter(|attachment| attachment.path != *path) {
+            self.load_share_changes(attachment).await?;
+        }
+        let mut history = allow_absence(self.vault().list_history(path).await)?.unwrap_or_default();
         let attachments = enclosing.clone().map_or_else(|| self.list_attachments(path), |attachment| vec![attachment]);
-        // The move to a share is no removal, and a member's numbers would collide with those of the path's earlier files.
+        // The move to a share is no removal, and the numbers from the offset on select the folder's versions.
         history.retain(|(path, version)| match attachments.iter().find(|item| path.is_within(&item.path)) {
-            Some(attachment) if self.is_own(attachment) => {
-                version.state != VersionState::Removed || Some(version.number) != attachment.number
+            Some(attachment) if *path != attachment.path => {
+                !self.is_share_version(attachment, Some(version.number))
+                    && (version.state != VersionState::Removed || Some(version.number) != attachment.number)
             }
-            Some(attachment) => *path == attachment.path,
-            None => true,
+            _ => true,
         });
         let list_share = |mount: Mount| async move {
             let root = if path.is_within(&mount.get_root()) { mount.to_inner_path(path) } else { VaultPath::default() };

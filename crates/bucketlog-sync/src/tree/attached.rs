@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use bucketlog_files::VaultPath;
 use bucketlog_files::internal::Result;
+use bucketlog_files::{Attachment, VaultPath};
 use bucketlog_vault_core::catalog::Catalog;
 
 use super::Command;
@@ -54,7 +54,12 @@ impl Base {
 /// Lists the shared folders that the pass of `command` leaves out. A `version` may precede some of them.
 pub(super) fn list_attached_paths(remote: &Catalog, root: &VaultPath, version: Option<u64>) -> Vec<VaultPath> {
     let attachments = remote.attachments.list_within(root).chain(remote.attachments.find_enclosing(root));
-    attachments.filter(|item| version.is_none() || item.number <= version).map(|item| item.path.clone()).collect()
+    let get_first_version = |item: &Attachment| match root.is_within(&item.path) {
+        true => Some(remote.attachments.get_version_offset(item, true)),
+        false => item.number,
+    };
+    let attachments = attachments.filter(|item| version.is_none() || get_first_version(item) <= version);
+    attachments.map(|item| item.path.clone()).collect()
 }
 
 impl Trees {

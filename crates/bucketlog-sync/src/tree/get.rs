@@ -68,7 +68,7 @@ impl Vault {
         } else {
             self.refresh().await?
         };
-        let items = self.0.state.read().list_tree(remote, version)?;
+        let items = self.0.list_replayed_tree(remote, version)?;
         let is_directory = remote.is_root() || items[0].node.is_directory();
         // An earlier `get` may have restored `local` as a link, whose target the vault's writers chose. With a trailing
         // slash, `local` names the target.
@@ -85,7 +85,7 @@ impl Vault {
         let command = if version.is_some() { Command::GetVersion } else { Command::Get };
         let state = Pass::open_state(self, command, &mapping, is_directory).await?;
         // The bases may be later than the first list.
-        let mut items = self.0.state.read().list_tree(remote, version)?;
+        let mut items = self.0.list_replayed_tree(remote, version)?;
         let selection = Selection::Paths(items.iter().map(|item| item.path.clone()).collect());
         let pass = Pass::start(self, command, mapping, state, selection, version).await?;
         let attached_paths = list_attached_paths(&self.0.state.read().catalog, remote, version);

@@ -19,6 +19,7 @@ use super::bases::{find_copy_removal, resolve_intents};
 use super::pass::{Pass, Trees};
 use super::plan::{Plan, PlannedUpload};
 use super::read::ReadMode;
+use super::renames::may_rename_directory;
 use super::synced::{Base, Intent, Update};
 use crate::local::{Fingerprint, is_alias};
 use crate::vault::Shared;
@@ -183,9 +184,12 @@ impl Pass {
         plan: Plan,
         is_atomic: bool,
     ) -> Result<(Vec<Change>, Commit)> {
+        if may_rename_directory(&self.vault.0.state.read().catalog, &plan) {
+            self.load_history().await?;
+        }
         let list_changes = |trees: &mut Trees, shared: &Shared| {
             let changes = trees.set_intents(shared, plan);
-            (trees.list_renames(&changes), changes)
+            (trees.list_renames(shared, &changes), changes)
         };
         let (renames, changes) = self.run_step(list_changes).await;
         index.extend(renames);

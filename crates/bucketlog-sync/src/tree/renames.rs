@@ -11,14 +11,24 @@ use itertools::Itertools;
 use super::pass::Trees;
 use super::plan::Plan;
 use crate::SkipReason;
+use crate::vault::Shared;
 
 /// An edited file is taken to have between this fraction and this multiple of its earlier length.
 const MAX_SIZE_RATIO: u64 = 2;
 
+/// Returns true if `plan` removes a directory and creates a path.
+pub(super) fn may_rename_directory(remote: &Catalog, plan: &Plan) -> bool {
+    let removes_directory =
+        |change: &Change| matches!(change, Change::Remove { path, .. } if remote.is_directory(path));
+    !plan.uploads.is_empty() && plan.remote_changes.iter().any(removes_directory)
+}
+
 impl Trees {
     /// Pairs each removed file of `changes` with the new one that has its contents and time, and their parents likewise.
     /// Among several candidates only the same name decides, because `rm` of a wrong pair would delete a file's history.
-    pub fn list_renames(&self, changes: &[Change]) -> Vec<Operation> {
+    ///
+    /// It needs the history if [`may_rename_directory`].
+    pub fn list_renames(&self, shared: &Shared, changes: &[Change]) -> Vec<Operation> {
         let removals = changes.iter().filter(|change| matches!(change, Change::Remove { .. }));
         let removed: BTreeSet<_> = removals.map(Change::path).collect();
         let (mut added, mut candidates) = (BTreeSet::new(), BTreeMap::<_, [Vec<&VaultPath>; 2]>::new());
@@ -51,9 +61,23 @@ impl Trees {
                 parents.entry(source).or_default().insert(destination);
             }
         }
-        renames.extend(
-            parents.into_iter().filter_map(|(source, all)| Some((source, all.into_iter().exactly_one().ok()?))),
-        );
+        let mut parents: BTreeMap<_, _> = parents
+            .into_iter()
+            .filter_map(|(source, all)| Some((source, all.into_iter().exactly_one().ok()?)))
+            .collect();
+        if !parents.is_empty() {
+            // A directory's rename takes along the history of every file that was ever in it, so all must have moved.
+            let (share_changes, remote) = (shared.get_share_changes(), &shared.state.read().catalog);
+            for file in shared.get_history(remote, &share_changes).list_files(&self.local.mapping.remote) {
+                for parent in file.list_ancestors().skip(1) {
+                    let expected = parents.get(&parent).map(|destination| file.rebase(&parent, destination).ok());
+                    if expected.is_some_and(|expected| expected.is_none() || expected.as_ref() != renames.get(&file)) {
+                        parents.remove(&parent);
+                    }
+                }
+            }
+        }
+        renames.extend(parents);
         renames.into_iter().map(|(source, destination)| Operation::Rename { source, destination }).collect()
     }
 

@@ -8,6 +8,7 @@ use bucketlog_proof::{BucketId, Digest, encode};
 
 use super::replay::IMPLICIT_DIRECTORY_MODE;
 use super::{Catalog, RecordOutcome, Version};
+use crate::record::{decode_bucket_id, encode_bucket_id};
 use crate::{BucketAccess, Content, Node, VaultPath};
 
 /// The most shares of one vault, and the most former attachments that it keeps.
@@ -52,6 +53,8 @@ pub struct Attachments {
     /// The latest ones that were removed or moved, oldest first, and the first one of each share. An offline device may
     /// still have edits for them.
     former: VecDeque<Attachment>,
+    /// The last record that has attached each share at a path whose own versions would have collided with the share's.
+    renumberings: BTreeMap<BucketId, u64>,
 }
 
 /// The directory from which a shared folder was created.
@@ -97,6 +100,30 @@ impl Attachments {
     /// Returns an attachment that encloses `path`, or is below it.
     pub fn find_overlap(&self, path: &VaultPath) -> Option<&Attachment> {
         self.list_attached().find(|attachment| path.is_within(&attachment.path) || attachment.path.is_within(path))
+    }
+
+    /// Returns the number that is added to the versions of `attachment`. The vault has the versions below it.
+    pub fn get_version_offset(&self, attachment: &Attachment, is_own: bool) -> u64 {
+        let renumbering = self.renumberings.get(&attachment.share.get_id()).copied();
+        renumbering.or(attachment.number.filter(|_| is_own)).unwrap_or(0)
+    }
+
+    pub(super) fn renumber_share(&mut self, id: BucketId, number: u64) {
+        if self.get_share(&id).is_some_and(|attachment| attachment.number.is_some()) {
+            self.renumberings.insert(id, number);
+        }
+    }
+
+    /// Returns each renumbered share's ID and its offset.
+    pub(super) fn encode_renumberings(&self) -> impl Iterator<Item = u64> {
+        self.renumberings.iter().flat_map(|(id, number)| encode_bucket_id(*id).into_iter().chain([*number]))
+    }
+
+    /// Reverses [`Self::encode_renumberings`].
+    pub(super) fn decode_renumberings(&mut self, words: &[u64]) {
+        for &[id @ .., number] in words.as_chunks::<5>().0 {
+            self.renumber_share(decode_bucket_id(id), number);
+        }
     }
 
     pub(super) fn insert_share(&mut self, attachment: Attachment) {
@@ -172,8 +199,12 @@ impl Catalog {
             }
             AttachmentChange::Attach { id, path, tree_hash } => self.attach_share(&id, path, tree_hash, removal),
             AttachmentChange::Remove { id, is_attached } => {
-                self.attachments.get_share(&id).is_some_and(|attachment| attachment.number.is_some() == is_attached)
-                    && self.detach_share(&id, removal).map(|former| self.attachments.insert_former(former)).is_some()
+                let is_expected = |attachment: &Attachment| attachment.number.is_some() == is_attached;
+                if !self.attachments.get_share(&id).is_some_and(is_expected) {
+                    return false;
+                }
+                self.attachments.renumberings.remove(&id);
+                self.detach_share(&id, removal).map(|former| self.attachments.insert_former(former)).is_some()
             }
         }
     }

@@ -5,6 +5,7 @@
 mod attachments;
 mod chunks;
 mod edits;
+mod history;
 mod locations;
 mod recovery;
 mod renames;
@@ -21,6 +22,7 @@ use bucketlog_proof::Digest;
 pub use self::attachments::{Attachment, AttachmentChange, Attachments, MAX_SHARE_COUNT, Share};
 pub use self::chunks::{ChunkIndex, ChunkLocation, PackUsage};
 pub use self::edits::{AppliedEdit, EditTable};
+pub use self::history::{History, ShareChanges};
 pub use self::locations::{Location, Presence};
 use self::renames::Rename;
 pub use self::replay::{RecordOrigin, RecordOutcome};

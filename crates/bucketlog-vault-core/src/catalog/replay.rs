@@ -135,8 +135,14 @@ impl Catalog {
                     indexes.into_iter().for_each(|index| self.discard_version(&path, index));
                 }
                 Operation::Rename { source, destination } if !origin.is_version_1 => {
-                    let is_privileged = origin.is_privileged;
-                    self.add_rename(source, Rename { number: sequence, destination, is_privileged });
+                    let (is_privileged, is_complete) = (origin.is_privileged, Default::default());
+                    self.add_rename(source, Rename { number: sequence, destination, is_privileged, is_complete });
+                }
+                ref operation if origin.is_privileged && operation.decode_renumbering().is_some() => {
+                    operation
+                        .decode_renumbering()
+                        .into_iter()
+                        .for_each(|id| self.attachments.renumber_share(id, sequence));
                 }
                 Operation::CloseEntries { ranges } if origin.is_privileged => {
                     clip_ranges(&ranges, sequence).for_each(|range| self.chunks.close_entries(range));

@@ -17,6 +17,8 @@ use crate::envelope::PACK_BYTES;
 const MEAN_PAGE_ROWS: u16 = 2048;
 /// Precedes the words of the [`EditTable`] among the [`Row::CollectedSize`] rows.
 const EDIT_TABLE_TAG: u64 = u64::MAX;
+/// Precedes the words of the shares' version offsets, which end at [`EDIT_TABLE_TAG`].
+const RENUMBERING_TAG: u64 = u64::MAX - 1;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Row {
@@ -36,7 +38,7 @@ pub(super) enum Row {
     Closed(Range<u64>),
     Deleted(Range<u64>),
     Authenticated(Range<u64>),
-    /// The last such row has [`Catalog::collected_size`]. The others hold the [`EditTable`].
+    /// The last such row has [`Catalog::collected_size`]. The others hold the version offsets and the [`EditTable`].
     CollectedSize(u64),
     /// A [`Catalog::lost_history_size`] other than 0.
     LostHistorySize(u64),
@@ -59,6 +61,8 @@ impl Catalog {
             .chain(self.chunks.closed.iter().cloned().map(Row::Closed))
             .chain(self.chunks.deleted.iter().cloned().map(Row::Deleted));
         let words = [EDIT_TABLE_TAG].into_iter().chain(self.edits.encode_words()).chain([self.collected_size]);
+        let mut renumberings = self.attachments.encode_renumberings().peekable();
+        let words = renumberings.peek().map(|_| RENUMBERING_TAG).into_iter().chain(renumberings).chain(words);
         split_pages(rows.chain(words.map(Row::CollectedSize)))
     }
 
@@ -82,8 +86,9 @@ impl Catalog {
         let summary_rows =
             summaries.iter().flat_map(|(hash, list)| list.iter().map(|summary| Row::Summary(*hash, *summary)));
         let packs = self.chunks.list_pack_usage().filter(|pack| pack.uncommitted_chunks.is_empty());
-        let is_kept = |path| self.versions.contains_key(path) && dropped_paths.binary_search(&path).is_err();
-        let renames = self.list_renames().filter(|(source, rename)| is_kept(*source) && is_kept(&rename.destination));
+        let is_kept =
+            |path: &VaultPath| self.versions.contains_key(path) && dropped_paths.binary_search(&path).is_err();
+        let renames = self.list_kept_renames(is_kept).into_iter();
         let rename_rows = renames.map(|(source, rename)| Row::Rename(source.clone(), rename.clone()));
         let rows = rows.into_iter().chain(rename_rows).chain(summary_rows).chain(packs.map(to_pack_row));
         let rows = rows.chain([Row::CollectedSize(self.collected_size)]);
@@ -104,6 +109,9 @@ impl Catalog {
         catalog.collected_size = words.pop().unwrap_or(0);
         if let Some(index) = words.iter().position(|word| *word == EDIT_TABLE_TAG) {
             catalog.edits = EditTable::decode_words(&words[index + 1..]);
+            if let Some(start) = words[..index].iter().position(|word| *word == RENUMBERING_TAG) {
+                catalog.attachments.decode_renumberings(&words[start + 1..index]);
+            }
         }
         // A restore relies on this to never write through a link.
         let is_invalid = |(path, versions): &(&VaultPath, &Vec<Version>)| match versions.last().map(|last| &last.state)

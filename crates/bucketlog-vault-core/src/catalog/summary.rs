@@ -88,7 +88,18 @@ impl Catalog {
 
     /// Returns the contents of the version number `version` of `path`, also if it is discarded. It needs the history.
     pub fn find_content_id(&self, path: &VaultPath, version: u64) -> Option<ContentId> {
-        Some(self.list_summaries(path).into_iter().rfind(|summary| summary.number == version)?.node?.content_id)
+        let mut versions = self.get_versions(path).iter().rev().filter(|item| item.number == version);
+        versions.find_map(Version::node).map(|node| node.content.compute_id()).or_else(|| {
+            let summaries = self.summaries.get(&hash_path(path))?.iter().filter(|item| item.number == version);
+            summaries.rev().find_map(|summary| summary.node).map(|node| node.content_id)
+        })
+    }
+
+    /// Returns the contents that the record `number` has removed from `path`. It needs the history.
+    pub(super) fn find_removed_content_id(&self, path: &VaultPath, number: u64) -> Option<ContentId> {
+        let transitions = self.list_transitions(path);
+        let index = transitions.iter().position(|transition| *transition == (number, false))?;
+        self.find_content_id(path, transitions[index.checked_sub(1)?].0)
     }
 
     /// Lists the directories at and below `root` that had a child as of `version` whose name a compaction has dropped.

@@ -16,6 +16,7 @@ mod overlap;
 mod queue;
 mod ranges;
 mod renames;
+mod shares;
 mod snapshots;
 mod sources;
 mod stores;

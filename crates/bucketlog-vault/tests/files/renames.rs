@@ -3,8 +3,10 @@
 use std::fs;
 
 use bucketlog_proof::Policy;
-use bucketlog_vault::files::{FileError, FileVersion, GarbageOptions, MoveReport};
+use bucketlog_vault::files::internal::Change;
+use bucketlog_vault::files::{FileError, FileVersion, GarbageOptions, MoveReport, Node};
 use bucketlog_vault::{Keys, RecoveryPhrase};
+use bucketlog_vault_core::record::Operation;
 
 use crate::documents::{flush_queue, open_note, read_texts};
 use crate::support::{Device, MIB, TestBucket, generate_bytes, parse_path};
@@ -264,7 +266,85 @@ async fn sync_records_a_rename_only_if_the_source_is_unambiguous() {
         fs::rename(device.get_path("sync").join(source), device.get_path("sync").join(destination)).unwrap();
     }
     device.sync_root().await;
-    assert_eq!(read_history(&bucket, "e").await, ["d/a=1", "d/removed=2", "e/a=1"]);
+    assert_eq!(read_history(&bucket, "e").await, ["d/a=1", "e/a=1"]);
+    assert_eq!(read_history(&bucket, "d/removed").await, ["d/removed=2"]);
     assert_eq!(read_history(&bucket, "renamed").await, ["z=3", "renamed=3"]);
     assert_eq!(read_history(&bucket, "v").await, ["v=equal"]);
+}
+
+#[tokio::test]
+async fn sync_renames_a_directory_only_if_all_its_files_have_moved() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    for name in ["thesis/scan", "thesis/chapter", "photos/sub/one", "photos/two"] {
+        device.write_local(&format!("sync/{name}"), name);
+    }
+    device.sync_root().await;
+    fs::create_dir(device.get_path("sync/trash")).unwrap();
+    for (source, destination) in [("thesis/scan", "trash/scan"), ("photos", "pictures")] {
+        fs::rename(device.get_path("sync").join(source), device.get_path("sync").join(destination)).unwrap();
+    }
+    fs::remove_dir_all(device.get_path("sync/thesis")).unwrap();
+    device.sync_root().await;
+    for name in ["trash", "pictures"] {
+        device.vault.delete_tree(&parse_path(name)).await.unwrap();
+    }
+    assert_eq!(read_history(&bucket, "/").await, ["thesis/chapter=thesis/chapter"]);
+    assert!(matches!(device.vault.list_history(&parse_path("photos")).await, Err(FileError::NotFound { .. })));
+}
+
+/// The record is the one that `sync` of release 0.4 has written.
+#[tokio::test]
+async fn stored_rename_of_a_directory_applies_only_to_the_files_that_have_moved() {
+    for is_compacted in [false, true] {
+        let bucket = TestBucket::new();
+        let device = bucket.open_device().await;
+        write_texts(&device, "thesis/chapter", &["1", "2"]).await;
+        write_texts(&device, "thesis/scan", &["3"]).await;
+        let items = device.vault.list_tree(&parse_path("thesis"), None).await.unwrap();
+        let mut changes = Vec::from_iter(
+            items.iter().rev().map(|item| Change::Remove { path: item.path.clone(), base: item.version }),
+        );
+        let mut renames = Vec::new();
+        for (item, destination) in [(&items[0], parse_path("trash")), (&items[2], parse_path("trash/scan"))] {
+            changes.push(Change::Write { path: destination.clone(), base: None, node: Node::clone(&item.node) });
+            renames.push(Operation::Rename { source: item.path.clone(), destination });
+        }
+        device.vault.commit_changes(renames, changes, Default::default()).await.unwrap();
+        if is_compacted {
+            collect_garbage(&device, "/", None).await;
+        }
+        assert_eq!(read_history(&bucket, "trash").await, ["thesis/scan=3", "trash/scan=3"]);
+        bucket.open_device().await.vault.delete_tree(&parse_path("trash")).await.unwrap();
+        assert_eq!(read_history(&bucket, "/").await, ["thesis/chapter=1", "thesis/chapter=2"]);
+        assert_eq!(device.vault.list_tree(&parse_path("thesis"), Some(items[1].version)).await.unwrap().len(), 2);
+    }
+}
+
+#[tokio::test]
+async fn deletion_of_a_directory_keeps_the_history_of_files_that_have_left_it() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    write_texts(&device, "inbox/salaries", &["1", "2"]).await;
+    rename_tree(&device, "inbox", "sorting").await;
+    rename_tree(&device, "sorting/salaries", "salaries").await;
+    device.vault.delete_tree(&parse_path("sorting")).await.unwrap();
+    let expected = ["inbox/salaries=1", "inbox/salaries=2", "sorting/salaries=2", "salaries=2"];
+    assert_eq!(read_history(&bucket, "salaries").await, expected);
+    bucket.open_device().await.vault.delete_tree(&parse_path("salaries")).await.unwrap();
+    assert_eq!(device.vault.list_history(&parse_path("/")).await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn version_of_a_renamed_file_is_its_own_although_another_file_had_the_name() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    let old = write_texts(&device, "report", &["old"]).await;
+    let draft = write_texts(&device, "draft", &["draft"]).await;
+    rename_tree(&device, "report", "archived").await;
+    rename_tree(&device, "draft", "report").await;
+    for (name, version, text) in [("report", draft, "draft"), ("report", old, "old"), ("archived", draft, "old")] {
+        let contents = bucket.open_device().await.vault.read_file(&parse_path(name), Some(version)).await.unwrap();
+        assert_eq!(contents, text.as_bytes(), "{name} as of {version}");
+    }
 }

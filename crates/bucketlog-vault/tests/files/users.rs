@@ -102,6 +102,18 @@ impl UserDevice {
         self.run_in_share(attachment, |mount: Mount| async move { mount.vault.share_file_key().await }).await.unwrap();
     }
 
+    /// Lets all members of the folder delete.
+    pub fn allow_deletion(&self, attachment: &Attachment) {
+        self.host.network.update_policy(&attachment.share, |policy| policy.deleters = policy.writers.clone());
+    }
+
+    /// Returns the length of the blobs in the folder's bucket, or `None` if that is deleted.
+    pub fn count_share_bytes(&self, attachment: &Attachment) -> Option<usize> {
+        let buckets = self.host.network.0.lock();
+        let bucket = buckets.get(&attachment.share.get_id()).filter(|bucket| !bucket.is_deleted)?;
+        Some(bucket.entries.lock().iter().map(|entry| entry.blob.len()).sum())
+    }
+
     /// Returns a connection to one folder with a control of its own. This process must not have opened the folder yet.
     pub fn separate_share_log(&self, attachment: &Attachment) -> MemoryLog {
         let mut log = self.host.connect_bucket(&attachment.share.access).unwrap();

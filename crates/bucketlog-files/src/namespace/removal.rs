@@ -1,0 +1,219 @@
+//! Removals, deletions and garbage collection. Each checks all buckets that it will change before it changes one.
+
+use super::creation::MAX_ATTEMPTS;
+use super::reads::allow_absence;
+use super::{Mount, Namespace};
+use crate::error::{FileError, Result};
+use crate::{Attachment, GarbageOptions, GarbageReport, VaultPath};
+
+/// The number of removed paths and the freed space, or `None` if the path had no version.
+type Deletion = Option<(usize, GarbageReport)>;
+
+impl Namespace {
+    /// Like [`crate::Vault::remove_tree`]. If the tree contains a whole shared folder, a member leaves that, and its owner
+    /// removes its files for all members. If one of those fails, it removes the rest and returns the error.
+    pub async fn remove_tree(&self, path: &VaultPath) -> Result<usize> {
+        Ok(self.remove_paths(path, None).await?.expect("there is no condition"))
+    }
+
+    /// Like [`Self::remove_tree`]. It returns `None`, and changes nothing, unless `version` is the [`crate::Item::version`]
+    /// of `path`.
+    pub async fn remove_tree_if(&self, path: &VaultPath, version: u64) -> Result<Option<usize>> {
+        Ok(self.remove_paths(path, Some(version)).await?.filter(|count| {
+            // Another device's write has preceded the record.
+            *count > 0 || self.get_item(path).is_some_and(|item| item.version == version)
+        }))
+    }
+
+    /// Like [`crate::Vault::delete_tree`]. If the tree contains a whole shared folder, a member leaves that, and its owner
+    /// deletes its bucket.
+    pub async fn delete_tree(&self, path: &VaultPath) -> Result<(usize, GarbageReport)> {
+        let (vault, mut total) = (self.vault(), None);
+        let _token = vault.0.deletion_token.clone();
+        for _ in 0..MAX_ATTEMPTS {
+            let log_size = vault.refresh().await?;
+            if let Some(attachment) = self.find_parent_attachment(path) {
+                total = add_deletions(total, Box::pin(self.delete_in_share(&attachment, path)).await?);
+            } else {
+                total = add_deletions(total, Box::pin(self.delete_in_vault(path)).await?);
+                if self.find_new_share(path, log_size).is_some() {
+                    continue;
+                }
+            }
+            return total.ok_or_else(|| FileError::NotFound { path: path.clone() });
+        }
+        Err(FileError::ChangingFolder { path: path.clone() })
+    }
+
+    /// Like [`crate::Vault::collect_garbage`]. It includes another user's folder only if the path is within that.
+    pub async fn collect_garbage(&self, options: &GarbageOptions) -> Result<GarbageReport> {
+        let path = &options.path;
+        let collect_mount = |mount: Mount| async move {
+            let path = if path.is_within(&mount.get_root()) { mount.to_inner_path(path) } else { VaultPath::default() };
+            allow_absence(mount.vault.collect_garbage(&GarbageOptions { path, ..options.clone() }).await)
+        };
+        self.vault().refresh().await?;
+        let (enclosing, mut reports, mut first_error) = (self.find_attachment(path), Vec::new(), None);
+        let own = self.list_attachments(path).into_iter().filter(|attachment| self.is_own(attachment));
+        let mut attachments = Vec::new();
+        // A folder's collection drops the renames that lead to the vault's versions, so those are discarded first.
+        for attachment in enclosing.clone().map_or_else(|| own.collect(), |attachment| vec![attachment]) {
+            let result = if options.keep_count.is_some() { self.load_share_changes(&attachment).await } else { Ok(()) };
+            match result {
+                Ok(()) => attachments.push(attachment),
+                Err(error) if enclosing.is_some() => return Err(error),
+                Err(FileError::ShareEnded { .. }) => {}
+                Err(error) => first_error = first_error.or(Some(error)),
+            }
+        }
+        if enclosing.is_none_or(|attachment| self.get_version_offset(&attachment) > 0) {
+            reports.push(collect_mount(self.get_root_mount()).await?);
+        }
+        reports.extend(self.run_in_shares(attachments, collect_mount).await.into_result()?);
+        first_error.map_or(Ok(()), Err)?;
+        reports.into_iter().flatten().reduce(add_reports).ok_or_else(|| FileError::NotFound { path: path.clone() })
+    }
+
+    /// Returns the shared folder that has `path` as a descendant, as of the last refresh.
+    pub(super) fn find_parent_attachment(&self, path: &VaultPath) -> Option<Attachment> {
+        self.find_attachment(&path.parent()?)
+    }
+
+    /// Returns a folder that overlaps `path`, and that one of the user's devices has shared since the vault had `log_size`.
+    pub(super) fn find_new_share(&self, path: &VaultPath, log_size: u64) -> Option<Attachment> {
+        let mut attachments = self.list_attachments(path).into_iter().chain(self.find_attachment(path));
+        attachments.find(|attachment| self.is_own(attachment) && attachment.number >= Some(log_size))
+    }
+
+    async fn remove_paths(&self, path: &VaultPath, mut version: Option<u64>) -> Result<Option<usize>> {
+        let (vault, mut total) = (self.vault(), None);
+        let to_result =
+            |total: Option<usize>| total.map(Some).ok_or_else(|| FileError::NotFound { path: path.clone() });
+        for _ in 0..MAX_ATTEMPTS {
+            let removal = vault.prepare_removal(path, false).await?;
+            if let Some(attachment) = self.find_parent_attachment(path) {
+                let remove_tree = |mount: Mount| async move {
+                    let path = mount.to_inner_path(path);
+                    let removal = mount.vault.prepare_removal(&path, false).await?;
+                    let current = mount.vault.get_item(&path).map(|item| mount.to_outer_number(item.version));
+                    match version.is_none() || version == current {
+                        true => mount.vault.commit_removal(&removal, &[]).await.map(Some),
+                        false => Ok(None),
+                    }
+                };
+                return match self.run_in_share(&attachment, remove_tree).await {
+                    Err(FileError::NotFound { .. }) if total.is_some() => Ok(total),
+                    result => Ok(result?.map(|count| count + total.unwrap_or(0))),
+                };
+            } else if version.is_some() && version != vault.get_item(path).map(|item| item.version) {
+                return Ok(None);
+            }
+            let is_emptied = |attachment: &Attachment| self.is_own(attachment) && attachment.number.is_some();
+            let (own, detached): (Vec<_>, Vec<_>) = self.list_removed_shares(path)?.into_iter().partition(is_emptied);
+            for attachment in detached.iter().filter(|attachment| attachment.number.is_some()) {
+                self.flush_share(attachment).await?;
+            }
+            let is_own_folder = own.iter().any(|attachment| attachment.path == *path) && detached.is_empty();
+            let emptied = self.run_in_shares(own, remove_children).await;
+            let count = match is_own_folder {
+                true => Some(0),
+                false => allow_absence(vault.commit_removal(&removal, &detached).await)?,
+            };
+            self.delete_cancelled_buckets(&detached).await?;
+            total =
+                [total, count].into_iter().flatten().chain(emptied.into_result()?).reduce(|left, right| left + right);
+            // A folder that another device has shared meanwhile has blocked the removal of its files.
+            if self.find_new_share(path, removal.log_size).is_none() {
+                return to_result(total);
+            }
+            version = version.filter(|_| total.unwrap_or(0) == 0);
+        }
+        Err(FileError::ChangingFolder { path: path.clone() })
+    }
+
+    /// Deletes a `path` that is in no shared folder. It may be one, or contain some.
+    async fn delete_in_vault(&self, path: &VaultPath) -> Result<Deletion> {
+        let vault = self.vault();
+        let removal = vault.prepare_removal(path, true).await?;
+        let (shares, copies) = (self.list_removed_shares(path)?, self.list_unfinished_copies(path));
+        // A folder stays visible until its bucket is deleted.
+        for attachment in shares.iter().filter(|attachment| attachment.number.is_some()) {
+            if self.is_own(attachment) {
+                self.delete_buckets(&attachment.share).await?;
+            }
+            vault.discard_queued_tree(&attachment.path).await?;
+        }
+        let result = allow_absence(vault.commit_removal(&removal, &shares).await)?;
+        self.delete_cancelled_buckets(&shares).await?;
+        let result = result.ok_or_else(|| FileError::NotFound { path: path.clone() });
+        let mut deletion = allow_absence(vault.finish_deletion(path, result).await)?;
+        for attachment in copies {
+            let report = self.prune_share(&attachment).await?;
+            deletion = add_deletions(deletion, (report != GarbageReport::default()).then_some((0, report)));
+        }
+        Ok(deletion)
+    }
+
+    /// Deletes a descendant `path` of the folder `attachment`, and the vault's versions of its files.
+    async fn delete_in_share(&self, attachment: &Attachment, path: &VaultPath) -> Result<Deletion> {
+        let mut deletion = None;
+        if self.get_version_offset(attachment) > 0 {
+            let check_share = |mount: Mount| async move {
+                mount.vault.prepare_removal(&mount.to_inner_path(path), true).await.map(drop)
+            };
+            self.run_in_share(attachment, check_share).await?;
+            // The folder's deletion drops the renames that lead to those versions.
+            self.load_share_changes(attachment).await?;
+            deletion = allow_absence(self.vault().delete_tree(path).await)?;
+        }
+        let delete_tree = |mount: Mount| async move { mount.vault.delete_tree(&mount.to_inner_path(path)).await };
+        Ok(add_deletions(deletion, allow_absence(self.run_in_share(attachment, delete_tree).await)?))
+    }
+
+    /// Lists the shares at and below `path`, also those that are not attached yet. It fails if a guest would remove one.
+    fn list_removed_shares(&self, path: &VaultPath) -> Result<Vec<Attachment>> {
+        let mut shares = self.vault().list_shares();
+        shares.retain(|attachment| attachment.path.is_within(path));
+        match self.check_own_vault() {
+            Ok(()) => Ok(shares),
+            Err(error) if shares.iter().any(|attachment| attachment.number.is_some()) => Err(error),
+            Err(_) => Ok(Vec::new()),
+        }
+    }
+
+    /// Lists the unfinished shares whose buckets may have a copy of a file of the tree `root`. It needs the history.
+    fn list_unfinished_copies(&self, root: &VaultPath) -> Vec<Attachment> {
+        let mut shares = self.vault().list_shares();
+        shares.retain(|attachment| attachment.number.is_none() && self.is_own(attachment));
+        if !shares.is_empty() {
+            let catalog = &self.vault().0.state.read().catalog;
+            let versions = catalog.list_history(root);
+            let paths = || versions.iter().map(|(path, _)| *path).chain([root]);
+            shares.retain(|share| !share.path.is_within(root) && paths().any(|path| path.is_within(&share.path)));
+        }
+        shares
+    }
+}
+
+async fn remove_children(mount: Mount) -> Result<usize> {
+    mount.vault.flush_tree(&VaultPath::default()).await?;
+    mount.vault.refresh().await?;
+    let mut removed_count = 0;
+    for child in mount.vault.list_children(&VaultPath::default()) {
+        removed_count += allow_absence(mount.vault.remove_tree(&child.path).await)?.unwrap_or(0);
+    }
+    Ok(removed_count)
+}
+
+fn add_deletions(left: Deletion, right: Deletion) -> Deletion {
+    left.into_iter().chain(right).reduce(|left, right| (left.0 + right.0, add_reports(left.1, right.1)))
+}
+
+fn add_reports(left: GarbageReport, right: GarbageReport) -> GarbageReport {
+    GarbageReport {
+        deleted_pack_count: left.deleted_pack_count + right.deleted_pack_count,
+        rewritten_bytes: left.rewritten_bytes + right.rewritten_bytes,
+        unfinished_pack_count: left.unfinished_pack_count + right.unfinished_pack_count,
+        lacks_quota: left.lacks_quota || right.lacks_quota,
+    }
+}

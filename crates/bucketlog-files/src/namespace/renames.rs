@@ -1,0 +1,274 @@
+//! Renames and copies. Inside one bucket each is one record. Between two, the destination's record comes first.
+
+use super::copy::{Tree, has_equal_nodes};
+use super::creation::MAX_ATTEMPTS;
+use super::{Mount, Namespace};
+use crate::commit::{Change, Outcome};
+use crate::error::{FileError, Result, retry_after_collection};
+use crate::trees::{MoveOptions, check_destination, check_disjoint};
+use crate::{MoveConditions, MoveReport, VaultPath};
+
+impl Namespace {
+    /// Like [`crate::Vault::rename_tree`]. A shared folder itself moves only in this vault. A tree that enters or leaves
+    /// one is copied and then removed, and its history stays behind.
+    pub async fn rename_tree(&self, source: &VaultPath, destination: &VaultPath) -> Result<MoveReport> {
+        Ok(self.move_paths(source, destination, true, None).await?.expect("there are no conditions"))
+    }
+
+    /// Like [`Self::rename_tree`], and replaces the destination in the record that writes it. It returns `None`, and changes
+    /// nothing, unless `conditions` hold. A change by another device just before that record is in the report.
+    pub async fn rename_tree_if(
+        &self,
+        source: &VaultPath,
+        destination: &VaultPath,
+        conditions: MoveConditions,
+    ) -> Result<Option<MoveReport>> {
+        self.move_paths(source, destination, true, Some(conditions)).await
+    }
+
+    /// Like [`crate::Vault::copy_tree`]. The copy of a shared folder is not shared.
+    pub async fn copy_tree(&self, source: &VaultPath, destination: &VaultPath) -> Result<MoveReport> {
+        Ok(self.move_paths(source, destination, false, None).await?.expect("there are no conditions"))
+    }
+
+    /// Like [`Self::copy_tree`], with the `conditions` of [`Self::rename_tree_if`].
+    pub async fn copy_tree_if(
+        &self,
+        source: &VaultPath,
+        destination: &VaultPath,
+        conditions: MoveConditions,
+    ) -> Result<Option<MoveReport>> {
+        self.move_paths(source, destination, false, Some(conditions)).await
+    }
+
+    /// Returns true if `destination` is an exact copy of `source` in another bucket, as of the last [`Self::refresh_path`] of
+    /// `destination`. An interrupted [`Self::rename_tree`] leaves that, and a repeat only removes `source`.
+    pub async fn is_interrupted_rename(&self, source: &VaultPath, destination: &VaultPath) -> Result<bool> {
+        let has_attachment = |path| !self.list_attachments(path).is_empty();
+        if self.find_attachment(source) == self.find_attachment(destination)
+            || has_attachment(source)
+            || has_attachment(destination)
+            || self.get_item(destination).is_none()
+        {
+            return Ok(false);
+        }
+        let capture_tree = |path| {
+            self.route(path, None, move |mount: Mount| async move {
+                mount.vault.refresh().await.map(|_| mount.vault.capture_tree(&mount.to_inner_path(path)))
+            })
+        };
+        Ok(has_equal_nodes(&capture_tree(source).await?, &capture_tree(destination).await?))
+    }
+
+    async fn move_paths(
+        &self,
+        source: &VaultPath,
+        destination: &VaultPath,
+        is_rename: bool,
+        conditions: Option<MoveConditions>,
+    ) -> Result<Option<MoveReport>> {
+        let options = MoveOptions { is_rename, moves_shares: is_rename && self.check_own_vault().is_ok(), conditions };
+        check_disjoint(source, destination, options)?;
+        let list_attachments =
+            || [source, destination].map(|path| (self.find_attachment(path), self.list_attachments(path)));
+        for _ in 0..MAX_ATTEMPTS {
+            let log_size = self.vault().refresh().await?;
+            let (attachments, tree) = (list_attachments(), self.vault().capture_tree(source));
+            match Box::pin(self.transfer_tree(source, destination, options)).await {
+                // Another device has shared, moved or removed a folder, so the paths are in other buckets.
+                Err(FileError::Attached { .. } | FileError::NotFound { .. }) if attachments != list_attachments() => {}
+                Ok(Some(report)) if is_rename => {
+                    return Box::pin(self.finish_rename(source, destination, &tree, log_size, report)).await.map(Some);
+                }
+                Ok(Some(report)) => return Box::pin(self.copy_shares(source, destination, report)).await.map(Some),
+                result => return result,
+            }
+        }
+        Err(FileError::ChangingFolder { path: source.clone() })
+    }
+
+    async fn transfer_tree(
+        &self,
+        source: &VaultPath,
+        destination: &VaultPath,
+        options: MoveOptions,
+    ) -> Result<Option<MoveReport>> {
+        let (mut from, to) = (self.find_attachment(source), self.find_parent_attachment(destination));
+        if options.is_rename && !self.list_attachments(source).is_empty() {
+            self.check_own_vault()?;
+            if to.is_some() {
+                let message = format!("{destination} is in a shared folder, which cannot contain another");
+                return Err(FileError::InvalidInput(message));
+            }
+            from = None;
+        }
+        if from != to {
+            return self.transfer_across(source, destination, options).await;
+        }
+        let transfer_tree = |mount: Mount| async move {
+            let [source, destination] = [source, destination].map(|path| mount.to_inner_path(path));
+            let conditions = options.conditions.map(|conditions| MoveConditions {
+                source_version: mount.to_inner_number(conditions.source_version),
+                destination_version: conditions.destination_version.map(|number| mount.to_inner_number(number)),
+            });
+            let report =
+                mount.vault.transfer_tree(&source, &destination, MoveOptions { conditions, ..options }).await?;
+            Ok(report.map(|report| MoveReport {
+                version: mount.to_outer_number(report.version),
+                kept: report.kept.iter().map(|path| mount.to_outer_path(path)).collect(),
+                conflicts: report.conflicts.iter().map(|conflict| mount.to_outer_conflict(conflict)).collect(),
+                ..report
+            }))
+        };
+        match from {
+            Some(attachment) => self.run_in_share(&attachment, transfer_tree).await,
+            None => transfer_tree(self.get_root_mount()).await,
+        }
+    }
+
+    /// Copies a tree between two buckets. For a rename, it then removes the versions that it has copied.
+    async fn transfer_across(
+        &self,
+        source: &VaultPath,
+        destination: &VaultPath,
+        options: MoveOptions,
+    ) -> Result<Option<MoveReport>> {
+        let (tree, from) = &self.capture_source(source, options.is_rename).await?;
+        if options
+            .conditions
+            .is_some_and(|seen| Some(seen.source_version) != self.get_item(source).map(|item| item.version))
+        {
+            return Ok(None);
+        } else if tree.is_empty() {
+            return Err(FileError::NotFound { path: source.clone() });
+        }
+        let copy_tree = |mount: Mount| async move {
+            let root = mount.to_inner_path(destination);
+            if options.replaces_destination() {
+                mount.vault.prepare_removal(&root, false).await?;
+            } else {
+                mount.vault.refresh().await?;
+            }
+            let current = mount.vault.capture_tree(&root);
+            let version = current.get(&VaultPath::default()).map(|item| mount.to_outer_number(item.version));
+            if options.conditions.is_some_and(|seen| seen.destination_version != version) {
+                return Ok(None);
+            }
+            let is_repeat = options.is_rename && has_equal_nodes(&current, tree);
+            let is_replaced = is_repeat || options.replaces_destination();
+            check_destination(&mount.vault.0.state.read().catalog, &root, is_replaced).map_err(
+                |error| match error {
+                    FileError::InvalidInput(message) if mount.attachment.is_some() => {
+                        FileError::InvalidInput(format!("{}/{message}", mount.get_root()))
+                    }
+                    error => error,
+                },
+            )?;
+            copy_into_mount(&mount, &root, &current, from, tree).await.map(Some)
+        };
+        let result = self.route(&destination.parent().unwrap_or_default(), None, copy_tree).await;
+        let Some(mut report) = result.map_err(|error| from.convert_replacement(error))? else { return Ok(None) };
+        if options.is_rename {
+            report.kept = remove_versions(from, source, tree).await.map_err(|error| from.to_outer_error(error))?;
+        }
+        Ok(Some(report))
+    }
+
+    /// Returns the current tree `source`, which is empty if that does not exist, and its bucket.
+    async fn capture_source(&self, source: &VaultPath, is_removed: bool) -> Result<(Tree, Mount)> {
+        let capture_source = |mount: Mount| async move {
+            let root = mount.to_inner_path(source);
+            mount.vault.refresh().await?;
+            if is_removed {
+                mount.check_write_access()?;
+                mount.vault.prepare_removal(&root, false).await?;
+            }
+            mount.vault.check_detached(&root)?;
+            Ok((mount.vault.capture_tree(&root), mount))
+        };
+        let (mut tree, from) = self.route(source, None, capture_source).await?;
+        // The vault has the attributes of a folder's root.
+        tree.extend(self.vault().capture_tree(source).into_iter().filter(|_| from.get_root() == *source));
+        Ok((tree, from))
+    }
+
+    /// Fills the empty directories that the copy of `source` has in place of its shared folders.
+    async fn copy_shares(
+        &self,
+        source: &VaultPath,
+        destination: &VaultPath,
+        mut report: MoveReport,
+    ) -> Result<MoveReport> {
+        for attachment in self.list_attachments(source).into_iter().filter(|attachment| attachment.path != *source) {
+            let target = &attachment.path.rebase(source, destination)?;
+            let (tree, from) = &self.capture_source(&attachment.path, false).await?;
+            let copy_tree = |mount: Mount| async move {
+                copy_into_mount(&mount, &mount.to_inner_path(target), &Tree::new(), from, tree).await
+            };
+            let result = self.route(target, None, copy_tree).await;
+            report.path_count += result.map_err(|error| from.convert_replacement(error))?.path_count - 1;
+        }
+        Ok(report)
+    }
+
+    /// Repeats the removals of a rename that a shared folder has blocked. The vault had `tree` at `source`, and `log_size`.
+    async fn finish_rename(
+        &self,
+        source: &VaultPath,
+        destination: &VaultPath,
+        tree: &Tree,
+        log_size: u64,
+        mut report: MoveReport,
+    ) -> Result<MoveReport> {
+        if let Some(path) =
+            self.list_attachments(source).into_iter().map(|item| item.path).find(|path| report.kept.contains(path))
+        {
+            return Err(FileError::InvalidInput(format!(
+                "another device has changed {source} or {destination} meanwhile, so the shared folder {path} has not \
+                 moved; {destination} has the other files, and is not shared"
+            )));
+        }
+        if let Some(attachment) = self.find_new_share(source, log_size).filter(|_| !report.kept.is_empty()) {
+            let remove_copied = |mount: Mount| async move {
+                mount.vault.refresh().await?;
+                let (mut copied, root) = (mount.vault.capture_tree(&mount.to_inner_path(source)), mount.get_root());
+                copied.retain(|path, item| tree.get(path).is_some_and(|other| other.node == item.node));
+                remove_versions(&mount, source, &copied).await?;
+                let remaining = mount.vault.capture_tree(&source.strip_prefix(&root)).into_keys();
+                Ok(remaining.map(|path| path.add_prefix(source)).collect())
+            };
+            if source.is_within(&attachment.path) {
+                report.kept = self.run_in_share(&attachment, remove_copied).await?;
+            }
+        }
+        Ok(report)
+    }
+}
+
+/// Replaces `current`, which is the tree `root` of `mount`, by the `tree` of `from`.
+async fn copy_into_mount(
+    mount: &Mount,
+    root: &VaultPath,
+    current: &Tree,
+    from: &Mount,
+    tree: &Tree,
+) -> Result<MoveReport> {
+    let result = retry_after_collection(|| mount.vault.mirror_tree(root, current, &from.vault, tree)).await?;
+    let unchanged = || current.values().next().map(|item| (item.version, Vec::new()));
+    let (number, conflicts) = result.or_else(unchanged).unwrap_or_default();
+    let conflicts = conflicts.iter().map(|conflict| mount.to_outer_conflict(conflict)).collect();
+    Ok(MoveReport { version: mount.to_outer_number(number), path_count: tree.len(), kept: Vec::new(), conflicts })
+}
+
+/// Removes the versions of `tree`, which is at the outer path `root` in `mount`. Returns the outer paths that stay.
+async fn remove_versions(mount: &Mount, root: &VaultPath, tree: &Tree) -> Result<Vec<VaultPath>> {
+    let paths = Vec::from_iter(tree.iter().rev().map(|(path, item)| (path.add_prefix(root), item.version)));
+    let to_removal = |(path, base): &(VaultPath, u64)| Change::Remove { path: mount.to_inner_path(path), base: *base };
+    let changes = paths.iter().map(to_removal).collect();
+    let (commit, mut kept) = (mount.vault.commit_changes(Vec::new(), changes, Default::default()).await?, Vec::new());
+    for ((path, _), outcome) in paths.into_iter().zip(commit.outcomes).rev() {
+        kept.extend(matches!(outcome, Outcome::Outdated).then_some(path));
+        outcome.into_result()?;
+    }
+    Ok(kept)
+}

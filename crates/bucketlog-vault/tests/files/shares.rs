@@ -1,0 +1,393 @@
+//! `share`, `mv`, `rm` and the history with shared folders, beside crashes and other devices.
+
+mod conditions;
+mod model;
+
+use std::pin::pin;
+
+use bucketlog_proof::Policy;
+use bucketlog_vault::files::{FileError, GarbageOptions};
+use bucketlog_vault::{Keys, RecoveryPhrase};
+
+use crate::support::{MIB, generate_bytes, parse_path};
+use crate::users::{TestNetwork, User, UserDevice};
+
+/// Returns a user, one of its devices, and a device of another user.
+async fn create_users() -> (User, UserDevice, UserDevice) {
+    let network = TestNetwork::default();
+    let user = network.create_user();
+    let device = user.open_device().await;
+    (user, device, network.create_user().open_device().await)
+}
+
+/// Runs `second` while `first` waits before the append `index` of `device`. Returns `None` for it if there is no such append.
+async fn interleave<First, Second>(
+    device: &UserDevice,
+    index: usize,
+    first: impl Future<Output = First>,
+    second: impl Future<Output = Second>,
+) -> (First, Option<Second>) {
+    let (log, mut first) = (&device.device.log, pin!(first));
+    log.pause_after(index);
+    let result = tokio::select! {
+        result = &mut first => Some(result),
+        () = log.wait_until_paused() => None,
+    };
+    let second = if result.is_none() { Some(Box::pin(second).await) } else { None };
+    log.resume();
+    match result {
+        Some(result) => (result, None),
+        None => (first.await, second),
+    }
+}
+
+/// Restores each version that the history of the file `path` lists, by that path, and omits repetitions.
+async fn restore_versions(device: &UserDevice, path: &str) -> Vec<String> {
+    let mut texts = Vec::new();
+    for (_, version) in device.list_history(&parse_path(path)).await.unwrap().into_result().unwrap() {
+        if version.node().is_some() {
+            texts.push(device.read_text(path, Some(version.number)).await.unwrap());
+        }
+    }
+    texts.dedup();
+    texts
+}
+
+/// Lists the path of each restorable version of a file.
+async fn list_restorable(device: &UserDevice) -> Vec<String> {
+    let history = device.list_history(&parse_path("/")).await.unwrap().into_result().unwrap().into_iter();
+    let files = history.filter(|(_, version)| version.node().is_some_and(|node| !node.is_directory()));
+    files.map(|(path, _)| path.to_string()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn file_that_is_deleted_during_share_reaches_no_member() {
+    for index in 0.. {
+        let (user, desktop, member) = create_users().await;
+        desktop.write_file(&parse_path("trip/passport"), generate_bytes(MIB / 2), None).await.unwrap();
+        desktop.write_text("trip/plan", "plan").await;
+        let (laptop, path) = (user.open_device().await, parse_path("trip"));
+        let delete_file = async {
+            laptop.delete_tree(&parse_path("trip/passport")).await.unwrap();
+            let shares = laptop.vault().list_shares();
+            assert!(shares.iter().all(|share| laptop.count_share_bytes(share).unwrap_or(0) < MIB / 4), "{index}");
+        };
+        let (result, deletion) = interleave(&desktop, index, desktop.create_share(&path), delete_file).await;
+        if deletion.is_none() {
+            return assert!(index > 3);
+        }
+        assert!(desktop.count_share_bytes(&result.unwrap()).unwrap() < MIB / 4, "{index}");
+        desktop.share_with("trip", &member, "trip").await;
+        assert_eq!(list_restorable(&member).await, ["trip/plan"], "{index}");
+        assert!(member.list_history(&parse_path("trip/passport")).await.is_err(), "{index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bucket_of_an_interrupted_share_has_nothing_of_the_earlier_directory() {
+    for index in 0.. {
+        let (_, owner, member) = create_users().await;
+        owner.write_file(&parse_path("trip/passport"), generate_bytes(MIB / 2), None).await.unwrap();
+        owner.write_text("trip/plan", "private").await;
+        owner.device.log.fail_after(index);
+        if owner.create_share(&parse_path("trip")).await.is_ok() {
+            return assert!(index > 3);
+        }
+        owner.device.log.resume();
+        owner.rename_path("trip", "private").await;
+        owner.write_text("trip/plan", "public").await;
+        let attachment = owner.share_with("trip", &member, "trip").await;
+        assert_eq!(list_restorable(&member).await, ["trip/plan"], "{index}");
+        assert_eq!(member.read_files().await, ["trip/plan=public"]);
+        assert!(owner.count_share_bytes(&attachment).unwrap() < MIB / 4, "{index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slower_of_two_shares_changes_nothing() {
+    for index in 0.. {
+        let (user, slow, member) = create_users().await;
+        slow.write_text("trip/plan", "first").await;
+        slow.write_text("trip/removed", "removed").await;
+        let (fast, path) = (user.open_device().await, parse_path("trip"));
+        let share_and_edit = async {
+            fast.share_with("trip", &member, "trip").await;
+            fast.remove_tree(&parse_path("trip/removed")).await.unwrap();
+            member.write_text("trip/plan", "second").await;
+        };
+        let (result, edits) = interleave(&slow, index, slow.create_share(&path), share_and_edit).await;
+        if edits.is_none() {
+            return assert!(index > 3);
+        }
+        result.unwrap();
+        assert_eq!(member.read_files().await, ["trip/plan=second"], "{index}");
+        assert_eq!(restore_versions(&member, "trip/plan").await, ["first", "second"], "{index}");
+        assert_eq!(restore_versions(&member, "trip/removed").await, ["removed"], "{index}");
+    }
+}
+
+#[tokio::test]
+async fn root_is_not_shared() {
+    let (user, owner, _) = create_users().await;
+    owner.write_text("note", "private").await;
+    let entry_count = user.bucket.entries.lock().len();
+    for path in ["", ".", "/", "./", "//./."] {
+        let error = owner.create_share(&parse_path(path)).await.unwrap_err();
+        assert!(error.to_string().contains("the root cannot be a shared folder"), "{error}");
+    }
+    assert_eq!(user.bucket.entries.lock().len(), entry_count);
+}
+
+#[tokio::test]
+async fn guest_neither_removes_nor_moves_a_shared_folder() {
+    let (user, owner, member) = create_users().await;
+    owner.write_text("documents/notes", "notes").await;
+    owner.write_text("documents/trip/plan", "plan").await;
+    owner.share_with("documents/trip", &member, "trip").await;
+    let phrase = RecoveryPhrase::generate();
+    let writers = vec![Keys::derive(&phrase).signing_key().public_key()];
+    user.bucket.set_policy(&Policy { writers: writers.clone(), deleters: writers, ..Policy::default() });
+    owner.vault().share_file_key().await.unwrap();
+    let guest = user.open_device_with(&phrase, tempfile::tempdir().unwrap()).await;
+    let entry_count = user.bucket.entries.lock().len();
+    for path in ["documents", "documents/trip"].map(parse_path) {
+        let results = [
+            guest.remove_tree(&path).await.map(drop),
+            guest.delete_tree(&path).await.map(drop),
+            guest.rename_tree(&path, &parse_path("new")).await.map(drop),
+        ];
+        assert!(results.iter().all(|result| matches!(result, Err(FileError::InvalidInput(_)))), "{results:?}");
+    }
+    assert_eq!(user.bucket.entries.lock().len(), entry_count);
+    assert_eq!(owner.read_files().await, ["documents/notes=notes", "documents/trip/plan=plan"]);
+}
+
+#[tokio::test]
+async fn deletion_that_lost_metadata_prevents_keeps_the_shared_folder() {
+    let (user, owner, member) = create_users().await;
+    owner.write_text("documents/trip/plan", "plan").await;
+    let attachment = owner.share_with("documents/trip", &member, "trip").await;
+    let lost = owner.write_text("other", "lost").await;
+    owner.write_text("last", "last").await;
+    user.bucket.entries.lock()[lost as usize].blob = Default::default();
+    for path in ["documents", "documents/trip", "documents/trip/plan"] {
+        let result = user.open_device().await.delete_tree(&parse_path(path)).await;
+        assert!(matches!(result, Err(FileError::Malformed { .. })), "{result:?}");
+    }
+    assert!(owner.count_share_bytes(&attachment).is_some());
+    assert_eq!(member.read_files().await, ["trip/plan=plan"]);
+}
+
+#[tokio::test]
+async fn tree_with_a_shared_folder_is_deleted_in_a_full_vault() {
+    let (user, owner, member) = create_users().await;
+    owner.write_file(&parse_path("documents/large"), generate_bytes(MIB), None).await.unwrap();
+    owner.write_text("documents/trip/plan", "plan").await;
+    let attachment = owner.share_with("documents/trip", &member, "trip").await;
+    let entries = user.bucket.entries.lock().clone();
+    let quota_bytes = entries.iter().map(|entry| entry.blob.len()).sum();
+    owner.device.log.control.send_modify(|control| control.quota_bytes = Some(quota_bytes));
+    owner.delete_tree(&parse_path("documents")).await.unwrap();
+    assert_eq!((owner.count_share_bytes(&attachment), list_restorable(&owner).await), (None, Vec::new()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn removal_beside_share_leaves_no_file() {
+    let cases = itertools::iproduct!([false, true], ["parent", "parent/trip", "parent/trip/plan"], 0..6, 0..2);
+    for (is_permanent, removed, share_index, removal_index) in cases {
+        let (user, desktop, _) = create_users().await;
+        desktop.write_text("parent/trip/plan", "plan").await;
+        let (laptop, [path, removed]) = (user.open_device().await, ["parent/trip", removed].map(parse_path));
+        // The removal starts while the share waits, and the share finishes while the removal waits.
+        let (is_shared, mut finished) = tokio::sync::watch::channel(false);
+        desktop.device.log.pause_after(share_index);
+        let share = async {
+            desktop.create_share(&path).await.ok();
+            is_shared.send_replace(true);
+        };
+        let remove = async {
+            tokio::select! {
+                () = desktop.device.log.wait_until_paused() => {}
+                _ = finished.wait_for(|is_shared| *is_shared) => {}
+            }
+            let remove = async {
+                match is_permanent {
+                    true => laptop.delete_tree(&removed).await.map(drop),
+                    false => laptop.remove_tree(&removed).await.map(drop),
+                }
+            };
+            let finish_share = async {
+                desktop.device.log.resume();
+                finished.wait_for(|is_shared| *is_shared).await.unwrap();
+            };
+            interleave(&laptop, removal_index, remove, finish_share).await.0.unwrap();
+            desktop.device.log.resume();
+        };
+        tokio::join!(share, remove);
+        let (device, case) = (user.open_device().await, format!("{removed} {share_index} {removal_index}"));
+        assert_eq!(device.read_files().await, [""; 0], "{case}");
+        assert_eq!(list_restorable(&device).await.is_empty(), is_permanent, "{case}");
+    }
+}
+
+#[tokio::test]
+async fn removal_of_a_parent_continues_after_an_unavailable_folder() {
+    let (user, owner, member) = create_users().await;
+    owner.write_text("parent/notes", "notes").await;
+    owner.write_text("parent/trip/plan", "plan").await;
+    let (attachment, device) = (owner.share_with("parent/trip", &member, "trip").await, user.open_device().await);
+    device.separate_share_log(&attachment).set_offline(true);
+    assert!(matches!(device.remove_tree(&parse_path("parent")).await, Err(FileError::Client(_))));
+    assert_eq!(owner.read_files().await, ["parent/trip/plan=plan"]);
+}
+
+#[tokio::test]
+async fn removal_covers_the_queued_edits() {
+    let paths = ["notes/saved", "notes/new", "notes/trip/plan"];
+    for (is_permanent, root) in itertools::iproduct!([false, true], [&paths[..], &["notes"]]) {
+        let (_, owner, member) = create_users().await;
+        owner.write_text("notes/saved", "saved").await;
+        owner.write_text("notes/trip/plan", "saved").await;
+        owner.share_with("notes/trip", &member, "trip").await;
+        for path in paths {
+            owner.open_document(&parse_path(path)).await.unwrap().queue_contents("edit").await.unwrap();
+        }
+        for path in root.iter().map(|path| parse_path(path)) {
+            match is_permanent {
+                true => drop(owner.delete_tree(&path).await.unwrap()),
+                false => drop(owner.remove_tree(&path).await.unwrap()),
+            }
+        }
+        assert!(owner.flush_queue().await.unwrap().is_empty());
+        assert_eq!(owner.read_files().await, [""; 0]);
+    }
+}
+
+#[tokio::test]
+async fn tree_with_shared_folders_is_renamed_in_one_record() {
+    let (user, owner, member) = create_users().await;
+    owner.write_text("old/notes", "notes").await;
+    owner.write_text("old/sub/trip/plan", "plan").await;
+    member.write_text("own/file", "file").await;
+    owner.share_with("old/sub/trip", &member, "trip").await;
+    member.share_with("own", &owner, "old/accepted").await;
+    owner.device.log.fail_after(1);
+    assert_eq!(owner.rename_path("old", "new").await.kept, []);
+    let device = user.open_device().await;
+    assert_eq!(device.read_files().await, ["new/accepted/file=file", "new/notes=notes", "new/sub/trip/plan=plan"]);
+    assert_eq!(device.get_item(&parse_path("old")), None);
+}
+
+#[tokio::test]
+async fn rename_into_a_folder_displaces_no_file() {
+    let (_, owner, member) = create_users().await;
+    owner.write_text("map", "map").await;
+    owner.write_text("trip/plan", "plan").await;
+    owner.share_with("trip", &member, "trip").await;
+    for (source, destination, file) in [("map", "trip/plan/map", "trip/plan"), ("trip/plan", "map/plan", "map")] {
+        let [source, destination] = [source, destination].map(parse_path);
+        for result in [owner.rename_tree(&source, &destination).await, owner.copy_tree(&source, &destination).await] {
+            assert!(result.unwrap_err().to_string().starts_with(&format!("{file} is not a directory")));
+        }
+    }
+    assert_eq!(owner.read_files().await, ["map=map", "trip/plan=plan"]);
+}
+
+#[tokio::test]
+async fn rename_beside_share_moves_the_file_or_fails() {
+    let cases = [
+        ("old/trip/plan", "out", Some("out=plan")),
+        ("old/trip/plan", "old/trip/renamed", Some("old/trip/renamed=plan")),
+        ("old/trip/plan", "accepted/plan", None),
+        ("old", "new", None),
+    ];
+    for (source, destination, expected) in cases {
+        let (user, laptop, member) = create_users().await;
+        laptop.write_text("old/trip/plan", "plan").await;
+        member.create_directory(&parse_path("own")).await.unwrap();
+        member.share_with("own", &laptop, "accepted").await;
+        let (desktop, [from, to]) = (user.open_device().await, [source, destination].map(parse_path));
+        let share = desktop.share_with("old/trip", &member, "trip");
+        let (result, _) = interleave(&laptop, 0, laptop.rename_tree(&from, &to), share).await;
+        if source == "old" {
+            assert!(result.unwrap_err().to_string().contains("the shared folder old/trip has not moved"));
+            continue;
+        }
+        assert_eq!(result.unwrap().kept, []);
+        assert_eq!(desktop.read_files().await, [expected.unwrap_or("accepted/plan=plan")]);
+    }
+}
+
+#[tokio::test]
+async fn second_of_two_concurrent_accepts_fails() {
+    let (user, desktop, owner) = create_users().await;
+    desktop.write_text("note", "note").await;
+    owner.write_text("trip/plan", "plan").await;
+    let (attachment, laptop) = (owner.create_share(&parse_path("trip")).await.unwrap(), user.open_device().await);
+    owner.add_member(&attachment, &desktop).await;
+    let [first, second] = ["first", "second"].map(parse_path);
+    let [slow, fast] = [(&desktop, &second), (&laptop, &first)].map(async |(device, path)| {
+        device.vault().refresh().await?;
+        device.attach_empty_directory(&attachment.share, path, true).await
+    });
+    let (slow, fast) = interleave(&desktop, 0, slow, fast).await;
+    fast.unwrap().unwrap();
+    assert!(slow.unwrap_err().to_string().contains("already attached at first"));
+    assert_eq!(laptop.read_files().await, ["first/plan=plan", "note=note"]);
+}
+
+#[tokio::test]
+async fn versions_from_before_share_follow_the_file_and_the_folder() {
+    for keep_count in [None, Some(1), Some(2)] {
+        let (user, owner, member) = create_users().await;
+        owner.write_text("inbox/plan", "1").await;
+        owner.write_text("inbox/other", "other").await;
+        owner.rename_path("inbox", "trip").await;
+        owner.share_with("trip", &member, "trip").await;
+        owner.rename_path("trip/plan", "trip/route").await;
+        owner.write_text("trip/route", "2").await;
+        owner.rename_path("trip", "journey").await;
+        owner.write_text("trip/plan", "unrelated").await;
+        owner.delete_tree(&parse_path("trip")).await.unwrap();
+        owner.collect_garbage(&GarbageOptions { keep_count, ..GarbageOptions::default() }).await.unwrap();
+        let device = user.open_device().await;
+        assert_eq!(restore_versions(&device, "journey/route").await, ["1", "2"]);
+        let history = device.list_history(&parse_path("journey/route")).await.unwrap().value;
+        let count = history.iter().filter(|(_, version)| version.node().is_some()).count();
+        assert_eq!(count, keep_count.map_or(5, |count| count as usize + 1));
+        user.open_device().await.delete_tree(&parse_path("journey/route")).await.unwrap();
+        assert!(list_restorable(&device).await.iter().all(|path| path.ends_with("other")), "{keep_count:?}");
+        device.delete_tree(&parse_path("journey")).await.unwrap();
+        assert_eq!(device.list_history(&parse_path("/")).await.unwrap().value, []);
+    }
+}
+
+#[tokio::test]
+async fn folder_is_renumbered_only_at_a_path_with_earlier_versions() {
+    let (user, owner, member) = create_users().await;
+    owner.write_text("draft/plan", "shared 0").await;
+    for device in [&member, &member, &member] {
+        device.write_text("trip/plan", "private").await;
+    }
+    member.remove_tree(&parse_path("trip")).await.unwrap();
+    owner.share_with("draft", &member, "trip").await;
+    let number = owner.write_text("draft/plan", "shared 1").await;
+    owner.rename_path("draft", "new").await;
+    assert_eq!(owner.read_text("new/plan", Some(number)).await.unwrap(), "shared 1");
+    let mut numbers = Vec::new();
+    for index in 0..8 {
+        numbers.push(owner.write_text("trip/plan", &index.to_string()).await);
+    }
+    owner.remove_tree(&parse_path("trip")).await.unwrap();
+    owner.rename_path("new", "trip").await;
+    owner.collect_garbage(&GarbageOptions::default()).await.unwrap();
+    let device = user.open_device().await;
+    for (index, number) in numbers.into_iter().enumerate() {
+        assert_eq!(device.read_text("trip/plan", Some(number)).await.unwrap(), index.to_string());
+        let local = device.device.get_path(&format!("restored {index}"));
+        device.run_get(&parse_path("trip"), &local, Some(number)).await.unwrap().into_result().unwrap();
+        assert_eq!(std::fs::read_to_string(local.join("plan")).unwrap(), index.to_string());
+    }
+    assert!(restore_versions(&device, "trip/plan").await.ends_with(&["7", "shared 0", "shared 1"].map(String::from)));
+    assert_eq!(restore_versions(&member, "trip/plan").await, ["private", "shared 0", "shared 1"]);
+}
