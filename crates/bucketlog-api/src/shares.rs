@@ -18,7 +18,7 @@ impl Session {
     /// The directory moves into a bucket of its own. If a company pays for the vault, this fails with
     /// [`crate::ErrorKind::PaymentRequired`] until that has submitted the result of [`Self::create_share_request`].
     pub async fn share_folder(&self, path: &str, identity: &str, access: Access) -> Result<String> {
-        let (path, identity) = (path.parse()?, parse_identity("identity", identity)?);
+        let (path, identity) = (parse_folder_path(path)?, parse_identity("identity", identity)?);
         self.create_missing_directory(&path).await?;
         let _guard = self.synchronizer.start_upload();
         let result = self.get_namespace().share_folder(&path, identity, access.into()).await;
@@ -28,7 +28,7 @@ impl Session {
 
     /// Returns the user's consent to the bucket of the shared folder `path`, which a company submits like a sign-up request.
     pub async fn create_share_request(&self, path: &str) -> Result<String> {
-        let path = path.parse()?;
+        let path = parse_folder_path(path)?;
         self.create_missing_directory(&path).await?;
         Ok(self.get_namespace().create_share_request(&path).await?.to_string())
     }
@@ -38,7 +38,7 @@ impl Session {
     /// Anyone can invite an identity, and then read what it stores there. With `owner`, it refuses other users' invitations.
     pub async fn accept_share(&self, invitation: &str, path: &str, owner: Option<&str>) -> Result<String> {
         let owner = owner.map(|owner| parse_identity("owner", owner)).transpose()?;
-        let result = self.get_namespace().accept_share(invitation, &path.parse()?, owner).await;
+        let result = self.get_namespace().accept_share(invitation, &parse_folder_path(path)?, owner).await;
         self.synchronizer.report_queue_change();
         Ok(result?.share.access.owner.to_string())
     }
@@ -83,6 +83,16 @@ impl Session {
     }
 }
 
+/// Refuses the last name `.`, with which a name that an application appends to a directory would select that directory.
+fn parse_folder_path(path: &str) -> Result<VaultPath> {
+    if path.split('/').rfind(|name| !name.is_empty()).is_none_or(|name| name == ".") {
+        let message =
+            format!("the path {path:?} does not end with the name of a folder; the root and `.` cannot be shared");
+        return Err(FileError::InvalidInput(message).into());
+    }
+    Ok(path.parse()?)
+}
+
 impl From<Access> for KeyAccess {
     fn from(access: Access) -> Self {
         match access {
@@ -107,4 +117,17 @@ impl From<KeyAccess> for Access {
 
 fn parse_identity(name: &str, text: &str) -> Result<PublicKey> {
     text.trim().parse().map_err(|error| Error::from_argument(name, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::parse_folder_path;
+
+    #[test]
+    fn folder_path_ends_with_a_name() {
+        for path in ["", "/", ".", "./", "/./.", "..", "notes/.", "notes/./", "notes/.//.", "notes/.."] {
+            assert!(parse_folder_path(path).is_err(), "{path:?}");
+        }
+        assert_eq!(parse_folder_path("./notes/.trip/").unwrap().to_string(), "notes/.trip");
+    }
 }
