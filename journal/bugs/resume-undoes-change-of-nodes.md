@@ -19,6 +19,6 @@ A current genesis file hides the bug only if the log has no change at all.
 Only the last configuration's addresses are known, so several lost changes become one joint consensus. The second attempt failed the script too: `resume` returned, and a node was stopped, while the new one was still a learner. It now waits for up to a minute.
 Until the change begins, the operators can override it with their own change.
 
-The case without a majority remains, as a limit that the runbook states: such a log cannot elect a leader. The rejoin model has the rosters of one lost change, but not of several at once.
+The case without a majority was [fixed later](known-backup-before-replaced-majority-cannot-resume.md).
 
 **Test.** [The script](../../tests/known-bugs/fixed/resume-undoes-change-of-nodes.py), which failed before, and `restoration_of_two_lost_changes_*`.

@@ -10,6 +10,6 @@ pub mod state;
 mod storage;
 
 pub use node::{
-    GenesisLoader, LedgerConfig, NodeError, ResumeError, Resumption, consent_to_change, resume_ledger, run_ledger,
-    run_ledger_with,
+    GenesisLoader, LedgerConfig, NodeError, RETIREMENT, ResumeError, Resumption, consent_to_change, resume_ledger,
+    run_ledger, run_ledger_with,
 };

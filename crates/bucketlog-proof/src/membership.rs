@@ -238,6 +238,16 @@ impl Membership {
         self.nodes.iter().find(|node| node.key == *key)
     }
 
+    /// Returns true if `nodes` differ from those that the last change signed.
+    pub fn has_edited_addresses(&self) -> bool {
+        self.changes.0.last().is_some_and(|change| change.addresses_hash != hash_addresses(&self.nodes))
+    }
+
+    /// Returns true if one of the two chains continues the other.
+    pub fn is_compatible_with(&self, other: &Self) -> bool {
+        self.changes.0.iter().zip(&*other.changes.0).all(|(own, other)| own.addresses_hash == other.addresses_hash)
+    }
+
     /// Checks that `nodes` are a configuration after the first, with the addresses that the ledger of `genesis` signed.
     pub fn verify(&self, genesis: &Genesis, verifier: &impl SignatureVerifier) -> Result<(), VerifyError> {
         let signed_hash = self.changes.0.last().map(|change| change.addresses_hash);

@@ -28,6 +28,9 @@ const MAX_DELAY: Duration = Duration::from_secs(2);
 #[serde(deny_unknown_fields)]
 pub struct ProviderConfig {
     pub data_directory: PathBuf,
+    /// Read again while the ledger is unreachable.
+    #[serde(skip)]
+    pub genesis_source: Option<bucketlog_rpc::ledger::GenesisSource>,
     /// Existing directories on further disks, to which blobs move from `data_directory`.
     #[serde(default)]
     pub extra_data_directories: Vec<PathBuf>,
@@ -100,6 +103,7 @@ impl ProviderConfig {
     ) -> Self {
         Self {
             data_directory,
+            genesis_source: None,
             extra_data_directories: Vec::new(),
             accept_any_disk: false,
             listen_address,

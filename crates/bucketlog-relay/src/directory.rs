@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bucketlog_fs::{PUBLIC_MODE, create_directory, replace_file};
 use bucketlog_proof::{Genesis, Member};
-use bucketlog_rpc::ledger::{LedgerDirectory, MembershipFile};
+use bucketlog_rpc::ledger::{GenesisSource, LedgerDirectory, MembershipFile};
 use bucketlog_rpc::{LedgerClient, SystemConnector, TlsIdentity};
 use parking_lot::RwLock;
 use tokio::sync::Notify;
@@ -28,6 +28,8 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(crate) struct Directory {
     ledger: LedgerClient,
+    ledger_nodes: Arc<LedgerDirectory>,
+    genesis_source: Option<GenesisSource>,
     provider_count: AtomicUsize,
     file: PathBuf,
     /// By `host:port`, exactly as the genesis file or the ledger has it.
@@ -38,14 +40,16 @@ pub(crate) struct Directory {
 
 impl Directory {
     /// The ledger also has the providers' addresses, so a missing or damaged file in `directory` is no error.
-    pub fn open(genesis: &Genesis, directory: &Path) -> io::Result<Self> {
+    pub fn open(genesis: &Genesis, genesis_source: Option<GenesisSource>, directory: &Path) -> io::Result<Self> {
         create_directory(directory)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot create {}: {error}", directory.display())))?;
         let membership_file = MembershipFile(directory.join(format!("ledger-{:.16}", genesis.network_id())));
-        let nodes = LedgerDirectory::new(genesis).with_store(Arc::new(membership_file));
+        let ledger_nodes = Arc::new(LedgerDirectory::new(genesis).with_store(Arc::new(membership_file)));
         let identity = TlsIdentity::anonymous(genesis.network_id());
         let opened = Self {
-            ledger: LedgerClient::with_directory(Arc::new(SystemConnector), &identity, nodes.into()),
+            ledger: LedgerClient::with_directory(Arc::new(SystemConnector), &identity, ledger_nodes.clone()),
+            ledger_nodes,
+            genesis_source,
             provider_count: AtomicUsize::default(),
             file: directory.join(format!("providers-{:.16}.json", genesis.network_id())),
             routes: RwLock::default(),
@@ -86,6 +90,7 @@ impl Directory {
             self.routes.write().entry(address.clone()).or_insert_with(|| Arc::new(Route::new(address.clone())));
         }
         loop {
+            self.ledger_nodes.reload_genesis(self.genesis_source.as_ref()).await;
             match self.ledger.list_providers().await {
                 Ok(records) => {
                     let addresses = BTreeSet::from_iter(records.into_iter().map(|record| record.address));

@@ -28,6 +28,8 @@ pub struct RelayConfig {
     pub http_address: Option<SocketAddr>,
     /// Keeps the providers' addresses, so that a relay that restarts needs no ledger.
     pub directory: PathBuf,
+    /// Read again before each call of the ledger.
+    pub genesis_source: Option<bucketlog_rpc::ledger::GenesisSource>,
     /// The reverse proxies whose `X-Forwarded-For` header names the client.
     pub trusted_proxies: Vec<IpAddr>,
     /// Private ranges in which nodes may be.

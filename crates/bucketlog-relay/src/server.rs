@@ -58,7 +58,7 @@ pub async fn run_relay(mut config: RelayConfig, genesis: &Genesis) -> io::Result
     let relay = Arc::new(Relay {
         network: genesis.network_id(),
         policy: AddressPolicy::new(config.allowed_ranges.clone(), genesis.market.is_test_network()),
-        directory: Directory::open(genesis, &config.directory)?,
+        directory: Directory::open(genesis, config.genesis_source.clone(), &config.directory)?,
         admission: Admission::new(&admission_config, 1),
         forwarded_bytes: AtomicU64::new(0),
         refusal_count: AtomicU64::new(0),

@@ -68,8 +68,13 @@ impl Context {
     }
 
     pub fn load_genesis(&self) -> Result<Genesis> {
+        let result = load_genesis(&self.find_network_file()?);
+        if self.network.is_some() { result.context("cannot load --network") } else { result }
+    }
+
+    pub fn find_network_file(&self) -> Result<PathBuf> {
         if let Some(path) = &self.network {
-            return load_genesis(path).context("cannot load --network");
+            return Ok(path.clone());
         }
         let path = get_default_cluster_directory()?.join(NETWORK_FILE_NAME);
         ensure!(
@@ -77,7 +82,7 @@ impl Context {
             "no network is selected: pass a genesis file with --network FILE or BUCKETLOG_NETWORK, or start the \
              default local cluster with `bucketlog cluster up`"
         );
-        load_genesis(&path)
+        Ok(path)
     }
 
     pub fn get_profile(&self) -> Result<Profile> {

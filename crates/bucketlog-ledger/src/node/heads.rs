@@ -29,13 +29,14 @@ const RETRY_DELAY: Duration = Duration::from_millis(25);
 /// Keeps `replica.heads` current. Returns only if this node's history can have no majority.
 pub async fn confirm_heads(node: &Node, replica: &Replica) -> Result<Infallible, NodeError> {
     loop {
-        let (applied_index, head) = {
+        let (applied_index, head, membership_state) = {
             let state = replica.publisher.get_state();
-            (state.id.index, state.summary.get_head())
+            (state.id.index, state.summary.get_head(), state.summary.membership.clone())
         };
-        let known = node.peers.get_known();
+        // After an accepted loss, the known configuration can be a later one whose nodes hold no part of this history.
+        let membership = membership_state.map_or_else(|| node.get_initial_membership(), |state| state.current.clone());
         if replica.has_recent_state()
-            && let Some(certificate) = certify_head(node, &known.membership, applied_index, head).await?
+            && let Some(certificate) = certify_head(node, &membership, applied_index, head).await?
         {
             replica.heads.publish_head(SignedHead { head, certificate });
             sleep(MIN_COMPARISON_INTERVAL).await;

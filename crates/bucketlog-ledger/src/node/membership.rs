@@ -2,10 +2,11 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bucketlog_proof::membership::{ConfigurationChange, NodeSignature, count_majority};
-use bucketlog_proof::{DirectVerifier, Member, PublicKey, Signature, SignatureVerifier, SignedDigest};
+use bucketlog_proof::{DirectVerifier, Member, Membership, PublicKey, Signature, SignatureVerifier, SignedDigest};
 use bucketlog_rpc::ledger::{MembershipChange, MembershipStatus};
 use bucketlog_rpc::{LedgerError, probe_node};
 use futures::future::join_all;
@@ -24,7 +25,7 @@ use crate::raft::network::Peer;
 use crate::raft::reconfiguration::{Step, plan_step};
 use crate::raft::roster::{NodeSet, Roster};
 use crate::raft::types::{LogId, NodeIndex, RaftTypes};
-use crate::state::{Command, MembershipCommand, MembershipState};
+use crate::state::{Command, MembershipCommand, MembershipState, Summary};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(100);
 /// A step whose leader has been deposed may never get its result.
@@ -71,8 +72,9 @@ impl Node {
 
     pub(super) fn create_membership_status(&self) -> MembershipStatus {
         let replica = self.get_replica();
-        let state = replica.as_ref().and_then(|replica| replica.publisher.get_state().summary.membership.clone());
-        state.iter().for_each(|state| self.peers.adopt_membership(&state.current));
+        let applied = replica.as_ref().map(|replica| replica.publisher.get_state());
+        applied.iter().for_each(|applied| self.peers.adopt_state(&applied.summary));
+        let state = applied.and_then(|applied| applied.summary.membership.clone());
         let consents = state.iter().flat_map(|state| state.consents.clone());
         MembershipStatus {
             membership: self.peers.get_known().membership.clone(),
@@ -95,16 +97,17 @@ impl Node {
         Ok(())
     }
 
-    /// Stores the configuration with which Raft runs, unless the state has one.
+    /// Returns configuration 0.
+    pub(super) fn get_initial_membership(&self) -> Membership {
+        Membership { nodes: self.genesis.list_initial_nodes(), ..Membership::default() }
+    }
+
+    /// Stores configuration 0, unless the state has one.
     async fn initialize_membership(&self, replica: &Replica) -> Result<(), LedgerError> {
         self.configure_ledger().await?;
         if replica.publisher.get_state().summary.membership.is_none() {
-            let known = self.peers.get_known().membership.clone();
-            let is_running = replica.get_roles().nodes == NodeSet::from_members(&known.nodes);
-            let membership = if is_running { known } else { self.genesis.get_membership() };
-            let retired_keys =
-                membership.list_retired_nodes(&self.genesis).into_iter().map(|node| (node.index, node.key));
-            let command = MembershipCommand::Initialize { membership, retired_keys: retired_keys.collect() };
+            let command =
+                MembershipCommand::Initialize { membership: self.get_initial_membership(), retired_keys: Vec::new() };
             replica.propose_command(Command::Membership(command)).await?.1?;
         }
         Ok(())
@@ -145,36 +148,52 @@ pub async fn poll_peers(node: &Node) {
     }
 }
 
-/// Takes the steps of each approved change while this node leads.
-pub async fn reconfigure_ledger(node: &Node, replica: &Replica) -> Infallible {
+/// Takes the steps of each approved change while this node leads. Fails if it leads with a log that lacks a signed change.
+pub async fn reconfigure_ledger(node: &Node, replica: &Replica) -> io::Result<Infallible> {
     let mut previous_error = None;
     loop {
         sleep(STEP_INTERVAL).await;
         let applied = replica.publisher.get_state();
-        let state = applied.summary.membership.clone();
-        state.iter().for_each(|state| node.peers.adopt_membership(&state.current));
+        node.peers.adopt_state(&applied.summary);
         let (applied_id, vote) = (applied.id, replica.log.get_bounds().0.vote);
-        let [(roster_id, roster)] = &replica.list_rosters_of(&applied)[..] else { continue };
+        let (rosters, summary) = (replica.list_rosters_of(&applied), applied.summary.clone());
         drop(applied);
         if !replica.is_leader() || (applied_id.term, applied_id.leader) != (vote.term, vote.candidate) {
             continue;
         }
-        // This leader has applied every committed change, so a later one is from a log that was lost.
         let known = node.peers.get_known();
-        let Some(state) = state else {
+        let is_unlogged = is_configuration_unlogged(&summary, &known.membership);
+        if is_unlogged {
+            check_accepted_loss(node, replica, &known.membership).await?;
+        }
+        let [(roster_id, roster)] = &rosters[..] else { continue };
+        let Some(state) = summary.membership.clone() else {
             if known.membership.get_number() > 0 {
                 _ = timeout(STEP_TIMEOUT, node.initialize_membership(replica)).await;
             }
             continue;
         };
-        let restoration = state.can_restore(&known.membership).then_some(Step::Restore);
-        let Some(step) = restoration.or_else(|| plan_step(&state, roster, node.get_index())) else { continue };
+        let step = if is_unlogged {
+            replica.publisher.get_state().summary.has_recently_accepted_loss().then_some(Step::ExtendLoss)
+        } else if state.can_restore(&known.membership) {
+            Some(Step::Restore)
+        } else if *roster_id == LogId::default() && state.current.get_number() > 0 {
+            // Release 0.4 resumed without a roster in the log, so each node took it from its own genesis file.
+            Some(Step::AppendRoster((**roster).clone()))
+        } else {
+            plan_step(&state, roster, node.get_index())
+        };
+        let Some(step) = step else { continue };
         let take_step = async {
             match &step {
                 Step::AppendRoster(next) => append_roster(node, replica, (*roster_id, roster), next, applied_id).await,
                 Step::Begin(nodes) => begin_change(node, replica, &state, nodes).await,
                 Step::Certify => certify_change(node, replica, &state, applied_id.index).await,
                 Step::Restore => propose_step(replica, MembershipCommand::Restore(known.membership.clone())).await,
+                Step::ExtendLoss => {
+                    propose_step(replica, MembershipCommand::ExtendLoss(known.membership.get_number())).await
+                }
+                Step::Republish => propose_step(replica, MembershipCommand::Republish).await,
                 Step::Resign => resign_leadership(replica).await,
             }
         };
@@ -190,6 +209,23 @@ pub async fn reconfigure_ledger(node: &Node, replica: &Replica) -> Infallible {
         }
         previous_error = error;
     }
+}
+
+fn is_configuration_unlogged(summary: &Summary, membership: &Membership) -> bool {
+    membership.get_number() > summary.get_certified_number().max(summary.get_accepted_number())
+}
+
+/// Fails if this node commits in a history that lacks `membership`, and no operator has accepted that.
+async fn check_accepted_loss(node: &Node, replica: &Replica, membership: &Membership) -> io::Result<()> {
+    // A deposed leader also lacks later changes, but it cannot commit. The tick also adds any outage to ledger time.
+    let Ok(Ok(_)) = timeout(STEP_TIMEOUT, replica.propose_command(Command::Tick)).await else { return Ok(()) };
+    let summary = &replica.publisher.get_state().summary;
+    if !is_configuration_unlogged(summary, membership) || summary.has_recently_accepted_loss() {
+        return Ok(());
+    }
+    node.voter_position.lock().take();
+    node.is_superseded.store(true, Ordering::Relaxed);
+    Err(io::Error::other(format!("the log predates configuration {}, so its disk is old", membership.get_number())))
 }
 
 async fn append_roster(

@@ -1,10 +1,12 @@
 //! The ledger process. It keeps its listeners open, and restarts its [`Replica`] after any storage failure.
 
+mod acceptance;
 mod admission;
 mod callers;
 mod classes;
 mod config;
 mod confirmed_heads;
+mod divergence;
 mod elections;
 mod explorer;
 mod feed;
@@ -35,6 +37,7 @@ use std::time::Duration;
 
 use bucketlog_proof::limits::MAX_LEDGER_NODES;
 use bucketlog_proof::{Digest, Genesis, Member, NetworkId, PublicKey, SigningKey};
+pub use bucketlog_rpc::ledger::GenesisLoader;
 use bucketlog_rpc::ledger::create_ledger_server;
 use bucketlog_rpc::{
     Routes, TlsIdentity, bind_listener, create_raft_server, serve_callers, serve_monitoring, wait_for_termination,
@@ -48,10 +51,9 @@ pub use self::config::LedgerConfig;
 use self::config::MAX_SNAPSHOT_INTERVAL_BYTES;
 pub use self::operator::{ResumeError, Resumption, consent_to_change, resume_ledger};
 use self::publisher::Publisher;
-use self::replica::Replica;
-pub use crate::raft::peers::GenesisLoader;
+use self::replica::{Replica, preview_membership};
 use crate::raft::peers::Peers;
-use crate::raft::rejoin::{NodeReport, Survey, WaitReason};
+use crate::raft::rejoin::{Acceptance, NodeReport, Survey, WaitReason};
 use crate::raft::roster::Roster;
 use crate::raft::types::NodeIndex;
 use crate::state::{MIN_RETENTION_MS, StoreError};
@@ -59,7 +61,8 @@ use crate::storage::log::SyncedPosition;
 use crate::storage::{self, Monitor, OpenError, Storage, is_media_failure};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
-const RETIREMENT: &str = "this node has left the ledger; stop it, and delete its key and its data directory";
+/// What `/health` says on a node that has been removed.
+pub const RETIREMENT: &str = "this node has left the ledger; stop it, and delete its key and its data directory";
 const MIN_TEST_RETENTION: Duration = Duration::from_secs(2);
 
 // Pruning must not pass the latest confirmed head, under which records are proven.
@@ -89,6 +92,11 @@ pub enum NodeError {
          {node_indexes:?}; it has not signed them; install the other nodes' release, and start with an empty data directory"
     )]
     Diverged { size: u64, root: Digest, node_indexes: Vec<u8> },
+    #[error(
+        "this node holds committed entries up to index {index} that the ledger lacks, because the other nodes resumed \
+         without them; its data directory is unchanged; see \"The ledger has stopped\" in the runbook"
+    )]
+    MissingCommits { index: u64 },
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -108,8 +116,12 @@ struct Node {
     phase: RwLock<Phase>,
     /// The latest request of `bucketlog ledger resume`.
     operator_survey: Mutex<Option<Survey>>,
-    /// True from an operator's acceptance of a loss until this node has caught up.
+    /// The latest request of `bucketlog ledger resume --accept-data-loss`.
+    operator_acceptance: Mutex<Option<Acceptance>>,
+    /// True from an operator's acceptance of a loss, or the end of a second history, until this node has caught up.
     has_accepted_loss: AtomicBool,
+    /// True from this node's commit in a history that lacks a signed configuration until it has a new bound.
+    is_superseded: AtomicBool,
     /// The end of the log that this process has written since it became a voter.
     voter_position: Mutex<Option<SyncedPosition>>,
 }
@@ -197,7 +209,9 @@ impl Node {
             progress_quotas: Default::default(),
             phase: RwLock::new(Phase::Closed),
             operator_survey: Mutex::new(None),
+            operator_acceptance: Mutex::new(None),
             has_accepted_loss: AtomicBool::default(),
+            is_superseded: AtomicBool::default(),
             voter_position: Mutex::new(None),
             config,
             genesis,
@@ -262,7 +276,7 @@ impl Node {
     /// Returns the failure after which the storage must be reopened, or an error that ends the process.
     async fn run_replica(&self, monitor: Monitor) -> Result<StoreError, NodeError> {
         let replica = match self.start_replica(monitor).await {
-            Ok(replica) => replica,
+            Ok(replica) => replica?,
             Err(OpenError::Store(error)) => return Ok(error),
             Err(error @ OpenError::Foreign { .. }) => return Err(self.describe_directory(error)),
         };
@@ -272,39 +286,46 @@ impl Node {
         let error = tokio::select! {
             Some(Ok(Err(error))) = watchdog.join_next() => error,
             Err(error) = heads::confirm_heads(self, &replica) => return Err(error),
+            () = replica.divergence.notified() => {
+                return Err(NodeError::MissingCommits { index: replica.log.commits.get_own_id().index });
+            }
             Err(error) = recovery::catch_up(self, &replica) => error,
             Err(error) = elections::run_election_timer(self, &replica) => error,
             Err(error) = maintenance::maintain_replica(self, &replica) => error,
-            never = membership::reconfigure_ledger(self, &replica) => match never {},
+            Err(error) = membership::reconfigure_ledger(self, &replica) => error,
             Err(error) = log_purge::limit_log(self, &replica) => error,
             Err(error) = maintenance::compact_state(&replica) => error,
         };
         Ok(error.into())
     }
 
-    async fn start_replica(&self, monitor: Monitor) -> Result<Arc<Replica>, OpenError> {
+    async fn start_replica(&self, monitor: Monitor) -> Result<Result<Arc<Replica>, NodeError>, OpenError> {
         let (directory, network, cache_bytes) =
             (self.config.data_directory.clone(), self.network, self.config.cache_bytes);
         let storage = spawn_blocking(move || Storage::open(&directory, network, cache_bytes, monitor)).await;
         let storage = storage.map_err(io::Error::from)??;
         let publisher = self.create_publisher(&storage);
-        let report = recovery::describe_storage(self, &storage, &publisher)?;
-        self.learn_index(&report.nodes);
-        self.learn_index(&self.peers.get_known().membership.nodes);
-        recovery::keep_files_after_loss(self).await?;
-        *self.phase.write() = Phase::Starting(report.clone(), WaitReason::Restart);
-        let bound = recovery::find_bound(self, &report, &storage.log).await;
+        let (report, bound) = recovery::find_bound(self, &storage, &publisher).await?;
+        // With its higher term, this node would otherwise depose the leader.
+        if bound.precedes_log(report.last_id) {
+            return Ok(Err(NodeError::MissingCommits { index: storage.log.commits.get_own_id().index }));
+        }
         storage.log.raise_vote(bound.vote).await?;
         let replica = Arc::new(Replica::start(self, storage, publisher, report, bound).await?);
         *self.phase.write() = Phase::Running(replica.clone());
-        Ok(replica)
+        Ok(Ok(replica))
     }
 
-    /// A log without a roster has the known configuration's nodes. After a change, only the loss of every disk leaves one.
+    /// Also adopts the configuration of the committed entries that the snapshot lacks.
     fn create_publisher(&self, storage: &Storage) -> Arc<Publisher> {
-        storage.ledger.view().summary.membership.iter().for_each(|state| self.peers.adopt_membership(&state.current));
-        let initial_roster = Roster::from_voters(self.peers.get_known().membership.nodes.clone());
-        Arc::new(Publisher::new(storage, initial_roster.into()))
+        let (summary, committed_id) = (storage.ledger.view().summary, storage.log.commits.get_own_id());
+        let commands = storage.log.get_tail_after(storage.applied_id.index).membership_commands;
+        self.peers.adopt_state(&preview_membership(summary, commands.iter().filter(|(id, _)| *id <= committed_id)));
+        // After the loss of every disk, release 0.4 started a log with a later configuration, and without a roster.
+        let first_state =
+            (0..=commands.len()).find_map(|count| preview_membership(summary, commands[..count].iter()).membership);
+        let nodes = first_state.map_or_else(|| self.genesis.list_initial_nodes(), |state| state.current.nodes.clone());
+        Arc::new(Publisher::new(storage, Roster::from_voters(nodes).into()))
     }
 
     async fn stop_replica(&self) {

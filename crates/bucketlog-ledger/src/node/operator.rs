@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::raft::messages::Request;
 use crate::raft::network::Peer;
 use crate::raft::peers::Peers;
-use crate::raft::rejoin::{Reports, Survey, WaitReason};
+use crate::raft::rejoin::{Acceptance, Reports, Survey};
 use crate::raft::types::{LogId, NodeIndex};
 
 const RESUME_TIMEOUT: Duration = Duration::from_secs(60);
@@ -39,8 +39,8 @@ pub enum ResumeError {
     )]
     NoMajority { absent_indexes: Vec<usize> },
     #[error(
-        "a majority of the ledger nodes lost their data or do not answer, so committed records may be missing; restore \
-         their disks, or pass --accept-data-loss"
+        "a majority of the ledger nodes lost their data, have an old copy of it, or do not answer, so committed records \
+         may be missing; start the other nodes, restore their disks, or pass --accept-data-loss"
     )]
     DataLoss,
     #[error(
@@ -51,22 +51,25 @@ pub enum ResumeError {
 
 /// Makes the nodes that answer start without those that do not, and returns once they commit. `key` is any node's.
 ///
-/// The caller asserts that no answering node runs on a restored or rolled-back disk. The assertion is not stored, and
-/// does not apply to a later start of any node.
+/// The caller asserts that no answering node runs on a restored or rolled-back disk, which the nodes cannot always tell.
+/// The assertion does not apply to a later start of any node. An accepted loss is recorded in the log.
 pub async fn resume_ledger(
     key: &SigningKey,
     genesis: &Genesis,
     is_data_loss_accepted: bool,
 ) -> Result<Resumption, ResumeError> {
     let (peers, start_time) = (create_peers(key, genesis), Instant::now());
+    let (mut answer_times, mut pending_acceptance) = (BTreeMap::new(), None::<Acceptance>);
     while start_time.elapsed() < RESUME_TIMEOUT {
         let (reports, _) = collect_reports(&peers).await;
+        answer_times.extend(reports.0.keys().map(|index| (*index, Instant::now())));
         let absent_indexes: Vec<usize> = match reports.0.is_empty() {
             true => peers.list_nodes(&[], LogId::default()).iter().map(|node| node.index.into()).collect(),
             false => reports.list_missing_nodes().into_iter().map(usize::from).collect(),
         };
+        let number = peers.get_known().membership.get_number();
         for leader in list_leaders(&peers, &reports) {
-            if leader.request_barrier().await.is_ok() {
+            if !reports.0[&leader.index].predates_configuration(number) && leader.request_barrier().await.is_ok() {
                 let (nodes, local_nodes) = (peers.list_nodes(&[], LogId::default()), genesis.get_membership().nodes);
                 let addresses =
                     nodes.iter().map(|node| (node.index.into(), node.select_address(&local_nodes).to_owned()));
@@ -77,16 +80,28 @@ pub async fn resume_ledger(
                 });
             }
         }
-        if absent_indexes.is_empty() || start_time.elapsed() > ABSENCE_TIMEOUT {
-            if reports.0.is_empty() || !reports.has_quorum(|_| true) {
+        // A node does not answer while it reopens its files, and it may have the highest log.
+        let is_restarting = |(index, time): (&NodeIndex, &Instant)| {
+            let is_selected = pending_acceptance.is_some_and(|acceptance| acceptance.node_index == *index);
+            !reports.0.contains_key(index) && (is_selected || time.elapsed() < ABSENCE_TIMEOUT)
+        };
+        if (absent_indexes.is_empty() || start_time.elapsed() > ABSENCE_TIMEOUT)
+            && !answer_times.iter().any(is_restarting)
+        {
+            let Some(acceptance) = Acceptance::from_reports(&reports) else {
                 return Err(ResumeError::NoMajority { absent_indexes });
-            }
-            let survey = Survey::from_operator(&reports, is_data_loss_accepted);
-            if survey.derive_bound(&reports) == Err(WaitReason::DataLoss) {
-                return Err(ResumeError::DataLoss);
-            }
-            let present: Vec<Peer> = survey.boot_ids.keys().filter_map(|index| peers.find_peer(*index)).collect();
-            let request = Request::Resume(survey);
+            };
+            let is_recorded = pending_acceptance.is_some_and(|pending| {
+                reports.0[&acceptance.node_index].last_id.term >= pending.term
+                    && acceptance.membership_number == pending.membership_number
+            });
+            let is_lossy = reports.may_lack_entries() || !reports.has_quorum(|_| true);
+            let request = match is_lossy && !is_recorded {
+                true if !is_data_loss_accepted => return Err(ResumeError::DataLoss),
+                true => Request::AcceptLoss(*pending_acceptance.insert(acceptance)),
+                false => Request::Resume(Survey::from_operator(&reports, is_data_loss_accepted)),
+            };
+            let present: Vec<Peer> = reports.0.keys().filter_map(|index| peers.find_peer(*index)).collect();
             // A node that misses this request gets the next one.
             join_all(present.iter().map(|node| node.send_control::<()>(&request))).await;
         }

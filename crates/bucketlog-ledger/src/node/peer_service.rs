@@ -25,7 +25,6 @@ use crate::raft::machine::describe_snapshot;
 use crate::raft::messages::{
     Append, AppendReply, PROTOCOL_VERSION, Request, SnapshotChunk, VoteKind, VoteReply, is_open_request,
 };
-use crate::raft::rejoin::NodeReport;
 use crate::raft::snapshot::SnapshotData;
 use crate::raft::types::{LogId, Vote};
 use crate::state::Command;
@@ -59,11 +58,14 @@ impl Node {
             self.peers.learn_membership(membership).map_err(io::Error::other)?;
             return Ok(encode_reply(self.create_membership_status()));
         }
+        if let Request::AcceptLoss(acceptance) = request {
+            self.handle_acceptance(acceptance);
+            return Ok(encode_reply(()));
+        }
         let replica = match (&*self.phase.read(), &request) {
             (Phase::Running(replica), _) => replica.clone(),
             (Phase::Starting(report, _), Request::Report) => {
-                let membership_number = self.peers.get_known().membership.get_number();
-                return Ok(encode_reply(NodeReport { membership_number, ..report.clone() }));
+                return Ok(encode_reply(self.peers.complete_report(report.clone())));
             }
             (Phase::Retired, _) => return Err(io::Error::other("the node has left the ledger")),
             (Phase::Starting(..), Request::Resume(survey)) => {
@@ -77,7 +79,20 @@ impl Node {
             (Phase::Closed, _) => return Err(io::Error::other("the node's storage is closed")),
         };
         Ok(match request {
-            Request::Append(append) => encode_reply(handle_append(&replica, append).await?),
+            Request::Append(append) => {
+                let ids = append.previous_id.into_iter().chain(append.entries.iter().map(|entry| entry.id));
+                // The vote is read last, because a later leader can replace a deposed one's entries at any time.
+                if replica.log.contradicts_commits(ids) && append.vote >= replica.log.get_bounds().0.vote {
+                    return Err(self.refuse_leader(&replica, append.vote).await);
+                }
+                encode_reply(handle_append(&replica, append).await?)
+            }
+            Request::Synced(id) => {
+                let sender = self.list_nodes().into_iter().find(|node| node.key == caller);
+                let (commits, peer_id) = (replica.log.commits.clone(), sender.map(|node| (node.index, id)));
+                let write_file = move || Ok(commits.update_commits(|commits| commits.peer_ids.extend(peer_id))?);
+                encode_reply(replica.monitor.run_blocking(write_file).await?)
+            }
             Request::Vote { vote, last_id, kind } => encode_reply(handle_vote(&replica, vote, last_id, kind).await?),
             Request::Snapshot(chunk) => {
                 let start_time = Instant::now();
@@ -85,7 +100,7 @@ impl Node {
                 encode_reply((vote, start_time.elapsed().as_millis() as u64))
             }
             Request::Report => encode_reply(replica.create_report()),
-            Request::Resume(_) | Request::Membership(_) => encode_reply(()),
+            Request::Resume(_) | Request::Membership(_) | Request::AcceptLoss(_) => encode_reply(()),
             Request::Consent(change) => {
                 drop(replica);
                 encode_reply(self.commit_consent(caller, change).await)
@@ -116,8 +131,20 @@ impl Node {
         }
         let _request = replica.leader_contact.start_request();
         let Some(store) = replica.snapshot_receiver.receive_chunk(chunk).await? else { return Ok(own_vote) };
-        let read_tree = move || Ok((store.get_applied_id()?, store.get_roster()?, store));
-        let (id, roster, store) = replica.monitor.run_blocking(read_tree).await?;
+        let committed_id = replica.log.commits.get_own_id();
+        let read_tree = move || {
+            let id = store.get_applied_id()?;
+            Ok((
+                id,
+                store.get_roster()?,
+                id.index >= committed_id.index && store.has_replaced_entry(committed_id)?,
+                store,
+            ))
+        };
+        let (id, roster, is_replaced, store) = replica.monitor.run_blocking(read_tree).await?;
+        if is_replaced || replica.log.contradicts_commits([id].into_iter()) {
+            return Err(self.refuse_leader(replica, vote).await);
+        }
         let meta = describe_snapshot(id, &replica.publisher.complete_roster(roster));
         if let Some(index) = replica.log.find_conflicting_index(id) {
             // openraft 0.10.2 keeps a shorter tail of a higher term, which leaves a hole before the snapshot's end. An

@@ -28,8 +28,8 @@ use crate::raft::roster::{LoggedRoster, Roles};
 use crate::raft::snapshot::SnapshotReceiver;
 use crate::raft::types::{LogId, NodeIndex, StampedCommand, Vote};
 use crate::raft::{MAX_LOG_BYTES, Raft, build_raft_config};
-use crate::state::{Command, NodeCache, Outcome, Rejection};
-use crate::storage::log::Log;
+use crate::state::{Command, MembershipCommand, NodeCache, Outcome, Rejection, Summary};
+use crate::storage::log::{Log, LogTail};
 use crate::storage::{Monitor, Storage};
 
 /// A node serves feeds, and is healthy, while its state is at most this old, plus two round trips to its
@@ -55,6 +55,8 @@ pub struct Replica {
     pub node_cache: Arc<NodeCache>,
     /// Signals that the state has new tables.
     pub compaction_trigger: Notify,
+    /// Signals that the leader lacks an entry that this node has applied.
+    pub divergence: Notify,
     /// When a node last accepted a part of a snapshot from this one.
     pub transfer_time: Arc<Mutex<Option<Instant>>>,
     /// The index up to which the log is to be purged.
@@ -116,6 +118,7 @@ impl Replica {
             anchor_group_commit: GroupCommit::new(GroupSpacing::ANCHORS),
             snapshot_receiver: SnapshotReceiver::new(trees),
             compaction_trigger: Notify::new(),
+            divergence: Notify::new(),
             proposal_time: Mutex::new(Instant::now()),
             leader_contact: LeaderContact::new(),
             bootstrap_error: Mutex::new(None),
@@ -189,8 +192,7 @@ impl Replica {
 
     pub fn create_report(&self) -> NodeReport {
         let is_voter = self.is_voter();
-        NodeReport {
-            membership_number: self.peers.get_known().membership.get_number(),
+        self.peers.complete_report(NodeReport {
             is_current: self.is_current(),
             is_leader: self.is_leader(),
             is_voter: is_voter && self.get_disk_delay() < super::resignation::BASE_STALL_TIMEOUT,
@@ -198,7 +200,7 @@ impl Replica {
             is_empty: self.initial_report.is_empty && !is_voter,
             has_lost_files: self.initial_report.has_lost_files && !is_voter,
             ..describe_log(&self.log, &self.publisher)
-        }
+        })
     }
 
     /// Returns the last index that this node can no longer send to another.
@@ -312,14 +314,44 @@ impl Replica {
 /// Returns the parts of a report that come from the log and the state. It has no `rosters` if they are unknown.
 pub fn describe_log(log: &Log, publisher: &Publisher) -> NodeReport {
     let state = publisher.get_state();
-    let (bounds, last_id, later_rosters) = log.get_bounds_and_rosters(state.id.index);
+    let LogTail { bounds, last_id, rosters, membership_commands } = log.get_tail_after(state.id.index);
     // The rosters in between are unknown while a snapshot is installed, or if the log was purged since `state` was read.
     let is_complete = bounds.purged.index <= state.id.index;
-    let rosters = [vec![publisher.get_roster(&state)], later_rosters].concat();
+    let mut rosters = [vec![publisher.get_roster(&state)], rosters].concat();
+    // The roster before an adopted configuration's command replaces all earlier ones, without their nodes' consent.
+    let is_adoption = |command: &Command| {
+        matches!(command, Command::Membership(MembershipCommand::AcceptLoss { is_adopted: true, .. }))
+    };
+    if let Some((adoption_id, _)) = membership_commands.iter().rfind(|(_, command)| is_adoption(command)) {
+        rosters.drain(..rosters.iter().rposition(|(id, _)| id < adoption_id).unwrap_or_default());
+    }
+    let logged = preview_membership(&state.summary, membership_commands.iter());
     let target = state.summary.membership.iter().filter_map(|membership| membership.target.as_ref()).flatten();
     let mut nodes: Vec<Member> = rosters.iter().flat_map(|(_, roster)| roster.nodes()).chain(target).cloned().collect();
     nodes.sort_by_key(|node| (node.index, std::cmp::Reverse(node.address_version)));
     nodes.dedup_by_key(|node| node.index);
     let rosters = rosters.iter().filter(|_| is_complete).map(|(id, roster)| (*id, roster.get_roles())).collect();
-    NodeReport { vote: bounds.vote, last_id, rosters, nodes, ..NodeReport::default() }
+    NodeReport {
+        vote: bounds.vote,
+        last_id,
+        rosters,
+        nodes,
+        certified_number: logged.get_certified_number(),
+        accepted_number: logged.get_accepted_number(),
+        peer_ids: log.commits.get_commits().peer_ids,
+        ..NodeReport::default()
+    }
+}
+
+/// Returns `summary` with the membership that it has after `commands`.
+pub fn preview_membership<'a>(summary: &Summary, commands: impl Iterator<Item = &'a (LogId, Arc<Command>)>) -> Summary {
+    let mut summary = summary.clone();
+    for (_, command) in commands {
+        match &**command {
+            Command::AdoptRules(rules) => summary.rules = summary.rules.max(*rules),
+            Command::Membership(command) => _ = summary.apply_membership_command(command),
+            _ => {}
+        }
+    }
+    summary
 }

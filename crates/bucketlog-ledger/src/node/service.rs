@@ -302,11 +302,8 @@ impl LedgerService for Service {
         self.node.create_membership_status()
     }
 
-    /// A node that has not started would take a later configuration for that of a log without a roster.
     fn handle_membership_report(&self, membership: &Membership) {
-        if self.node.get_current_replica().is_ok()
-            && let Err(error) = self.node.peers.learn_membership(membership)
-        {
+        if let Err(error) = self.node.peers.learn_membership(membership) {
             tracing::debug!(%error, "a caller reported an invalid configuration");
         }
     }

@@ -68,6 +68,7 @@ pub fn describe_snapshot(id: LogId, (roster_id, roster): &LoggedRoster) -> Snaps
 fn apply_entries(
     ledger: &mut Ledger<BatchingStore>,
     publisher: &Publisher,
+    log: &Log,
     entries: Vec<EntryResponder<RaftTypes>>,
 ) -> Result<(), StoreError> {
     let mut entries = entries.into_iter().peekable();
@@ -83,7 +84,7 @@ fn apply_entries(
         }
         publisher.apply_timer.run_step(|| {
             ledger.store_mut().prefetch_rows(keys)?;
-            apply_group(ledger, publisher, group)
+            apply_group(ledger, publisher, log, group)
         })?;
     }
     Ok(())
@@ -92,9 +93,10 @@ fn apply_entries(
 fn apply_group(
     ledger: &mut Ledger<BatchingStore>,
     publisher: &Publisher,
+    log: &Log,
     group: Vec<EntryResponder<RaftTypes>>,
 ) -> Result<(), StoreError> {
-    let (mut last_id, mut records, mut responses) = (LogId::default(), Vec::new(), Vec::new());
+    let (mut last_id, mut records, mut responses) = (publisher.get_state().id, Vec::new(), Vec::new());
     let mut roster = publisher.get_state().roster.clone();
     for (entry, responder) in group {
         let Entry { id, payload } = entry.into();
@@ -111,7 +113,9 @@ fn apply_group(
                 Applied { result: Ok(Outcome::Applied), records: Vec::new() }
             }
         };
-        last_id = id;
+        if !std::mem::replace(&mut last_id, id).has_same_leader(id) {
+            ledger.view().store.tree.put_term_start(id);
+        }
         records.append(&mut applied.records);
         responses.extend(responder.map(|responder| (responder, applied.result)));
     }
@@ -123,6 +127,7 @@ fn apply_group(
     }
     ledger.store_mut().flush_writes();
     ledger.view().store.tree.put_applied_id(last_id);
+    log.commits.update_commits(|commits| commits.own_id = commits.own_id.max(last_id))?;
     publisher.publish_state(ledger, last_id, roster, Some(records));
     responses.into_iter().for_each(|(responder, result)| responder.send(result));
     Ok(())
@@ -144,9 +149,9 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
     {
         let mut batches = entries.ready_chunks(MAX_APPLY_BATCH);
         while let Some(batch) = batches.next().await {
-            let (ledger, publisher) = (self.ledger.clone(), self.publisher.clone());
+            let (ledger, publisher, log) = (self.ledger.clone(), self.publisher.clone(), self.log.clone());
             let batch = batch.into_iter().collect::<io::Result<Vec<_>>>()?;
-            let apply_batch = move || apply_entries(&mut ledger.lock(), &publisher, batch);
+            let apply_batch = move || apply_entries(&mut ledger.lock(), &publisher, &log, batch);
             self.monitor.run_blocking(apply_batch).await?;
         }
         Ok(())

@@ -5,7 +5,7 @@ use bucketlog_proof::{Membership, ProgressQuery, Transaction};
 use bucketlog_rpc::ledger::MembershipChange;
 use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint, VoteRequest, VoteResponse};
 
-use super::rejoin::Survey;
+use super::rejoin::{Acceptance, Survey};
 use super::types::{Entry, LogId, RaftTypes, Vote};
 use crate::state::RulesVersion;
 
@@ -44,6 +44,10 @@ pub enum Request {
     Consent(Option<MembershipChange>),
     /// Answered, once entry `applied_index` is applied, with the signature of the change that has begun.
     SignChange { applied_index: u64 },
+    /// An operator's acceptance of a loss, which precedes the survey. Answered with `()`.
+    AcceptLoss(Acceptance),
+    /// A committed entry that the sender has synced. Answered with `()`.
+    Synced(LogId),
 }
 
 /// Returns true if `bytes` are a version and a [`Request::Membership`]. It proves itself, and is how a node learns of

@@ -18,6 +18,10 @@ pub enum Step {
     Certify,
     /// Approves the latest configuration that the leader knows, which the log lacks.
     Restore,
+    /// Extends an operator's recent acceptance of a loss to that configuration.
+    ExtendLoss,
+    /// Approves the current nodes again, so that their edited addresses are signed.
+    Republish,
     /// The leader is leaving, and another node must remove it.
     Resign,
 }
@@ -33,6 +37,8 @@ impl Step {
             Self::Begin(_) => "begin",
             Self::Certify => "certify",
             Self::Restore => "restore",
+            Self::ExtendLoss => "extend the accepted loss",
+            Self::Republish => "republish",
             Self::Resign => "resign",
         }
     }
@@ -51,7 +57,8 @@ pub fn plan_step(state: &MembershipState, roster: &Roster, leader: NodeIndex) ->
     let new_voters = if state.has_begun { NodeSet::from_members(target) } else { old_voters };
     let expected = Roles { voters: [old_voters, new_voters], nodes: NodeSet::from_members(&nodes) };
     if roles == expected {
-        return if state.has_begun { Some(Step::Certify) } else { state.target.clone().map(Step::Begin) };
+        return if state.has_begun { Some(Step::Certify) } else { state.target.clone().map(Step::Begin) }
+            .or_else(|| state.can_republish().then_some(Step::Republish));
     }
     if !may_append_roster(&expected, leader) {
         return Some(Step::Resign);
@@ -173,7 +180,7 @@ mod tests {
                         );
                         change_count += 1;
                     }
-                    Some(Step::Restore | Step::Resign) | None => {}
+                    Some(Step::Restore | Step::ExtendLoss | Step::Republish | Step::Resign) | None => {}
                 }
             }
         }

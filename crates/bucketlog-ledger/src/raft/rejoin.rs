@@ -5,6 +5,7 @@
 //! once its log has reached it. Its own disk does not even say who the others are, so their reports do.
 //! journal/ledger-recovery.md and journal/ledger-membership.md have the argument.
 
+mod acceptance;
 #[cfg(test)]
 mod model;
 
@@ -13,8 +14,12 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::Member;
 
+pub use self::acceptance::Acceptance;
 use super::roster::{NodeSet, Roles};
 use super::types::{LogId, NodeIndex, Vote};
+
+/// Nodes that resume skip a number of terms in this range.
+const SKIPPED_TERM_COUNTS: std::ops::Range<u64> = 1 << 16..1 << 26;
 
 /// What a starting node needs to know about another.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -29,6 +34,14 @@ pub struct NodeReport {
     pub nodes: Vec<Member>,
     /// The number of the latest configuration that the node knows.
     pub membership_number: u32,
+    /// The nodes of that configuration.
+    pub membership_nodes: NodeSet,
+    /// The number of the configuration at the end of the log.
+    pub certified_number: u32,
+    /// The number of the latest configuration whose loss the log records as accepted.
+    pub accepted_number: u32,
+    /// The latest committed entry that each other node is known to have synced.
+    pub peer_ids: BTreeMap<NodeIndex, LogId>,
     pub is_leader: bool,
     /// True once the node has caught up after its latest start, unless its disk is stalled.
     pub is_voter: bool,
@@ -69,8 +82,8 @@ pub enum WaitReason {
     #[error("a node has just started")]
     Restart,
     #[error(
-        "a majority of the nodes lost their data or do not answer; restore their disks, or run `bucketlog ledger resume \
-         --accept-data-loss`"
+        "a majority of the nodes lost their data, have an old copy of it, or do not answer; restore their disks, or run \
+         `bucketlog ledger resume --accept-data-loss`"
     )]
     DataLoss,
     #[error(
@@ -89,23 +102,72 @@ pub struct PromiseBound {
     is_election_required: bool,
 }
 
+impl NodeReport {
+    /// Returns true if the log has neither the change to configuration `number` nor an acceptance of its loss.
+    pub fn predates_configuration(&self, number: u32) -> bool {
+        !self.rosters.is_empty() && self.certified_number.max(self.accepted_number) < number
+    }
+}
+
 impl Reports {
-    /// Lists the rosters under which a node may lead: those of the highest log, from the last that is known to be
-    /// committed. Each new voter was a learner in a committed roster before, so they include every such node.
-    fn list_rosters(&self) -> impl Iterator<Item = &Roles> {
-        let committed_id = self.0.values().filter_map(|report| Some(report.rosters.first()?.0)).max();
-        let rosters = self
-            .0
-            .values()
-            .max_by_key(|report| (report.last_id, !report.rosters.is_empty()))
-            .map_or(&[][..], |report| &report.rosters);
+    fn find_latest_configuration(&self) -> Option<&NodeReport> {
+        self.0.values().max_by_key(|report| report.membership_number)
+    }
+
+    /// Lists the logs from which the ledger may continue. A signed configuration is committed, so once one log has it, any
+    /// that lacks it is either shorter, or the second history of nodes that resumed from old disks.
+    fn list_logs(&self) -> impl Iterator<Item = (NodeIndex, &NodeReport)> {
+        let number = self.find_latest_configuration().map_or(0, |report| report.membership_number);
+        let is_held = self.0.values().any(|report| report.certified_number >= number);
+        let logs = self.0.iter().map(|(index, report)| (*index, report));
+        logs.filter(move |(_, report)| !is_held || !report.predates_configuration(number))
+    }
+
+    pub fn find_highest_log(&self) -> Option<(NodeIndex, &NodeReport)> {
+        self.list_logs().max_by_key(|(_, report)| (report.last_id, !report.rosters.is_empty()))
+    }
+
+    /// Returns the nodes of the latest configuration if the highest log predates it, and so lacks committed entries.
+    fn find_unlogged_configuration(&self) -> Option<NodeSet> {
+        let ((_, highest), latest) = (self.find_highest_log()?, self.find_latest_configuration()?);
+        highest.predates_configuration(latest.membership_number).then_some(latest.membership_nodes)
+    }
+
+    /// Lists the rosters of the highest log, from the last that is known to be committed.
+    fn list_logged_rosters(&self) -> Vec<Roles> {
+        let committed_id = self.list_logs().filter_map(|(_, report)| Some(report.rosters.first()?.0)).max();
+        let rosters = self.find_highest_log().map_or(&[][..], |(_, report)| &report.rosters);
         let first = rosters.iter().rposition(|(id, _)| Some(*id) <= committed_id).unwrap_or_default();
-        rosters[first..].iter().map(|(_, roles)| roles)
+        rosters[first..].iter().map(|(_, roles)| *roles).collect()
+    }
+
+    /// Lists the rosters under which a node may lead. Each new voter was a learner in a committed roster before, so they
+    /// include every such node.
+    fn list_rosters(&self) -> impl Iterator<Item = Roles> {
+        let latest = self.find_unlogged_configuration().map(|nodes| vec![Roles { voters: [nodes; 2], nodes }]);
+        latest.unwrap_or_else(|| self.list_logged_rosters()).into_iter()
     }
 
     /// Returns the nodes that a survey needs.
     pub fn get_required_nodes(&self) -> NodeSet {
         self.list_rosters().fold(NodeSet::default(), |nodes, roles| nodes.union(roles.nodes))
+    }
+
+    /// Returns true if committed entries may be on none of the disks that have a report.
+    pub fn may_lack_entries(&self) -> bool {
+        let required_nodes = self.get_required_nodes();
+        let is_unused = |report: &NodeReport| {
+            report.last_id == LogId::default() && !report.has_lost_files && report.membership_number == 0
+        };
+        let is_new_network = required_nodes.difference(self.select_nodes(is_unused)).len() == 0;
+        let is_old = |index: &NodeIndex| {
+            let own = &self.0[index];
+            !own.is_voter && self.list_logs().any(|(_, report)| report.peer_ids.get(index) > Some(&own.last_id))
+        };
+        let intact_nodes = self.select_nodes(|report| !report.is_empty).iter().filter(|index| !is_old(index));
+        let lost_nodes = required_nodes.difference(intact_nodes.collect());
+        let is_lost = self.list_rosters().flat_map(|roles| roles.voters).any(|set| set.has_majority_in(lost_nodes));
+        is_lost && !is_new_network || self.find_unlogged_configuration().is_some()
     }
 
     pub fn list_missing_nodes(&self) -> Vec<NodeIndex> {
@@ -155,23 +217,35 @@ impl Survey {
         if !is_complete || required_nodes.len() == 0 || !self.boot_ids.iter().all(is_same_boot) {
             return Err(WaitReason::Restart);
         }
-        let is_unused = |report: &NodeReport| {
-            report.last_id == LogId::default() && !report.has_lost_files && report.membership_number == 0
-        };
-        let is_new_network = required_nodes.difference(reports.select_nodes(is_unused)).len() == 0;
-        let lost_nodes = required_nodes.difference(reports.select_nodes(|report| !report.is_empty));
-        let is_lost = reports.list_rosters().flat_map(|roles| roles.voters).any(|set| set.has_majority_in(lost_nodes));
-        if is_lost && !is_new_network && !self.is_data_loss_accepted {
+        let is_accepted = self.is_data_loss_accepted && reports.find_unlogged_configuration().is_none();
+        if reports.may_lack_entries() && !is_accepted {
             return Err(WaitReason::DataLoss);
         }
-        let surveyed =
-            || reports.0.iter().filter(|(index, _)| required_nodes.contains(**index)).map(|(_, report)| report);
+        let surveyed = reports.0.iter().filter(|(index, _)| required_nodes.contains(**index));
+        // A learner cannot campaign, and each committed entry is on a voter too.
+        let voters = reports.list_rosters().fold(NodeSet::default(), |all, roles| all.union(roles.get_all_voters()));
+        let logs = reports.list_logs().filter(|(index, _)| voters.contains(*index));
         Ok(PromiseBound {
-            vote: surveyed().map(|report| report.vote).max().unwrap_or_default(),
-            last_id: surveyed().map(|report| report.last_id).max().unwrap_or_default(),
+            vote: surveyed.map(|(_, report)| report.vote).max().unwrap_or_default(),
+            last_id: logs.map(|(_, report)| report.last_id).max().unwrap_or_default(),
             is_election_required: true,
         })
     }
+
+    /// Raises the vote of `bound` by a number of terms that is random, and equal on all nodes of this survey.
+    ///
+    /// If the survey has missed a part of the history, the IDs of the next entries still differ from all of that part's.
+    pub fn skip_terms(&self, bound: PromiseBound) -> PromiseBound {
+        if bound.last_id == LogId::default() {
+            return bound;
+        }
+        let term = skip_terms(bound.last_id.term, self.boot_ids.values().fold(0, |seed, boot_id| seed ^ boot_id));
+        PromiseBound { vote: bound.vote.max(Vote { term, candidate: NodeIndex::MAX, is_committed: false }), ..bound }
+    }
+}
+
+fn skip_terms(term: u64, seed: u64) -> u64 {
+    term.saturating_add(SKIPPED_TERM_COUNTS.start + seed % (SKIPPED_TERM_COUNTS.end - SKIPPED_TERM_COUNTS.start))
 }
 
 impl PromiseBound {
@@ -186,6 +260,12 @@ impl PromiseBound {
 
     pub fn is_barrier(&self) -> bool {
         !self.is_election_required && self.last_id != LogId::default()
+    }
+
+    /// Returns true if a starting node whose log ends at `last_id` has a history that the ledger has lost. A barrier is
+    /// proposed after that start, so it follows every entry of the same history.
+    pub fn precedes_log(&self, last_id: LogId) -> bool {
+        self.is_barrier() && last_id >= self.last_id
     }
 
     /// Returns true if a node whose durable log ends at `last_id` may be a voter.

@@ -54,6 +54,12 @@ pub struct LogId {
     pub index: u64,
 }
 
+impl LogId {
+    pub fn has_same_leader(self, other: Self) -> bool {
+        (self.term, self.leader) == (other.term, other.leader)
+    }
+}
+
 impl From<LogIdOf<RaftTypes>> for LogId {
     fn from(id: LogIdOf<RaftTypes>) -> Self {
         Self { term: id.leader_id.term, leader: id.leader_id.node_id, index: id.index }

@@ -13,9 +13,14 @@ use bucketlog_proof::{Member, Membership, PublicKey};
 use bucketlog_rpc::ledger::MembershipChange;
 
 use super::store::{Table, TableId};
-use super::{ApplyError, Ledger, Outcome, Rejection, Store, StoreError};
+use super::{ApplyError, Ledger, Outcome, Rejection, RulesVersion, Store, StoreError, Summary};
 
 const MEMBERSHIP: Table<(), MembershipState> = Table::new(TableId::Membership);
+/// Its only key is 0.
+const ACCEPTED_LOSS: Table<u8, AcceptedLoss> = Table::new(TableId::Membership);
+/// For this long, an accepted loss also covers the configurations that callers report later. It must end, because a backup
+/// inherits it.
+const ACCEPTANCE_PERIOD_MS: u64 = 3_600_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum MembershipCommand {
@@ -30,6 +35,28 @@ pub enum MembershipCommand {
     /// Approves the change to a later configuration, which was certified in a part of the log that is lost. The leader has
     /// verified it. Has no effect while another change is approved.
     Restore(Membership),
+    /// Records that an operator has given up the part of the log with the changes up to `membership`.
+    ///
+    /// With `is_adopted`, it becomes the current configuration. Otherwise [`Self::Restore`] follows. A change that has not
+    /// begun may have been withdrawn in the lost part, so its consents end.
+    AcceptLoss { membership: Membership, retired_keys: Vec<(u8, PublicKey)>, is_adopted: bool },
+    /// Extends the latest accepted loss to the configuration with this number, which a caller has reported since.
+    ExtendLoss(u32),
+    /// Approves the current nodes again if their addresses are not the signed ones, and no other change is approved.
+    Republish,
+}
+
+/// The latest [`MembershipCommand::AcceptLoss`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AcceptedLoss {
+    pub time_ms: u64,
+    pub membership_number: u32,
+}
+
+impl AcceptedLoss {
+    pub(super) fn load(store: &impl Store) -> Result<Option<Self>, StoreError> {
+        ACCEPTED_LOSS.get(store, &0)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,10 +108,17 @@ impl MembershipState {
         self.consents.values().find(|change| count_consents(*change) >= count_majority(self.current.nodes.len()))
     }
 
-    fn record_consent(&mut self, sender: &PublicKey, change: Option<&MembershipChange>) -> Result<(), Rejection> {
+    fn record_consent(
+        &mut self,
+        sender: &PublicKey,
+        change: Option<&MembershipChange>,
+        rules: RulesVersion,
+    ) -> Result<(), Rejection> {
+        let is_complete =
+            if rules >= RulesVersion::V5 { MembershipChange::is_complete } else { MembershipChange::is_listed };
         // A retry is valid even if the change has removed its sender.
         let is_known = |key: &PublicKey| self.keys.get(key).is_some_and(|(_, has_served)| *has_served);
-        if change.is_some_and(|change| change.is_complete(&self.current) && change.removed_key.iter().all(is_known)) {
+        if change.is_some_and(|change| is_complete(change, &self.current) && change.removed_key.iter().all(is_known)) {
             return Ok(());
         }
         let index = self.current.find_node(sender).ok_or(MembershipRejection::UnknownNode { key: *sender })?.index;
@@ -105,9 +139,34 @@ impl MembershipState {
 
     /// Returns true if `membership` continues the current configuration, and no change is approved.
     pub fn can_restore(&self, membership: &Membership) -> bool {
-        let (current, later) = (&self.current.changes.0, &membership.changes.0);
-        let is_shared = current.iter().zip(later.iter()).all(|(old, new)| old.addresses_hash == new.addresses_hash);
-        self.target.is_none() && current.len() < later.len() && is_shared
+        let is_later = self.current.get_number() < membership.get_number();
+        self.target.is_none() && is_later && self.current.is_compatible_with(membership)
+    }
+
+    /// Returns true if the addresses are from an edited genesis file, so that no caller can verify them.
+    pub fn can_republish(&self) -> bool {
+        let has_capacity = (self.current.get_number() as usize) < MAX_CONFIGURATION_CHANGES;
+        self.target.is_none() && has_capacity && self.current.has_edited_addresses()
+    }
+
+    fn approve_republication(&mut self) {
+        if self.can_republish() {
+            let address_version = self.current.get_number() + 1;
+            let nodes = self.current.nodes.iter().map(|node| Member { address_version, ..node.clone() });
+            self.target = Some(nodes.collect());
+        }
+    }
+
+    fn accept_loss(&mut self, latest: Self, is_adopted: bool) {
+        // No index may have two keys.
+        let is_free = |index: &u8| latest.keys.values().all(|(other, _)| other != index);
+        self.keys.retain(|_, (index, has_served)| *has_served && !is_adopted || is_free(index));
+        self.keys.extend(&latest.keys);
+        if is_adopted {
+            *self = Self { keys: std::mem::take(&mut self.keys), ..latest };
+        } else if !self.has_begun {
+            (self.consents, self.target, self.restored) = (BTreeMap::new(), None, None);
+        }
     }
 
     fn approve_restoration(&mut self, membership: &Membership) {
@@ -166,24 +225,67 @@ impl MembershipState {
     }
 }
 
-impl<S: Store> Ledger<S> {
-    pub(super) fn execute_membership_command(&mut self, command: &MembershipCommand) -> Result<Outcome, ApplyError> {
-        let mut state = match (self.summary.membership.as_deref(), command) {
+impl Summary {
+    /// Returns the number of the current configuration.
+    pub fn get_certified_number(&self) -> u32 {
+        self.membership.as_ref().map_or(0, |state| state.current.get_number())
+    }
+
+    /// Returns the number of the latest configuration whose loss is accepted.
+    pub fn get_accepted_number(&self) -> u32 {
+        let restored = self.membership.as_ref().and_then(|state| state.restored.as_ref()).map(Membership::get_number);
+        restored.max(self.accepted_loss.map(|loss| loss.membership_number)).unwrap_or_default()
+    }
+
+    pub fn has_recently_accepted_loss(&self) -> bool {
+        self.accepted_loss.is_some_and(|loss| self.clock.time_ms.saturating_sub(loss.time_ms) < ACCEPTANCE_PERIOD_MS)
+    }
+
+    /// It needs no store, so a node also uses it on the entries that it has not applied.
+    pub fn apply_membership_command(&mut self, command: &MembershipCommand) -> Result<(), Rejection> {
+        if let MembershipCommand::AcceptLoss { membership, .. } = command {
+            let membership_number = membership.get_number().max(self.get_accepted_number());
+            self.accepted_loss = Some(AcceptedLoss { time_ms: self.clock.time_ms, membership_number });
+        }
+        if let (MembershipCommand::ExtendLoss(number), Some(loss)) = (command, &mut self.accepted_loss) {
+            loss.membership_number = loss.membership_number.max(*number);
+        }
+        let mut state = match (self.membership.as_deref(), command) {
             (Some(state), _) => state.clone(),
-            (None, MembershipCommand::Initialize { membership, retired_keys }) => {
-                MembershipState::new(membership.clone(), retired_keys)
-            }
-            (None, _) => return Ok(Outcome::Applied),
+            (
+                None,
+                MembershipCommand::Initialize { membership, retired_keys }
+                | MembershipCommand::AcceptLoss { membership, retired_keys, is_adopted: true },
+            ) => MembershipState::new(membership.clone(), retired_keys),
+            (None, _) => return Ok(()),
         };
         match command {
-            MembershipCommand::Initialize { .. } => {}
-            MembershipCommand::Consent { sender, change } => state.record_consent(sender, change.as_ref())?,
+            MembershipCommand::Initialize { .. } | MembershipCommand::ExtendLoss(_) => {}
+            MembershipCommand::Consent { sender, change } => {
+                state.record_consent(sender, change.as_ref(), self.rules)?
+            }
             MembershipCommand::Begin(nodes) => state.has_begun |= state.target.as_ref() == Some(nodes),
             MembershipCommand::Restore(membership) => state.approve_restoration(membership),
             MembershipCommand::Certify(change) => state.certify_change(change),
+            MembershipCommand::AcceptLoss { membership, retired_keys, is_adopted } => {
+                state.accept_loss(MembershipState::new(membership.clone(), retired_keys), *is_adopted)
+            }
+            MembershipCommand::Republish => state.approve_republication(),
         }
-        MEMBERSHIP.put(&mut self.store, &(), &state);
-        self.summary.membership = Some(Arc::new(state));
+        self.membership = Some(Arc::new(state));
+        Ok(())
+    }
+}
+
+impl<S: Store> Ledger<S> {
+    pub(super) fn execute_membership_command(&mut self, command: &MembershipCommand) -> Result<Outcome, ApplyError> {
+        self.summary.apply_membership_command(command)?;
+        if let Some(state) = &self.summary.membership {
+            MEMBERSHIP.put(&mut self.store, &(), state);
+        }
+        if let Some(loss) = &self.summary.accepted_loss {
+            ACCEPTED_LOSS.put(&mut self.store, &0, loss);
+        }
         Ok(Outcome::Applied)
     }
 }

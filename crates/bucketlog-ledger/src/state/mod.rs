@@ -50,7 +50,7 @@ pub use self::feeds::Audience;
 pub use self::history::{AppendedRecord, NodeCache};
 pub use self::management::{ManagementCommand, VerifiedDelegationRequest};
 pub use self::market::{MarketRejection, MarketSummary, OPERATION_FEE, Supply, USAGE_REPORT_TIMEOUT_MS};
-pub use self::membership::{MembershipCommand, MembershipRejection, MembershipState};
+pub use self::membership::{AcceptedLoss, MembershipCommand, MembershipRejection, MembershipState};
 use self::migration::{CustodyTable, RepairCandidate};
 pub use self::migration::{
     EpochCause, MAX_OPEN_REPAIRS, MIN_REPAIR_TIMEOUT_MS, MigrationCommand, MigrationRejection,
@@ -100,6 +100,7 @@ pub struct Summary {
     pub departure_delay_ms: Option<u64>,
     /// `None` until an operator first consents to a change of the ledger's nodes.
     pub membership: Option<Arc<MembershipState>>,
+    pub accepted_loss: Option<AcceptedLoss>,
 }
 
 /// The effects of one command.
@@ -161,6 +162,7 @@ impl<S: Store> Ledger<S> {
             max_recovery_ms,
             departure_delay_ms: providers::DEPARTURE_DELAY.get(&store, &())?,
             membership: MembershipState::load(&store)?,
+            accepted_loss: AcceptedLoss::load(&store)?,
         };
         let (providers, deadlines) = (Registry::load(&store)?, DeadlineQueue::load(&store)?);
         Ok(Self {

@@ -15,12 +15,13 @@ use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
 use super::archive::Archive;
+use super::commit_file::CommitFile;
 use super::segments::{LogBounds, LogRecord, SegmentWriter};
 use super::step_timer::StepTimer;
 use super::{Monitor, OpenError};
 use crate::raft::roster::LoggedRoster;
-use crate::raft::types::{Entry, LogId, Payload, RaftTypes, Vote};
-use crate::state::StoreError;
+use crate::raft::types::{Entry, LogId, NodeIndex, Payload, RaftTypes, Vote};
+use crate::state::{Command, StoreError};
 
 /// The memory that an entry takes beyond its encoded length.
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
@@ -38,6 +39,9 @@ pub struct Log {
     pub synced_position: SyncedPosition,
     pub sync_timer: StepTimer,
     pub archive: Arc<Archive>,
+    pub commits: Arc<CommitFile>,
+    /// The last entry at the latest sync.
+    synced_id: Arc<Mutex<LogId>>,
     contents: Arc<Mutex<Contents>>,
     /// The queue holds only entries that are also in `contents`, whose size the node limits.
     requests: mpsc::Sender<WriteRequest>,
@@ -51,6 +55,16 @@ struct Contents {
     appended_bytes: u64,
     /// The rosters among `entries`.
     rosters: Vec<LoggedRoster>,
+    /// The commands among `entries` on which the membership depends.
+    membership_commands: Vec<(LogId, Arc<Command>)>,
+}
+
+/// The log after an entry, at one instant.
+pub struct LogTail {
+    pub bounds: LogBounds,
+    pub last_id: LogId,
+    pub rosters: Vec<LoggedRoster>,
+    pub membership_commands: Vec<(LogId, Arc<Command>)>,
 }
 
 enum WriteRequest {
@@ -74,17 +88,19 @@ impl Log {
             return Err(StoreError::Corrupt(reason).into());
         }
         let has_been_voter = writer.has_marker()?;
+        let (commits, synced_id) = (CommitFile::open(directory)?.into(), Arc::new(Mutex::new(contents.get_last_id())));
         let (requests, receiver) = mpsc::channel();
         let synced_position = Arc::new(Mutex::new(writer.get_synced_position()));
         let sync_timer = StepTimer::default();
-        let (writer_position, writer_timer) = (synced_position.clone(), sync_timer.clone());
+        let (writer_position, writer_id, writer_timer) =
+            (synced_position.clone(), synced_id.clone(), sync_timer.clone());
         std::thread::Builder::new().name("ledger-log".to_owned()).spawn(move || {
-            if let Err(error) = run_writer(writer, &receiver, &writer_position, &writer_timer) {
+            if let Err(error) = run_writer(writer, &receiver, &writer_position, &writer_id, &writer_timer) {
                 monitor.report_failure(error.into());
             }
         })?;
         let (archive, contents) = (Arc::new(Archive::new(directory)), Arc::new(Mutex::new(contents)));
-        Ok((Self { synced_position, sync_timer, archive, contents, requests }, has_been_voter))
+        Ok((Self { synced_position, sync_timer, archive, commits, synced_id, contents, requests }, has_been_voter))
     }
 
     /// Returns the bounds and the last entry's ID, which need not be durable yet.
@@ -98,10 +114,52 @@ impl Log {
         self.contents.lock().list_rosters_after(index)
     }
 
-    /// Returns [`Self::get_bounds`] and [`Self::list_rosters_after`] at one instant.
-    pub fn get_bounds_and_rosters(&self, index: u64) -> (LogBounds, LogId, Vec<LoggedRoster>) {
+    pub fn get_synced_id(&self) -> LogId {
+        *self.synced_id.lock()
+    }
+
+    pub fn get_tail_after(&self, index: u64) -> LogTail {
         let contents = self.contents.lock();
-        (contents.bounds, contents.get_last_id(), contents.list_rosters_after(index))
+        let commands = contents.membership_commands.iter().filter(|(id, _)| id.index > index);
+        LogTail {
+            bounds: contents.bounds,
+            last_id: contents.get_last_id(),
+            rosters: contents.list_rosters_after(index),
+            membership_commands: commands.cloned().collect(),
+        }
+    }
+
+    /// Returns true if a log that holds one of `ids` lacks an entry that this node has applied.
+    pub fn contradicts_commits(&self, ids: impl Iterator<Item = LogId>) -> bool {
+        let (committed_id, contents) = (self.commits.get_own_id(), self.contents.lock());
+        let mut ids = ids.take_while(|id| id.index <= committed_id.index);
+        ids.any(|id| id > committed_id || contents.find_id(id.index).is_some_and(|own_id| own_id != id))
+    }
+
+    /// Limits the commit file to an entry that this log holds, because a power loss can remove an applied one.
+    pub fn reconcile_commits(&self, applied_id: LogId) -> io::Result<()> {
+        let (id, contents) = (self.commits.get_own_id(), self.contents.lock());
+        let held_id =
+            contents.find_id(id.index.min(contents.bounds.last_index)).filter(|held| held.has_same_leader(id));
+        self.commits.update_commits(|commits| commits.own_id = held_id.unwrap_or_default().max(applied_id))
+    }
+
+    /// Durably appends `payloads` as if node `leader` had won `term`. Raft must not be running.
+    pub async fn append_without_election(
+        &self,
+        term: u64,
+        leader: NodeIndex,
+        payloads: impl Iterator<Item = Payload>,
+    ) -> io::Result<()> {
+        let (LogBounds { vote, last_index, .. }, _) = self.get_bounds();
+        if term <= vote.term {
+            return Err(io::Error::other(format!("term {term} does not exceed the log's term {}", vote.term)));
+        }
+        self.add_record(LogRecord::Vote(Vote { term, candidate: leader, is_committed: true }))?;
+        for (index, payload) in (last_index + 1..).zip(payloads) {
+            self.add_record(LogRecord::Entry(Entry { id: LogId { term, leader, index }, payload }))?;
+        }
+        self.sync_records().await
     }
 
     /// Returns the index of the first entry that precedes `committed_id` by index, and yet has a higher term.
@@ -203,6 +261,11 @@ impl Contents {
         self.entries.back().map_or(self.bounds.purged, |(entry, _)| entry.id)
     }
 
+    fn find_id(&self, index: u64) -> Option<LogId> {
+        let ids = self.entries.get(self.get_position(index)).map(|(entry, _)| entry.id).into_iter();
+        ids.chain([self.bounds.purged]).find(|id| id.index == index)
+    }
+
     fn list_rosters_after(&self, index: u64) -> Vec<LoggedRoster> {
         self.rosters.iter().filter(|(id, _)| id.index > index).cloned().collect()
     }
@@ -212,11 +275,19 @@ impl Contents {
         if let LogRecord::Entry(entry) = record {
             self.entries.push_back((entry.clone(), self.appended_bytes));
             self.appended_bytes += ENTRY_OVERHEAD_BYTES + borsh::object_length(entry).unwrap_or_default() as u64;
-            if let Payload::Roster(roster) = &entry.payload {
-                self.rosters.push((entry.id, roster.clone()));
+            match &entry.payload {
+                Payload::Roster(roster) => self.rosters.push((entry.id, roster.clone())),
+                Payload::Command(stamped)
+                    if matches!(*stamped.command, Command::Membership(_) | Command::AdoptRules(_)) =>
+                {
+                    self.membership_commands.push((entry.id, stamped.command.clone()))
+                }
+                _ => {}
             }
         }
-        self.rosters.retain(|(id, _)| self.bounds.purged.index < id.index && id.index <= self.bounds.last_index);
+        let indexes = self.bounds.purged.index.saturating_add(1)..=self.bounds.last_index;
+        self.rosters.retain(|(id, _)| indexes.contains(&id.index));
+        self.membership_commands.retain(|(id, _)| indexes.contains(&id.index));
         while let Some((_, offset)) = self.entries.pop_back_if(|(entry, _)| entry.id.index > self.bounds.last_index) {
             self.appended_bytes = offset;
         }
@@ -234,16 +305,20 @@ fn run_writer(
     mut writer: SegmentWriter,
     requests: &mpsc::Receiver<WriteRequest>,
     synced_position: &SyncedPosition,
+    synced_id: &Mutex<LogId>,
     sync_timer: &StepTimer,
 ) -> io::Result<()> {
     let mut callbacks = Vec::new();
-    let mut has_unsynced_records = false;
+    let (mut has_unsynced_records, mut last_id) = (false, *synced_id.lock());
     while let Ok(first_request) = requests.recv() {
         for request in std::iter::once(first_request).chain(requests.try_iter()) {
             match request {
                 WriteRequest::Record(record) => {
                     writer.add_record(&record);
                     has_unsynced_records = true;
+                    if let LogRecord::Entry(entry) = record {
+                        last_id = entry.id;
+                    }
                 }
                 WriteRequest::MarkVoter => writer.create_marker()?,
                 WriteRequest::Notify(callback) => callbacks.push(callback),
@@ -253,6 +328,7 @@ fn run_writer(
             if std::mem::take(&mut has_unsynced_records) {
                 sync_timer.run_step(|| writer.sync_records())?;
                 *synced_position.lock() = writer.get_synced_position();
+                *synced_id.lock() = last_id;
             }
             callbacks.drain(..).for_each(|callback| callback());
             sync_timer.run_step(|| writer.rotate_segments())?;

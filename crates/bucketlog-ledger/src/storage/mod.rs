@@ -3,13 +3,14 @@
 //! | Path | Contents |
 //! |---|---|
 //! | `lock` | Locked while a process uses the directory |
-//! | `raft/log/` | The Raft log and vote ([`segments`]) |
+//! | `raft/log/` | The Raft log and vote ([`segments`]), and the [`commit_file`] |
 //! | `raft/state/` | The state machine's tables ([`tree`]) |
 //! | `corrupt/` | A former `raft/` that failed a check, kept until the node has caught up |
 //! | `corrupt-*/` | A `corrupt/` that may hold records which the ledger has lost. Only an operator deletes it. |
 
 pub mod archive;
 pub mod batching;
+pub mod commit_file;
 #[cfg(test)]
 mod conformance;
 pub mod files;
@@ -121,6 +122,7 @@ impl Storage {
         let store = trees.open_current_tree()?;
         let (applied_id, roster) = (store.get_applied_id()?, store.get_roster()?);
         log.reconcile_with_state(applied_id)?;
+        log.reconcile_commits(applied_id)?;
         store.delete_other_trees()?;
         let is_replacing_corrupt_data = directory.join(CORRUPT_NAME).try_exists()?;
         let ledger = Ledger::open_replicated(BatchingStore::new(store))?;

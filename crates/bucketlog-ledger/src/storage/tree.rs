@@ -34,6 +34,8 @@ const CURRENT_NAME: &str = "current";
 const APPLIED_KEY: &[u8] = &[0];
 /// The key of the last applied roster.
 const ROSTER_KEY: &[u8] = &[0, 0];
+/// Precedes the keys of each leader's first entry, in descending order of index. Releases up to 0.4 wrote none.
+const TERM_PREFIX: [u8; 2] = [0, 1];
 /// Compaction is not throttled while level 0 has this many runs, each of which costs a read one filter probe.
 const MAX_THROTTLED_RUN_COUNT: usize = 16;
 /// A flush waits for compaction while level 0 has this many runs. lsm-tree stores their count in one byte, and cannot
@@ -153,6 +155,23 @@ impl TreeStore {
         self.write_row(ROSTER_KEY, Some(&encode(roster)));
     }
 
+    /// Records that `id` is the first entry of its leader.
+    pub fn put_term_start(&self, id: LogId) {
+        self.write_row(&encode_term_key(id.index), Some(&encode(&id)));
+    }
+
+    /// Returns true if another leader's entry was applied at the index of `id`, which must not exceed the applied index.
+    pub fn has_replaced_entry(&self, id: LogId) -> Result<bool, StoreError> {
+        let mut is_replaced = false;
+        self.scan(&encode_term_key(id.index), &encode_term_key(0), &mut |_, value| {
+            let start: LogId =
+                bucketlog_proof::decode(value).map_err(|error| StoreError::Corrupt(error.to_string()))?;
+            is_replaced = !start.has_same_leader(id);
+            Ok(std::ops::ControlFlow::Break(()))
+        })?;
+        Ok(is_replaced)
+    }
+
     pub fn get_monitor(&self) -> &Monitor {
         &self.shared.files.directory.monitor
     }
@@ -266,6 +285,10 @@ impl TreeStore {
         let pins = self.shared.pins.lock();
         pins.iter().find_map(Weak::upgrade).map_or_else(|| self.shared.sequence.get(), |sequence| *sequence)
     }
+}
+
+fn encode_term_key(index: u64) -> Vec<u8> {
+    encode(&(TERM_PREFIX, (!index).to_be_bytes()))
 }
 
 impl Store for TreeStore {

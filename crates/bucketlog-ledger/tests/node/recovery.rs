@@ -18,6 +18,8 @@ use crate::disk_faults::{
 };
 use crate::workload::Workload;
 
+/// The index of a bucket that no workload creates.
+const LOST_BUCKET: u32 = u32::MAX / 2;
 const ALL_NODES: [usize; 5] = [0, 1, 2, 3, 4];
 /// Longer than a restart with original files and an election take together.
 const OBSERVATION_TIME: Duration = Duration::from_secs(6);
@@ -139,6 +141,95 @@ async fn two_disks_restored_in_place_do_not_form_a_majority_with_lagging_nodes()
     assert_unavailable(&cluster, &workload).await;
     cluster.start_stopped_nodes().await;
     workload.check_nodes(&cluster, &ALL_NODES).await;
+}
+
+/// Commits [`LOST_BUCKET`] on nodes 1 and 2 only, stops all nodes, and restores node 1 from an earlier copy.
+async fn restore_one_of_two_holders(cluster: &mut Cluster) {
+    cluster.start_network().await;
+    let (data, backup) = (cluster.configs[1].data_directory.clone(), cluster.get_node_directory(1).join("backup"));
+    cluster.kill_nodes(&[1]);
+    copy_directory(&data, &backup);
+    cluster.start_stopped_nodes().await;
+    // Node 1 announces its disk's state once a second, and node 0 applies an entry at least twice a second.
+    let start_index = cluster.read_metric(1, "applied_index").await.unwrap();
+    let has_progressed =
+        async || cluster.read_metric(0, "applied_index").await.filter(|index| *index > start_index + 6);
+    wait_until("node 0 has applied further entries", has_progressed).await;
+    cluster.kill_nodes(&[0]);
+    cluster.client.submit(&cluster.parties.sign_creation(LOST_BUCKET..LOST_BUCKET + 1)).await.unwrap();
+    cluster.connect_to_node(2).get_bucket(cluster.parties.get_bucket_id(LOST_BUCKET)).await.unwrap().unwrap();
+    cluster.kill_nodes(&[1, 2]);
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, data)).unwrap();
+}
+
+#[tokio::test]
+async fn resume_refuses_a_disk_that_another_node_knows_to_be_old() {
+    let mut cluster = Cluster::new(3, 6);
+    restore_one_of_two_holders(&mut cluster).await;
+    cluster.start_nodes(&[0, 1]);
+    assert_eq!(cluster.resume_ledger(false).await, Err(ResumeError::DataLoss));
+    cluster.start_stopped_nodes().await;
+    assert!(cluster.client.get_bucket(cluster.parties.get_bucket_id(LOST_BUCKET)).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_node_keeps_committed_entries_that_the_leaders_log_lacks() {
+    check_missing_commits(false).await;
+}
+
+#[tokio::test]
+async fn a_node_keeps_committed_entries_that_the_leaders_snapshot_lacks() {
+    check_missing_commits(true).await;
+}
+
+/// Each restart of all nodes skips terms, so the lost history ends in a higher one than the ledger reaches.
+#[tokio::test]
+async fn a_node_with_a_lost_history_of_later_terms_does_not_depose_the_leader() {
+    let mut cluster = Cluster::start(3).await;
+    let (data, backup) = (cluster.configs[0].data_directory.clone(), cluster.get_node_directory(0).join("backup"));
+    cluster.kill_nodes(&[0]);
+    copy_directory(&data, &backup);
+    // The acceptance and its survey each skip fewer than 2^26 terms.
+    while cluster.read_metric(2, "term").await < Some(3 << 26) {
+        cluster.kill_nodes(&[0, 1, 2]);
+        cluster.start_stopped_nodes().await;
+    }
+    cluster.kill_nodes(&[0, 1, 2]);
+    cluster.configs[..2].iter().for_each(|config| fs::remove_dir_all(&config.data_directory).unwrap());
+    fs::rename(backup, data).unwrap();
+    cluster.start_nodes(&[0, 1]);
+    cluster.resume_ledger(true).await.unwrap();
+    cluster.client.submit(&cluster.parties.sign_creation(0..1)).await.unwrap();
+    cluster.start_nodes(&[2]);
+    assert!(!cluster.wait_for_exit(2).await);
+    assert!(cluster.read_output(2).contains("MissingCommits"));
+    assert!(cluster.client.get_bucket(cluster.parties.get_bucket_id(0)).await.unwrap().is_some());
+}
+
+async fn check_missing_commits(is_log_purged: bool) {
+    let mut cluster = Cluster::new(3, 6);
+    restore_one_of_two_holders(&mut cluster).await;
+    // After a power loss, node 0 may know nothing about node 1's disk.
+    fs::remove_file(cluster.configs[0].data_directory.join("raft/log/committed")).ok();
+    cluster.start_nodes(&[0, 1]);
+    cluster.resume_ledger(false).await.unwrap();
+    if is_log_purged {
+        let _workload = Workload::start(&cluster);
+        wait_for_purge(&cluster, cluster.find_leader().await).await;
+    }
+    for start_count in 1..=2 {
+        cluster.start_nodes(&[2]);
+        assert!(!cluster.wait_for_exit(2).await);
+        assert_eq!(cluster.read_output(2).matches("MissingCommits").count(), start_count);
+    }
+
+    // The runbook's way back to that node's history.
+    cluster.kill_nodes(&[0, 1]);
+    cluster.configs[..2].iter().for_each(|config| fs::remove_dir_all(&config.data_directory).unwrap());
+    cluster.start_nodes(&[0, 1, 2]);
+    wait_until("node 2 answers", async || cluster.read_metric(2, "is_voter").await).await;
+    cluster.resume_ledger(true).await.unwrap();
+    assert!(cluster.client.get_bucket(cluster.parties.get_bucket_id(LOST_BUCKET)).await.unwrap().is_some());
 }
 
 #[tokio::test]

@@ -56,11 +56,20 @@ pub trait MembershipStore: Send + Sync + 'static {
     fn save_membership<'a>(&'a self, membership: &'a Membership) -> BoxFuture<'a, ()>;
 }
 
+/// Reads the genesis file again, or returns `None` if that fails. It may block.
+pub type GenesisLoader = Arc<dyn Fn() -> Option<Genesis> + Send + Sync>;
+
+/// A server's genesis file, which its operator replaces after a change of the ledger's nodes.
+#[derive(Clone)]
+pub struct GenesisSource(pub GenesisLoader);
+
 /// The latest membership that a caller knows. Several [`super::LedgerClient`]s can share one.
 pub struct LedgerDirectory {
     /// Only its nodes.
     genesis: Genesis,
     membership: Mutex<Arc<Membership>>,
+    /// `membership` without the genesis file's edits of its addresses, with which nobody could verify it.
+    signed_membership: Mutex<Arc<Membership>>,
     store: Option<Arc<dyn MembershipStore>>,
     requires_confirmation: bool,
     preparation: OnceCell<()>,
@@ -83,8 +92,16 @@ pub(super) struct NodeList {
 }
 
 impl MembershipChange {
-    /// Returns true if `membership` is as this change would leave it.
+    /// Returns true if `membership` is as this change would leave it, and callers learn any new address from it.
     pub fn is_complete(&self, membership: &Membership) -> bool {
+        let moved_key = self.added_node.as_ref().map(|(key, _)| key).filter(|key| Some(**key) == self.removed_key);
+        // At version 0, each caller's own genesis file has precedence.
+        let is_published = |node: &Member| node.address_version > 0 && !membership.has_edited_addresses();
+        self.is_listed(membership) && moved_key.and_then(|key| membership.find_node(key)).is_none_or(is_published)
+    }
+
+    /// Returns true if `membership` lists the keys and the address with which this change would leave it.
+    pub fn is_listed(&self, membership: &Membership) -> bool {
         let is_added =
             |(key, address): &(_, String)| membership.find_node(key).is_some_and(|node| node.address == *address);
         let added_key = self.added_node.as_ref().map(|(key, _)| key);
@@ -98,6 +115,7 @@ impl LedgerDirectory {
         let (ledger_nodes, membership) = (genesis.ledger_nodes.clone(), genesis.membership.clone());
         Self {
             membership: Mutex::new(genesis.get_membership().into()),
+            signed_membership: Mutex::new(genesis.get_membership().into()),
             genesis: Genesis { ledger_nodes, membership, ..Genesis::default() },
             store: None,
             requires_confirmation: false,
@@ -122,10 +140,33 @@ impl LedgerDirectory {
         self.membership.lock().clone()
     }
 
+    /// Its addresses are edited only if the genesis file is its only source.
+    pub fn get_signed_membership(&self) -> Arc<Membership> {
+        self.signed_membership.lock().clone()
+    }
+
+    /// Adopts the genesis file's membership if it is now a later one. A caller that has missed a change may know no node
+    /// that still answers.
+    #[cfg(not(target_arch = "wasm32"))]
+    pub async fn reload_genesis(&self, source: Option<&GenesisSource>) {
+        let Some(GenesisSource(load_genesis)) = source.cloned() else { return };
+        if let Ok(Some(Genesis { membership: Some(membership), .. })) =
+            tokio::task::spawn_blocking(move || load_genesis()).await
+            && membership.verify_keys(&self.genesis, &DirectVerifier).is_ok()
+            && self.adopt_membership(membership)
+        {
+            tracing::info!(number = self.get_membership().get_number(), "the genesis file has later ledger nodes");
+        }
+    }
+
     /// Adopts `membership`, which the caller has verified or stored itself, and returns true if it is a later one.
     pub fn adopt_membership(&self, membership: Membership) -> bool {
         let mut known = self.membership.lock();
         let is_later = membership.get_number() > known.get_number() && !membership.nodes.is_empty();
+        let mut signed = self.signed_membership.lock();
+        if is_later || membership.get_number() == signed.get_number() && signed.has_edited_addresses() {
+            *signed = membership.clone().into();
+        }
         if is_later {
             *known = membership.with_local_addresses(&self.genesis.get_membership().nodes).into();
         }
@@ -144,6 +185,12 @@ impl LedgerDirectory {
             }
         }
         Ok(())
+    }
+}
+
+impl fmt::Debug for GenesisSource {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("GenesisSource").finish_non_exhaustive()
     }
 }
 
@@ -224,8 +271,9 @@ impl NodeConnections {
         let response = timeout(FETCH_TIMEOUT, node.get_membership(proto::Empty {})).await;
         let response = response.map_err(|_| LedgerError::Unavailable(format!("no answer in {FETCH_TIMEOUT:?}")))??;
         let status = self.accept_status(response.into_inner()).await?;
-        let known = self.directory.get_membership();
-        if status.is_current && status.membership.get_number() < known.get_number() {
+        let known = self.directory.get_signed_membership();
+        // A stopped ledger needs it most, because it must not resume with a log that predates it.
+        if status.membership.get_number() < known.get_number() {
             let report = proto::MembershipReport { membership: crate::encode_bytes(&*known) };
             _ = timeout(FETCH_TIMEOUT, node.report_membership(report)).await;
         }

@@ -18,7 +18,9 @@ pub use audit::AuditStatus;
 pub use bucketlog_proof::migration::BucketCountsByRole;
 pub use client::LedgerClient;
 pub use feed::{FeedCursor, FeedEvent};
-pub use membership::{LedgerDirectory, MembershipChange, MembershipStatus, MembershipStore};
+pub use membership::{
+    GenesisLoader, GenesisSource, LedgerDirectory, MembershipChange, MembershipStatus, MembershipStore,
+};
 #[cfg(not(target_family = "wasm"))]
 pub use membership_file::MembershipFile;
 #[cfg(not(target_family = "wasm"))]

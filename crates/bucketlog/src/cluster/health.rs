@@ -23,6 +23,8 @@ pub enum Health {
     /// The provider serves, but some of its buckets are stuck.
     Degraded,
     Ready,
+    /// The ledger has removed the node, so there is nothing to wait for.
+    Retired,
 }
 
 impl Node {
@@ -44,6 +46,7 @@ impl Process {
             Ok(Ok(response)) if response.is_empty() => Health::Unreachable,
             Ok(Ok(response)) if response.starts_with("HTTP/1.0 200") => Health::Ready,
             Ok(Ok(response)) if response.contains("\ndegraded: ") => Health::Degraded,
+            Ok(Ok(response)) if response.contains(bucketlog_ledger::RETIREMENT) => Health::Retired,
             Ok(Ok(_)) => Health::NotReady,
             Ok(Err(_)) | Err(_) => Health::Unreachable,
         }

@@ -150,7 +150,8 @@ impl Cluster {
             can_be_ready &= ledger_node.name == process.name || self.get_pid(&ledger_node.name)?.is_some();
         }
         if !can_be_ready {
-            let healths = join_all(self.get_nodes(Role::Ledger).map(Node::check_health)).await;
+            let mut healths = join_all(self.get_nodes(Role::Ledger).map(Node::check_health)).await;
+            healths.retain(|health| *health != Health::Retired);
             can_be_ready = 2 * healths.iter().filter(|health| **health == Health::Ready).count() > healths.len();
         }
         // A relay is not ready before a provider has registered.

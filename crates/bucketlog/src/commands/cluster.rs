@@ -150,6 +150,7 @@ async fn get_state(cluster: &Cluster, process: &Process) -> Result<(Option<u32>,
     let Some(pid) = cluster.get_pid(&process.name)? else { return Ok((None, "stopped")) };
     let state = match process.check_health().await {
         Health::Ready => "ready",
+        Health::Retired => "retired",
         Health::Degraded => "degraded",
         Health::NotReady => "not_ready",
         Health::Unreachable => "unreachable",

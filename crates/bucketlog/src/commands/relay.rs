@@ -3,9 +3,11 @@
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Result;
 use bucketlog_relay::{IpNet, RelayConfig};
+use bucketlog_rpc::ledger::GenesisSource;
 use clap::Args;
 
 use crate::context::Context;
@@ -39,7 +41,9 @@ pub struct RelayOptions {
 }
 
 pub fn run_relay(context: &Context, options: RelayOptions) -> Result<()> {
+    let network_file = context.find_network_file()?;
     let config = RelayConfig {
+        genesis_source: Some(GenesisSource(Arc::new(move || bucketlog::files::load_genesis(&network_file).ok()))),
         listen_address: options.listen,
         http_address: options.http,
         directory: options.dir,

@@ -11,6 +11,8 @@ use bucketlog_ledger::LedgerConfig;
 use bucketlog_proof::{DirectVerifier, Genesis, SignatureVerifier, SigningKey};
 use bucketlog_provider::ProviderConfig;
 use bucketlog_relay::RelayConfig;
+use bucketlog_rpc::ledger::{GenesisLoader, GenesisSource};
+use serde::de::DeserializeOwned;
 
 pub use self::config::{KEY_FILE_NAME, NodeSetup, ProviderIdentity, Role, create_bootstrap_file, write_node_config};
 pub(crate) use self::process::PARENT_PID_VARIABLE;
@@ -23,14 +25,18 @@ pub fn run_ledger_node(config_file: &Path) -> Result<()> {
     prepare_process()?;
     let NodeSetup { mut config, key, genesis } = NodeSetup::<LedgerConfig>::load(config_file)?;
     config.bootstrap_file = Some(self::config::get_bootstrap_file(config_file));
-    let config_file = config_file.to_owned();
-    let load_genesis = Arc::new(move || Some(NodeSetup::<LedgerConfig>::load(&config_file).ok()?.genesis));
+    let load_genesis = create_genesis_loader::<LedgerConfig>(config_file);
     Ok(build_runtime(config.threads)?.block_on(bucketlog_ledger::run_ledger_with(
         config,
         key,
         genesis,
         load_genesis,
     ))?)
+}
+
+fn create_genesis_loader<Config: DeserializeOwned>(config_file: &Path) -> GenesisLoader {
+    let config_file = config_file.to_owned();
+    Arc::new(move || Some(NodeSetup::<Config>::load(&config_file).ok()?.genesis))
 }
 
 /// Runs a relay until SIGTERM. Call it from the main thread, outside any runtime.
@@ -52,7 +58,8 @@ pub fn run_provider_node_with<F: Future<Output = Result<()>>>(
     run_provider: impl FnOnce(ProviderConfig, SigningKey, Genesis) -> F,
 ) -> Result<()> {
     prepare_process()?;
-    let NodeSetup { config, key, genesis } = NodeSetup::<ProviderConfig>::load(config_file)?;
+    let NodeSetup { mut config, key, genesis } = NodeSetup::<ProviderConfig>::load(config_file)?;
+    config.genesis_source = Some(GenesisSource(create_genesis_loader::<ProviderConfig>(config_file)));
     check_public_address(&config.advertised_address)
         .with_context(|| format!("invalid advertised_address in {}", config_file.display()))?;
     let certificate = config.operator.to_signed_digest(&genesis.network_id(), &key.public_key());

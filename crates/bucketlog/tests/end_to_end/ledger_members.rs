@@ -1,5 +1,8 @@
 //! The runbook's changes of the ledger's nodes.
 
+mod addresses;
+mod old_disks;
+
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::net::SocketAddr;

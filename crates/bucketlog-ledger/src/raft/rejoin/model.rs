@@ -1,10 +1,10 @@
-//! An exhaustive check of the rejoin rules on a model of Raft whose nodes restart with old disks, also during a change of
+//! An exhaustive check of the rejoin rules on a model of Raft whose nodes restart with old disks, also during changes of
 //! the nodes.
 //!
 //! A request is handled in one step while its sender still has the role in which it sent it. The sender keeps the
 //! answer, and may count it long after the receiver has forgotten it. An old disk is any prefix of the node's log, with
 //! the lowest vote that fits it. At most a minority of each configuration that Raft may still need has an old disk and
-//! has not caught up.
+//! has not caught up. Its genesis file has the latest committed configuration, for which the change's last roster stands.
 
 use stateright::{Checker, Model, Property};
 
@@ -14,11 +14,12 @@ use crate::raft::roster::{NodeSet, Roles};
 use crate::raft::types::{LogId, Vote};
 
 const SAFETY: &str = "no committed entry is lost or replaced";
+const LIVENESS: &str = "with all nodes running, a leader can be elected";
 
 #[derive(Clone, Copy, Debug)]
 struct Cluster {
-    /// The voters before and after the change. Node 0 leads first.
-    configurations: [&'static [u8]; 2],
+    /// The voters at the start and after each change. Node 0 leads first.
+    configurations: &'static [&'static [u8]],
     /// The stage that all nodes have applied at the start.
     initial_stage: Stage,
     max_election_count: u8,
@@ -28,7 +29,7 @@ struct Cluster {
     mutation: Option<Mutation>,
 }
 
-/// Names a roster.
+/// Names a roster of one change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Stage {
     Old,
@@ -39,7 +40,7 @@ enum Stage {
     New,
 }
 
-/// A weakened use of the rules, each of which must violate [`SAFETY`].
+/// A weakened use of the rules, each of which must violate [`SAFETY`], or else [`LIVENESS`].
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Mutation {
     /// A survey omits one node without an operator's assertion.
@@ -60,6 +61,10 @@ enum Mutation {
     /// A leader appends the roster that removes it.
     RemoveLeader,
     SkipJointConsensus,
+    /// A survey accepts a highest log that predates a known configuration.
+    IgnoreConfiguration,
+    /// A learner's log raises the bound, which violates [`LIVENESS`].
+    CountLearnerLog,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -83,6 +88,8 @@ struct Node {
     /// The log's length up to the last roster that the node knows to be committed.
     applied_length: usize,
     has_old_disk: bool,
+    /// The configuration in its genesis file.
+    file_number: usize,
     role: Role,
 }
 
@@ -149,8 +156,13 @@ fn count_to_last_roster(log: &[Entry]) -> usize {
     log.iter().rposition(|(_, stage)| stage.is_some()).map_or(0, |position| position + 1)
 }
 
+/// Returns the stage of the change that follows the last complete one.
 fn get_stage(log: &[Entry]) -> Stage {
-    log.iter().rev().find_map(|(_, stage)| *stage).unwrap_or(Stage::Old)
+    log.iter().rev().find_map(|(_, stage)| *stage).filter(|stage| *stage != Stage::New).unwrap_or(Stage::Old)
+}
+
+fn count_changes(log: &[Entry]) -> usize {
+    log.iter().filter(|(_, stage)| *stage == Some(Stage::New)).count()
 }
 
 impl Cluster {
@@ -158,8 +170,13 @@ impl Cluster {
         self.mutation == Some(mutation)
     }
 
-    fn get_roles(&self, stage: Stage) -> Roles {
-        let [old, new] = self.configurations.map(|nodes| NodeSet::from_iter(nodes.iter().copied()));
+    fn get_nodes(&self, number: usize) -> NodeSet {
+        self.configurations[number.min(self.configurations.len() - 1)].iter().copied().collect()
+    }
+
+    /// Returns the roles of `stage` in the change that follows configuration `number`.
+    fn get_roles(&self, number: usize, stage: Stage) -> Roles {
+        let [old, new] = [number, number + 1].map(|number| self.get_nodes(number));
         match stage {
             Stage::Old | Stage::Cancelled => Roles { voters: [old; 2], nodes: old },
             Stage::Learner => Roles { voters: [old; 2], nodes: old.union(new) },
@@ -168,11 +185,15 @@ impl Cluster {
         }
     }
 
-    fn list_next_stages(&self, stage: Stage) -> &'static [Stage] {
-        let has_learner = self.get_roles(Stage::Learner) != self.get_roles(Stage::Old);
-        match stage {
-            _ if self.configurations[0] == self.configurations[1] => &[],
-            Stage::Old if has_learner => &[Stage::Learner],
+    fn get_logged_roles(&self, log: &[Entry]) -> Roles {
+        self.get_roles(count_changes(log), get_stage(log))
+    }
+
+    fn list_next_stages(&self, log: &[Entry]) -> &'static [Stage] {
+        let [old, learner] = [Stage::Old, Stage::Learner].map(|stage| self.get_roles(count_changes(log), stage));
+        match get_stage(log) {
+            _ if count_changes(log) + 1 == self.configurations.len() => &[],
+            Stage::Old if learner != old => &[Stage::Learner],
             Stage::Old => &[Stage::Joint],
             Stage::Learner if self.has_mutation(Mutation::SkipJointConsensus) => &[Stage::New],
             Stage::Learner => &[Stage::Joint, Stage::Cancelled],
@@ -183,11 +204,11 @@ impl Cluster {
 
     /// The flags, which only make a node wait longer, are unset: safety must not depend on them.
     fn create_report(&self, node: &Node) -> NodeReport {
-        let stages = node.log.iter().filter_map(|(id, stage)| Some((*id, (*stage)?)));
-        let mut rosters: Vec<_> = std::iter::once((LogId::default(), Stage::Old))
-            .chain(stages)
-            .filter(|(id, _)| id.index >= node.applied_length as u64)
-            .map(|(id, stage)| (id, self.get_roles(stage)))
+        let ids = node.log.iter().filter(|(_, stage)| stage.is_some()).map(|(id, _)| *id);
+        let mut rosters: Vec<_> = std::iter::once(LogId::default())
+            .chain(ids)
+            .filter(|id| id.index >= node.applied_length as u64)
+            .map(|id| (id, self.get_logged_roles(&node.log[..id.index as usize])))
             .collect();
         if self.has_mutation(Mutation::OmitLeavingNode) {
             rosters.drain(..rosters.len() - 1);
@@ -195,13 +216,37 @@ impl Cluster {
         if self.has_mutation(Mutation::OmitLearner) {
             rosters.iter_mut().for_each(|(_, roles)| roles.nodes = roles.get_all_voters());
         }
+        // The known configuration also corrects an old roster, which would hide the other mutations.
+        let number = match self.mutation {
+            Some(Mutation::IgnoreConfiguration | Mutation::TrustOwnRoster) => 0,
+            _ => node.file_number.max(count_changes(&node.log[..node.applied_length])),
+        };
         NodeReport {
             boot_id: node.boot_id,
             vote: node.vote,
             last_id: node.get_last_id(),
             rosters,
+            membership_number: number as u32,
+            membership_nodes: self.get_nodes(number),
+            certified_number: count_changes(&node.log) as u32,
             ..NodeReport::default()
         }
+    }
+
+    /// Returns true if a survey of all nodes gives a bound under which a quorum votes for one of them.
+    fn can_elect_leader(&self, state: &State) -> bool {
+        let reports = Reports((0..).zip(state.nodes.iter().map(|node| self.create_report(node))).collect());
+        let Ok(mut bound) = Survey::from_reports(&reports).and_then(|survey| survey.derive_bound(&reports)) else {
+            return false;
+        };
+        if self.has_mutation(Mutation::CountLearnerLog) {
+            bound.last_id = state.nodes.iter().map(Node::get_last_id).max().unwrap_or_default();
+        }
+        (0..).zip(&state.nodes).any(|(index, candidate)| {
+            let (roles, last_id) = (self.get_logged_roles(&candidate.log), candidate.get_last_id());
+            let grants = reports.get_required_nodes().iter().filter(|voter| reports.0[voter].last_id <= last_id);
+            roles.get_all_voters().contains(index) && bound.allows_vote(last_id) && roles.is_quorum(grants.collect())
+        })
     }
 
     fn start_raft(&self, node: &mut Node, bound: PromiseBound) {
@@ -227,7 +272,7 @@ impl Cluster {
         let candidate = &mut state.nodes[node];
         let Role::Candidate(grants) = &mut candidate.role else { return None };
         *grants = grants.union(NodeSet::from_iter([peer as u8]));
-        if self.get_roles(get_stage(&candidate.log)).is_quorum(*grants) {
+        if self.get_logged_roles(&candidate.log).is_quorum(*grants) {
             let mut lengths = vec![0; node_count];
             lengths[node] = candidate.log.len();
             (candidate.role, candidate.vote.is_committed) = (Role::Leader(lengths), true);
@@ -240,7 +285,7 @@ impl Cluster {
     /// Returns the length that `leader` has committed in its own term, or 0.
     fn get_commit_length(&self, leader: &Node) -> usize {
         let (Role::Leader(lengths), vote) = (&leader.role, leader.vote) else { return 0 };
-        let roles = self.get_roles(get_stage(&leader.log));
+        let roles = self.get_logged_roles(&leader.log);
         let is_committed = |(id, _): &Entry| {
             let holders = (0..).zip(lengths).filter(|(_, length)| **length as u64 >= id.index).map(|(index, _)| index);
             (id.term, id.leader) == (vote.term, vote.candidate) && roles.is_quorum(holders.collect())
@@ -281,6 +326,7 @@ impl Cluster {
         }
         if let Some(length) = old_length {
             restarted.log.truncate(length);
+            restarted.file_number = count_changes(&state.committed);
             (restarted.vote, restarted.has_old_disk) = (PromiseBound::from_barrier(restarted.get_last_id()).vote, true);
         }
         restarted.applied_length =
@@ -288,7 +334,8 @@ impl Cluster {
         (restarted.role, restarted.boot_id) = (Role::Starting, restarted.boot_id + 1);
         let old_nodes = (0..).zip(&state.nodes).filter(|(_, node)| node.has_old_disk).map(|(index, _)| index).collect();
         let stage = get_stage(&state.committed);
-        let roles = self.get_roles(if matches!(stage, Stage::New | Stage::Cancelled) { stage } else { Stage::Joint });
+        let roles = self
+            .get_roles(count_changes(&state.committed), if stage == Stage::Cancelled { stage } else { Stage::Joint });
         (!roles.voters.iter().any(|voters| voters.has_majority_in(old_nodes))).then_some(())
     }
 
@@ -313,7 +360,7 @@ impl Cluster {
         }
         match survey.derive_bound(reports) {
             Ok(bound) if reports.get_required_nodes().contains(node as u8) => self.start_raft(surveyor, bound),
-            _ if reports.0.len() == boot_ids.len() => surveyor.role = Role::Starting,
+            _ if reports.0.len() == boot_ids.len() || peer == node => surveyor.role = Role::Starting,
             _ => {}
         }
         Some(())
@@ -321,8 +368,9 @@ impl Cluster {
 
     fn list_leader_actions(&self, state: &State, node: usize, lengths: &[usize], actions: &mut Vec<Action>) {
         let leader = &state.nodes[node];
-        let stage = get_stage(&leader.log);
-        for peer in self.get_roles(stage).nodes.union(NodeSet::from_iter([node as u8])).iter().map(usize::from) {
+        for peer in
+            self.get_logged_roles(&leader.log).nodes.union(NodeSet::from_iter([node as u8])).iter().map(usize::from)
+        {
             actions.extend((lengths[peer] + 1..=leader.log.len()).map(|length| Action::Replicate {
                 node,
                 peer,
@@ -334,9 +382,10 @@ impl Cluster {
         }
         if self.get_commit_length(leader) >= count_to_last_roster(&leader.log).max(1) {
             let is_allowed = |stage: &&Stage| {
-                may_append_roster(&self.get_roles(**stage), node as u8) || self.has_mutation(Mutation::RemoveLeader)
+                may_append_roster(&self.get_roles(count_changes(&leader.log), **stage), node as u8)
+                    || self.has_mutation(Mutation::RemoveLeader)
             };
-            let stages = self.list_next_stages(stage).iter().filter(is_allowed);
+            let stages = self.list_next_stages(&leader.log).iter().filter(is_allowed);
             actions.extend(stages.map(|stage| Action::Propose { node, stage: Some(*stage) }));
         }
     }
@@ -349,13 +398,21 @@ impl Model for Cluster {
     /// Node 0 has just been elected, or has committed the roster of `initial_stage` on all nodes.
     fn init_states(&self) -> Vec<State> {
         let vote = Vote { term: 1, candidate: 0, is_committed: true };
-        let mut follower =
-            Node { boot_id: 0, vote, log: Vec::new(), applied_length: 0, has_old_disk: false, role: Role::Follower };
+        let mut follower = Node {
+            boot_id: 0,
+            vote,
+            log: Vec::new(),
+            applied_length: 0,
+            has_old_disk: false,
+            file_number: 0,
+            role: Role::Follower,
+        };
         if self.initial_stage != Stage::Old {
             follower.append_entry(Some(self.initial_stage));
             follower.apply_entries(1);
         }
-        let (node_count, committed) = (self.get_roles(Stage::Joint).nodes.len(), follower.log.clone());
+        let all_nodes: NodeSet = self.configurations.concat().into_iter().collect();
+        let (node_count, committed) = (all_nodes.len(), follower.log.clone());
         let mut nodes = vec![follower; node_count];
         nodes[0].role = Role::Leader(vec![committed.len(); node_count]);
         if committed.is_empty() {
@@ -366,7 +423,7 @@ impl Model for Cluster {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for (node, Node { role, log, .. }) in state.nodes.iter().enumerate() {
-            let voters = self.get_roles(get_stage(log)).get_all_voters();
+            let voters = self.get_logged_roles(log).get_all_voters();
             if state.restart_count < self.max_restart_count {
                 let old_lengths = (0..=log.len()).map(Some).chain([None]);
                 actions.extend(old_lengths.map(|old_length| Action::Restart { node, old_length }));
@@ -390,6 +447,8 @@ impl Model for Cluster {
                         .map(|peer| Action::RequestReport { node, peer }),
                 ),
                 Role::Starting => {
+                    // A survey may complete without any other node's report.
+                    actions.push(Action::RequestReport { node, peer: node });
                     for peer in peers.filter(|peer| *peer != node) {
                         actions.push(Action::RequestReport { node, peer });
                         if matches!(state.nodes[peer].role, Role::Leader(_)) {
@@ -428,6 +487,7 @@ impl Model for Cluster {
             }
             Action::ReceiveBarrier { node } => {
                 let Role::AwaitingBarrier(id) = state.nodes[node].role else { return None };
+                state.is_violated |= PromiseBound::from_barrier(id).precedes_log(state.nodes[node].get_last_id());
                 self.start_raft(&mut state.nodes[node], PromiseBound::from_barrier(id));
             }
             Action::RequestReport { node, peer } => self.request_report(&mut state, node, peer)?,
@@ -442,12 +502,14 @@ impl Model for Cluster {
 
     fn properties(&self) -> Vec<Property<Self>> {
         let mut properties = vec![Property::always(SAFETY, |_, state: &State| !state.is_violated)];
+        if matches!(self.mutation, None | Some(Mutation::CountLearnerLog)) {
+            properties.push(Property::always(LIVENESS, Self::can_elect_leader));
+        }
         if self.mutation.is_none() {
             properties.push(Property::sometimes(
                 "a restarted node leads, and commits after any change",
                 |cluster: &Self, state: &State| {
-                    let is_complete = cluster.list_next_stages(get_stage(&state.committed)).is_empty()
-                        && get_stage(&state.committed) != Stage::Cancelled;
+                    let is_complete = count_changes(&state.committed) + 1 == cluster.configurations.len();
                     is_complete
                         && state.committed.last().is_some_and(|(id, _)| {
                             let node = &state.nodes[usize::from(id.leader)];
@@ -461,12 +523,12 @@ impl Model for Cluster {
 }
 
 fn build_cluster(node_count: usize, max_election_count: u8, max_restart_count: u8) -> Cluster {
-    let nodes = &[0, 1, 2, 3, 4][..node_count];
-    build_change([nodes; 2], Stage::Old, max_election_count, max_restart_count)
+    const CONFIGURATIONS: [&[u8]; 3] = [&[0, 1, 2], &[0, 1, 2, 3], &[0, 1, 2, 3, 4]];
+    build_change(&CONFIGURATIONS[node_count - 3..][..1], Stage::Old, max_election_count, max_restart_count)
 }
 
 fn build_change(
-    configurations: [&'static [u8]; 2],
+    configurations: &'static [&'static [u8]],
     initial_stage: Stage,
     max_election_count: u8,
     max_restart_count: u8,
@@ -518,7 +580,7 @@ fn each_mutation_loses_a_committed_entry() {
 }
 
 /// Node 0 leads, so it must hand over first in the changes that remove it.
-const REPLACEMENTS: [[&[u8]; 2]; 2] = [[&[0, 1, 2], &[0, 1, 3]], [&[0, 1, 2], &[1, 2, 3]]];
+const REPLACEMENTS: [&[&[u8]]; 2] = [&[&[0, 1, 2], &[0, 1, 3]], &[&[0, 1, 2], &[1, 2, 3]]];
 
 #[test]
 fn no_schedule_of_a_change_loses_a_committed_entry() {
@@ -526,12 +588,12 @@ fn no_schedule_of_a_change_loses_a_committed_entry() {
         .map(|configurations| build_change(configurations, Stage::Joint, 1, 1))
         .into_iter()
         .for_each(check_safety);
-    let cases: [([&[u8]; 2], u8); 5] = [
-        ([&[0, 1, 2], &[0, 1]], 1),
-        ([&[0, 1, 2], &[1, 2]], 1),
-        ([&[0, 1], &[0, 1, 2]], 1),
-        ([&[0], &[0, 1]], 2),
-        ([&[0], &[1]], 2),
+    let cases: [(&[&[u8]], u8); 5] = [
+        (&[&[0, 1, 2], &[0, 1]], 1),
+        (&[&[0, 1, 2], &[1, 2]], 1),
+        (&[&[0, 1], &[0, 1, 2]], 1),
+        (&[&[0], &[0, 1]], 2),
+        (&[&[0], &[1]], 2),
     ];
     cases
         .into_iter()
@@ -541,11 +603,28 @@ fn no_schedule_of_a_change_loses_a_committed_entry() {
 #[test]
 fn each_mutation_of_a_change_loses_a_committed_entry() {
     let cases = [
-        (Mutation::TrustOwnRoster, build_change([&[0, 1], &[0, 1, 2]], Stage::Old, 1, 1)),
+        (Mutation::TrustOwnRoster, build_change(&[&[0, 1], &[0, 1, 2]], Stage::Old, 1, 1)),
         (Mutation::OmitLeavingNode, build_change(REPLACEMENTS[0], Stage::Joint, 1, 1)),
         (Mutation::SkipJointConsensus, build_change(REPLACEMENTS[0], Stage::Learner, 1, 1)),
     ];
     cases.into_iter().for_each(check_mutation);
+}
+
+/// An old disk can predate both changes.
+#[test]
+fn consecutive_changes_lose_a_committed_entry_only_if_a_survey_ignores_the_known_configuration() {
+    let growth = build_change(&[&[0], &[0, 1], &[0, 1, 2]], Stage::Old, 1, 1);
+    check_safety(growth);
+    check_safety(build_change(&[&[0], &[0, 1], &[1, 2]], Stage::Old, 1, 1));
+    check_mutation((Mutation::IgnoreConfiguration, growth));
+}
+
+#[test]
+fn bound_from_a_learners_log_prevents_every_election() {
+    let cluster = build_change(REPLACEMENTS[0], Stage::Learner, 1, 1);
+    let checker = Cluster { mutation: Some(Mutation::CountLearnerLog), ..cluster }.checker();
+    let checker = checker.finish_when(stateright::HasDiscoveries::AnyFailures).spawn_bfs().join();
+    assert!(checker.discovery(LIVENESS).is_some());
 }
 
 #[test]
