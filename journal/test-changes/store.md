@@ -27,3 +27,9 @@ the flush thread to write one. It now does. The assertions are unchanged.
 
 A model-run check compared the tests of the read-only start with those of release 0.3. They are as strict or stricter. `first_segment_moves_to_the_emptiest_disk_once_that_is_enabled` also
 restored `data_directory` and expected no loss; `old_data_directory_is_current_if_the_extra_directory_has_every_later_segment` has that case. The change of the racing test only adds a wait to its setup, as its diff confirms. The section on the index's tables was judged from its description only.
+
+## Durable checks
+
+- `bulk::old_copy_of_the_data_directory_is_detected_and_deletes_no_later_segment` expected foreign segments to be removable as soon as the lost state was acknowledged, which is
+  [a bug](../bugs/old-data-directory-deletes-both-copies.md). It now requires that they are not, runs the checks, and continues as before.
+- `compaction::superseded_metadata_is_reclaimed` compares all metadata. It now leaves out the one key `store/pending-checks`, which every store writes.

@@ -79,13 +79,17 @@ pub(crate) async fn activate_store(
     };
     let time = LedgerTime::new(get_unix_ms().saturating_add_signed(clock_offset_ms));
     let task_store = store.clone();
-    run_blocking(move || {
+    let needs_rebuild = run_blocking(move || {
         if is_rolled_back {
             task_store.report_lost_state()?;
         }
-        task_store.activate(has_consent).map_err(convert_open_error)
+        let needs_rebuild = task_store.needs_index_rebuild();
+        task_store.activate(has_consent).map(|()| needs_rebuild).map_err(convert_open_error)
     })
     .await?;
+    if needs_rebuild {
+        return Err(SessionError::Unconfirmed("the index is older than the segments on the bulk disks".into()));
+    }
     let incarnation = match incarnation {
         // The activation itself can find damage.
         Some(_) if store.has_lost_state() => return Err(SessionError::Unconfirmed("the disk has lost state".into())),

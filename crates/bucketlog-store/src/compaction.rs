@@ -112,7 +112,7 @@ impl Shared {
             [start, last_start].map(|start| journal.segments.find_next_start(start).expect("a later segment exists"));
         // A file that is missing or has no intact table is left as it is, until it is repaired.
         let is_damaged = |start| {
-            !self.is_repaired(start)
+            !self.is_repaired(&(start..start + 1))
                 && journal.segments.open_reader(start).is_err_and(|error| is_data_unreadable(&error))
         };
         let is_readable = |positions: &Range<u64>| {
@@ -145,9 +145,11 @@ impl Shared {
         let result = self.copy_needed_records(positions.clone(), writer, is_urgent).and_then(|file_bytes| {
             // The deletions and checkpoints that made records unnecessary must survive a power loss.
             journal.block_until_durable(journal.get_end())?;
+            let check_lock = self.damage.check_lock.lock();
             journal.segments.install_compacted(positions.clone(), disk_index, file_bytes)?;
+            self.handle_compaction(positions.clone());
+            drop(check_lock);
             journal.segments.write_compacted_parity(&positions);
-            self.handle_compaction(positions);
             self.journal_compactor.written_bytes.fetch_add(file_bytes, Ordering::Relaxed);
             Ok(file_bytes)
         });
@@ -181,6 +183,7 @@ impl Shared {
                     (location.position, retention.retain_record(kind, location.position, body)?)
                 }
                 ScanItem::DamagedEntries { range, prefix } => {
+                    self.report_damage(range.clone());
                     (range.start, retention.retain_damaged_entry(range.start, prefix)?)
                 }
                 // A later replay must find the gap too, and needs its bytes to attribute it to a bucket.
@@ -191,12 +194,16 @@ impl Shared {
                     let bytes = if is_examined { self.journal.read_bytes(location)? } else { None };
                     return Ok(writer.append_bytes(range.start - start, bytes.as_deref().unwrap_or(&[0xff]))?);
                 }
-                ScanItem::Unreadable { range, error, .. } if !self.is_repaired(range.start) => return Err(error.into()),
-                ScanItem::Unreadable { has_only_entries: false, error, .. } => return Err(error.into()),
-                ScanItem::Restored { range, may_be_intact: true, .. } if !self.is_repaired(range.start) => {
-                    return Err(
-                        std::io::Error::other(format!("journal positions {range:?} wait for their repair")).into()
-                    );
+                ScanItem::Unreadable { range, has_only_entries, error }
+                    if !has_only_entries || !self.is_repaired(&range) =>
+                {
+                    self.report_unrepaired_damage(range);
+                    return Err(error.into());
+                }
+                ScanItem::Restored { range, may_be_intact, .. } if !self.is_repaired(&range) => {
+                    self.report_unrepaired_damage(range.clone());
+                    let message = format!("journal positions {range:?} wait for their repair");
+                    return if may_be_intact { Err(std::io::Error::other(message).into()) } else { Ok(()) };
                 }
                 ScanItem::Unreadable { .. } | ScanItem::Restored { .. } | ScanItem::Compacted => return Ok(()),
             };

@@ -23,8 +23,10 @@ pub(crate) enum Marker {
     LostState,
     /// The same, for records of one bucket only.
     LostBucket(BucketId),
-    /// The journal was restored from its footers, and may lack the blobs that had not moved.
+    /// The journal was restored from its footers, and has not yet stored the request to check all of its entries.
     RestoredJournal,
+    /// The same for a journal that is older than the files on its bulk disks.
+    UncheckedJournal,
     /// The index on disk must be discarded.
     RebuildIndex,
 }
@@ -35,6 +37,7 @@ impl Marker {
             Self::LostState => "lost-state".to_owned(),
             Self::LostBucket(bucket) => format!("{LOST_BUCKET_PREFIX}{bucket}"),
             Self::RestoredJournal => "restored-journal".to_owned(),
+            Self::UncheckedJournal => "unchecked-journal".to_owned(),
             Self::RebuildIndex => "rebuild-index".to_owned(),
         }
     }
@@ -42,7 +45,7 @@ impl Marker {
     fn from_name(name: &str) -> Option<Self> {
         match name.strip_prefix(LOST_BUCKET_PREFIX) {
             Some(bucket) => bucket.parse().ok().map(Self::LostBucket),
-            None => [Self::LostState, Self::RestoredJournal, Self::RebuildIndex]
+            None => [Self::LostState, Self::RestoredJournal, Self::UncheckedJournal, Self::RebuildIndex]
                 .into_iter()
                 .find(|marker| marker.to_name() == name),
         }

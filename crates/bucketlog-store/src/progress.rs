@@ -83,7 +83,16 @@ pub(crate) fn is_data_unreadable(error: &io::Error) -> bool {
 /// Returns true for the error of both a bad sector and an unreachable disk. The caller may use another copy of the data,
 /// but must not discard this one.
 pub(crate) fn is_device_error(error: &io::Error) -> bool {
-    error.raw_os_error() == Some(nix::libc::EIO)
+    use nix::libc;
+    // With direct I/O, Linux reports the block layer's status: ENODATA is a medium error, and EILSEQ a failed integrity check.
+    match error.raw_os_error() {
+        Some(libc::EIO | libc::ENODATA | libc::EILSEQ | libc::ENOLINK | libc::ENODEV | libc::ENXIO | libc::EBADMSG) => {
+            true
+        }
+        #[cfg(target_os = "linux")]
+        Some(libc::EREMOTEIO | libc::EBADE | libc::EUCLEAN) => true,
+        _ => false,
+    }
 }
 
 /// Returns `None` if the data of `result` is damaged or absent, and an error if reading it failed.

@@ -21,7 +21,7 @@ use crate::journal::restoration::{decode_or_restore, scan_history};
 use crate::journal::scan::{ScanItem, sync_tail};
 use crate::journal::segments::Segments;
 use crate::loss::DamagedRecord;
-use crate::pack::{PackRecord, PackReference};
+use crate::pack::{Pack, PackRecord, PackReference};
 use crate::progress::is_data_unreadable;
 use crate::record::{RepairRecord, UpdateRecord};
 use crate::replay_analysis::ReplayAnalysis;
@@ -165,11 +165,14 @@ fn replay_journal<'a>(
             Ok(())
         },
     )?;
-    if recovery.discard_foreign_footers() && segments.footers.take_is_used() {
-        if start > 0 && recovery.end == start {
-            directory.set_marker(Marker::LostState)?;
+    if recovery.discard_foreign_footers() {
+        directory.set_marker(Marker::UncheckedJournal)?;
+        if segments.footers.take_is_used() {
+            if start > 0 && recovery.end == start {
+                directory.set_marker(Marker::LostState)?;
+            }
+            return Err(StorageError::Damaged("a footer belongs to another history of the journal".into()));
         }
-        return Err(StorageError::Damaged("a footer belongs to another history of the journal".into()));
     }
     if start == 0 && recovery.find_unsigned_logs(truncations)? {
         return Err(StorageError::Damaged("a log ends with a checkpoint whose signatures are lost".into()));
@@ -185,7 +188,7 @@ fn replay_journal<'a>(
         if range.start < start && !is_covered && !contains_gap(&known_gaps, &range) {
             return Err(StorageError::Damaged("a segment before the index's end is missing or truncated".into()));
         }
-        recovery.damaged_ranges.extend(is_covered.then_some(range));
+        recovery.damaged_ranges.extend(segments.footers.overlaps_range(&range).then_some(range));
     }
     let mut effect = recovery.attribute_gaps(&gaps)?;
     // If the lost update deleted a log, the index still has that log.
@@ -205,6 +208,12 @@ fn replay_journal<'a>(
     if start > 0 && (has_truncation || (segments.has_compacted() && may_lack_replacement)) {
         // If a pack or a run is lost or abandoned, the flushed rows point to records that compaction has removed since.
         return Err(StorageError::Damaged("a record after the index's end is lost".into()));
+    }
+    let may_be_old =
+        [Marker::LostState, Marker::UncheckedJournal].into_iter().any(|marker| directory.has_marker(marker));
+    if start > 0 && may_be_old && segments.has_spilled() {
+        // The flushed rows may point to records that a later history has removed.
+        return Err(StorageError::Damaged("another history may have compacted the segments on the bulk disks".into()));
     }
     *recovery.state.unflushed_bytes.get_mut() = recovery.count_row_bytes();
     Ok(recovery)
@@ -405,10 +414,12 @@ impl Recovery<'_> {
     /// Applies `record` unless the log lacks its entries, for which an earlier gap or a deleted log is the reason.
     fn replay_pack(&mut self, record: &PackRecord, location: Location) -> Result<(), StorageError> {
         let (bucket_key, sequences) = (self.hasher.hash_bucket(&record.bucket), record.get_sequences());
-        let Some(head) = self.state.load_head(&self.tree, bucket_key, record.bucket)? else { return Ok(()) };
-        if head.prefix.log_start == record.log_start
-            && head.end.frontier.size() >= sequences.end
+        let head = self.state.load_head(&self.tree, bucket_key, record.bucket)?;
+        if head.is_some_and(|head| head.prefix.log_start == record.log_start)
             && !self.analysis.is_abandoned(&record.bucket, location.position, sequences.end)
+            // A run may have replaced the pack's last updates, and so its reference.
+            && let Some(head) = self.skip_runs(record.bucket, sequences.end)?
+            && head.end.frontier.size() >= sequences.end
         {
             let log_key = head.prefix.get_log_key(bucket_key);
             let mut rows = self.state.read_entry_rows(&self.tree, log_key, sequences)?;
@@ -419,13 +430,22 @@ impl Recovery<'_> {
         Ok(())
     }
 
+    /// Appends the entries of `pack`, which is at `location`, that follow `head`.
+    pub fn append_pack(&mut self, head: Head<'_>, pack: &Pack, location: Location) -> Result<(), StorageError> {
+        // Compaction may have packed updates that it had restored from a footer.
+        if pack.record.get_last_checkpoint().is_some_and(|signed| !has_signatures(signed)) {
+            self.unsigned_buckets.insert(pack.record.bucket);
+        }
+        let bucket_key = self.hasher.hash_bucket(&pack.record.bucket);
+        self.state.append_pack((&self.tree, self.segments), bucket_key, head, pack, location)
+    }
+
     /// Appends the rest of a pack, if `reference`, which is at `position`, continues the bucket's state.
     pub fn replay_pack_reference(&mut self, reference: PackReference, position: u64) -> Result<(), StorageError> {
         let PackReference { bucket, previous_size, previous_round, pack: location } = reference;
         if self.analysis.is_abandoned(&bucket, position, previous_size.0.saturating_add(1)) {
             return Ok(());
         }
-        let bucket_key = self.hasher.hash_bucket(&bucket);
         let head = self.skip_runs(bucket, previous_size.0)?;
         let Some(head) = head.filter(|head| head.is_followed_by(previous_size.0, previous_round.0)) else {
             return Ok(());
@@ -436,7 +456,7 @@ impl Recovery<'_> {
             && record.get_sequences().contains(&size)
             && let Some(pack) = record.unpack(location)
         {
-            return self.state.append_pack((&self.tree, self.segments), bucket_key, head, &pack, location);
+            return self.append_pack(head, &pack, location);
         }
         // A run may have replaced the pack.
         let head = self.skip_runs(bucket, previous_size.0.saturating_add(1))?;

@@ -76,8 +76,7 @@ impl Recovery<'_> {
             {
                 self.replay_run(record, location)?;
             } else if let Some(((pack, location), head)) = self.load_pack(&bucket, log_start, log_size)?.zip(head) {
-                let bucket_key = self.hasher.hash_bucket(&bucket);
-                self.state.append_pack((&self.tree, self.segments), bucket_key, head, &pack, location)?;
+                self.append_pack(head, &pack, location)?;
             }
         }
     }

@@ -84,8 +84,10 @@ impl Store {
         let identity = DiskIdentity::select(&config, &directory, file_identity, &disks, &files)?;
         let listing = Listing::new(&disks, &files, identity.get_frame_seed())?;
         for conflict in &listing.conflicts {
-            let markers = conflict.is_loss.then_some(Marker::LostState).into_iter().chain([Marker::RebuildIndex]);
-            markers.into_iter().try_for_each(|marker| directory.set_marker(marker))?;
+            let markers = conflict.is_loss.then_some(Marker::LostState).into_iter();
+            markers
+                .chain([Marker::UncheckedJournal, Marker::RebuildIndex])
+                .try_for_each(|marker| directory.set_marker(marker))?;
         }
         let mut segments = Segments::new(disks, &listing.live_files);
         segments.footers = Footers::list(segments.disks().iter().map(|disk| &disk.root), identity.get_frame_seed());
@@ -120,8 +122,8 @@ impl Store {
         let store = Self::new(Shared::new(config, directory, journal, tree, state, boot_id), Some(activation));
         store.shared.attach_bulk_disks(&disk_ids);
         store.shared.add_truncations(&[&truncated_buckets[..], &unknown_buckets].concat(), end)?;
+        store.shared.load_pending_checks()?;
         damaged_ranges.into_iter().chain(gaps.clone()).for_each(|range| store.shared.report_damage(range));
-        store.shared.report_unmoved_ranges();
         store.shared.add_known_gaps(gaps)?;
         truncated_buckets.iter().try_for_each(|(bucket, _)| store.record_truncation(bucket))?;
         store.drop_damaged_pending()?;
@@ -136,6 +138,18 @@ impl Store {
     /// Fails if [`Self::activate`] needs consent, because a segment is incomplete or two overlap.
     pub fn check_journal(&self) -> Result<(), OpenError> {
         self.workers.activation.lock().as_ref().map_or(Ok(()), |activation| activation.check_journal(&self.shared))
+    }
+
+    /// Returns true if the store is read-only, and must be opened again once [`Self::activate`] has made its lost state durable.
+    ///
+    /// If the data directory is an old copy, its index may point to records that a later history has removed from a bulk disk.
+    pub fn needs_index_rebuild(&self) -> bool {
+        let has_stored_index = self.workers.activation.lock().as_ref().is_some_and(|pending| pending.has_stored_index);
+        let Shared { directory, journal, state, .. } = &*self.shared;
+        has_stored_index
+            && state.flushed_position.load(Ordering::Relaxed) > 0
+            && directory.has_marker(Marker::LostState)
+            && journal.segments.has_spilled()
     }
 
     /// Fails if the path of a disk leads to another directory than at the start, as after a mount. Blocks.
@@ -163,7 +177,7 @@ impl Store {
             });
         }
         drop(activation);
-        result.and_then(|()| Ok(self.sync_journal()?))
+        result.and_then(|()| Ok(self.commit_pending_checks()?))
     }
 
     /// After a crash between any two steps, the next start finds the same losses.

@@ -158,8 +158,9 @@ impl Store {
         Ok(self.shared.directory.set_marker(Marker::LostState)?)
     }
 
-    /// Syncs the journal, then durably clears [`Self::has_lost_state`]. Blocks.
+    /// Durably requests a check of the whole journal, then durably clears [`Self::has_lost_state`]. Blocks.
     pub fn acknowledge_lost_state(&self) -> Result<(), StorageError> {
+        self.shared.request_full_check()?;
         self.sync_journal()?;
         // Damage that is found while the store is open is attributed by the next start, so no new marker can appear.
         Ok(self.shared.directory.clear_markers(|marker| matches!(marker, Marker::LostState | Marker::LostBucket(_)))?)
@@ -292,7 +293,7 @@ impl Shared {
             lacks_merge_space: AtomicBool::new(false),
             damaged_entry_count: AtomicU64::new(0),
             damage: Damage::default(),
-            footer_writer: FooterWriter::default(),
+            footer_writer: FooterWriter::new(journal.progress.get_durable_sequence()),
             salvage: SalvageCopies::default(),
             config,
             directory,
@@ -407,6 +408,7 @@ impl Workers {
         join_results.for_each(drop);
         // A caller of `compact_journal` must not replace a file after the directory has been opened again.
         let _compaction_lock = self.shared.journal_compactor.lock.lock();
+        let _check_lock = self.shared.damage.check_lock.lock();
         self.shared.bulk.wait_for_steps();
         self.shared.directory.unlock();
     }

@@ -109,7 +109,9 @@ pub(super) async fn maintain_recovery(session: Arc<Session>) -> Result<(), Sessi
         let is_same_period = previous_index == period.map(|period| period.record_index);
         previous_index = period.map(|period| period.record_index);
         let repaired_count = session.counters.repaired_entries.get();
-        if !is_same_period || repaired_count != repair_progress.0 {
+        // A check of the whole journal may find missing entries until its end.
+        let is_checking = period.is_some() && session.store.get_repair_progress().unchecked_bytes > 0;
+        if !is_same_period || is_checking || repaired_count != repair_progress.0 {
             repair_progress = (repaired_count, Instant::now());
         }
         // Under load some bucket always lags, which must not prolong the recovery from a disk loss.

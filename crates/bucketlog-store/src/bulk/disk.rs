@@ -100,6 +100,12 @@ impl BulkDisk {
         (is_healthy && health.is_listed && !health.is_draining).then_some(health.available_bytes)
     }
 
+    /// Returns true if the disk answers, and its files are not yet compared with the index.
+    pub fn is_listing_due(&self) -> bool {
+        let is_listed = self.health.lock().is_listed;
+        !is_listed && self.get_failure().is_none() && !self.is_stalled()
+    }
+
     /// Returns the message of a recent error of a write or a check.
     pub fn get_failure(&self) -> Option<String> {
         let (now, health) = (self.platform.get_monotonic_time(), self.health.lock());

@@ -271,6 +271,12 @@ impl Shared {
     fn add_movable_records(&self, positions: Range<u64>, records: &mut SortedRecords) -> Result<(), StorageError> {
         let visit_item = |item: ScanItem<'_>| {
             self.journal.progress.check_failure()?;
+            if let ScanItem::DamagedEntries { range, .. }
+            | ScanItem::Unreadable { range, .. }
+            | ScanItem::Restored { range, .. } = &item
+            {
+                self.report_damage(range.clone());
+            }
             let ScanItem::Record { kind: RecordKind::Entry, location, body } = item else { return Ok(()) };
             let Some((header, _)) = parse_movable_entry(body) else { return Ok(()) };
             let log_start = self.get_prefix(&header.bucket)?.log_start.unwrap_or(0);

@@ -24,6 +24,8 @@ pub(super) struct DamagedBlobs {
 pub(super) struct DamagedSegment {
     pub status: RepairStatus,
     scope: Scope,
+    /// True if a read or a check has failed. False if the file is only missing or its disk is down, which each start sees.
+    is_reported: bool,
 }
 
 /// The records of a segment that may be missing.
@@ -39,20 +41,35 @@ enum Scope {
 
 impl DamagedBlobs {
     fn add_segment(&mut self, id: u64, now: Instant) -> &mut DamagedSegment {
-        self.segments
-            .entry(id)
-            .or_insert_with(|| DamagedSegment { status: RepairStatus::new(now), scope: Scope::Unknown })
+        let build_segment =
+            || DamagedSegment { status: RepairStatus::new(now), scope: Scope::Unknown, is_reported: true };
+        self.segments.entry(id).or_insert_with(build_segment)
+    }
+
+    pub fn list_reported_ids(&self) -> Vec<u64> {
+        self.segments.iter().filter(|(_, segment)| segment.is_reported).map(|(&id, _)| id).collect()
     }
 }
 
 impl Shared {
-    pub(super) fn report_damaged_segment(&self, id: u64) {
-        self.damage.blobs.lock().add_segment(id, self.config.platform.get_monotonic_time());
+    /// Requests a check of segment `id`. Returns false if one is already pending.
+    pub(super) fn add_damaged_segment(&self, id: u64) -> bool {
+        let mut blobs = self.damage.blobs.lock();
+        let is_new = !blobs.segments.contains_key(&id);
+        let segment = blobs.add_segment(id, self.config.platform.get_monotonic_time());
+        // The last check may not have found the record that has failed now.
+        if let Scope::Records(_) = segment.scope {
+            segment.scope = Scope::Unknown;
+        }
+        is_new
     }
 
     /// Returns `None` if no check is due.
     pub(super) fn check_damaged_segment(&self) -> Result<Option<ScrubStep>, StorageError> {
-        self.poll_disks();
+        let (poll_time, now) = (self.damage.blobs.lock().poll_time, self.config.platform.get_monotonic_time());
+        if poll_time.is_none_or(|time| now >= time + POLL_INTERVAL) {
+            self.poll_disks();
+        }
         let (mut blobs, now) = (self.damage.blobs.lock(), self.config.platform.get_monotonic_time());
         let Some((&id, segment)) = blobs.segments.iter_mut().find(|(_, segment)| segment.status.is_due(now)) else {
             return Ok(None);
@@ -66,7 +83,8 @@ impl Shared {
     /// Reads all live records of segment `id`, and notes its damage.
     pub(super) fn scrub_segment(&self, id: u64) -> Result<ScrubStep, StorageError> {
         let is_known = self.damage.blobs.lock().segments.get(&id).is_some_and(|segment| segment.scope == Scope::File);
-        if is_known { Ok(ScrubStep::default()) } else { self.check_segment(id, Scope::Unknown) }
+        let step = if is_known { ScrubStep::default() } else { self.check_segment(id, Scope::Unknown)? };
+        self.save_pending_checks().map(|()| step)
     }
 
     fn check_segment(&self, id: u64, scope: Scope) -> Result<ScrubStep, StorageError> {
@@ -135,11 +153,8 @@ impl Shared {
     }
 
     /// Adds the segments whose files are missing or whose disks are down, and removes those that have returned.
-    fn poll_disks(&self) {
+    pub(super) fn poll_disks(&self) {
         let (mut blobs, now) = (self.damage.blobs.lock(), self.config.platform.get_monotonic_time());
-        if blobs.poll_time.is_some_and(|time| now < time + POLL_INTERVAL) {
-            return;
-        }
         blobs.poll_time = Some(now);
         let mut outage_times = blobs.outage_times.clone();
         drop(blobs);
@@ -157,15 +172,21 @@ impl Shared {
                 && (row.is_file_absent || is_down(row.disk_id) || self.bulk.find_disk(row.disk_id).is_none())
         });
         let missing_bytes = BTreeMap::from_iter(missing_rows.map(|row| (row.id, row.live_bytes)));
+        let live_ids = BTreeSet::from_iter(tables.segments.values().filter(|row| row.live_bytes > 0).map(|row| row.id));
         drop(tables);
         let suspect_ids = std::mem::take(&mut *self.bulk.suspect_segments.lock());
         let mut blobs = self.damage.blobs.lock();
-        blobs.segments.retain(|id, segment| segment.scope != Scope::File || missing_bytes.contains_key(id));
-        suspect_ids.into_iter().for_each(|id| _ = blobs.add_segment(id, now));
+        let is_returned =
+            |id: &u64, segment: &mut DamagedSegment| segment.scope == Scope::File && !missing_bytes.contains_key(id);
+        let returned = Vec::from_iter(blobs.segments.extract_if(.., is_returned));
+        // A file that was damaged before its outage still is.
+        let damaged = returned.into_iter().filter(|(id, segment)| segment.is_reported && live_ids.contains(id));
+        damaged.map(|(id, _)| id).chain(suspect_ids).for_each(|id| _ = blobs.add_segment(id, now));
         for (id, byte_count) in missing_bytes {
+            let is_reported = blobs.segments.contains_key(&id);
             let segment = blobs.add_segment(id, now);
             if segment.scope != Scope::File {
-                *segment = DamagedSegment { status: RepairStatus::new(now), scope: Scope::File };
+                *segment = DamagedSegment { status: RepairStatus::new(now), scope: Scope::File, is_reported };
             }
             segment.status.missing_bytes = segment.status.check_time.map_or(0, |_| byte_count);
         }

@@ -12,6 +12,7 @@ use crate::footers::writer::FooterBuilder;
 use crate::index::IndexedEntry;
 use crate::journal::frame::{HEADER_BYTES, RecordKind};
 use crate::journal::scan::{ScanItem, scan_journal};
+use crate::pack::PackRecord;
 use crate::record::{MetadataRecord, RepairRecord, UpdateRecord};
 use crate::state::State;
 use crate::store::Shared;
@@ -21,6 +22,8 @@ const KNOWN_GAPS_KEY: &str = "store/known-gaps";
 const REMEMBERED_ENTRY_COUNT: usize = 1 << 16;
 /// A check ends once it has found this many missing entries.
 const MAX_MISSING_COUNT: usize = 1 << 16;
+/// It also ends once it holds this many bytes of entries to copy.
+const MAX_COPIED_BYTES: u64 = 32 << 20;
 
 #[derive(Default)]
 pub(crate) struct JournalCheck {
@@ -29,7 +32,10 @@ pub(crate) struct JournalCheck {
     pub step: ScrubStep,
     /// From the first to the last record that is damaged, or that lists a missing entry.
     pub damaged_positions: Option<Range<u64>>,
-    /// The entries among damaged records that can still be read, with their sequence numbers. A rewrite would drop them.
+    /// The positions whose bytes were damaged, missing or unreadable, in order.
+    pub failed_ranges: Vec<Range<u64>>,
+    /// The entries whose records in the journal have failed or are absent, but that can still be read, with their sequence
+    /// numbers. A rewrite of their segment, or the deletion of a moved blob, would drop them.
     pub readable_entries: Vec<(u64, Entry)>,
     /// True if a footer stands in for some records, or entries are unreadable.
     pub needs_rewrite: bool,
@@ -50,10 +56,13 @@ struct Checker<'a> {
     check: JournalCheck,
     intact: &'a mut Vec<(u64, u32)>,
     finds_dropped_blobs: bool,
+    /// The ranges before this check that earlier checks have failed to read.
+    earlier_failed_ranges: Vec<Range<u64>>,
+    readable_bytes: u64,
 }
 
 impl Shared {
-    /// Checks the durable records that start in `positions`, up to about `max_bytes`. Requires the compaction lock.
+    /// Checks the durable records that start in `positions`, up to about `max_bytes`. Requires the check lock.
     ///
     /// A gap that neither a footer covers nor a replay has seen stops the store. Left until a rebuild of the index, faults that
     /// the primaries of a bucket had at different times would take effect together.
@@ -68,14 +77,22 @@ impl Shared {
     ) -> Result<JournalCheck, StorageError> {
         let (journal, segments) = (&self.journal, &self.journal.segments);
         // The footers and the scrub each continue their own sequence.
-        let mut intact = self.damage.intact_entries[usize::from(builder.is_some())].lock();
+        let sequence_index = usize::from(builder.is_some());
+        let mut intact = self.damage.intact_entries[sequence_index].lock();
         let dropped_count = match intact.end == positions.start {
             true => intact.records.len().saturating_sub(REMEMBERED_ENTRY_COUNT),
             false => intact.records.len(),
         };
         intact.records.drain(..dropped_count);
         let check = JournalCheck { end: positions.start, ..Default::default() };
-        let mut checker = Checker { shared: self, check, intact: &mut intact.records, finds_dropped_blobs };
+        let mut checker = Checker {
+            shared: self,
+            check,
+            intact: &mut intact.records,
+            finds_dropped_blobs,
+            earlier_failed_ranges: self.list_failed_ranges(0..positions.start),
+            readable_bytes: 0,
+        };
         let (mut evicted_start, mut is_stopped) = (None, false);
         let scan_end = journal.progress.get_durable_sequence();
         let mut start = positions.start;
@@ -93,6 +110,7 @@ impl Shared {
                 let JournalCheck { step, unreadable_start, .. } = &checker.check;
                 let is_full = step.byte_count >= max_bytes
                     || step.damaged.len() >= MAX_MISSING_COUNT
+                    || checker.readable_bytes >= MAX_COPIED_BYTES
                     || builder.as_ref().is_some_and(|builder| builder.is_full());
                 if range.start >= positions.end
                     || (is_full && range.start > positions.start)
@@ -108,7 +126,9 @@ impl Shared {
                 Err(_) if is_stopped => break,
                 Err(StorageError::Io(error)) if journal.progress.check_failure().is_ok() => {
                     tracing::error!(%error, start, "cannot check a journal segment");
-                    let position = checker.check.end.max(start).min(end - 1);
+                    // The next check must start at a record.
+                    let position =
+                        Some(checker.check.end.max(start)).filter(|position| *position < end).unwrap_or(start);
                     checker.add_damage(position..end);
                     (checker.check.has_read_errors, is_stopped) = (true, true);
                     checker.check.unreadable_start.get_or_insert(position);
@@ -120,6 +140,10 @@ impl Shared {
         let mut check = checker.check;
         check.end = check.end.min(positions.end);
         intact.end = check.end;
+        if !check.failed_ranges.is_empty() {
+            // The other sequence may have read those records before they failed.
+            self.damage.intact_entries[1 - sequence_index].lock().records.clear();
+        }
         Ok(check)
     }
 
@@ -142,7 +166,6 @@ impl Checker<'_> {
         match item {
             ScanItem::Record { kind, location, body } => {
                 self.check.step.byte_count += u64::from(location.length);
-                self.check.end = self.check.end.max(range.end);
                 match kind {
                     // A footer's copy of an entry may lack the blob.
                     RecordKind::Entry => self.intact.push((location.position, (HEADER_BYTES + body.len()) as u32)),
@@ -156,8 +179,26 @@ impl Checker<'_> {
                         let RepairRecord { bucket, sequence, id, location } = record;
                         self.check_entry(&bucket, sequence, &id, (location.position, location.length), &range)?;
                     }
+                    RecordKind::Pack
+                        if self.finds_dropped_blobs
+                            && let Ok(record) = borsh::from_slice::<PackRecord>(body) =>
+                    {
+                        // A replay of release 0.4 could skip a pack, and keep rows whose records and updates were removed.
+                        let log_key = self.shared.get_log_key(&record.bucket)?;
+                        let rows = self.shared.read_entry_rows(log_key, record.get_sequences())?;
+                        for (sequence, row) in record
+                            .get_sequences()
+                            .zip(&rows)
+                            .filter_map(|(sequence, row)| Some((sequence, row.as_row()?)))
+                        {
+                            let listed = (row.location.position, row.blob.get_record_length());
+                            self.check_entry(&record.bucket, sequence, &row.id, listed, &range)?;
+                        }
+                    }
                     _ => (),
                 }
+                // After an error above, the next check repeats this record.
+                self.check.end = self.check.end.max(range.end);
                 return Ok(());
             }
             ScanItem::Gap(gap) if !contains_gap(&self.shared.state.load_known_gaps(), &gap) => {
@@ -176,6 +217,7 @@ impl Checker<'_> {
                 self.check.unreadable_start = (!has_only_entries).then_some(range.start);
             }
         }
+        self.check.failed_ranges.push(range.clone());
         self.add_damage(range);
         Ok(())
     }
@@ -211,12 +253,16 @@ impl Checker<'_> {
         if intact_length > 0 && shared.find_bulk_segment(bucket, &row)?.is_some() {
             return Ok(());
         }
-        let is_in_damage = self.check.damaged_positions.as_ref().is_some_and(|damaged| damaged.contains(&position));
+        let has_failed = [&self.earlier_failed_ranges, &self.check.failed_ranges]
+            .into_iter()
+            .any(|ranges| contains_range(ranges, &(position..position + 1)));
         let journal_copy = shared.read_intact_entries(&[&row])?.pop().map(|stored| stored.entry);
         let read_moved_copy = || Ok::<_, StorageError>(shared.read_moved_entries(bucket, &[&row])?.pop().flatten());
         if let Some(entry) = journal_copy.map_or_else(read_moved_copy, |entry| Ok(Some(entry)))? {
-            if is_in_damage || shared.is_damaged(position) {
+            if has_failed || shared.journal.segments.is_removed(row.location) {
+                self.readable_bytes += u64::from(row.blob.get_record_length());
                 self.check.readable_entries.push((sequence, entry));
+                self.add_damage(listing.clone());
             }
         } else {
             shared.damaged_entry_count.fetch_add(1, Ordering::Relaxed);
@@ -229,7 +275,7 @@ impl Checker<'_> {
 
     fn add_damage(&mut self, range: Range<u64>) {
         let damaged = self.check.damaged_positions.get_or_insert(range.clone());
-        damaged.end = damaged.end.max(range.end);
+        *damaged = damaged.start.min(range.start)..damaged.end.max(range.end);
     }
 }
 
@@ -238,6 +284,11 @@ impl State {
         let state = self.global.read();
         state.summary.metadata.get(KNOWN_GAPS_KEY).and_then(|value| decode(value).ok()).unwrap_or_default()
     }
+}
+
+/// Returns true if one of `ranges`, which are ascending, contains all of `range`.
+pub(super) fn contains_range(ranges: &[Range<u64>], range: &Range<u64>) -> bool {
+    ranges.get(ranges.partition_point(|other| other.end < range.end)).is_some_and(|other| other.start <= range.start)
 }
 
 pub(crate) fn contains_gap(known_gaps: &[Range<u64>], gap: &Range<u64>) -> bool {

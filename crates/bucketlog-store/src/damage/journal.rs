@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind::NotFound;
 use std::ops::Range;
-use std::time::Duration;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
+use bucketlog_proof::deletion::merge_ranges;
 use bucketlog_protocol::StorageError;
-use parking_lot::MutexGuard;
 
-use super::check::JournalCheck;
+use super::check::{JournalCheck, contains_range};
 use super::{MAX_OUTAGE_DURATION, RepairStatus};
-use crate::directory::Marker;
 use crate::footers::writer::FooterBuilder;
 use crate::store::Shared;
 use crate::usage::SegmentSize;
@@ -21,11 +21,23 @@ const MIN_UNREADABLE_DURATION: Duration = Duration::from_mins(1);
 /// The update that lists an entry follows it within this distance, unless its round was interrupted.
 const MAX_LISTING_DISTANCE: u64 = 16 << 20;
 /// The most bytes that one check reads.
-const MAX_CHECKED_BYTES: u64 = 64 << 20;
+pub(super) const MAX_CHECKED_BYTES: u64 = 64 << 20;
+
+type DamagedRanges = BTreeMap<u64, DamagedRange>;
 
 pub(super) struct DamagedRange {
-    end: u64,
+    pub end: u64,
     pub status: RepairStatus,
+    /// The parts that the last check has failed to read. A rewrite may give up no other bytes.
+    failed_ranges: Vec<Range<u64>>,
+    /// The time since which the checks have failed only at `failed_ranges`.
+    failure_time: Instant,
+}
+
+impl DamagedRange {
+    fn new(end: u64, now: Instant) -> Self {
+        Self { end, status: RepairStatus::new(now), failed_ranges: Vec::new(), failure_time: now }
+    }
 }
 
 impl Store {
@@ -38,13 +50,7 @@ impl Store {
         let is_due = |range: &DamagedRange| range.status.is_due(now);
         let due =
             shared.damage.ranges.lock().iter().find(|(_, range)| is_due(range)).map(|(start, range)| *start..range.end);
-        let Some(positions) = due else {
-            if shared.damage.ranges.lock().is_empty() && shared.directory.has_marker(Marker::RestoredJournal) {
-                self.sync_journal()?;
-                shared.directory.clear_markers(|marker| *marker == Marker::RestoredJournal)?;
-            }
-            return Ok(None);
-        };
+        let Some(positions) = due else { return Ok(None) };
         let check = self.check_and_record(positions.clone(), MAX_CHECKED_BYTES, true, None)?;
         // Only this caller repairs what it finds, so a check by the scrub delays no later one.
         let now = shared.config.platform.get_monotonic_time();
@@ -61,24 +67,33 @@ impl Store {
     /// Runs [`Shared::check_journal`] within the disk's budget, and notes the damage that it finds.
     pub(crate) fn check_and_record(
         &self,
-        positions: Range<u64>,
+        mut positions: Range<u64>,
         max_bytes: u64,
-        finds_dropped_blobs: bool,
+        mut finds_dropped_blobs: bool,
         builder: Option<&mut FooterBuilder>,
     ) -> Result<JournalCheck, StorageError> {
         let (shared, compactor) = (&*self.shared, &self.shared.journal_compactor);
         compactor.budget.wait_for_turn();
         // It keeps the segments unchanged, and makes `close` wait.
-        let _compaction_lock = compactor.lock.lock();
+        let _check_lock = shared.damage.check_lock.lock();
         shared.journal.check_active()?;
-        let start_time = shared.config.platform.get_monotonic_time();
-        let check = shared.check_journal(positions.clone(), max_bytes, finds_dropped_blobs, builder)?;
-        compactor.budget.charge_since(start_time);
-        for (sequence, entry) in &check.readable_entries {
-            self.repair_entry(&entry.header.bucket, *sequence, entry)?;
+        // Only a check that locates every entry may end a repair.
+        match list_overlapping(&shared.damage.ranges.lock(), positions.clone()).next() {
+            Some((start, _)) if start > positions.start && !finds_dropped_blobs => positions.end = start,
+            first => finds_dropped_blobs |= first.is_some(),
         }
+        let start_time = shared.config.platform.get_monotonic_time();
+        let mut check = shared.check_journal(positions.clone(), max_bytes, finds_dropped_blobs, builder)?;
+        compactor.budget.charge_since(start_time);
+        // Entries that remain in the list keep their range incomplete.
+        if shared.journal.has_reserved_space.load(Ordering::Relaxed) {
+            for (sequence, entry) in std::mem::take(&mut check.readable_entries) {
+                self.repair_entry(&entry.header.bucket, sequence, &entry)?;
+            }
+        }
+        self.add_damaged_votes(&check.failed_ranges)?;
         shared.record_check(positions.start, &check);
-        Ok(check)
+        shared.save_pending_checks().map(|()| check)
     }
 }
 
@@ -86,41 +101,63 @@ impl Shared {
     /// Requests a check of the records at `positions`, which start with a record, and of the updates that list them.
     pub fn report_damage(&self, positions: Range<u64>) {
         // The damage may begin in an earlier record.
-        let footer = self.journal.segments.footers.find_file(positions.start);
-        self.request_checks(footer.map_or(positions.start, |file| file.name.start), positions.end);
-    }
-
-    /// Requests checks of all parts of a restored journal whose blobs had not moved.
-    pub fn report_unmoved_ranges(&self) {
-        if self.directory.has_marker(Marker::RestoredJournal) {
-            let (moved_ranges, end) = (self.load_moved_ranges(), self.journal.progress.get_durable_sequence());
-            let starts = std::iter::once(0).chain(moved_ranges.iter().map(|range| range.end));
-            let ranges = starts.zip(moved_ranges.iter().map(|range| range.start).chain([end]));
-            ranges.filter(|(start, end)| start < end).for_each(|(start, end)| self.request_checks(start, end));
+        let start =
+            self.journal.segments.footers.find_file(positions.start).map_or(positions.start, |file| file.name.start);
+        let end = self.find_listing_end(positions.end);
+        let is_new = self.request_checks(&mut self.damage.ranges.lock(), start..end);
+        if is_new {
+            self.save_report();
         }
     }
 
-    /// Requests checks from the record at `start` up to the updates that can list entries before `damage_end`.
-    fn request_checks(&self, mut start: u64, damage_end: u64) {
+    /// Like [`Self::report_damage`], but also repeats the checks that are complete, which may not have failed at `positions`.
+    pub fn report_unrepaired_damage(&self, positions: Range<u64>) {
+        let end = self.find_listing_end(positions.end);
+        self.repeat_checks(&mut self.damage.ranges.lock(), positions.start..end);
+        self.report_damage(positions);
+    }
+
+    /// Requests the checks of `positions`, whose start may be within a record.
+    pub(super) fn resume_checks(&self, positions: Range<u64>) {
+        // Before a restart, a check may have ended within damaged bytes that have returned since.
+        let segments = &self.journal.segments;
+        let footer_start = segments.footers.find_file(positions.start).map(|file| file.name.start);
+        let start = footer_start.max(segments.find_start(positions.start)).unwrap_or(0);
+        self.request_checks(&mut self.damage.ranges.lock(), start..positions.end);
+    }
+
+    /// Returns the end of the updates that can list entries before `damage_end`.
+    fn find_listing_end(&self, damage_end: u64) -> u64 {
         let (segments, min_end) = (&self.journal.segments, damage_end.saturating_add(MAX_LISTING_DISTANCE));
-        if start >= min_end {
-            return;
-        }
         // A range ends between two records, as a footer and a segment do.
         let end =
             segments.footers.find_file(min_end).map(|file| file.name.end).or_else(|| segments.find_next_start(min_end));
-        let end = end.unwrap_or(u64::MAX).min(self.journal.progress.get_durable_sequence());
-        let (mut ranges, now) = (self.damage.ranges.lock(), self.config.platform.get_monotonic_time());
+        end.unwrap_or(u64::MAX)
+    }
+
+    /// Adds the durable parts of `positions` that `ranges` lack. Returns false if there is none.
+    fn request_checks(&self, ranges: &mut DamagedRanges, Range { mut start, end }: Range<u64>) -> bool {
+        let (end, now) =
+            (end.min(self.journal.progress.get_durable_sequence()), self.config.platform.get_monotonic_time());
+        let previous_count = ranges.len();
         while start < end {
             start = match ranges.range(..=start).next_back().filter(|(_, range)| range.end > start) {
                 Some((_, range)) => range.end,
                 None => {
                     let end = ranges.range(start..end).next().map_or(end, |(&next_start, _)| next_start);
-                    ranges.insert(start, DamagedRange { end, status: RepairStatus::new(now) });
+                    ranges.insert(start, DamagedRange::new(end, now));
                     end
                 }
             };
         }
+        ranges.len() > previous_count
+    }
+
+    /// Makes each complete one of `ranges` that overlaps `positions` due.
+    fn repeat_checks(&self, ranges: &mut DamagedRanges, positions: Range<u64>) {
+        let now = self.config.platform.get_monotonic_time();
+        let overlapping = ranges.range_mut(..positions.end).rev().take_while(|(_, range)| range.end > positions.start);
+        overlapping.for_each(|(_, range)| _ = range.status.check_time.get_or_insert(now));
     }
 
     /// Replaces what is known about the journal from `start` to the end of `check`.
@@ -128,56 +165,65 @@ impl Shared {
         let (mut ranges, now) = (self.damage.ranges.lock(), self.config.platform.get_monotonic_time());
         let previous = remove_ranges(&mut ranges, start..check.end);
         if let Some(damaged) = check.damaged_positions.clone() {
-            let mut status = previous.clone().unwrap_or_else(|| RepairStatus::new(now));
+            let mut status = previous.first().map_or_else(|| RepairStatus::new(now), |range| range.status.clone());
             let is_new = !std::mem::replace(&mut status.is_confirmed, true);
+            let failed_ranges = clip_ranges(&check.failed_ranges, start..check.end);
+            let known_ranges = merge_ranges(previous.iter().flat_map(|range| range.failed_ranges.clone()));
+            let has_new_failure = failed_ranges.iter().any(|failed| !contains_range(&known_ranges, failed));
+            let failure_times =
+                previous.iter().filter(|range| !range.failed_ranges.is_empty()).map(|range| range.failure_time);
+            let failure_time = failure_times.max().filter(|_| !has_new_failure).unwrap_or(now);
             status.missing_bytes = check.step.missing_bytes;
-            let may_be_outage = check.has_read_errors && now - status.first_time < MIN_UNREADABLE_DURATION;
-            let is_complete = check.step.damaged.is_empty() && !may_be_outage && check.unreadable_start.is_none();
+            let may_be_outage = check.has_read_errors && now - failure_time < MIN_UNREADABLE_DURATION;
+            let is_complete = check.step.damaged.is_empty()
+                && check.readable_entries.is_empty()
+                && !may_be_outage
+                && check.unreadable_start.is_none();
             status.check_time = (!is_complete).then(|| status.check_time.unwrap_or(now));
             // A read can fail exactly at `check.end`, and `request_checks` cannot advance past an empty range.
             let damage_start = damaged.start.max(start);
             if damage_start < check.end && (!is_complete || check.needs_rewrite) {
-                ranges.insert(damage_start, DamagedRange { end: check.end, status });
+                ranges.insert(damage_start, DamagedRange { end: check.end, status, failed_ranges, failure_time });
             }
-            drop(ranges);
             if is_new {
                 tracing::warn!(positions = ?damaged, missing_count = check.step.damaged.len(), "the journal is damaged");
-                self.request_checks(check.end, damaged.end);
+            }
+            if (is_new || has_new_failure) && check.end < damaged.end.saturating_add(MAX_LISTING_DISTANCE) {
+                let later_positions = check.end..self.find_listing_end(damaged.end);
+                if has_new_failure {
+                    self.repeat_checks(&mut ranges, later_positions.clone());
+                }
+                self.request_checks(&mut ranges, later_positions);
             }
         }
-        if previous.is_some() || check.needs_rewrite {
+        if !previous.is_empty() || check.needs_rewrite {
             self.journal_compactor.signal.request_work();
         }
     }
 
-    pub fn is_damaged(&self, position: u64) -> bool {
-        let ranges = self.damage.ranges.lock();
-        ranges
-            .range(..=position)
-            .next_back()
-            .is_some_and(|(_, range)| range.end > position && range.status.is_confirmed)
+    /// Lists the ranges that the last checks of `positions` have failed to read, in order.
+    pub(super) fn list_failed_ranges(&self, positions: Range<u64>) -> Vec<Range<u64>> {
+        merge_ranges(
+            list_overlapping(&self.damage.ranges.lock(), positions).flat_map(|(_, range)| range.failed_ranges.clone()),
+        )
     }
 
-    /// Returns true if compaction may give up the unreadable bytes at `position`, because nothing needs them any more.
-    pub fn is_repaired(&self, position: u64) -> bool {
+    /// Returns true if compaction may give up the unreadable bytes at `positions`. A check must have failed at all of them, and
+    /// every entry there must have another copy since.
+    pub fn is_repaired(&self, positions: &Range<u64>) -> bool {
         let ranges = self.damage.ranges.lock();
-        let range = ranges.range(..=position).next_back().map(|(_, range)| range);
-        range.is_some_and(|range| range.end > position && range.status.check_time.is_none())
+        let failed_ranges =
+            list_overlapping(&ranges, positions.clone()).flat_map(|(_, range)| range.failed_ranges.clone());
+        contains_range(&merge_ranges(failed_ranges), positions) && are_checks_complete(&ranges, positions)
     }
 
     /// Returns the first of the segments of `sizes` whose repair lacks only the rewrite.
     pub fn find_repaired_segment<'a>(&self, sizes: &'a [SegmentSize]) -> Option<&'a SegmentSize> {
         let ranges = self.damage.ranges.lock();
-        let is_incomplete = |positions: &Range<u64>| {
-            let earlier = ranges.range(..positions.end.saturating_add(MAX_LISTING_DISTANCE)).rev();
-            earlier
-                .take_while(|(_, range)| range.end > positions.start)
-                .any(|(_, range)| range.status.check_time.is_some())
-        };
         let starts = ranges.iter().filter(|(_, range)| range.status.check_time.is_none()).map(|(&start, _)| start);
         let find_segment =
             |start| sizes.get(sizes.partition_point(|size| size.0.end <= start)).filter(|size| size.0.start <= start);
-        starts.filter_map(find_segment).find(|size| !is_incomplete(&size.0))
+        starts.filter_map(find_segment).find(|size| are_checks_complete(&ranges, &size.0))
     }
 
     /// Notes that compaction has rewritten the journal at `positions`.
@@ -189,28 +235,46 @@ impl Shared {
         // The damage may continue in the next segment.
         match repaired.filter(|(_, range)| range.end > positions.end) {
             Some((_, range)) if is_next_missing => _ = ranges.insert(positions.end, range),
-            Some((_, range)) => MutexGuard::unlocked(&mut ranges, || self.request_checks(positions.end, range.end)),
+            Some((_, range)) => _ = self.request_checks(&mut ranges, positions.end..range.end),
             None => (),
         }
         drop(ranges);
+        self.save_report();
         self.footer_writer.request_shrink(positions, self.journal.progress.get_durable_sequence());
     }
 }
 
-/// Removes `positions` from `ranges`, and returns the status of the first range that they overlap.
-fn remove_ranges(ranges: &mut BTreeMap<u64, DamagedRange>, positions: Range<u64>) -> Option<RepairStatus> {
+/// Lists those of `ranges` that overlap `positions`, with their starts.
+fn list_overlapping(ranges: &DamagedRanges, positions: Range<u64>) -> impl Iterator<Item = (u64, &DamagedRange)> {
+    let first_start = ranges.range(..=positions.start).next_back().map_or(positions.start, |(&start, _)| start);
+    let candidates = ranges.range(first_start..positions.end.max(first_start)).map(|(&start, range)| (start, range));
+    candidates.filter(move |(_, range)| range.end > positions.start)
+}
+
+/// Returns true if none of `ranges` that can list an entry at `positions` waits for a check.
+fn are_checks_complete(ranges: &DamagedRanges, positions: &Range<u64>) -> bool {
+    list_overlapping(ranges, positions.start..positions.end.saturating_add(MAX_LISTING_DISTANCE))
+        .all(|(_, range)| range.status.check_time.is_none())
+}
+
+/// Returns the parts of `ranges` within `bounds`, merged.
+fn clip_ranges(ranges: &[Range<u64>], bounds: Range<u64>) -> Vec<Range<u64>> {
+    merge_ranges(ranges.iter().map(|range| range.start.max(bounds.start)..range.end.min(bounds.end)))
+}
+
+/// Removes `positions` from `ranges`, and returns the ranges that they overlap.
+fn remove_ranges(ranges: &mut DamagedRanges, positions: Range<u64>) -> Vec<DamagedRange> {
     let first_start = ranges.range(..=positions.start).next_back().map_or(positions.start, |(&start, _)| start);
     let overlapping =
         Vec::from_iter(ranges.extract_if(first_start..positions.end, |_, range| range.end > positions.start));
-    for (start, DamagedRange { end, status }) in &overlapping {
-        for part in [*start..positions.start, positions.end..*end].into_iter().filter(|part| !part.is_empty()) {
-            ranges.insert(
-                part.start,
-                DamagedRange { end: part.end, status: RepairStatus { missing_bytes: 0, ..status.clone() } },
-            );
+    for (start, range) in &overlapping {
+        for part in [*start..positions.start, positions.end..range.end].into_iter().filter(|part| !part.is_empty()) {
+            let status = RepairStatus { missing_bytes: 0, ..range.status.clone() };
+            let failed_ranges = clip_ranges(&range.failed_ranges, part.clone());
+            ranges.insert(part.start, DamagedRange { end: part.end, status, failed_ranges, ..*range });
         }
     }
-    overlapping.into_iter().next().map(|(_, range)| range.status)
+    overlapping.into_iter().map(|(_, range)| range).collect()
 }
 
 #[cfg(test)]

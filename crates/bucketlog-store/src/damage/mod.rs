@@ -1,15 +1,18 @@
 //! The parts of the disks that are known to be damaged, from their discovery until they are repaired.
 //!
 //! A read, the [`scrub`] or a start reports a part. It is then checked until no entry in it is missing, and each check lists
-//! the entries that peers must supply. Nothing here is stored: a missing file is seen at each start, and other damage at each
-//! pass of the scrub. See `journal/footers.md`.
+//! the entries that peers must supply. The [`pending`] checks are stored, and continue after a restart. See
+//! `journal/footers.md`.
 
 mod blobs;
 pub(crate) mod check;
 mod journal;
+mod pending;
 pub(crate) mod scrub;
+mod votes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bucketlog_proof::BucketId;
@@ -33,6 +36,14 @@ pub(crate) struct Damage {
     /// By start position in the journal. They do not overlap.
     ranges: Mutex<BTreeMap<u64, DamagedRange>>,
     blobs: Mutex<DamagedBlobs>,
+    /// The bucket and the position of each vote whose staged entries a check has failed to read.
+    votes: Mutex<BTreeSet<(BucketId, u64)>>,
+    /// The positions that the full check has yet to read.
+    unchecked_positions: Mutex<Range<u64>>,
+    /// Held from reading the pending checks until they are journaled.
+    save_lock: Mutex<()>,
+    /// Held during each check of the journal, and while compaction replaces a file.
+    pub check_lock: Mutex<()>,
     /// For the scrub, and for the footers.
     intact_entries: [Mutex<IntactEntries>; 2],
 }
@@ -62,12 +73,15 @@ impl RepairStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RepairProgress {
     /// The bulk segments and the parts of the journal that wait for a check, for entries from peers or for a rewrite.
+    /// An unfinished check of the whole journal counts as one.
     pub damaged_range_count: u64,
     /// Those of them that may still lack entries.
     pub incomplete_range_count: u64,
     /// The length of the entries that the last checks have found missing.
     pub missing_bytes: u64,
-    /// The length of the part of the journal that has no footer yet.
+    /// The length of the part of the journal that a check of the whole journal has yet to read.
+    pub unchecked_bytes: u64,
+    /// The length of the parts of the journal that lack a footer, which must be on a bulk disk if there is one.
     pub unprotected_bytes: u64,
 }
 
@@ -85,16 +99,31 @@ impl Store {
     /// Blocks, for good if a bulk disk hangs meanwhile. Another call then continues with the other parts.
     pub fn check_damage(&self) -> Result<Option<ScrubStep>, StorageError> {
         self.shared.journal.check_active()?;
-        match self.check_damaged_range()? {
-            None => self.shared.check_damaged_segment(),
-            step => Ok(step),
-        }
+        self.check_damaged_votes()?;
+        let step = match self.check_damaged_range()? {
+            None => self.shared.check_damaged_segment()?,
+            step => step,
+        };
+        self.shared.save_pending_checks()?;
+        // The full check can take hours, so known damage comes first.
+        if step.is_some() { Ok(step) } else { self.continue_full_check() }
     }
 
     pub fn get_repair_progress(&self) -> RepairProgress {
-        let mut progress = RepairProgress { unprotected_bytes: self.count_unprotected_bytes(), ..Default::default() };
+        // The full check records its findings before it advances, so this order cannot miss them.
+        let Range { start, end } = *self.shared.damage.unchecked_positions.lock();
+        let mut progress = RepairProgress {
+            damaged_range_count: u64::from(start < end),
+            incomplete_range_count: u64::from(start < end),
+            missing_bytes: 0,
+            unchecked_bytes: end - start,
+            unprotected_bytes: self.count_unprotected_bytes(),
+        };
         self.shared.damage.ranges.lock().values().for_each(|range| progress.add_status(&range.status));
-        self.shared.damage.blobs.lock().segments.values().for_each(|segment| progress.add_status(&segment.status));
+        let blobs = self.shared.damage.blobs.lock();
+        // A missing file may remain in the list for records that no log has, and needs no rewrite.
+        let statuses = blobs.segments.values().map(|segment| &segment.status);
+        statuses.filter(|status| status.check_time.is_some()).for_each(|status| progress.add_status(status));
         progress
     }
 }
@@ -103,9 +132,16 @@ impl Shared {
     /// Requests a check of the part of the disk in which a read has found the entry of `row` damaged.
     pub fn report_damaged_entry(&self, bucket: &BucketId, row: &EntryRow) -> Result<(), StorageError> {
         match self.find_bulk_segment(bucket, row)? {
-            Some(id) => self.report_damaged_segment(id),
+            Some(id) if self.add_damaged_segment(id) => self.save_report(),
+            Some(_) => (),
             None => self.report_damage(row.location.position..row.location.get_end()),
         }
         Ok(())
+    }
+
+    /// Journals the pending checks after a report of damage or a rewrite.
+    fn save_report(&self) {
+        // Only a store that has already stopped refuses the record.
+        self.save_pending_checks().ok();
     }
 }

@@ -70,9 +70,6 @@ impl Store {
             if !passed.is_empty() {
                 shared.footer_writer.request_shrink(passed, durable_end);
             }
-            if !footers.covers_range(&(start..check.end)) {
-                shared.footer_writer.request_footers(start..0);
-            }
         }
         while let Some((id, file_bytes)) = shared.tree.find_table(cursor.table_ids[0]..cursor.table_ids[1]) {
             if step.byte_count + step.index_bytes >= max_bytes.max(1) {

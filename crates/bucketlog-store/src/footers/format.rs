@@ -12,6 +12,9 @@ use crate::index::Varint;
 use crate::journal::frame::RecordKind;
 use crate::platform::Directory;
 
+/// Ends the name of a file with [`FooterName::has_entries`].
+const ENTRIES_SUFFIX: &str = "-entries.footer";
+
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize)]
 pub(crate) struct FooterName {
     pub start: u64,
@@ -19,21 +22,26 @@ pub(crate) struct FooterName {
     /// With `journal_end`, the durable position at which the file was written. A journal that lacks it is another history.
     pub boot_id: u32,
     pub journal_end: u64,
+    /// True if the file has the entries' headers, so that it can replace the data directory. Release 0.4 did not record it.
+    #[borsh(skip)]
+    pub has_entries: bool,
 }
 
 impl FooterName {
     pub fn parse(text: &str) -> Option<Self> {
         let mut fields = text.strip_suffix(".footer")?.split('-').map(|digits| u64::from_str_radix(digits, 16).ok());
         let [start, end, boot_id, journal_end] = [(); 4].map(|()| fields.next().flatten());
-        let name = Self { start: start?, end: end?, boot_id: boot_id?.try_into().ok()?, journal_end: journal_end? };
+        let (boot_id, has_entries) = (boot_id?.try_into().ok()?, text.ends_with(ENTRIES_SUFFIX));
+        let name = Self { start: start?, end: end?, boot_id, journal_end: journal_end?, has_entries };
         (name.start < name.end && name.end <= name.journal_end && name.to_string() == text).then_some(name)
     }
 }
 
 impl fmt::Display for FooterName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { start, end, boot_id, journal_end } = self;
-        write!(formatter, "{start:016x}-{end:016x}-{boot_id:08x}-{journal_end:016x}.footer")
+        let Self { start, end, boot_id, journal_end, has_entries } = self;
+        let suffix = if *has_entries { ENTRIES_SUFFIX } else { ".footer" };
+        write!(formatter, "{start:016x}-{end:016x}-{boot_id:08x}-{journal_end:016x}{suffix}")
     }
 }
 
@@ -92,5 +100,5 @@ impl Footer {
 }
 
 fn hash_body(body: &[u8], name: FooterName, seed: u64) -> [u8; 8] {
-    xxh3_64_with_seed(body, xxh3_64_with_seed(&encode(&name), seed)).to_le_bytes()
+    xxh3_64_with_seed(body, xxh3_64_with_seed(&encode(&name), seed ^ u64::from(name.has_entries))).to_le_bytes()
 }

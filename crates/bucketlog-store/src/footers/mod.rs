@@ -4,6 +4,7 @@
 //! damaged one is written again. It may still have records that compaction has removed, which replay tolerates.
 
 mod format;
+mod mirror;
 pub(crate) mod restore;
 pub(crate) mod summary;
 pub(crate) mod writer;
@@ -102,12 +103,20 @@ impl Footers {
         self.files.read().range(position.saturating_add(1)..).next().map_or(u64::MAX, |(&start, _)| start)
     }
 
-    /// Returns the first position from `position` on that no footer contains.
-    pub fn find_hole(&self, mut position: u64) -> u64 {
-        while let Some(file) = self.find_file(position) {
-            position = file.name.end;
+    /// Lists the parts of `0..end` outside the footers that `is_selected` accepts, in order.
+    pub fn list_holes(&self, end: u64, is_selected: impl Fn(&FooterFile) -> bool) -> Vec<Range<u64>> {
+        let (mut holes, mut position) = (Vec::new(), 0);
+        for (_, FooterFile { name, .. }) in self.files.read().range(..end).filter(|(_, file)| is_selected(file)) {
+            holes.extend((position < name.start).then_some(position..name.start));
+            position = name.end;
         }
-        position
+        holes.extend((position < end).then_some(position..end));
+        holes
+    }
+
+    /// Returns the first footer that `is_selected` accepts.
+    pub fn select_file(&self, is_selected: impl Fn(&FooterFile) -> bool) -> Option<FooterFile> {
+        self.files.read().values().find(|file| is_selected(file)).cloned()
     }
 
     pub fn count_files(&self) -> usize {
@@ -117,6 +126,10 @@ impl Footers {
     pub fn covers_range(&self, range: &Range<u64>) -> bool {
         let ends = std::iter::successors(Some(range.start), |&position| Some(self.find_file(position)?.name.end));
         ends.into_iter().any(|end| end >= range.end)
+    }
+
+    pub fn overlaps_range(&self, range: &Range<u64>) -> bool {
+        self.find_file(range.start).is_some() || self.find_next_start(range.start) < range.end
     }
 
     /// Reads the footer that contains `position`. A damaged one is dropped, and an unreadable one is an error.

@@ -7,12 +7,14 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
+use bucketlog_proof::deletion::merge_ranges;
 use bucketlog_proof::{EntryHeader, EntryKind, encode};
 use bucketlog_protocol::StorageError;
 use foldhash::HashSet;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::mirror::MirrorState;
 use super::summary::{copy_record, get_copied_body, summarize_update};
 use super::{DIRECTORY_NAME, Footer, FooterFile, FooterItem, FooterName};
 use crate::bulk::MIN_MOVED_BLOB_BYTES;
@@ -24,7 +26,7 @@ use crate::store::Shared;
 use crate::{ScrubStep, Store};
 
 /// A record gets its footer after one to two times this delay.
-const SHORT_DELAY: Duration = Duration::from_secs(5);
+pub(super) const SHORT_DELAY: Duration = Duration::from_secs(5);
 /// On a store with one disk that is busy with small entries, this delay applies instead. Most checkpoints are superseded by then, and their signatures
 /// are three quarters of a footer.
 const LONG_DELAY: Duration = Duration::from_mins(5);
@@ -33,33 +35,50 @@ const MAX_IDLE_ENTRY_RATE: u64 = 500;
 /// Entries are small if each takes less than this of the journal. Their signatures would then add over 3% to it.
 const MIN_LARGE_ENTRY_BYTES: u64 = 16 << 10;
 /// The most bytes of the journal that one step reads.
-const MAX_SCANNED_BYTES: u64 = 64 << 20;
+pub(super) const MAX_SCANNED_BYTES: u64 = 64 << 20;
 pub(crate) const MAX_FOOTER_BYTES: u64 = 4 << 20;
 /// A footer up to this length is merged with the next one.
 const MIN_FOOTER_BYTES: u64 = 64 << 10;
+/// How long records that cannot be read wait for the next attempt to write their footer.
+const READ_RETRY_DELAY: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
 pub(crate) struct FooterWriter {
-    state: Mutex<WriterState>,
+    pub(super) state: Mutex<WriterState>,
 }
 
+/// The files alone show which positions have footers.
 #[derive(Default)]
-struct WriterState {
-    /// The records before this position have footers, or have failed to get one.
-    next_position: u64,
+pub(super) struct WriterState {
     /// The records before this position are due for footers.
     due_end: u64,
+    /// The start of this boot. The long delay would otherwise begin again for the earlier records.
+    boot_position: u64,
     /// The next `due_end`, when the journal reached it, and the number of entries at that time.
     mark: Option<(u64, Instant, u64)>,
     /// The positions whose footers may have shrunk, and the journal's end at that time.
-    stale_ranges: VecDeque<(Range<u64>, u64)>,
+    pub stale_ranges: VecDeque<(Range<u64>, u64)>,
+    /// The positions that are skipped, each until a time.
+    pub delayed_ranges: Vec<(Range<u64>, Instant)>,
+    /// After a failed write, the time before which no new footer is written.
+    retry_time: Option<Instant>,
+    pub mirror: MirrorState,
 }
 
 impl FooterWriter {
-    /// Makes the records before `end` due, and retries the holes from `start` on.
-    pub fn request_footers(&self, Range { start, end }: Range<u64>) {
-        let mut state = self.state.lock();
-        (state.next_position, state.due_end) = (state.next_position.min(start), state.due_end.max(end));
+    pub fn new(boot_position: u64) -> Self {
+        Self { state: Mutex::new(WriterState { boot_position, ..Default::default() }) }
+    }
+
+    /// Makes the records before `end` due, and ends all delays.
+    fn request_footers(&self, end: u64) {
+        let state = &mut *self.state.lock();
+        (state.due_end, state.retry_time, state.mirror.retry_time) = (state.due_end.max(end), None, None);
+        state.delayed_ranges.clear();
+    }
+
+    /// Skips `positions` for some time after `now`, so that they do not block the later footers.
+    pub(super) fn delay_range(&self, positions: Range<u64>, now: Instant) {
+        self.state.lock().delayed_ranges.push((positions, now + READ_RETRY_DELAY));
     }
 
     pub fn request_shrink(&self, positions: Range<u64>, journal_end: u64) {
@@ -71,11 +90,15 @@ impl FooterWriter {
 pub(crate) struct FooterBuilder {
     /// True if the footer must be able to replace the data directory's disk, and so has the entries' headers.
     has_entries: bool,
-    items: Vec<FooterItem>,
+    pub(super) items: Vec<FooterItem>,
     byte_count: u64,
 }
 
 impl FooterBuilder {
+    pub(super) fn new(has_entries: bool) -> Self {
+        Self { has_entries, items: Vec::new(), byte_count: 0 }
+    }
+
     pub fn is_full(&self) -> bool {
         self.byte_count >= MAX_FOOTER_BYTES
     }
@@ -110,12 +133,9 @@ impl Store {
     pub fn update_footers(&self) -> Result<Option<ScrubStep>, StorageError> {
         let shared = &*self.shared;
         shared.journal.check_active()?;
-        let result = match self.write_next_footer() {
-            Ok(None) => self.shrink_next_footer().map(|is_due| is_due.then(ScrubStep::default)),
-            result => result,
-        };
-        match result {
-            // The next pass of the scrub repeats the step.
+        let steps = [Self::write_next_footer, Self::mirror_next_footer, Self::shrink_next_footer];
+        match steps.into_iter().find_map(|run_step| run_step(self).transpose()).transpose() {
+            // A write is repeated after a delay, and a shrink by the next pass of the scrub.
             Err(StorageError::Io(error)) if self.get_failure().is_none() => {
                 tracing::warn!(%error, "cannot write a footer");
                 Ok(Some(ScrubStep::default()))
@@ -127,7 +147,7 @@ impl Store {
     /// Makes all records durable and writes their footers, without the usual delay. Blocks.
     pub fn write_footers(&self) -> Result<(), StorageError> {
         self.sync_journal()?;
-        self.shared.footer_writer.request_footers(0..self.shared.journal.progress.get_durable_sequence());
+        self.shared.footer_writer.request_footers(self.shared.journal.progress.get_durable_sequence());
         while self.update_footers()?.is_some() {}
         Ok(())
     }
@@ -136,29 +156,46 @@ impl Store {
         let shared = &*self.shared;
         let Some(hole) = shared.find_due_hole() else { return Ok(None) };
         let is_full = shared.journal.available_bytes.load(Ordering::Relaxed) < shared.config.min_free_bytes;
-        if shared.list_footer_disks(&hole).iter().all(|&disk_index| disk_index == 0 && is_full) {
+        if is_full && shared.list_footer_disks(&hole).is_empty() {
             return Ok(None);
         }
-        let mut builder = FooterBuilder { has_entries: shared.has_footer_mirror(), items: Vec::new(), byte_count: 0 };
-        let check = self.check_and_record(hole.clone(), MAX_SCANNED_BYTES, true, Some(&mut builder))?;
-        shared.footer_writer.state.lock().next_position = check.end;
-        let end = check.unreadable_start.unwrap_or(check.end);
+        let (has_entries, platform) = (shared.has_footer_mirror(), &shared.config.platform);
+        let delay_writes = |_: &StorageError| {
+            shared.footer_writer.state.lock().retry_time = Some(platform.get_monotonic_time() + SHORT_DELAY)
+        };
+        let mut builder = FooterBuilder::new(has_entries);
+        let check = self
+            .check_and_record(hole.clone(), MAX_SCANNED_BYTES, true, Some(&mut builder))
+            .inspect_err(delay_writes)?;
+        let end = check.unreadable_start.unwrap_or(check.end).min(check.end);
+        if end < check.end {
+            shared.footer_writer.delay_range(end..check.end, platform.get_monotonic_time());
+        }
         if end > hole.start {
+            builder.items.retain(|item| item.positions.start < end);
             builder.items.iter_mut().for_each(|item| item.positions.end = item.positions.end.min(end));
-            shared.write_footer(hole.start..end, builder.items, None)?;
+            let draft = FooterDraft { positions: hole.start..end, items: builder.items, has_entries };
+            let write_footer = |is_on_bulk_disk| shared.write_footer(&draft, is_on_bulk_disk, None);
+            // The data directory holds the footer until a bulk disk takes it.
+            write_footer(has_entries)
+                .or_else(|error| if has_entries && !is_full { write_footer(false) } else { Err(error) })
+                .inspect_err(delay_writes)?;
             shared.journal.segments.remove_obsolete_parity();
         }
         Ok(Some(check.step))
     }
 
-    /// Returns false if no footer was due.
-    fn shrink_next_footer(&self) -> Result<bool, StorageError> {
+    /// Returns `None` if no footer was due.
+    fn shrink_next_footer(&self) -> Result<Option<ScrubStep>, StorageError> {
         let shared = &*self.shared;
-        let (footers, mut state) = (&shared.journal.segments.footers, shared.footer_writer.state.lock());
+        if shared.footer_writer.state.lock().stale_ranges.is_empty() {
+            return Ok(None);
+        }
         // A mirror must first have the records for which compaction has removed others.
-        let max_end = if shared.has_footer_mirror() { state.next_position } else { u64::MAX };
+        let max_end = if shared.has_footer_mirror() { shared.find_mirror_end(0..0) } else { u64::MAX };
+        let (footers, mut state) = (&shared.journal.segments.footers, shared.footer_writer.state.lock());
         let Some((positions, journal_end)) = state.stale_ranges.pop_front_if(|(_, end)| *end <= max_end) else {
-            return Ok(false);
+            return Ok(None);
         };
         let file = footers.find_file(positions.start);
         let end = file.as_ref().map_or_else(|| footers.find_next_start(positions.start), |file| file.name.end);
@@ -166,7 +203,7 @@ impl Store {
             state.stale_ranges.push_front((end..positions.end, journal_end));
         }
         drop(state);
-        let Some(FooterFile { name, disk_index, .. }) = file else { return Ok(true) };
+        let Some(FooterFile { name, disk_index, .. }) = file else { return Ok(Some(ScrubStep::default())) };
         let loaded =
             shared.check_footer_disk(disk_index).and_then(|()| footers.load_footer(name.start)).or_else(|error| {
                 // An unreadable footer is replaced only if the journal can supply its records.
@@ -177,26 +214,35 @@ impl Store {
                 footers.discard_files(|other| other.name == name);
                 Ok(None)
             })?;
-        match loaded {
-            Some((_, footer)) => {
-                let items = apply_compactions(&shared.journal.segments, shared.journal.seed, &footer.items)?;
-                // A footer leaves a disk that is being drained or has its records, once there is another.
-                let is_placed = shared.list_footer_disks(&(name.start..name.end)).contains(&disk_index);
-                shared.write_footer(name.start..name.end, items, is_placed.then(|| count_bytes(&footer.items)))?;
-            }
-            None => shared.footer_writer.request_footers(name.start..name.end),
+        if let Some((FooterFile { name, disk_index, .. }, footer)) = loaded {
+            let items = apply_compactions(&shared.journal.segments, shared.journal.seed, &footer.items)?;
+            let draft = FooterDraft { positions: name.start..name.end, items, has_entries: name.has_entries };
+            // A footer leaves a disk that is being drained or has its records, once there is another.
+            let disk_indexes = shared.list_footer_disks(&draft.positions);
+            let is_placed = disk_index == 0 || disk_indexes.is_empty() || disk_indexes.contains(&disk_index);
+            shared.write_footer(&draft, disk_index > 0, is_placed.then(|| count_bytes(&footer.items)))?;
         }
-        Ok(true)
+        Ok(Some(ScrubStep::default()))
     }
 
-    /// Returns the length of the part of the journal that waits for its footers.
+    /// Returns the length of the parts of the journal that wait for their footers.
     pub(crate) fn count_unprotected_bytes(&self) -> u64 {
-        self.shared.journal.get_end().saturating_sub(self.shared.footer_writer.state.lock().next_position)
+        let shared = &*self.shared;
+        let is_protected = |file: &FooterFile| !shared.has_footer_mirror() || file.is_mirrored();
+        let holes = shared.journal.segments.footers.list_holes(shared.journal.get_end(), is_protected);
+        holes.iter().map(|hole| hole.end - hole.start).sum()
     }
 }
 
+/// The contents of a footer before it has a file.
+pub(super) struct FooterDraft {
+    pub positions: Range<u64>,
+    pub items: Vec<FooterItem>,
+    pub has_entries: bool,
+}
+
 impl Shared {
-    fn has_footer_mirror(&self) -> bool {
+    pub(super) fn has_footer_mirror(&self) -> bool {
         !self.config.extra_directories.is_empty()
     }
 
@@ -210,32 +256,43 @@ impl Shared {
         let is_busy = !self.has_footer_mirror()
             && new_count as f64 > MAX_IDLE_ENTRY_RATE as f64 * (now - time).as_secs_f64()
             && (end - position) / MIN_LARGE_ENTRY_BYTES < new_count;
+        if now - time >= SHORT_DELAY {
+            state.due_end = state.due_end.max(state.boot_position);
+        }
         if now - time >= if is_busy { LONG_DELAY } else { SHORT_DELAY } {
             (state.due_end, state.mark) = (state.due_end.max(position), Some((end, now, entry_count)));
         }
-        state.next_position = footers.find_hole(state.next_position);
-        Some(state.next_position..state.due_end.min(footers.find_next_start(state.next_position)))
-            .filter(|positions| !positions.is_empty())
+        state.delayed_ranges.retain(|(_, time)| now < *time);
+        if state.retry_time.is_some_and(|time| now < time) {
+            return None;
+        }
+        let delayed_ranges = merge_ranges(state.delayed_ranges.iter().map(|(positions, _)| positions.clone()));
+        footers.list_holes(state.due_end, |_| true).into_iter().find_map(|Range { mut start, end }| {
+            start = delayed_ranges.iter().find(|delayed| delayed.contains(&start)).map_or(start, |delayed| delayed.end);
+            let next_delayed = delayed_ranges.iter().find(|delayed| delayed.start > start);
+            Some(start..next_delayed.map_or(end, |delayed| end.min(delayed.start))).filter(|hole| !hole.is_empty())
+        })
     }
 
-    /// Writes the footer of `positions`, merged with small earlier ones. Does nothing if that saves little of `stored_bytes`.
-    fn write_footer(
+    /// Writes `draft`, merged with small earlier footers, to a bulk disk or else to the data directory. Does nothing if that
+    /// saves little of `stored_bytes`.
+    pub(super) fn write_footer(
         &self,
-        Range { mut start, end }: Range<u64>,
-        items: Vec<FooterItem>,
+        draft: &FooterDraft,
+        is_on_bulk_disk: bool,
         stored_bytes: Option<u64>,
     ) -> Result<(), StorageError> {
+        let FooterDraft { positions: Range { mut start, end }, has_entries, .. } = *draft;
         let (footers, journal_end) = (&self.journal.segments.footers, self.journal.progress.get_durable_sequence());
         // The loss of the data directory's disk keeps only what the mirror has.
-        let max_position = match self.has_footer_mirror() {
-            true => self.footer_writer.state.lock().next_position,
-            false => journal_end,
-        };
-        let mut items = self.drop_superseded(items, max_position)?;
+        let max_position = if self.has_footer_mirror() { self.find_mirror_end(start..end) } else { journal_end };
+        let mut items = self.drop_superseded(draft.items.clone(), max_position)?;
         if stored_bytes.is_some_and(|stored_bytes| count_bytes(&items) > stored_bytes / 8 * 7) {
             return Ok(());
         }
         while let Some(previous) = start.checked_sub(1).and_then(|position| footers.find_file(position))
+            && previous.name.has_entries == has_entries
+            && (is_on_bulk_disk || previous.disk_index == 0)
             && self.check_footer_disk(previous.disk_index).is_ok()
             && let (Ok(previous_bytes), own_bytes) =
                 (previous.directory.get_file_length(&previous.name.to_string()), count_bytes(&items))
@@ -247,11 +304,11 @@ impl Shared {
             items = self.drop_superseded([&footer.items[..], &items].concat(), max_position)?;
         }
         let (name, footer) = (
-            FooterName { start, end, boot_id: self.boot_id, journal_end },
+            FooterName { start, end, boot_id: self.boot_id, journal_end, has_entries },
             Footer { identity: self.journal.identity, items },
         );
-        let mut result = Ok(());
-        for disk_index in self.list_footer_disks(&(start..end)) {
+        let mut result = Err(io::Error::other("no bulk disk is writable"));
+        for disk_index in if is_on_bulk_disk { self.list_footer_disks(&(start..end)) } else { vec![0] } {
             self.journal.check_active()?;
             let directory = self.journal.segments.disks()[disk_index].root.open_or_create_directory(DIRECTORY_NAME);
             result = directory
@@ -273,8 +330,8 @@ impl Shared {
         }
     }
 
-    /// Lists the indexes of the disks for the footer of `positions`, the best first.
-    fn list_footer_disks(&self, positions: &Range<u64>) -> Vec<usize> {
+    /// Lists the indexes of the bulk disks for the footer of `positions`, the best first.
+    pub(super) fn list_footer_disks(&self, positions: &Range<u64>) -> Vec<usize> {
         let segments = &self.journal.segments;
         let starts =
             std::iter::successors(segments.find_start(positions.start), |&start| segments.find_next_start(start));
@@ -287,7 +344,7 @@ impl Shared {
             indexes.retain(|index| !own_indexes.contains(index));
         }
         indexes.sort_by_key(|&index| xxh3_64(&encode(&(positions.start, index as u64))));
-        if indexes.is_empty() { vec![0] } else { indexes }
+        indexes
     }
 
     /// Removes the votes, signatures and metadata that a later item, or a record before `max_position`, has superseded.

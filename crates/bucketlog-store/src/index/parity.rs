@@ -13,16 +13,24 @@ const PAGE_BYTES: usize = 4096;
 const GROUP_PAGE_COUNT: usize = 32;
 const READ_PAGE_COUNT: usize = 64;
 const CHECKSUM_BYTES: usize = 4;
+/// Stands for each byte of an unreadable page. No page of a table consists of it.
+const FILLER_BYTE: u8 = 0xff;
 
 /// Writes and syncs the parity of the file `name` in `tables`, under the same name in `parity`.
+///
+/// It writes nothing if the disk fails to read a page. The next [`repair_pages`] tries again.
 pub(super) fn write_parity(tables: &Arc<dyn Directory>, parity: &Arc<dyn Directory>, name: &str) -> io::Result<()> {
     let file = PagedFile::new(tables.open_reader(name, Caching::Buffered)?)?;
     let mut bytes = vec![0; file.get_parity_length()];
     let (checksums, groups) = bytes.split_at_mut(file.page_count * CHECKSUM_BYTES);
-    file.visit_pages(|index, page| {
+    let unreadable_count = file.visit_pages(|index, page| {
         checksums.as_chunks_mut().0[index] = crc32fast::hash(page).to_le_bytes();
         file.add_to_group(groups, index, page);
     })?;
+    if unreadable_count > 0 {
+        tracing::warn!(table = name, unreadable_count, "cannot read an index file, so its parity waits for the scrub");
+        return Ok(());
+    }
     let mut writer = parity.create_file(name, Caching::Buffered)?;
     writer.write_at(&bytes, 0)?;
     writer.sync()
@@ -60,14 +68,22 @@ pub(super) fn repair_pages(tables: &Arc<dyn Directory>, parity: &Arc<dyn Directo
         return write_parity(tables, parity, name).map(|()| 0);
     }
     let (mut writer, mut repaired_count) = (tables.open_writer(name)?, 0);
+    let mut has_filler = false;
     for (index, length) in damaged_pages {
         let page = &groups[index % file.group_count * PAGE_BYTES..][..length];
-        if is_intact(index, page) {
+        if is_intact(index, page) && length > CHECKSUM_BYTES && page.iter().all(|byte| *byte == FILLER_BYTE) {
+            // Release 0.4 computed this parity after a failed read.
+            has_filler = true;
+        } else if is_intact(index, page) {
             writer.write_at(page, (index * PAGE_BYTES) as u64)?;
             repaired_count += 1;
         }
     }
-    writer.sync().map(|()| repaired_count)
+    writer.sync()?;
+    if has_filler {
+        write_parity(tables, parity, name)?;
+    }
+    Ok(repaired_count)
 }
 
 struct PagedFile {
@@ -92,20 +108,62 @@ impl PagedFile {
         groups[index % self.group_count * PAGE_BYTES..].iter_mut().zip(page).for_each(|(sum, byte)| *sum ^= byte);
     }
 
-    /// Passes an unreadable page as a filler, which fails its checksum.
-    fn visit_pages(&self, mut visit_page: impl FnMut(usize, &[u8])) -> io::Result<()> {
-        let mut buffer = vec![0; READ_PAGE_COUNT * PAGE_BYTES];
+    /// Passes an unreadable page as a filler, which fails its checksum. Returns the number of those pages.
+    fn visit_pages(&self, mut visit_page: impl FnMut(usize, &[u8])) -> io::Result<usize> {
+        let (mut buffer, mut unreadable_count) = (vec![0; READ_PAGE_COUNT * PAGE_BYTES], 0);
         for first_index in (0..self.page_count).step_by(READ_PAGE_COUNT) {
             buffer.truncate(self.length - first_index * PAGE_BYTES);
             let is_read = self.file.read_exact_at(&mut buffer, (first_index * PAGE_BYTES) as u64).is_ok();
             for (index, page) in (first_index..).zip(buffer.chunks_mut(PAGE_BYTES)) {
                 match if is_read { Ok(()) } else { self.file.read_exact_at(page, (index * PAGE_BYTES) as u64) } {
-                    Err(error) if is_data_unreadable(&error) || is_device_error(&error) => page.fill(0xff),
+                    Err(error) if is_data_unreadable(&error) || is_device_error(&error) => {
+                        page.fill(FILLER_BYTE);
+                        unreadable_count += 1;
+                    }
                     result => result?,
                 }
                 visit_page(index, page);
             }
         }
-        Ok(())
+        Ok(unreadable_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::platform::{Platform, SimulatedPlatform};
+
+    /// Returns the directories of the tables and of their parity, and the contents of the table `0`.
+    fn write_table(platform: &SimulatedPlatform) -> ([Arc<dyn Directory>; 2], Vec<u8>) {
+        let directories = ["/tables", "/parity"].map(|path| platform.open_directory(path.as_ref()).unwrap());
+        let bytes = Vec::from_iter((0..3 * PAGE_BYTES).map(|index| (index % 251) as u8));
+        directories[0].replace_file("0", &bytes).unwrap();
+        (directories, bytes)
+    }
+
+    #[test]
+    fn failed_read_for_the_parity_changes_no_page() {
+        let platform = SimulatedPlatform::new(0, &["tables", "parity"]);
+        let ([tables, parity], bytes) = write_table(&platform);
+        platform.set_read_error_percent(100);
+        write_parity(&tables, &parity, "0").unwrap();
+        platform.set_read_error_percent(0);
+        assert!(!parity.contains_name("0").unwrap());
+        assert_eq!(repair_pages(&tables, &parity, "0").unwrap(), 0);
+        assert!(parity.contains_name("0").unwrap() && tables.read_file("0").unwrap() == bytes);
+    }
+
+    #[test]
+    fn parity_with_a_filler_is_replaced() {
+        let platform = SimulatedPlatform::new(0, &["tables", "parity"]);
+        let ([tables, parity], bytes) = write_table(&platform);
+        platform.corrupt_file("/tables/0".as_ref(), |bytes| bytes[..PAGE_BYTES].fill(0xff));
+        write_parity(&tables, &parity, "0").unwrap();
+        tables.replace_file("0", &bytes).unwrap();
+        assert_eq!(repair_pages(&tables, &parity, "0").unwrap(), 0);
+        platform.corrupt_file("/tables/0".as_ref(), |bytes| bytes[0] ^= 1);
+        assert_eq!(repair_pages(&tables, &parity, "0").unwrap(), 1);
+        assert!(tables.read_file("0").unwrap() == bytes);
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! A file is deleted only if a compacted file of the same history replaces it. Any other overlap comes from two
 //! histories, as when a file returns after the provider has continued without it.
+//!
+//! A spilled file never replaces files of the data directory that have all of its positions. The data directory may be an old
+//! copy, which lacks the records for which the spilled file has dropped others.
 
 use std::cmp::Reverse;
 use std::io;
@@ -57,6 +60,15 @@ impl SegmentFile {
         self.segment.end.unwrap_or(0).max(self.start + 1)
     }
 
+    /// Returns the hash of the boot record of the segment that began at `start`, if this file has one.
+    ///
+    /// Where two histories diverge, one has a boot record that the other lacks. Compaction keeps those.
+    fn hash_boot(&self, disks: &[Disk], seed: u64, start: u64) -> Result<HashSet<u64>, StorageError> {
+        let boot_position = start + (HEADER_BYTES + size_of::<EncodedIdentity>()) as u64;
+        let is_boot = |kind, position| (kind, position) == (RecordKind::Boot, boot_position);
+        Ok(self.hash_records(disks, seed, start..start + BLOCK_BYTES as u64, is_boot)?.1)
+    }
+
     /// Returns the end of the records at `positions`, and the hashes of those whose kind and position `is_selected`.
     fn hash_records(
         &self,
@@ -101,21 +113,15 @@ impl Listing {
     /// Classifies `files`, which are in the order of [`SegmentFile::list`]. Changes nothing.
     pub fn new(disks: &[Disk], files: &[SegmentFile], seed: u64) -> Result<Self, StorageError> {
         let mut listing = Self::default();
-        for &file in files {
+        for file in listing.exclude_spilled_copies(disks, files, seed)? {
             let Some(kept) = listing.live_files.last_mut().filter(|last| file.start < last.get_min_end()) else {
                 listing.live_files.push(file);
                 continue;
             };
-            // Where two histories diverge, one has a boot record that the other lacks. Compaction keeps those.
-            let hash_boot = |other: &SegmentFile| {
-                let boot_position = file.start + (HEADER_BYTES + size_of::<EncodedIdentity>()) as u64;
-                let is_boot = |kind, position| (kind, position) == (RecordKind::Boot, boot_position);
-                other.hash_records(disks, seed, file.start..file.start + BLOCK_BYTES as u64, is_boot)
-            };
             if kept.segment.compacted_bytes.is_some()
                 && file.get_min_end() <= kept.get_min_end()
                 && listing.conflicts.last().is_none_or(|conflict| conflict.kept != *kept)
-                && hash_boot(kept)?.1 == hash_boot(&file)?.1
+                && kept.hash_boot(disks, seed, file.start)? == file.hash_boot(disks, seed, file.start)?
             {
                 listing.replaced_files.push(file);
                 continue;
@@ -138,6 +144,43 @@ impl Listing {
             });
         }
         Ok(listing)
+    }
+
+    /// Returns `files` without the spilled ones in whose place the data directory's files are used, and classifies those.
+    fn exclude_spilled_copies(
+        &mut self,
+        disks: &[Disk],
+        files: &[SegmentFile],
+        seed: u64,
+    ) -> Result<Vec<SegmentFile>, StorageError> {
+        let own_files = Vec::from_iter(files.iter().filter(|file| file.segment.disk_index == 0));
+        let last_file = files.iter().rfind(|file| file.segment.compacted_bytes.is_none());
+        let mut kept_files = Vec::new();
+        for &file in files {
+            let Some(end) = file.segment.end.filter(|_| file.segment.disk_index > 0) else {
+                kept_files.push(file);
+                continue;
+            };
+            let [first_index, end_index] =
+                [file.start, end].map(|position| own_files.partition_point(|own| own.start < position));
+            let (mut covered_end, mut is_same_history) = (file.start, true);
+            for own in &own_files[first_index..end_index] {
+                if own.start <= covered_end {
+                    covered_end = covered_end.max(own.segment.end.unwrap_or(own.start + own.length));
+                    is_same_history &=
+                        own.hash_boot(disks, seed, own.start)? == file.hash_boot(disks, seed, own.start)?;
+                }
+            }
+            match own_files[first_index..end_index].last() {
+                // The last segment never spills, so a later history has continued it.
+                Some(&&kept) if Some(&kept) == last_file && own_files.last() == Some(&&kept) => {
+                    self.conflicts.push(Conflict { kept, quarantined: file, is_loss: true });
+                }
+                Some(_) if covered_end >= end && is_same_history => self.replaced_files.push(file),
+                _ => kept_files.push(file),
+            }
+        }
+        Ok(kept_files)
     }
 
     /// Renames the conflicting files, and deletes the replaced and the temporary ones.

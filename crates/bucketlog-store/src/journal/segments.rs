@@ -212,7 +212,7 @@ impl Segments {
         if damaged_ranges.is_empty() {
             return Ok(());
         }
-        for range in self.list_missing_ranges()?.into_iter().filter(|range| self.footers.covers_range(range)) {
+        for range in self.list_missing_ranges()?.into_iter().filter(|range| self.footers.overlaps_range(range)) {
             let starts = std::iter::successors(Some(range.start), |&start| Some(self.footers.find_next_start(start)));
             let starts = starts.take_while(|start| *start < range.end).step_by(footer_count);
             starts.skip(usize::from(range.start > 0)).for_each(|start| self.add_segment(start));
@@ -233,6 +233,11 @@ impl Segments {
 
     pub fn has_compacted(&self) -> bool {
         self.segments.read().values().any(|segment| segment.compacted_bytes.is_some())
+    }
+
+    /// Returns true if a segment is on an extra disk.
+    pub fn has_spilled(&self) -> bool {
+        self.segments.read().values().any(|segment| segment.disk_index > 0)
     }
 
     /// Like [`Self::list_segments`], with the bytes that each file takes.

@@ -443,6 +443,8 @@ fn old_copy_of_the_data_directory_is_detected_and_deletes_no_later_segment() {
 
     // The provider has recovered.
     store.acknowledge_lost_state().unwrap();
+    assert!(!store.has_removable_segments(), "no check has located the entries");
+    while store.check_damage().unwrap().is_some() {}
     assert!(store.has_removable_segments());
     store.remove_foreign_segments().unwrap();
     machine.finish_tasks(&store);

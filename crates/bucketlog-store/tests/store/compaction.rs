@@ -1,10 +1,13 @@
 //! Deletion, compaction and scrubbing.
 
-use std::fs;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::{fs, io};
 
 use bucketlog_proof::Entry;
 use bucketlog_protocol::LogReader;
+use bucketlog_store::platform::{FileWriter, Interceptor, intercept_platform};
 use bucketlog_store::{ScrubCursor, Store};
 
 use crate::disk::{TestDisk, flip_bit, wait_until};
@@ -80,7 +83,9 @@ fn superseded_metadata_is_reclaimed() {
     store.compact_journal().unwrap();
     assert!(store.get_statistics().journal_file_bytes < 1 << 20);
     let expected = [("cursor".to_owned(), vec![199; 10_000]), ("kept".to_owned(), b"value".to_vec())];
-    assert_eq!(disk.reopen_without_index(store).list_metadata(""), expected);
+    let mut actual = disk.reopen_without_index(store).list_metadata("");
+    actual.retain(|(key, _)| key != "store/pending-checks");
+    assert_eq!(actual, expected);
 }
 
 #[test]
@@ -275,4 +280,39 @@ fn scrub_pass_over_small_entries_takes_the_steps_that_its_size_predicts() {
     store.sync_journal().unwrap();
     let (mut cursor, step_bytes) = (Default::default(), store.count_scrub_bytes() / 20);
     assert!((0..21).any(|_| store.scrub_entries(&mut cursor, step_bytes).unwrap().is_pass_complete));
+}
+
+/// Blocks the creation of each compacted file while its flag is set, and counts those files.
+#[derive(Clone, Debug, Default)]
+struct BlockedCompaction(Arc<(AtomicBool, AtomicUsize)>);
+
+impl Interceptor for BlockedCompaction {
+    fn get_available_bytes(&self, _directory: &Path) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
+
+    fn wrap_segment(&self, path: &Path, file: Box<dyn FileWriter>) -> Box<dyn FileWriter> {
+        if path.extension().is_some_and(|extension| extension == "temporary") {
+            self.0.1.fetch_add(1, Ordering::Relaxed);
+            wait_until(|| !self.0.0.load(Ordering::Relaxed));
+        }
+        file
+    }
+}
+
+#[test]
+fn footers_are_written_while_a_compaction_is_blocked() {
+    let (mut disk, interceptor) = (TestDisk::without_flushes(), BlockedCompaction::default());
+    let (is_blocked, file_count) = &*interceptor.0;
+    is_blocked.store(true, Ordering::Relaxed);
+    disk.config.platform = intercept_platform(interceptor.clone());
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    bucket.save(&mut store, &[500_000; 4]);
+    bucket.delete(&mut store, 0..4).unwrap();
+    wait_until(|| file_count.load(Ordering::Relaxed) > 0);
+    store.write_footers().unwrap();
+    assert!(store.get_failure().is_none() && store.get_repair_progress().unprotected_bytes < 100_000);
+    is_blocked.store(false, Ordering::Relaxed);
+    store.compact_journal().unwrap();
+    bucket.verify(&store).unwrap();
 }

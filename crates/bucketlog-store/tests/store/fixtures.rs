@@ -8,11 +8,11 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_proof::{BatchPosition, NetworkId, PublicKey, encode};
+use bucketlog_proof::{BatchPosition, Entry, NetworkId, PublicKey, encode};
 use bucketlog_protocol::api::read_range;
 use bucketlog_protocol::{LogReader, Storage};
 use bucketlog_store::platform::{Caching, Fault, Platform, SimulatedPlatform};
-use bucketlog_store::{Store, StoreConfig};
+use bucketlog_store::{Store, StoreConfig, restore_journal};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -206,6 +206,69 @@ fn conversion_of_each_release_survives_a_power_loss_at_any_step() {
 #[test]
 fn conversion_of_an_index_with_packs_and_runs_survives_a_power_loss_at_any_step() {
     interrupt_conversion("tests/data/store-0.3.tar.gz", "", &["second", "third"]);
+}
+
+/// Opens `name` of the fixture whose providers have added a bulk disk under release 0.4.
+fn open_added_disk_store(disk: &TestDisk, name: &str) -> (StoreConfig, Store) {
+    let parent = disk.config.directory.with_file_name(name);
+    let platform = SimulatedPlatform::new(0, &[parent.iter().nth(1).unwrap().to_str().unwrap()]);
+    copy_directory(&platform, &parent);
+    let (_version, network, provider, _secret, _checksum): (u32, NetworkId, PublicKey, [u8; 32], u32) =
+        borsh::from_slice(&fs::read(parent.join("data/identity")).unwrap()).unwrap();
+    let config = StoreConfig {
+        extra_directories: vec![parent.join("bulk")],
+        platform: Arc::new(platform),
+        ..StoreConfig::new(parent.join("data"), network, provider)
+    };
+    let store = Store::open(config.clone()).unwrap();
+    assert!(!store.has_lost_state());
+    store.finish_tasks().unwrap();
+    (config, store)
+}
+
+/// Returns each entry of the only bucket, or `None` if its read fails.
+fn read_all_entries(store: &Store) -> Vec<Option<Entry>> {
+    let bucket = store.list_buckets(None, 1).unwrap()[0];
+    let read_entry = |sequence| Some(store.read_entries(&bucket, sequence..sequence + 1, 0).ok()?.remove(0).entry);
+    (0..store.load_bucket(&bucket).unwrap().unwrap().end.frontier.size()).map(read_entry).collect()
+}
+
+#[test]
+fn store_of_release_4_finds_the_entries_that_its_restore_has_omitted() {
+    let disk = create_disks();
+    run_tar(&disk, &["-xzf", &format!("{DATA_DIRECTORY}/added-disk-0.4.tar.gz")]);
+    let expected = read_all_entries(&open_added_disk_store(&disk, "intact").1);
+    assert!(expected.len() >= 600 && expected.iter().all(Option::is_some));
+    assert!(read_all_entries(&open_added_disk_store(&disk, "restored").1).contains(&None));
+    let (config, store) = open_added_disk_store(&disk, "restored");
+    assert!(store.get_repair_progress().unchecked_bytes > 0);
+    let (mut copied_count, journal_bytes) = (0, store.get_statistics().journal_bytes);
+    while let Some(step) = store.check_damage().unwrap() {
+        for (bucket, sequence) in step.damaged {
+            assert!(store.repair_entry(&bucket, sequence, expected[sequence as usize].as_ref().unwrap()).unwrap());
+            copied_count += 1;
+        }
+    }
+    assert!(copied_count > 0 && read_all_entries(&store) == expected);
+    // The deletion of a moved blob would otherwise remove the only copy of its header.
+    assert!(store.get_statistics().journal_bytes > journal_bytes + 200_000);
+    drop(store);
+    assert_eq!(Store::open(config).unwrap().get_repair_progress().damaged_range_count, 0);
+}
+
+#[test]
+fn footers_of_release_4_get_their_entries() {
+    let disk = create_disks();
+    run_tar(&disk, &["-xzf", &format!("{DATA_DIRECTORY}/added-disk-0.4.tar.gz")]);
+    let (config, store) = open_added_disk_store(&disk, "intact");
+    let expected = read_all_entries(&store);
+    assert!(store.get_repair_progress().unprotected_bytes > 1 << 20);
+    store.write_footers().unwrap();
+    assert_eq!(store.get_repair_progress().unprotected_bytes, 0);
+    drop(store);
+    config.platform.open_directory(config.directory.parent().unwrap()).unwrap().remove_entry("data").unwrap();
+    assert_eq!(restore_journal(&config).unwrap().lost_bytes, 0);
+    assert!(read_all_entries(&Store::open(config).unwrap()) == expected);
 }
 
 /// Saves and deletes `count` blobs one by one, which compaction turns into packs.

@@ -18,6 +18,7 @@ mod packs;
 mod random_operations;
 mod read_errors;
 mod read_faults;
+mod recoveries;
 mod repair;
 mod replay;
 mod replay_model;

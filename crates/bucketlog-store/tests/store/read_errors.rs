@@ -4,10 +4,11 @@ use std::fs;
 
 use bucketlog_protocol::{LogReader, Storage, StorageError};
 use bucketlog_store::{ScrubCursor, Store};
+use nix::errno::Errno;
 
 use crate::disk::{TestDisk, wait_until};
 use crate::model::{ModelBucket, fill_buckets, verify_buckets};
-use crate::read_faults::ReadFault;
+use crate::read_faults::{READ_ERROR, ReadFault};
 
 #[test]
 fn start_with_any_unreadable_block_of_the_last_segment_loses_nothing() {
@@ -155,6 +156,22 @@ fn scrub_finds_a_bad_sector_that_the_page_cache_hides() {
     // This completes the checks of the segments that the pass has requested.
     store.compact_journal().unwrap();
     assert_eq!(list_damaged(), [(bucket.id, 0)]);
+}
+
+#[test]
+fn scrub_finds_a_bad_sector_with_any_error_of_the_device() {
+    let disk = TestDisk::without_flushes();
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    bucket.save(&mut store, &[20_000]);
+    store.close();
+    let store = disk.open_store();
+    let (offset, path) = disk.find_pattern(&bucket.entries[0].blob[10_000..10_032]).unwrap();
+    let _fault = ReadFault::for_block(&path, offset);
+    for error in [Errno::ENODATA, Errno::EILSEQ, Errno::ENOLINK, Errno::EBADMSG] {
+        READ_ERROR.set(error);
+        let step = store.scrub_entries(&mut ScrubCursor::default(), u64::MAX).unwrap();
+        assert_eq!(step.damaged, [(bucket.id, 0)], "{error}");
+    }
 }
 
 #[cfg(target_os = "linux")]

@@ -1,13 +1,20 @@
 //! Makes reads fail with `EIO` and writes with `ENOSPC`, by replacing functions of libc in this executable.
 #![allow(unsafe_code)]
 
+use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, RwLock};
 
+use nix::errno::Errno;
 use nix::libc;
+
+thread_local! {
+    /// The code with which this thread's reads fail.
+    pub static READ_ERROR: Cell<Errno> = const { Cell::new(Errno::EIO) };
+}
 
 static FAULTS: RwLock<Vec<(PathBuf, Range<u64>)>> = RwLock::new(Vec::new());
 
@@ -51,7 +58,7 @@ unsafe extern "C" fn pread64(descriptor: c_int, bytes: *mut c_void, length: usiz
             && fs::read_link(format!("/proc/self/fd/{descriptor}")).is_ok_and(|actual| actual.starts_with(path))
     });
     if is_failing {
-        nix::errno::Errno::EIO.set();
+        READ_ERROR.get().set();
         return -1;
     }
     // SAFETY: the arguments are the caller's.
@@ -68,7 +75,7 @@ extern "C" fn posix_fadvise(descriptor: c_int, offset: i64, length: i64, advice:
     }
     // SAFETY: the call takes no pointer.
     let result = unsafe { libc::syscall(libc::SYS_fadvise64, descriptor, offset, length, advice) };
-    if result == 0 { 0 } else { nix::errno::Errno::last_raw() }
+    if result == 0 { 0 } else { Errno::last_raw() }
 }
 
 /// Each directory in which `pwrite64` fails, and how often it has.
@@ -100,7 +107,7 @@ unsafe extern "C" fn pwrite64(descriptor: c_int, bytes: *const c_void, length: u
     for (path, count) in WRITE_FAULTS.lock().unwrap().iter_mut() {
         if fs::read_link(format!("/proc/self/fd/{descriptor}")).is_ok_and(|actual| actual.starts_with(path)) {
             *count += 1;
-            nix::errno::Errno::ENOSPC.set();
+            Errno::ENOSPC.set();
             return -1;
         }
     }

@@ -234,6 +234,10 @@ impl FileReader for SimulatedFile {
         let counts = &mut operation.get_disk().counts;
         counts.read_count += 1;
         counts.read_bytes += bytes.len() as u64;
+        let Machine { read_error_percent, random, .. } = &mut *operation.machine;
+        if *read_error_percent > 0 && random.random_ratio(*read_error_percent, 100) {
+            return Err(Errno::IO.into());
+        }
         let (inode, offsets) = (self.inode.lock(), offset as usize..(offset as usize).saturating_add(bytes.len()));
         if inode.bad_sectors.range(list_sectors(offsets.clone())).next().is_some() {
             return Err(Errno::IO.into());

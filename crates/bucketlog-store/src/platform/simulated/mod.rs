@@ -63,6 +63,7 @@ struct Machine {
     step_count: u64,
     /// By step number.
     faults: BTreeMap<u64, Fault>,
+    read_error_percent: u32,
     start_time: Instant,
     elapsed_time: Duration,
 }
@@ -105,6 +106,7 @@ impl SimulatedPlatform {
             next_inode_id,
             step_count: 0,
             faults: BTreeMap::new(),
+            read_error_percent: 0,
             start_time: Instant::now(),
             elapsed_time,
         })))
@@ -145,6 +147,11 @@ impl SimulatedPlatform {
     /// Makes every operation on the disk fail with `EIO`, or ends that.
     pub fn set_failed(&self, disk_name: &str, is_failed: bool) {
         self.change_disk(disk_name, |disk| disk.is_failed = is_failed);
+    }
+
+    /// Makes a random `percent` of the reads of files fail with `EIO`, although their bytes are intact.
+    pub fn set_read_error_percent(&self, percent: u32) {
+        self.0.lock().read_error_percent = percent;
     }
 
     pub fn get_counts(&self, disk_name: &str) -> IoCounts {
