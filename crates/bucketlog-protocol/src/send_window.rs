@@ -203,6 +203,11 @@ impl TransmissionStatus {
         self.answer_us.as_ref().is_some_and(|answer_us| now_us < answer_us.load(Relaxed))
     }
 
+    /// Returns true until the last byte of the message has left for the network.
+    pub fn is_queued(&self) -> bool {
+        self.is_in_transit(u64::MAX - 1)
+    }
+
     /// Returns true if the message is probably lost or discarded. The peer's link came up at `connected_us`.
     pub fn may_repeat(&self, connected_us: u64, now_us: u64) -> bool {
         !self.is_in_transit(now_us) && (now_us >= self.min_repeat_us || connected_us > self.start_us)

@@ -12,6 +12,7 @@ use crate::ballot::Ballot;
 use crate::candidate::{Candidate, EntryList};
 use crate::context::Context;
 use crate::leader::rank_primaries;
+use crate::link_frames::MessageClass;
 use crate::message::count_entry_bytes;
 use crate::send_window::TransmissionStatus;
 use crate::timing::{
@@ -39,6 +40,8 @@ pub(super) struct Leadership {
     is_window_full: bool,
     /// The latest `Forward` with bulk entries to each primary.
     bulk_forwards: [TransmissionStatus; 3],
+    /// The latest `Forward` to each primary in the link's queue of small messages, and in that of bulk messages.
+    latest_forwards: Option<Box<[[TransmissionStatus; 2]; 3]>>,
 }
 
 impl Leadership {
@@ -305,25 +308,49 @@ impl Bucket {
         // The leader often has these entries from their client too, so they must leave most of a slow link to rounds.
         let is_in_transit = self.leadership.bulk_forwards[index].is_in_transit(context.now_us());
         capacity.bulk_bytes = if is_in_transit { 0 } else { capacity.bulk_bytes.min(MAX_BULK_FORWARD_BYTES) };
-        for queued in self.queue.values_mut().filter(|queued| !queued.is_forwarded[index]) {
+        for (_, queued) in self.queue.iter().filter(|(_, queued)| !queued.is_forwarded[index]) {
             if !capacity.try_add(&queued.entry) || !budget.try_add(&queued.entry) {
                 self.leadership.is_window_full = true;
                 break;
             }
-            queued.is_forwarded[index] = true;
             if queued.has_authenticators() {
                 authenticators.resize(entries.len(), Default::default());
                 authenticators.push(queued.authenticators);
             }
             entries.push(queued.entry.clone());
         }
-        if !entries.is_empty() {
-            let is_bulk = entries.iter().any(is_bulk_entry);
-            let status = context.send_entries(peer, Message::Forward { bucket, entries, authenticators }, None);
-            if is_bulk {
-                self.leadership.bulk_forwards[index] = status;
-            }
+        if entries.is_empty() {
+            return;
         }
+        let (entry_count, has_bulk_entry) = (entries.len(), entries.iter().any(is_bulk_entry));
+        let message = Message::Forward { bucket, entries, authenticators };
+        let is_bulk_message = MessageClass::from_entry_bytes(message.count_entry_bytes()) == MessageClass::Bulk;
+        if self.may_reorder_writes(index, entry_count, is_bulk_message) {
+            self.leadership.is_window_full = true;
+            return;
+        }
+        let unforwarded = self.queue.values_mut().filter(|queued| !queued.is_forwarded[index]);
+        unforwarded.take(entry_count).for_each(|queued| queued.is_forwarded[index] = true);
+        let status = context.send_entries(peer, message, None);
+        if has_bulk_entry {
+            self.leadership.bulk_forwards[index] = status.clone();
+        }
+        self.leadership.latest_forwards.get_or_insert_default()[index][usize::from(is_bulk_message)] = status;
+    }
+
+    /// Returns true if a `Forward` of the next `entry_count` entries could overtake an earlier entry of one of their writers.
+    /// A link keeps the order only within each [`MessageClass`].
+    fn may_reorder_writes(&self, index: usize, entry_count: usize, is_bulk_message: bool) -> bool {
+        let latest = self.leadership.latest_forwards.as_ref();
+        if !latest.is_some_and(|latest| latest[index][usize::from(!is_bulk_message)].is_queued()) {
+            return false;
+        }
+        let list_writers = |is_forwarded: bool| {
+            let entries = self.queue.iter().filter(move |(_, queued)| queued.is_forwarded[index] == is_forwarded);
+            entries.map(|(_, queued)| &queued.entry.entry.header.writer)
+        };
+        let earlier_writers: foldhash::HashSet<_> = list_writers(true).collect();
+        list_writers(false).take(entry_count).any(|writer| earlier_writers.contains(writer))
     }
 
     fn expire_entries(&mut self, context: &mut Context<impl Storage>) {

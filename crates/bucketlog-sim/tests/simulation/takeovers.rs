@@ -1,6 +1,9 @@
 //! When a primary with a waiting write takes over from the leader.
 
-use bucketlog_protocol::Message;
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use bucketlog_protocol::{Input, Message};
 use bucketlog_sim::client::{Outcome, WriteOptions};
 use bucketlog_sim::packet::Packet;
 
@@ -35,4 +38,40 @@ fn write_does_not_wait_for_the_round_of_a_disconnected_proposer() {
     // A simulated provider notices a lost link within 100 ms. The takeover timeout is at least 200 ms.
     script.run_for(100_000 + EXCHANGE_US);
     assert_eq!(script.get_outcome(request_index), Some(Outcome::Saved { sequence: 2 }));
+}
+
+#[test]
+fn forwarded_entries_of_one_writer_keep_their_order_on_a_slow_link() {
+    for byte_count in [10_000, 40_000] {
+        let mut script = Script::start_honest();
+        let bucket = script.bucket;
+        script.save_entry_at(X);
+        let options = WriteOptions::default();
+        let entry = script.create_entry();
+        let request_index = script.start_write(entry, options);
+        script.wait_for_outcome(request_index);
+        let leader = script.env.transcript.get_traffic(&bucket).candidates.last().unwrap().proposal.proposer;
+        let follower = (script.env.topology.get_provider_index(&leader) + 1) % 3;
+        script.env.network.uplink_bytes_per_second.insert(follower, 2_000_000);
+        // The simulated network reorders what has left a link, so the test observes the link's end.
+        let forwarded = Rc::new(RefCell::new(Vec::new()));
+        let observed = forwarded.clone();
+        script.drop_packets(move |envelope| {
+            if let Packet::Peer(Message::Forward { entries, .. }) = &envelope.packet {
+                observed.borrow_mut().extend(entries.iter().map(|signed| signed.entry.header.id()));
+            }
+            false
+        });
+        // The first three entries share a step, and so one bulk message.
+        let mut entries = Vec::from_iter((0..3).map(|_| script.create_large_entry(bucket, byte_count)));
+        entries.push(script.create_entry());
+        let sender = script.env.topology.get_provider_id((follower + 1) % 3);
+        for group in entries.chunks(3) {
+            let message = Message::Forward { bucket, entries: group.to_vec(), authenticators: Vec::new() };
+            script.send_input(follower, Input::Message { sender, message });
+            script.run_for(1_000);
+        }
+        script.run_for(2 * SECOND_US);
+        assert_eq!(*forwarded.borrow(), Vec::from_iter(entries.iter().map(|signed| signed.entry.header.id())));
+    }
 }
