@@ -39,6 +39,8 @@ impl Client {
         };
         self.copy_vault_delegation(owner, vault, id).await?;
 
+        // A payment for the vault that this status lacks is followed by one for each folder that exists.
+        let source = self.get_bucket_status(vault).await?;
         let (payer, mut min_plan) = (self.get_agreement(id).await?.payer, Plan::default());
         let (payer_until_ms, mut min_paid_until_ms) = match payer == identity {
             true => (0, source.summary.agreement.limits.paid_until_ms),

@@ -44,6 +44,14 @@ impl Client {
         }
     }
 
+    /// Returns the ledger time before which [`Self::get_statement`] lacks all payments, or 0 if it has every one.
+    pub async fn get_statement_start_ms(&self) -> Result<u64, Error> {
+        match self.ledger().query_market(&MarketQuery::StatementStart).await? {
+            MarketAnswer::StatementStart(time_ms) => Ok(time_ms),
+            _ => Err(report_mismatch()),
+        }
+    }
+
     /// Returns true if no process of `account` holds a lease of `job`.
     pub async fn is_lease_available(&self, account: PublicKey, job: PeriodicJob) -> Result<bool, Error> {
         match self.ledger().query_market(&MarketQuery::LeaseEnd(account, job)).await? {

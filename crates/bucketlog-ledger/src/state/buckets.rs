@@ -9,8 +9,8 @@ use super::devices::encode_device_keys;
 use super::market::{InitialPurchase, encode_agreement_key, encode_reservation_key, encode_successor_key};
 use super::store::{Table, TableId};
 use super::{
-    ApplyError, Audience, BucketEntry, Command, InvalidOwner, Ledger, Outcome, Rejection, Store, StoreError,
-    VerifiedBucketRequest, VerifiedSubmission, View, split_error,
+    ApplyError, Audience, BucketEntry, Command, InvalidOwner, Ledger, MarketRejection, Outcome, Rejection,
+    RulesVersion, Store, StoreError, VerifiedBucketRequest, VerifiedSubmission, View, split_error,
 };
 
 const BUCKETS: Table<BucketId, BucketRow> = Table::new(TableId::Buckets);
@@ -61,6 +61,9 @@ impl<S: Store> Ledger<S> {
         let &VerifiedBucketRequest { owner, bucket_index, primaries } = request;
         let bucket = BucketId::derive(&owner, bucket_index);
         match BUCKETS.get(&self.store, &bucket)? {
+            Some(_) if self.summary.rules >= RulesVersion::V5 && self.view().is_closed(&bucket)? => {
+                return Err(MarketRejection::Closed { bucket }.into());
+            }
             Some(row) if row.primaries == primaries => return Ok(row.to_record(bucket)),
             Some(_) => return Err(Rejection::BucketExists { bucket }.into()),
             None => self.check_operators(&primaries)?,

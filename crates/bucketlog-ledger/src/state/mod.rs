@@ -138,7 +138,7 @@ impl<S: Store> Ledger<S> {
         let is_new = SUMMARY.get(&store, &())?.is_none();
         let mut ledger = Self::open_replicated(store)?;
         if is_new {
-            ledger.adopt_rules(RulesVersion::LATEST);
+            ledger.adopt_rules(RulesVersion::LATEST)?;
         }
         Ok(ledger)
     }
@@ -226,7 +226,7 @@ impl<S: Store> Ledger<S> {
         match &*self.resolve_devices(command)? {
             Command::Devices { sender, operation } => self.execute_device_operation(sender, operation),
             Command::Tick => Ok(Outcome::Applied),
-            Command::AdoptRules(version) => Ok(self.adopt_rules(*version)),
+            Command::AdoptRules(version) => Ok(self.adopt_rules(*version)?),
             Command::SetRetention { retention_ms } => Ok(self.set_retention(*retention_ms)),
             Command::SetDepartureDelay { delay_ms } => Ok(self.set_departure_delay(*delay_ms)),
             Command::LimitRecovery { max_recovery_ms } => Ok(self.limit_recovery(*max_recovery_ms)),

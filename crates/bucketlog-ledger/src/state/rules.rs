@@ -33,11 +33,16 @@ impl RulesVersion {
 
 impl<S: Store> Ledger<S> {
     /// Applies all later commands under `version`, unless the ledger already has that version or a later one.
-    pub(super) fn adopt_rules(&mut self, version: RulesVersion) -> Outcome {
-        if version > self.summary.rules {
+    pub(super) fn adopt_rules(&mut self, version: RulesVersion) -> Result<Outcome, StoreError> {
+        let previous = self.summary.rules;
+        if version > previous {
             self.summary.rules = version;
             RULES.put(&mut self.store, &(), &version);
+            if previous < RulesVersion::V5 && version >= RulesVersion::V5 {
+                self.add_missing_obligations()?;
+                self.record_statement_start()?;
+            }
         }
-        Outcome::Applied
+        Ok(Outcome::Applied)
     }
 }

@@ -161,6 +161,9 @@ pub(crate) enum TableId {
     UsedGracePeriods = 215,
     FirstRepairFailures = 216,
     WriteDebts = 217,
+    OversizedPlans = 221,
+    StatementStart = 222,
+    PostponedExits = 223,
 }
 
 /// An integer key whose encoding sorts in numeric order.

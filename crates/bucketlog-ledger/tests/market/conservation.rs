@@ -149,7 +149,7 @@ impl PaymentModel {
 }
 
 impl Harness {
-    fn get_day(&self) -> u64 {
+    pub fn get_day(&self) -> u64 {
         (self.time_ms - START_TIME_MS) / DAY_MS
     }
 }

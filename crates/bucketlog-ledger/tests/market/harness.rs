@@ -1,8 +1,8 @@
 //! A ledger without test credits, driven by commands. Signature checks have their own tests.
 
 use bucketlog_ledger::state::{
-    Command, Ledger, MarketRejection, MemoryStore, OPERATION_FEE, Outcome, Rejection, Store, VerifiedBucketRequest,
-    VerifiedRegistration, View,
+    Command, Ledger, MarketRejection, MemoryStore, OPERATION_FEE, Outcome, Rejection, RulesVersion, Store,
+    VerifiedBucketRequest, VerifiedRegistration, View,
 };
 use bucketlog_proof::market::{
     Agreement, Allocation, DAY_MS, GIB, Listing, MarketAction, MarketAnswer, MarketConfig, MarketOperation,
@@ -89,10 +89,16 @@ fn get_max_cost(command: &Command, account: PublicKey) -> Option<Credits> {
 impl Harness {
     /// The billing period is a day. The providers are registered, and have neither a stake nor an offer.
     pub fn new() -> Self {
+        Self::with_rules(RulesVersion::LATEST)
+    }
+
+    pub fn with_rules(rules: RulesVersion) -> Self {
         let allocations = list_accounts().map(|account| Allocation { account, credits: INITIAL_BALANCE });
         let billing_period_ms = u32::try_from(DAY_MS).unwrap().try_into().unwrap();
         let config = MarketConfig { billing_period_ms, ..MarketConfig::with_allocations(allocations.collect()) };
-        let mut harness = Self { ledger: Ledger::open(MemoryStore::default()).unwrap(), time_ms: START_TIME_MS };
+        let ledger = Ledger::open_replicated(MemoryStore::default()).unwrap();
+        let mut harness = Self { ledger, time_ms: START_TIME_MS };
+        harness.ledger.apply(&Command::AdoptRules(rules), START_TIME_MS).unwrap();
         harness.apply_command(&Command::ConfigureMarket(Box::new(config))).unwrap();
         for index in 0..PROVIDER_COUNT {
             let registration = VerifiedRegistration {
@@ -109,7 +115,11 @@ impl Harness {
 
     /// Each provider has the minimum stake, and offers 10 GiB with price factor 1.
     pub fn with_offers() -> Self {
-        let mut harness = Self::new();
+        Self::with_offers_under(RulesVersion::LATEST)
+    }
+
+    pub fn with_offers_under(rules: RulesVersion) -> Self {
+        let mut harness = Self::with_rules(rules);
         for index in 0..PROVIDER_COUNT {
             let stake = MarketAction::Stake { provider: get_provider(index), amount: MIN_STAKE };
             harness.execute_action(get_operator(index), stake).unwrap();

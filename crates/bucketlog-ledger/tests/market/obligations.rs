@@ -25,7 +25,7 @@ fn declare_loss(harness: &mut Harness, index: u8) {
     harness.execute_audit(get_provider(index), AuditAction::DeclareLoss(loss));
 }
 
-fn open_challenges(harness: &mut Harness, challenge_count: usize) {
+pub fn open_challenges(harness: &mut Harness, challenge_count: usize) {
     let mut signed = create_seal(&harness.get_entry(0).record);
     signed.checkpoint.byte_count = 100;
     (0..challenge_count).for_each(|_| harness.challenge_provider(0, &signed).unwrap());
@@ -299,7 +299,7 @@ fn exit_after_exoneration() -> Harness {
     harness
 }
 
-fn is_repair_open(harness: &Harness) -> bool {
+pub fn is_repair_open(harness: &Harness) -> bool {
     harness.get_entry(0).migration.target.is_some()
 }
 
@@ -322,6 +322,22 @@ fn exiting_primary_that_catches_up_gets_no_verdict_and_later_challenges_do_not_d
     open_challenges(&mut harness, 1);
     harness.run_heartbeats(6_000, &[]);
     assert_eq!((count_verdicts(&harness), is_repair_open(&harness)), (0, true));
+}
+
+#[test]
+fn exit_that_waits_for_a_replacement_also_waits_for_a_challenge_that_is_opened_meanwhile() {
+    let mut harness = Harness::with_bucket();
+    (3..6).for_each(|index| harness.publish_offer(index, create_offer(1, 0)).unwrap());
+    harness.start_exit(0);
+    harness.run_heartbeats(6_000, &[]);
+    open_challenges(&mut harness, 1);
+    let (case, challenge) = get_status(&harness, 0).challenges.remove(0);
+    harness.execute_audit(get_provider(0), AuditAction::Exonerate { case, challenge: challenge.digest() });
+    harness.publish_offer(3, create_offer(1, 10)).unwrap();
+    harness.run_heartbeats(28_000, &[]);
+    assert!(!is_repair_open(&harness));
+    harness.run_heartbeats(10_000, &[]);
+    assert_eq!((count_verdicts(&harness), is_repair_open(&harness)), (1, true));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use crate::management::{MANAGER, create_delegation};
 use crate::migration::{create_seal, label_checkpoint};
 use crate::payer::MONTHLY_COST;
 
-const INITIAL_PLAN: Plan = Plan { quota_bytes: GIB, monthly_write_bytes: 2 * GIB };
+pub const INITIAL_PLAN: Plan = Plan { quota_bytes: GIB, monthly_write_bytes: 2 * GIB };
 
 impl Harness {
     pub fn lower_plan(&mut self, sender: PublicKey, bucket_index: u32, max_plan: Plan) -> Result<(), String> {
@@ -21,7 +21,7 @@ impl Harness {
     }
 
     /// Activates the open epoch of bucket 0, after a seal with these totals.
-    fn activate_with_usage(&mut self, size: u64, live_byte_count: u64, byte_count: u64) {
+    pub fn activate_with_usage(&mut self, size: u64, live_byte_count: u64, byte_count: u64) {
         let mut seal = create_seal(&self.get_entry(0).record);
         seal.checkpoint = Checkpoint { size, live_byte_count, byte_count, ..seal.checkpoint };
         self.activate_with_seal(0, seal);
@@ -289,8 +289,7 @@ fn lapsed_plan_of_the_owner_falls_back_to_the_payers_with_its_whole_grace_period
     harness.activate_with_usage(1, GIB / 2, GIB / 2);
     let agreement = harness.get_agreement(0);
     assert_eq!((agreement.plan, agreement.kept_until_ms - agreement.limits.paid_until_ms), (INITIAL_PLAN, 30 * DAY_MS));
-    // The day of notice costs as much as 4 days of the payer's plan.
-    assert_eq!(harness.get_end_day(0), 31 + 28 + 26);
+    assert_eq!(harness.get_end_day(0), 31 + 28 + 30, "the payer owes no notice for the owner's plan");
 }
 
 #[test]

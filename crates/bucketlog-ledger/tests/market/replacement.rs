@@ -158,3 +158,16 @@ fn lineage_record_fences_an_ambiguous_choice_and_changes_no_existing_successor()
     assert_eq!(harness.list_successors(), [Some(0), Some(0), Some(1)]);
     assert!(harness.get_replacement_state(0).has_outdated_grants);
 }
+
+#[test]
+fn owner_pays_no_fee_for_the_steps_of_an_import_of_many_buckets() {
+    let mut harness = Harness::with_offers();
+    (0..3).for_each(|index| harness.publish_offer(index, create_offer(1, 100)).unwrap());
+    harness.create_buckets(PAYER, 0..100, [0, 1, 2]);
+    for bucket_index in (0..100).flat_map(|index| [index; 4]) {
+        let (bucket, step) = (get_bucket_id(bucket_index), ReplacementStep::Finish);
+        let replacement = Replacement { bucket, bucket_index, generation: 0, step };
+        harness.execute_action(OWNER, MarketAction::Replace(replacement)).unwrap();
+    }
+    assert_eq!(harness.get_balance(OWNER), INITIAL_BALANCE);
+}

@@ -66,6 +66,8 @@ pub enum MarketQuery {
     Appointer(BucketId),
     /// This bucket's manager, if that has agreed to pay for it.
     AcceptedManager(BucketId),
+    /// The ledger time before which no payment is recorded, or 0 if all are.
+    StatementStart,
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -97,6 +99,7 @@ pub enum MarketAnswer {
     PairingMessages(Vec<Vec<u8>>),
     Appointer(Option<PublicKey>),
     AcceptedManager(Option<PublicKey>),
+    StatementStart(u64),
 }
 
 /// Records that have no effect on a provider that has missed nothing.

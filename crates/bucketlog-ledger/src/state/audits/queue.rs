@@ -128,7 +128,7 @@ impl<S: Store> Ledger<S> {
             ledger.hold_deposit(&case, (challenger, get_deposit(request.sample_count)), waiver)?;
             let queued = QueuedChallenge { case, challenger: Some(*challenger), request: request.clone() };
             let running = RunningChallenge::new(&queued, row.declarations.min_binding_incarnation, &clock);
-            ledger.add_obligation(&provider, &running);
+            ledger.add_obligation(&provider, &running)?;
             if skips_queue {
                 ledger.start_challenge(audits, queued.request, running)?;
             } else {
@@ -144,6 +144,16 @@ impl<S: Store> Ledger<S> {
         let queue = &mut audits.row.queues[queue_index];
         QUEUES.put(&mut self.store, &(audits.provider, queue_index, queue.end_index), queued);
         queue.end_index += 1;
+    }
+
+    /// Lists the queued challenges that have a challenger, as they would start now.
+    pub(super) fn list_queued_challenges(&self, audits: &ProviderAudits) -> Result<Vec<RunningChallenge>, StoreError> {
+        let (queue, min_incarnation) = (&audits.row.queues[0], audits.row.declarations.min_binding_incarnation);
+        let load_challenge = |index| {
+            let queued = QUEUES.get_required(&self.store, &(audits.provider, 0, index))?;
+            Ok(RunningChallenge::new(&queued, min_incarnation, &self.summary.clock))
+        };
+        (queue.first_index..queue.end_index).map(load_challenge).collect()
     }
 
     pub(super) fn start_queued_challenges(&mut self, audits: &mut ProviderAudits) -> Result<(), StoreError> {

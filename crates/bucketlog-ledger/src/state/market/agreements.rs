@@ -311,7 +311,7 @@ impl<S: Store> Ledger<S> {
         if sum_payments(&payments) == Credits::ZERO {
             batch.replace_agreement(&view, (source, &old_row), (*primaries, row), old_row.payer)?;
         } else {
-            batch.reduce_agreement(&view, (source, &old_row), (*primaries, row), payments)?;
+            batch.reduce_agreement(&view, (source, &old_row), (*primaries, row), payments, Credits::ZERO)?;
         }
         if is_shortened && self.summary.rules >= RulesVersion::V2 {
             let stored_period = RETENTION_PERIODS.get(&self.store, &source.bucket)?.unwrap_or(0);

@@ -105,22 +105,25 @@ impl EscrowBatch {
             let repriced_escrow = (row.get_rate(&view.summary.market.config) * paid_count).clamp(old_escrow, escrow);
             shares.add_payment(sender, repriced_escrow - old_escrow, escrow - repriced_escrow);
         }
-        self.refund_shares(view, (record, &row), shares, old_escrow.saturating_sub(escrow))?;
+        self.refund_shares(view, (record, &row), shares, old_escrow.saturating_sub(escrow), Default::default())?;
         self.add_agreement(view, record.bucket, primaries, row, old_escrow.min(escrow))
     }
 
     /// Replaces `old_row`, the removed agreement of `record`, with the cheaper `row`. Of the difference, providers
-    /// get `payments`, and the rest returns to the accounts that paid it.
+    /// get `payments`, and the rest returns to the accounts that paid it. `surcharge_rate` is the part of the
+    /// rate's decrease that others than the payer have paid.
     pub(super) fn reduce_agreement(
         &mut self,
         view: &View<'_, impl Store>,
         (record, old_row): (&BucketRecord, &AgreementRow),
         (primaries, row): (Primaries, AgreementRow),
         payments: Vec<Payment>,
+        surcharge_rate: Credits,
     ) -> Result<(), StoreError> {
         let (mut shares, escrow) = (view.load_shares(record, old_row)?, row.get_escrow(view.summary));
         let refund = old_row.get_escrow(view.summary) - escrow - self.pay_providers(view, &mut shares, payments)?;
-        self.refund_shares(view, (record, &row), shares, refund)?;
+        let surcharge = (surcharge_rate, old_row.get_rate(&view.summary.market.config));
+        self.refund_shares(view, (record, &row), shares, refund, surcharge)?;
         self.add_agreement(view, record.bucket, primaries, row, escrow)
     }
 
@@ -156,12 +159,15 @@ impl EscrowBatch {
         (record, row): (&BucketRecord, &AgreementRow),
         mut shares: Shares,
         mut total: Credits,
+        surcharge_fraction: (Credits, Credits),
     ) -> Result<(), StoreError> {
         if total > Credits::ZERO {
             let payments = self.load_write_debt(view, &record.bucket)?.take_payments(total);
             total -= self.pay_providers(view, &mut shares, payments)?;
         }
-        for (account, amount) in shares.take_amount(total) {
+        let mut refunds = shares.take_surcharges(&row.payer, surcharge_fraction, total);
+        refunds.extend(shares.take_amount(total - sum_payments(&refunds)));
+        for (account, amount) in refunds {
             self.add_refund(account, amount);
             if account == row.payer || account != record.owner {
                 let manager = (account != row.payer).then_some(account);

@@ -188,7 +188,12 @@ impl<S: Store> Ledger<S> {
         if let Some(provider) = operation.action.provider() {
             self.check_operator(sender, provider)?;
         }
-        let mut units = vec![self.check_allowance(Allowance::MarketOperations, sender.0)?];
+        // An import takes several steps in each of the owner's buckets, and must not stop between a fence and its commit.
+        let allowance_key = match &operation.action {
+            MarketAction::Replace(replacement) if self.summary.rules >= super::RulesVersion::V5 => replacement.bucket.0,
+            _ => sender.0,
+        };
+        let mut units = vec![self.check_allowance(Allowance::MarketOperations, allowance_key)?];
         if let MarketAction::Transfer { recipient, .. } | MarketAction::NameSuccessor { successor: recipient } =
             &operation.action
             && accounts::ACCOUNTS.get(&self.store, recipient)?.is_none()
@@ -302,6 +307,7 @@ impl<S: Store> View<'_, S> {
                 MarketAnswer::HasRecordedLineage(self.has_recorded_lineage(owner)?)
             }
             MarketQuery::Statement(account, from_ms) => MarketAnswer::Statement(self.get_statement(account, *from_ms)?),
+            MarketQuery::StatementStart => MarketAnswer::StatementStart(self.get_statement_start_ms()?),
             MarketQuery::HeldRefund(bucket) => MarketAnswer::HeldRefund(self.get_held_refund(bucket)?),
             MarketQuery::LeaseEnd(account, job) => MarketAnswer::LeaseEnd(self.get_lease_end_ms(account, *job)?),
             MarketQuery::Devices(owner) => MarketAnswer::Devices(self.get_device_set(owner)?.map(Box::new)),

@@ -24,13 +24,16 @@ use crate::state::{
     ApplyError, Ledger, Outcome, Rejection, RulesVersion, Store, StoreError, Summary, View, split_error,
 };
 
+/// While a bucket costs more than the limit, a purchase leaves the requested term divided by this to the bucket or unspent.
+const RESERVED_TERM_DIVISOR: u64 = 5;
+
 /// A bucket has a row only once its terms differ from [`PayerTerms::from_agreement`].
 pub(super) const PAYER_TERMS: Table<BucketId, PayerTerms> = Table::new(TableId::PayerTerms);
 
 /// The part of an agreement that its payer has chosen and paid for.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct PayerTerms {
-    plan: Plan,
+    pub plan: Plan,
     pub prices: [Prices; 3],
     /// The payer has paid `rate` for each billing period before this one.
     end_period: u64,
@@ -46,6 +49,8 @@ struct Extension {
     /// The row of [`PAYER_TERMS`] to write.
     payer_terms: Option<PayerTerms>,
     manager_terms: Option<ManagerTerms>,
+    /// The payer's own plan, if the sender is the payer, and its limit is too low for the bucket's larger one.
+    payer_plan: Option<Plan>,
 }
 
 /// The extensions of one purchase.
@@ -85,20 +90,22 @@ impl PurchaseBatch {
         sender: &PublicKey,
         extension: Extension,
     ) -> Result<RenewalQuote, StoreError> {
-        let Extension { record, old_row, row, cost, payer_terms, manager_terms } = extension;
+        let Extension { record, old_row, row, cost, payer_terms, manager_terms, payer_plan } = extension;
+        let is_lapsed = payer_plan.is_some() && view.has_lapsed_plan(&record, &old_row)?;
+        self.lapsed_plans.extend(payer_plan.filter(|_| is_lapsed).map(|plan| (record.bucket, row.payer, plan)));
         let is_accepted = view.is_awaiting_acceptance(&record.bucket, sender)?;
         self.accepted_buckets.extend(is_accepted.then_some(record.bucket));
         let quote = RenewalQuote {
             cost,
             paid_until_ms: row.get_limits(&view.summary.market.config).paid_until_ms,
             monthly_cost: get_monthly_cost(&row.prices, &row.plan),
-            is_changed: row != old_row || is_accepted || view.summary.rules < RulesVersion::V2,
+            is_changed: row != old_row || is_accepted || is_lapsed || view.summary.rules < RulesVersion::V2,
         };
         if quote.is_changed {
             let payer_plan = payer_terms.map(|terms| terms.plan).filter(|plan| *plan != row.plan);
             let used_count = view.count_used_grace(&record.bucket, (&old_row, &row), payer_plan.is_some())?;
             self.used_grace_counts.push((record.bucket, used_count));
-            if let Some(plan) = payer_plan.filter(|_| used_count > 0) {
+            if let Some(plan) = payer_plan.filter(|_| used_count > 0 && view.summary.rules < RulesVersion::V5) {
                 self.lapsed_plans.push((record.bucket, row.payer, plan));
             }
             self.escrow.remove_agreement(view, &record.primaries, &old_row)?;
@@ -337,7 +344,8 @@ impl<S: Store> View<'_, S> {
         }
         row.set_term(self.summary, plan, period_count);
         let cost = row.get_escrow(self.summary).saturating_sub(old_row.get_escrow(self.summary));
-        let mut extension = Extension { record, old_row, row, cost, payer_terms: None, manager_terms: None };
+        let mut extension =
+            Extension { record, old_row, row, cost, payer_terms: None, manager_terms: None, payer_plan: None };
         if self.summary.rules < RulesVersion::V2 || (cost == Credits::ZERO && !is_version_3) {
             return Ok(extension);
         }
@@ -367,6 +375,7 @@ impl<S: Store> View<'_, S> {
             // A manager's choices do not bind the payer.
             terms = if is_manager { PayerTerms { plan: terms.plan, prices: terms.prices, ..paid } } else { paid };
         }
+        extension.payer_plan = extension.payer_plan.filter(|_| !is_manager);
         let is_needed = stored_terms.is_some() || terms != PayerTerms::from_agreement(&extension.row, config);
         Ok(Extension { payer_terms: is_needed.then_some(terms), ..extension })
     }
@@ -376,7 +385,7 @@ impl<S: Store> View<'_, S> {
     /// `end_periods` ranges from the earliest acceptable end of the term to the requested one.
     fn limit_payment(
         &self,
-        Extension { record, old_row, row, cost, .. }: &mut Extension,
+        Extension { record, old_row, row, cost, payer_plan, .. }: &mut Extension,
         terms: PayerTerms,
         min_plan: Plan,
         end_periods: RangeInclusive<u64>,
@@ -389,8 +398,7 @@ impl<S: Store> View<'_, S> {
         let max_offered_cost = max_monthly_cost.unwrap_or_else(|| limit.max(get_monthly_cost(&old_row.prices, &plan)));
         check_monthly_cost(bucket, get_monthly_cost(&row.prices, &plan), Some(max_offered_cost))?;
 
-        let end_period = terms.end_period.max(*end_periods.end());
-        let period_count = end_period.saturating_sub(self.summary.get_billing_period());
+        let (period, mut end_period) = (self.summary.get_billing_period(), terms.end_period.max(*end_periods.end()));
         let period_ms = config.billing_period_ms.get();
         let max_rate = match max_monthly_cost {
             // The three primaries' rates are rounded up separately, which adds at most 2 units.
@@ -399,10 +407,20 @@ impl<S: Store> View<'_, S> {
         };
         // An earlier payment under a higher limit does not count against later billing periods.
         let prepaid = PayerTerms { rate: terms.rate.min(max_rate), ..terms }.get_prepaid(self.summary);
-        let budget = Credits(max_rate.0.saturating_mul(period_count.into())) - prepaid;
-        let old_escrow = old_row.get_escrow(self.summary);
+        let get_budget =
+            |end_period: u64| Credits(max_rate.0.saturating_mul(end_period.saturating_sub(period).into())) - prepaid;
+        let (old_escrow, rate) = (old_row.get_escrow(self.summary), row.get_rate(config));
+        if self.summary.rules >= RulesVersion::V5 && rate > max_rate && *cost > get_budget(end_period) {
+            *payer_plan = Some(plan).filter(|plan| *plan != row.plan);
+            // The higher cost consumes the payment early. If that were all of it, then once the cost has fallen again,
+            // each renewal could pay only for the time since the previous one.
+            let affordable_count = ((old_escrow + get_budget(end_period)).0 / rate.0) as u64;
+            let reserved_count = end_periods.end().saturating_sub(period) / RESERVED_TERM_DIVISOR;
+            end_period = terms.end_period.max(end_period - reserved_count.saturating_sub(affordable_count));
+        }
+        let (budget, period_count) = (get_budget(end_period), end_period.saturating_sub(period));
         if *cost > budget {
-            let affordable_count = ((old_escrow + budget).0 / row.get_rate(config).0) as u64;
+            let affordable_count = ((old_escrow + budget).0 / rate.0) as u64;
             if self.summary.get_billing_period() + affordable_count < old_row.end_period.max(*end_periods.start()) {
                 let monthly_cost = get_monthly_cost(&row.prices, &row.plan);
                 return Err(MarketRejection::MonthlyCostTooHigh { bucket, monthly_cost, limit });

@@ -135,6 +135,26 @@ impl Shares {
         parts
     }
 
+    /// Takes the fraction `numerator / denominator` of each tranche from the shares of others than `payer`, and at most
+    /// `max_amount` in total. Returns the parts.
+    pub fn take_surcharges(
+        &mut self,
+        payer: &PublicKey,
+        (numerator, denominator): (Credits, Credits),
+        mut max_amount: Credits,
+    ) -> Vec<Payment> {
+        let mut parts = Vec::new();
+        for tranche in self.0.iter_mut().filter(|_| numerator > Credits::ZERO) {
+            let surcharge = split_amount(tranche.get_total(), vec![numerator, denominator - numerator]).next();
+            let mut others = Tranche(tranche.0.extract_if(.., |(account, _)| account != payer).collect());
+            let amount = surcharge.unwrap_or_default().min(others.get_total()).min(max_amount);
+            parts.extend(others.take_amount(amount));
+            tranche.0.append(&mut others.0);
+            max_amount -= amount;
+        }
+        parts
+    }
+
     fn list_totals(&self) -> Vec<Credits> {
         self.0.iter().map(Tranche::get_total).collect()
     }

@@ -79,7 +79,7 @@ impl<S: Store> Ledger<S> {
                 break;
             }
             let Record::Bucket(record) = get_record(&self.store, index)?.record else { continue };
-            if is_voluntary && self.is_exit_blocked(&provider, &record.bucket)? {
+            if is_voluntary && self.postpone_exit_if_blocked(&provider, &record.bucket)? {
                 continue;
             }
             self.update_migration(&record.bucket, |ledger, migration| {

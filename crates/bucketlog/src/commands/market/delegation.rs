@@ -7,6 +7,7 @@ use bucketlog_proof::{BucketId, Primaries, PublicKey, SigningKey};
 use serde_json::json;
 
 use super::arguments::{ManagerCommand, OperatorOptions, RequestOptions};
+use super::folder_buckets::list_missed_folders;
 use crate::commands::files::shares::list_own_shares;
 use crate::commands::switch::{check_no_concurrent_commit, open_ledger_session, run_on_current_bucket};
 use crate::context::Context;
@@ -25,8 +26,14 @@ pub async fn run_manager_command(context: &Context, command: Option<ManagerComma
             None => return Ok(bucket),
         };
         client.set_delegation(session.keys.signing_key(), bucket, delegation.clone()).await?;
-        for share in list_own_shares(&session, false).await? {
-            client.set_delegation(session.keys.signing_key(), share.bucket.id(), delegation.clone()).await?;
+        let mut folders = Vec::from_iter(list_own_shares(&session, false).await?.iter().map(|share| share.bucket.id()));
+        let mut changed_buckets = Vec::new();
+        while !folders.is_empty() {
+            for folder in &folders {
+                client.set_delegation(session.keys.signing_key(), *folder, delegation.clone()).await?;
+            }
+            changed_buckets.append(&mut folders);
+            folders = list_missed_folders(&session, None, &changed_buckets).await?;
         }
         check_no_concurrent_commit(&session).await.map(|()| bucket)
     };

@@ -15,6 +15,7 @@ use serde_json::json;
 
 use super::arguments::FundOptions;
 use super::failures::Failures;
+use super::folder_buckets::list_missed_folders;
 use crate::commands::files::shares::{find_own_share, list_own_shares};
 use crate::commands::switch::{check_no_concurrent_commit, open_ledger_session, run_on_current_bucket};
 use crate::context::Context;
@@ -104,11 +105,21 @@ pub async fn fund_own_bucket(context: &Context, options: &FundOptions, folder: O
         }
         let key = session.keys.signing_key();
         let (mut renewal, mut totals) = pay_buckets(context, key, buckets, &options, Totals::default()).await?;
-        if !shares.is_empty() {
+        let covers_folders = !options.dry_run && (folder.is_some() || options.get_term_ms().is_some());
+        loop {
+            if shares.is_empty() && covers_folders {
+                shares = list_missed_folders(&session, folder, &renewal.purchase.buckets).await?;
+            }
+            if shares.is_empty() {
+                break;
+            }
             let max_cost = options.max_cost.map(|limit| limit.saturating_sub(totals.cost));
-            let options = FundOptions { quota: None, writes: None, lower: false, max_cost, ..options };
+            let options = match folder {
+                Some(_) => FundOptions { max_cost, ..options },
+                None => FundOptions { quota: None, writes: None, lower: false, max_cost, ..options },
+            };
             renewal.purchase.buckets.extend(&shares);
-            totals = pay_buckets(context, key, shares, &options, totals).await?.1;
+            totals = pay_buckets(context, key, std::mem::take(&mut shares), &options, totals).await?.1;
         }
         if options.dry_run {
             return Ok((renewal, totals));

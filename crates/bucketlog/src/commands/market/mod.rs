@@ -6,6 +6,7 @@ mod buckets;
 mod daemon;
 mod delegation;
 mod failures;
+mod folder_buckets;
 mod fund;
 mod genesis;
 mod operator;

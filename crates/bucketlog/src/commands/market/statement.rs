@@ -28,6 +28,10 @@ pub async fn print_statement(
         today_ms - from_ms <= MAX_STATEMENT_DAYS * DAY_MS,
         "--from is {from}, but the ledger keeps only the last {MAX_STATEMENT_DAYS} days"
     );
+    let start_ms = client.get_statement_start_ms().await?;
+    let cause = format!("the ledger records payments only since its upgrade, from {} on", format_time(start_ms));
+    ensure!(start_ms < to_ms + DAY_MS, "--to is {to}, but {cause}");
+    let from = format_date(from_ms.max(start_ms));
     let statement = client.get_statement(account, from_ms).await?;
     let (days, later_days) = statement.days.split_at(statement.days.partition_point(|day| day.start_ms <= to_ms));
     let [opening_balance, closing_balance] =
@@ -42,11 +46,14 @@ pub async fn print_statement(
         }
     }
     rows.extend(totals.iter().map(|(kind, total)| format_row("total".to_owned(), *kind, total)));
-    let text = format!(
+    let mut text = format!(
         "Account {account}, from {from} to {to} (UTC)\nOpening balance: {opening_balance} credits\n\n{}\n\nClosing \
          balance: {closing_balance} credits",
         format_table(["DAY", "KIND", "PAID", "RECEIVED"], rows).trim_end(),
     );
+    if from_ms < start_ms {
+        text += &format!("\nThe statement starts later than requested, because {cause}.");
+    }
     let json = json!({
         "account": account,
         "from": from,

@@ -205,3 +205,43 @@ fn switch_that_aborts_another_commits_whichever_device_removes_the_aborted_fence
         assert_eq!(user.read_blob(first.append_blob(b"later")), b"later");
     }
 }
+
+/// Returns the ledger's status of the current bucket of the owner's only shared folder.
+fn get_folder_status(cluster: &TestCluster, owner: &SigningKey) -> bucketlog_client::BucketStatus {
+    block_on(async {
+        let client = create_client(cluster);
+        let index = client.list_share_indexes(&owner.public_key()).await.unwrap()[0];
+        client.get_bucket_status(BucketId::derive(&owner.public_key(), index)).await.unwrap()
+    })
+}
+
+#[test]
+fn manager_and_fund_reach_a_folder_that_is_shared_or_imported_while_they_run() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    let (device, owner) = (cluster.recover_user(&phrase), derive_key(&phrase));
+    let member = cluster.create_owner().user.get_json(&["identity"])["identity"].as_str().unwrap().to_owned();
+    let check_folder = |output: Output| {
+        assert!(output.status.success(), "{output:?}");
+        let (folder, vault) = (get_folder_status(&cluster, &owner), user.get_json(&["status"]));
+        assert_eq!(folder.delegation, None);
+        assert!(Some(folder.summary.agreement.limits.paid_until_ms) >= vault["limits"]["paid_until_ms"].as_u64());
+    };
+    user.get_stdout(&["put", "-", "docs/note"], b"note");
+    user.get_json(&["manager", "set", &member]);
+    let change_vault = || _ = [&["manager", "revoke"][..], &["fund", "--term", "100d"]].map(|item| user.get_json(item));
+    check_folder(run_with_pause(&cluster, &device, &["share", "docs", &member], ("/Submit", 0), change_vault));
+
+    let import_folder = || {
+        user.get_json(&["export", "archive"]);
+        let archive = Archive::open(&user.get_path("archive")).unwrap();
+        let index = archive.list_share_indexes()[0];
+        let options = ImportOptions { replaced_index: Some(index), is_rollback: true, ..ImportOptions::default() };
+        let share = archive.open_share(index).unwrap();
+        let import = async { create_client(&cluster).import_archive(&share, &owner, options, |_| ()).await.map(drop) };
+        block_on(import).unwrap();
+    };
+    check_folder(run_with_pause(&cluster, &device, &["fund", "--term", "300d"], ("/Submit", 0), import_folder));
+    user.get_json(&["manager", "set", &member]);
+    check_folder(run_with_pause(&cluster, &device, &["manager", "revoke"], ("/Submit", 1), import_folder));
+}
