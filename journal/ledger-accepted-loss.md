@@ -28,6 +28,8 @@ Comparing Merkle roots was rejected, because a transfer appends no record. IDs i
 **A plain resume refuses disks that are known to be old.** Each voter announces its last synced committed entry once a second. A node whose log is below what another has recorded counts as lost.
 That detects a copy that was made before the recording node stopped. No rule can detect a later copy, because the running nodes then have the same state as after an ordinary crash ([ledger-recovery.md](ledger-recovery.md)). The returning node then exits.
 
+A node whose log is above a new barrier exits too. The lost history can have skipped more terms than the ledger, and that node would otherwise depose the leader.
+
 **A learner's log does not raise the bound,** because a learner cannot campaign. If it has the highest log at an accepted loss, a joint roster lets it lead until the others have that log.
 
 ## Model
@@ -45,10 +47,10 @@ The model assumes that a restored node has a current genesis file. It has no acc
 ## Cost
 
 Counted from the code, not measured: one `pwrite` without a sync for each applied group, one small request a second between each two nodes, and one row for each leader. Terms grow by up to 2^26 at each survey.
-A provider asks for the membership once a second during an outage. The messages between nodes have changed, under the protocol version of rules 5.
+After an accepted loss, owners' transactions wait for 15 s. A provider asks for the membership once a second during an outage. The messages between nodes have changed, under the protocol version of rules 5.
 
 ## What remains
 
 - A majority of an earlier configuration with old disks and old genesis files answers until somebody tells it of the change. It cannot be distinguished from a ledger that never changed.
-- `committed` is not synced, so a power loss can hide the last commits from both checks. Terms from before the upgrade have no row, so a snapshot is not checked against them.
+- `committed` is synced only after a roster, so a power loss can hide the last commits from both checks. Terms from before the upgrade have no row, so a snapshot is not checked against them.
 - After an override, a caller that knows the lost configuration ignores the ledger's own until that has a higher number.

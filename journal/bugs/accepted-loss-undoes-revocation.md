@@ -9,13 +9,11 @@ Status: fixed before a release, for a revocation whose proof a provider has stor
 **Cause.** The ledger has the only copy of the device set. Providers restored activations and closures, but no revocation.
 
 **Fix.** Each revocation appends a `RevocationRecord` for the primaries of one of the owner's buckets. They store its proof, and submit it after a loss. The ledger
-applies it only if one of its revoked keys is a current device, so a replay has no effect. Devices that were enrolled since the loss are revoked too.
+applies it only if one of its keys is not revoked yet, so a replay has no effect. Devices that were enrolled since the loss are revoked too.
 
 The existing `DeviceRecord` would have needed no new format, but it lacks the group key. The ledger would have kept the one that the revoked device has, and other
 users' folders would have named a delegate whose secret is lost.
 
-**Limits.** The device is valid from the resumption until the first of the three providers submits the proof. In that time it can delete a bucket, or enroll
-another device and revoke itself, after which the proof has no effect. The ledger cannot wait for records that it does not know of. A provider that stops between the
-record and storing its proof has none.
+Four gaps of this fix have [their own entry](revocation-proofs-after-accepted-loss.md).
 
 **Tests.** `providers_restore_a_revocation_that_an_accepted_loss_gave_up`, and the ledger's `restored_revocation_applies_only_if_the_ledger_has_lost_it`.

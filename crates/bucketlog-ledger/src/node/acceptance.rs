@@ -5,12 +5,43 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use super::publisher::Publisher;
+use super::replica::{Replica, preview_membership};
 use super::{Node, Phase};
 use crate::raft::rejoin::Acceptance;
 use crate::raft::roster::Roster;
 use crate::raft::types::{Payload, StampedCommand};
-use crate::state::{Command, MembershipCommand};
+use crate::state::{AuditAction, AuditCommand, Command, DisputeCommand, MembershipCommand, MigrationCommand};
 use crate::storage::log::Log;
+
+impl Replica {
+    /// Returns true while a device whose revocation was lost may still be valid.
+    pub fn is_restoring_revocations(&self) -> bool {
+        let state = self.publisher.get_state();
+        // A new leader accepts transactions before it has applied the acceptance.
+        let commands = self.log.get_tail_after(state.id.index).membership_commands;
+        let is_restoring = match commands.is_empty() {
+            true => state.summary.is_restoring_revocations(),
+            false => preview_membership(&state.summary, commands.iter()).is_restoring_revocations(),
+        };
+        // No device exists without a bucket. The state shows that only once it has every entry before the acceptance.
+        is_restoring && !(commands.is_empty() && self.publisher.established_providers.read().is_empty())
+    }
+}
+
+/// Returns true if a device can use `command` to spend, move or delete what its owner has, or to change the devices.
+pub fn has_owner_authority(command: &Command) -> bool {
+    matches!(
+        command,
+        Command::CreateBuckets { .. }
+            | Command::CreateBucketsWithLimit { .. }
+            | Command::Market { .. }
+            | Command::Management(_)
+            | Command::Devices { .. }
+            | Command::Migration(MigrationCommand::Request(_) | MigrationCommand::RequestWithLimits(..))
+            | Command::Audit(AuditCommand { action: AuditAction::OpenChallenges(_), .. })
+            | Command::Dispute(DisputeCommand::OpenWithReceipts(_) | DisputeCommand::ReportEquivocation(_))
+    )
+}
 
 impl Node {
     pub(super) fn handle_acceptance(&self, acceptance: Acceptance) {

@@ -69,7 +69,9 @@ pub async fn resume_ledger(
         };
         let number = peers.get_known().membership.get_number();
         for leader in list_leaders(&peers, &reports) {
-            if !reports.0[&leader.index].predates_configuration(number) && leader.request_barrier().await.is_ok() {
+            let report = &reports.0[&leader.index];
+            if !report.predates_configuration(number) && !report.is_restoring && leader.request_barrier().await.is_ok()
+            {
                 let (nodes, local_nodes) = (peers.list_nodes(&[], LogId::default()), genesis.get_membership().nodes);
                 let addresses =
                     nodes.iter().map(|node| (node.index.into(), node.select_address(&local_nodes).to_owned()));
@@ -85,7 +87,9 @@ pub async fn resume_ledger(
             let is_selected = pending_acceptance.is_some_and(|acceptance| acceptance.node_index == *index);
             !reports.0.contains_key(index) && (is_selected || time.elapsed() < ABSENCE_TIMEOUT)
         };
-        if (absent_indexes.is_empty() || start_time.elapsed() > ABSENCE_TIMEOUT)
+        let is_restoring = reports.0.values().any(|report| report.is_leader && report.is_restoring);
+        if !is_restoring
+            && (absent_indexes.is_empty() || start_time.elapsed() > ABSENCE_TIMEOUT)
             && !answer_times.iter().any(is_restarting)
         {
             let Some(acceptance) = Acceptance::from_reports(&reports) else {

@@ -194,6 +194,7 @@ impl Replica {
         let is_voter = self.is_voter();
         self.peers.complete_report(NodeReport {
             is_current: self.is_current(),
+            is_restoring: self.is_restoring_revocations(),
             is_leader: self.is_leader(),
             is_voter: is_voter && self.get_disk_delay() < super::resignation::BASE_STALL_TIMEOUT,
             boot_id: self.initial_report.boot_id,
@@ -313,11 +314,13 @@ impl Replica {
 
 /// Returns the parts of a report that come from the log and the state. It has no `rosters` if they are unknown.
 pub fn describe_log(log: &Log, publisher: &Publisher) -> NodeReport {
-    let state = publisher.get_state();
+    let (state, commits) = (publisher.get_state(), log.commits.get_commits());
     let LogTail { bounds, last_id, rosters, membership_commands } = log.get_tail_after(state.id.index);
     // The rosters in between are unknown while a snapshot is installed, or if the log was purged since `state` was read.
     let is_complete = bounds.purged.index <= state.id.index;
     let mut rosters = [vec![publisher.get_roster(&state)], rosters].concat();
+    // After a restart, the state lacks the committed entries since its snapshot.
+    rosters.drain(..rosters.iter().rposition(|(id, _)| *id <= commits.own_id).unwrap_or_default());
     // The roster before an adopted configuration's command replaces all earlier ones, without their nodes' consent.
     let is_adoption = |command: &Command| {
         matches!(command, Command::Membership(MembershipCommand::AcceptLoss { is_adopted: true, .. }))
@@ -338,7 +341,7 @@ pub fn describe_log(log: &Log, publisher: &Publisher) -> NodeReport {
         nodes,
         certified_number: logged.get_certified_number(),
         accepted_number: logged.get_accepted_number(),
-        peer_ids: log.commits.get_commits().peer_ids,
+        peer_ids: commits.peer_ids,
         ..NodeReport::default()
     }
 }

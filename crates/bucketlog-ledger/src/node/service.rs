@@ -114,6 +114,9 @@ impl Node {
         let (command, permits) =
             self.admission.admit_transaction(transaction, self.genesis.clone(), is_provider).await?;
         let replica = self.get_leader_replica()?;
+        if super::acceptance::has_owner_authority(&command) && replica.is_restoring_revocations() {
+            return Err(LedgerError::Overloaded("providers are restoring the records of an accepted loss".to_owned()));
+        }
         // The task keeps the permits if the client gives up, because the command stays in the log.
         let proposal = tokio::spawn(async move {
             let _permits = permits;

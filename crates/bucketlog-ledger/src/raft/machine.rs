@@ -128,6 +128,10 @@ fn apply_group(
     ledger.store_mut().flush_writes();
     ledger.view().store.tree.put_applied_id(last_id);
     log.commits.update_commits(|commits| commits.own_id = commits.own_id.max(last_id))?;
+    // Once a roster is published, operators may delete the keys that it removes, so no restart may wait for them.
+    if roster.as_ref().is_some_and(|(id, _)| *id > publisher.get_state().id) {
+        log.commits.sync_commits()?;
+    }
     publisher.publish_state(ledger, last_id, roster, Some(records));
     responses.into_iter().for_each(|(responder, result)| responder.send(result));
     Ok(())

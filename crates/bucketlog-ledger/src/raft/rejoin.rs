@@ -47,6 +47,8 @@ pub struct NodeReport {
     pub is_voter: bool,
     /// True while the node answers callers.
     pub is_current: bool,
+    /// True while the node refuses owners' transactions after an accepted loss.
+    pub is_restoring: bool,
     /// True if the node has never been a voter with its present files.
     pub is_empty: bool,
     /// True if the node's earlier files are corrupt, unreadable or absent, and it has not caught up since.

@@ -236,11 +236,21 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Repeats a revocation that `ledger resume --accept-data-loss` has given up. It also revokes the devices that were
-    /// enrolled since the loss. A record of the current history has no effect, because its keys are no devices.
+    /// enrolled since the loss. A record of the current history has no effect, because its keys are revoked.
     pub(super) fn restore_revocation(&mut self, record: &RevocationRecord) -> Result<(), StoreError> {
         let RevocationRecord { owner, revoked_keys, revocation, .. } = record;
-        let is_lost = |row: &DeviceRow| revoked_keys.iter().any(|key| row.set.find_device(key).is_some());
-        let Some(mut row) = DEVICE_SETS.get(&self.store, owner)?.filter(is_lost) else { return Ok(()) };
+        let Some(mut row) = DEVICE_SETS.get(&self.store, owner)? else { return Ok(()) };
+        let mut is_lost = false;
+        for key in revoked_keys {
+            // A device whose enrollment is lost too still has the current group key.
+            if DEVICE_OWNERS.get(&self.store, key)?.is_none_or(|stored| stored == (*owner, true)) {
+                DEVICE_OWNERS.put(&mut self.store, key, &(*owner, false));
+                is_lost = true;
+            }
+        }
+        if !is_lost {
+            return Ok(());
+        }
         // The buckets' policies have the lost version.
         row.set.version = row.set.version.max(revocation.version.saturating_sub(1));
         self.apply_revocation(*owner, row, revocation, true)
@@ -275,21 +285,16 @@ impl<S: Store> Ledger<S> {
             row.owner_revocation_version = set.version;
         }
         if self.summary.rules >= RulesVersion::V5 {
-            self.append_revocation_record(owner, &row)?;
+            self.append_revocation_record(&row)?;
         }
         self.save_device_row(&owner, row)
     }
 
     /// Selects a bucket that is not replaced, because a replaced one may have lost its primaries.
-    fn append_revocation_record(&mut self, owner: PublicKey, row: &DeviceRow) -> Result<(), StoreError> {
+    fn append_revocation_record(&mut self, row: &DeviceRow) -> Result<(), StoreError> {
         for record in self.view().list_open_buckets(&row.buckets)? {
             if !self.view().has_open_successor(&record.bucket)? {
-                let DeviceSet { version, group, devices, revoked_devices, .. } = row.set.clone();
-                let sealed_secrets = devices.into_iter().map(|device| (device.key, device.sealed_secret)).collect();
-                let revocation = Revocation { version, group, sealed_secrets };
-                let revoked_keys = revoked_devices.iter().map(|device| device.key).collect();
-                let item = RevocationRecord { bucket: record.bucket, owner, revoked_keys, revocation };
-                self.append_record(Record::Revocation(item.into()), Audience::Primaries(record.primaries));
+                self.send_revocation(&record, row.set.clone());
                 break;
             }
         }

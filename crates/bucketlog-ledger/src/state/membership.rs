@@ -21,6 +21,8 @@ const ACCEPTED_LOSS: Table<u8, AcceptedLoss> = Table::new(TableId::Membership);
 /// For this long, an accepted loss also covers the configurations that callers report later. It must end, because a backup
 /// inherits it.
 const ACCEPTANCE_PERIOD_MS: u64 = 3_600_000;
+/// The uptime after an accepted loss in which providers restore the revocations of devices.
+const RESTORATION_PERIOD_MS: u64 = 15_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum MembershipCommand {
@@ -50,6 +52,7 @@ pub enum MembershipCommand {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AcceptedLoss {
     pub time_ms: u64,
+    pub uptime_ms: u64,
     pub membership_number: u32,
 }
 
@@ -241,11 +244,16 @@ impl Summary {
         self.accepted_loss.is_some_and(|loss| self.clock.time_ms.saturating_sub(loss.time_ms) < ACCEPTANCE_PERIOD_MS)
     }
 
+    pub fn is_restoring_revocations(&self) -> bool {
+        self.accepted_loss.is_some_and(|loss| self.clock.uptime_ms - loss.uptime_ms < RESTORATION_PERIOD_MS)
+    }
+
     /// It needs no store, so a node also uses it on the entries that it has not applied.
     pub fn apply_membership_command(&mut self, command: &MembershipCommand) -> Result<(), Rejection> {
         if let MembershipCommand::AcceptLoss { membership, .. } = command {
             let membership_number = membership.get_number().max(self.get_accepted_number());
-            self.accepted_loss = Some(AcceptedLoss { time_ms: self.clock.time_ms, membership_number });
+            self.accepted_loss =
+                Some(AcceptedLoss { time_ms: self.clock.time_ms, uptime_ms: self.clock.uptime_ms, membership_number });
         }
         if let (MembershipCommand::ExtendLoss(number), Some(loss)) = (command, &mut self.accepted_loss) {
             loss.membership_number = loss.membership_number.max(*number);

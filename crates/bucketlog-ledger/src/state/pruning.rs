@@ -54,6 +54,7 @@ enum Subject {
     Incarnation(ProviderId, u32),
     OpenMigration(BucketId),
     Devices(BucketId),
+    Revocation(BucketId),
 }
 
 enum Retention {
@@ -196,7 +197,7 @@ impl<S: Store> Ledger<S> {
                     return Ok(Retention::UntilReplaced(Subject::Decision(value.bucket)));
                 }
             }
-            Record::Revocation(_) => {}
+            Record::Revocation(record) => return Ok(Retention::UntilReplaced(Subject::Revocation(record.bucket))),
             Record::Anchor(anchor) => self.delete_anchor(anchor),
             Record::Checkpoint(checkpoint) => self.delete_posted_checkpoint(checkpoint),
             // A verdict names only its case, and this record says what was promised.
@@ -266,7 +267,9 @@ impl<S: Store> Ledger<S> {
         for provider in record.primaries.0 {
             MEMBERSHIPS.remove_indexes(&mut self.store, provider, &[index])?;
         }
-        for to_subject in [Subject::OpenMigration, Subject::Agreement, Subject::Decision, Subject::Devices] {
+        for to_subject in
+            [Subject::OpenMigration, Subject::Agreement, Subject::Decision, Subject::Devices, Subject::Revocation]
+        {
             self.delete_latest_record(to_subject(record.bucket), deletions)?;
         }
         Ok(())

@@ -1,6 +1,6 @@
 //! What a node knows to be committed, and which committed entries the other nodes have synced.
 //!
-//! The file is overwritten without a sync. Each version of it stays true, so an old or invalid one only detects less.
+//! The file is synced only after a roster. Each version of it stays true, so an old or invalid one only detects less.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -44,6 +44,11 @@ impl CommitFile {
 
     pub fn get_own_id(&self) -> LogId {
         self.commits.lock().own_id
+    }
+
+    /// Blocks.
+    pub fn sync_commits(&self) -> io::Result<()> {
+        self.file.lock().sync_data()
     }
 
     /// Blocks.

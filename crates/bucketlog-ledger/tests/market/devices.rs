@@ -141,6 +141,27 @@ fn restored_revocation_applies_only_if_the_ledger_has_lost_it() {
 }
 
 #[test]
+fn restored_revocation_replaces_the_group_key_of_a_device_whose_enrollment_is_lost() {
+    let (mut original, mut resumed, tablet) = (create_harness(), create_harness(), create_key(1));
+    original.enroll_device(LAPTOP, tablet).unwrap();
+    let revocation = original.build_revocation(&[LAPTOP, PHONE]);
+    original.execute_device_operation(LAPTOP, revocation).unwrap();
+    let records = original.view().list_records(0..original.view().summary.frontier.size()).unwrap();
+    let mut records = records.into_iter().map(|item| item.record);
+    let Some(Record::Revocation(record)) = records.rfind(|record| matches!(record, Record::Revocation(_))) else {
+        panic!()
+    };
+    let command = Command::Migration(MigrationCommand::RestoreRevocation(record));
+    resumed.apply_command(&command).unwrap();
+    assert_eq!(resumed.get_device_set().group, original.get_device_set().group);
+    assert_eq!(resumed.enroll_device(LAPTOP, tablet), Err(DeviceRejection::UsedKey { key: tablet }.into()));
+    // A repetition does not revoke a later device.
+    resumed.enroll_device(LAPTOP, create_key(2)).unwrap();
+    resumed.apply_command(&command).unwrap();
+    assert_eq!(resumed.list_device_keys(), [LAPTOP, PHONE, create_key(2)]);
+}
+
+#[test]
 fn only_one_of_two_devices_that_revoke_each_other_succeeds() {
     let mut harness = create_harness();
     let [first, second] = [LAPTOP, PHONE].map(|key| harness.build_revocation(&[key]));

@@ -206,6 +206,25 @@ async fn a_node_with_a_lost_history_of_later_terms_does_not_depose_the_leader() 
     assert!(cluster.client.get_bucket(cluster.parties.get_bucket_id(0)).await.unwrap().is_some());
 }
 
+#[tokio::test]
+async fn owners_wait_for_the_providers_after_an_accepted_loss() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.client.submit(&cluster.parties.sign_creation(0..1)).await.unwrap();
+    cluster.kill_nodes(&[0]);
+    cluster.start_stopped_nodes().await;
+    cluster.kill_nodes(&[0, 1, 2]);
+    cluster.configs[1..].iter().for_each(|config| fs::remove_dir_all(&config.data_directory).unwrap());
+    cluster.start_nodes(&[0, 1, 2]);
+    let start_time = std::time::Instant::now();
+    let create_bucket = async {
+        cluster.client.submit(&cluster.parties.sign_creation(1..2)).await.unwrap();
+        start_time.elapsed()
+    };
+    let (delay, result) = tokio::join!(create_bucket, cluster.resume_ledger(true));
+    result.unwrap();
+    assert!(delay > Duration::from_secs(14), "the ledger accepted a transaction after {delay:?}");
+}
+
 async fn check_missing_commits(is_log_purged: bool) {
     let mut cluster = Cluster::new(3, 6);
     restore_one_of_two_holders(&mut cluster).await;

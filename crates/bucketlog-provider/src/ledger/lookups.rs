@@ -19,22 +19,22 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::restoration::{fetch_activations, list_outdated_closures, restore_epochs, store_closure, store_revocation};
+use super::restoration::{fetch_activations, list_outdated_closures, restore_epochs, store_closure};
+use super::revocations::{PendingRevocations, store_revocations, track_revocation};
 use crate::blocking::run_blocking;
 use crate::error::SessionError;
 use crate::session::Session;
 
 /// The pause after each lookup and each page of the scan, which bounds the load on the ledger and the disk.
 pub(super) const STEP_INTERVAL: Duration = Duration::from_millis(10);
-const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const SCAN_PAGE_LENGTH: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct StoredLookups {
     /// The buckets whose files are outdated, each with the history index of its closure, if any.
     outdated: Mutex<BTreeMap<BucketId, Option<u64>>>,
-    /// The history index of each bucket's latest revocation whose proof is not stored yet.
-    revocations: Mutex<BTreeMap<BucketId, u64>>,
+    pub(super) revocations: PendingRevocations,
     /// Set if a provider's address has changed since the files were last scanned.
     has_new_address: AtomicBool,
     wakeup: Notify,
@@ -51,7 +51,7 @@ pub(super) fn get_directory(session: &Session) -> PathBuf {
     session.node.config.data_directory.join("lookups")
 }
 
-/// Creates `directory`, which is in [`get_directory`], unless a volume has been mounted over the data directory. Blocks.
+/// Creates `directory`, which is in the data directory, unless a volume has been mounted over the data directory. Blocks.
 pub(super) fn prepare_directory(session: &Session, directory: &Path) -> io::Result<()> {
     session.store.check_directories().map_err(io::Error::other)?;
     create_directory(directory)
@@ -74,8 +74,7 @@ pub(super) fn track_lookups(session: &Session, records: &[FeedRecord]) {
             Record::Migration(MigrationRecord::Activated { target, .. }) => (target.bucket, None),
             Record::Migration(MigrationRecord::Closed { bucket }) => (*bucket, Some(item.index)),
             Record::Revocation(record) => {
-                session.lookups.revocations.lock().insert(record.bucket, item.index);
-                session.lookups.wakeup.notify_one();
+                track_revocation(session, record.bucket, item.index);
                 continue;
             }
             _ => continue,
@@ -122,21 +121,13 @@ pub(super) fn list_stored_buckets(session: &Session) -> io::Result<Vec<BucketId>
 
 pub(crate) async fn store_lookups(session: Arc<Session>) -> Result<(), SessionError> {
     session.spawn_task("lost migrations", restore_epochs(session.clone()));
+    session.spawn_task("revocations", store_revocations(session.clone()));
     let (lookups, has_marker) = (&session.lookups, get_marker_path(&session).exists());
     lookups.has_new_address.fetch_or(!has_marker, Ordering::Relaxed);
     let is_complete = has_marker || (scan_buckets(&session).await & scan_closures(&session).await);
     loop {
         if lookups.has_new_address.swap(false, Ordering::Relaxed) {
             scan_addresses(&session).await;
-        }
-        let revocation = lookups.revocations.lock().pop_first();
-        if let Some((bucket, index)) = revocation {
-            if let Err(error) = store_revocation(&session, bucket, index).await {
-                tracing::debug!(%bucket, %error, "cannot store the proof of a revocation");
-                lookups.revocations.lock().entry(bucket).or_insert(index);
-                sleep(RETRY_INTERVAL).await;
-            }
-            lookups.wakeup.notify_one();
         }
         let next = lookups.outdated.lock().pop_first();
         let Some((bucket, closure_index)) = next else {

@@ -15,6 +15,7 @@ mod missed_records;
 mod position_claim;
 mod registration;
 mod restoration;
+mod revocations;
 mod route;
 mod submissions;
 

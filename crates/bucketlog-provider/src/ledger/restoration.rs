@@ -17,6 +17,7 @@ use bucketlog_rpc::LedgerError;
 use tokio::time::{sleep, timeout};
 
 use super::lookups::{STEP_INTERVAL, get_directory, list_stored_buckets, load_file, prepare_directory};
+use super::revocations::restore_revocations;
 use super::submit_operation;
 use crate::blocking::run_blocking;
 use crate::error::SessionError;
@@ -89,29 +90,7 @@ pub(super) async fn store_closure(session: &Arc<Session>, bucket: BucketId, reco
     write_proofs(session, get_closure_path(session, &bucket), proofs).await
 }
 
-fn get_revocation_path(session: &Session, bucket: &BucketId) -> PathBuf {
-    get_directory(session).join(format!("revoked/{bucket}"))
-}
-
-/// Stores the proof of the revocation at `record_index`, unless the ledger has lost or pruned it.
-pub(super) async fn store_revocation(session: &Arc<Session>, bucket: BucketId, record_index: u64) -> io::Result<()> {
-    let proof = session.node.ledger.prove_record(record_index).await.map_err(io::Error::other)?;
-    match proof.filter(|proof| matches!(&proof.record, Record::Revocation(record) if record.bucket == bucket)) {
-        Some(proof) => write_proofs(session, get_revocation_path(session, &bucket), vec![proof]).await,
-        None => Ok(()),
-    }
-}
-
-async fn restore_revocation(session: &Arc<Session>, bucket: BucketId) -> io::Result<()> {
-    let path = get_revocation_path(session, &bucket);
-    let load_proof = move || decode::<Vec<RecordProof>>(&std::fs::read(path).ok()?).ok()?.pop();
-    match run_blocking(load_proof).await {
-        Some(proof) => submit_proof(session, proof).await,
-        None => Ok(()),
-    }
-}
-
-async fn write_proofs(session: &Arc<Session>, path: PathBuf, proofs: Vec<RecordProof>) -> io::Result<()> {
+pub(super) async fn write_proofs(session: &Arc<Session>, path: PathBuf, proofs: Vec<RecordProof>) -> io::Result<()> {
     let session = session.clone();
     run_blocking(move || {
         prepare_directory(&session, path.parent().expect("the file is in a directory"))?;
@@ -145,7 +124,7 @@ async fn is_bucket_open(session: &Session, bucket: BucketId) -> io::Result<bool>
     Ok(matches!(answer, MarketAnswer::Agreement(Some(agreement)) if !agreement.is_closed))
 }
 
-async fn submit_proof(session: &Session, proof: RecordProof) -> io::Result<()> {
+pub(super) async fn submit_proof(session: &Session, proof: RecordProof) -> io::Result<()> {
     let operation = Operation::Migration(MigrationOperation::Restore(Box::new(proof)));
     submit_operation(&session.node, operation).await.map(drop).map_err(io::Error::other)
 }
@@ -168,9 +147,8 @@ pub(super) async fn restore_epochs(session: Arc<Session>) -> Result<(), SessionE
 
 /// Continues after an error, and returns the first one.
 async fn restore_buckets(session: &Arc<Session>) -> io::Result<()> {
-    let (task_session, mut result) = (session.clone(), Ok(()));
+    let (task_session, mut result) = (session.clone(), restore_revocations(session).await);
     for bucket in run_blocking(move || list_stored_buckets(&task_session)).await? {
-        result = result.and(restore_revocation(session, bucket).await);
         result = result.and(restore_bucket(session, bucket).await).and(restore_closure(session, bucket).await);
         sleep(STEP_INTERVAL).await;
     }

@@ -192,6 +192,38 @@ fn providers_restore_a_migration_that_an_accepted_loss_gave_up() {
     assert_eq!(device.read_blob(0), b"before");
 }
 
+fn wait_for_revocation_proof(cluster: &TestCluster, provider: &str) {
+    let directory = cluster.cluster.get_node(provider).unwrap().data_directory().join("revocations");
+    let has_proof = || std::fs::read_dir(&directory).ok()?.flatten().find(|file| file.file_name().len() == 64);
+    wait_until("a provider has stored the proof", has_proof);
+}
+
+#[test]
+fn later_primaries_without_lookups_restore_a_revocation() {
+    let cluster = TestCluster::start_with(ClusterOptions { ledger_node_count: 3, ..ClusterOptions::default() });
+    let Owner { user, primaries, .. } = cluster.create_owner();
+    let phone = crate::devices::pair_device(&cluster, &user, "phone");
+    let others = list_other_providers(&user, &primaries);
+    // Its log is complete once it has caught up.
+    restart_nodes(&cluster, &["ledger-2"], 0);
+    cluster.start_all();
+    cluster.kill_node("ledger-2");
+    user.get_json(&["devices", "revoke", "phone"]);
+    user.get_json(&["migrate", "--to", &others.join(",")]);
+    primaries.iter().for_each(|name| cluster.kill_node(name));
+    for name in &others {
+        wait_for_revocation_proof(&cluster, name);
+        cluster.kill_node(name);
+        std::fs::remove_dir_all(cluster.cluster.get_node(name).unwrap().data_directory().join("lookups")).ok();
+        block_on(cluster.cluster.start_node(name)).unwrap();
+    }
+    restart_nodes(&cluster, &["ledger-0", "ledger-1", "ledger-2"], 2);
+    user.get_stdout(&["ledger", "resume", "--config", &get_config_file(&cluster), "--accept-data-loss"], b"");
+    let is_revoked = || (user.get_json(&["devices"])["devices"].as_array().unwrap().len() == 1).then_some(());
+    wait_until("the ledger has the revocation", is_revoked);
+    phone.assert_failure(&["account", "transfer", &cluster.create_user().get_key(), "1"], b"", 1, "revoked");
+}
+
 #[test]
 fn providers_restore_a_revocation_that_an_accepted_loss_gave_up() {
     let (cluster, Owner { user, phrase, primaries }) = start_cluster();
@@ -206,9 +238,7 @@ fn providers_restore_a_revocation_that_an_accepted_loss_gave_up() {
     }
     ["ledger-3", "ledger-4"].into_iter().for_each(|name| cluster.kill_node(name));
     user.get_json(&["devices", "revoke", "phone"]);
-    let directory = cluster.cluster.get_node(&primaries[0]).unwrap().data_directory().join("lookups/revoked");
-    let has_proof = || std::fs::read_dir(&directory).ok()?.flatten().find(|file| file.file_name().len() == 64);
-    wait_until("a provider has stored the proof", has_proof);
+    wait_for_revocation_proof(&cluster, &primaries[0]);
     restart_nodes(&cluster, &["ledger-0", "ledger-1", "ledger-2", "ledger-3", "ledger-4"], 3);
     user.get_stdout(&["ledger", "resume", "--config", &get_config_file(&cluster), "--accept-data-loss"], b"");
     let is_revoked = || (user.get_json(&["devices"])["devices"].as_array().unwrap().len() == 1).then_some(());

@@ -3,6 +3,8 @@
 //! Its node appends them without an election, in a term above all others. Every later leader then has them, so all nodes
 //! run with one roster, whatever their own logs and genesis files list.
 
+use std::cmp::Ordering;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Reports, skip_terms};
@@ -29,9 +31,14 @@ impl Acceptance {
         let nodes = reports.select_nodes(|_| true);
         let has_quorum = reports.list_logged_rosters().iter().all(|roles| roles.is_quorum(nodes));
         // Operators can override a restoration, so the log's own nodes are preferred if one of the latest is absent.
-        let is_adopted = highest.certified_number < latest.membership_number
-            && latest.membership_nodes.has_majority_in(nodes)
-            && (!has_quorum || latest.membership_nodes.difference(nodes).len() == 0);
+        let is_complete = latest.membership_nodes.difference(nodes).len() == 0;
+        let is_adopted = latest.membership_nodes.has_majority_in(nodes)
+            && match highest.certified_number.cmp(&latest.membership_number) {
+                Ordering::Less => !has_quorum || is_complete,
+                // The log can end in joint consensus with nodes that the signed change has removed.
+                Ordering::Equal => !has_quorum && latest.membership_number > 0,
+                Ordering::Greater => false,
+            };
         let term = reports.0.values().map(|report| report.vote.term).max()?;
         (is_adopted || has_quorum).then(|| Self {
             node_index,

@@ -15,6 +15,7 @@ mod repair;
 mod replacement;
 mod requests;
 mod restoration;
+mod revocations;
 mod steps;
 mod timeouts;
 

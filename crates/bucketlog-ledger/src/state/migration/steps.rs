@@ -99,6 +99,7 @@ impl<S: Store> Ledger<S> {
         let (seal, first_checkpoint) = (Box::new(seal.clone()), Box::new(first.clone()));
         self.append_handover_record(MigrationRecord::Activated { target, seal, first_checkpoint }, source, target);
         self.publish_devices(&target)?;
+        self.publish_revocation(&target)?;
         // A fresh read then refuses a primary that has not reached this epoch, and may have missed whole earlier ones.
         let decision = RoundValue { bucket, epoch, round: first.checkpoint.round, proposal: first.checkpoint.digest() };
         self.replace_active_epoch(&target, migration.active_index, decision);

@@ -160,6 +160,24 @@ fn old_disks_wait_for_the_nodes_of_the_known_configuration() {
     assert_eq!(ledger.get_balance(), expected_balance);
 }
 
+/// The state's last snapshot precedes the change, as after a crash just after it.
+#[test]
+fn restart_after_a_complete_change_needs_no_removed_node() {
+    let mut ledger = Ledger::start(2);
+    let backup = ledger.copy_disk(1);
+    let index = ledger.add_node(Some(0));
+    let expected_balance = ledger.transfer_credit();
+    ledger.kill_nodes(&[1, index]);
+    for index in [1, index] {
+        let directory = ledger.operators.processes[index].node.data_directory().join("raft/state");
+        fs::remove_dir_all(&directory).unwrap();
+        copy_directory(backup.join("raft/state"), directory);
+    }
+    ledger.start_nodes(&[1, index]);
+    ledger.wait_until_ready();
+    assert_eq!(ledger.get_balance(), expected_balance);
+}
+
 #[test]
 fn nodes_with_different_genesis_files_resume_with_one_roster() {
     let mut ledger = Ledger::start(3);
