@@ -136,7 +136,11 @@ impl Client {
         generation: u64,
     ) -> Result<(), Error> {
         match self.find_bucket_index(&owner.account_key(), bucket).await? {
-            Some(index) => self.execute_step(owner, index, generation, ReplacementStep::Delete).await,
+            Some(index) => {
+                self.execute_step(owner, index, generation, ReplacementStep::Delete).await?;
+                self.wait_for_refund(bucket).await;
+                Ok(())
+            }
             None => self.delete_bucket(owner, bucket).await,
         }
     }

@@ -88,14 +88,24 @@ impl Client {
     pub async fn delete_bucket(&self, owner: &SigningKey, bucket: BucketId) -> Result<(), Error> {
         Box::pin(self.record_logged_successor(owner, bucket)).await?;
         self.submit_operation(Operation::Management(ManagementOperation::DeleteBucket(bucket)), owner).await?;
-        let wait_for_refund = async {
-            while let Ok(MarketAnswer::HeldRefund(Credits(1..))) =
-                self.ledger().query_market(&MarketQuery::HeldRefund(bucket)).await
-            {
+        self.wait_for_refund(bucket).await;
+        Ok(())
+    }
+
+    /// Returns the part of the deleted `bucket`'s refund that still waits for two of its primaries to report its usage.
+    pub async fn get_held_refund(&self, bucket: BucketId) -> Result<Credits, Error> {
+        match self.ledger().query_market(&MarketQuery::HeldRefund(bucket)).await? {
+            MarketAnswer::HeldRefund(amount) => Ok(amount),
+            _ => Err(report_mismatch()),
+        }
+    }
+
+    pub(crate) async fn wait_for_refund(&self, bucket: BucketId) {
+        let poll_refund = async {
+            while let Ok(Credits(1..)) = self.get_held_refund(bucket).await {
                 sleep(REFUND_POLL_INTERVAL).await;
             }
         };
-        _ = timeout(REFUND_TIMEOUT, wait_for_refund).await;
-        Ok(())
+        _ = timeout(REFUND_TIMEOUT, poll_refund).await;
     }
 }

@@ -60,8 +60,11 @@ pub async fn delete_bucket(context: &Context, bucket: BucketId, allows_current: 
         ensure!(!is_protected, "bucket {bucket} is the current one, and no import has replaced it; {advice}");
         client.delete_unchanged_bucket(keys.signing_key(), bucket, generation).await?;
     }
-    let text = format!("Bucket {bucket} is deleted. What was paid beyond the next day has been refunded.");
-    context.print_result(json!({ "bucket": bucket, "is_deleted": true }), &text)
+    // The bucket is deleted whether or not the ledger answers this.
+    let is_refunded = client.get_held_refund(bucket).await == Ok(bucketlog_proof::Credits::ZERO);
+    let refund_state = if is_refunded { "has been refunded" } else { "will be refunded within 10 minutes" };
+    let text = format!("Bucket {bucket} is deleted. What was paid beyond the next day {refund_state}.");
+    context.print_result(json!({ "bucket": bucket, "is_deleted": true, "is_refunded": is_refunded }), &text)
 }
 
 /// Returns true if `bucket` is the current one of `owner`, or an unfinished import that a device has used.

@@ -134,6 +134,16 @@ fn user_without_credits_imports_a_large_archive_and_deletes_the_old_bucket() {
 }
 
 #[test]
+fn deletion_says_that_its_refund_waits_for_the_reports_of_stopped_primaries() {
+    let market = start_market(3);
+    let [user] = sign_up_users(&market);
+    let bucket = user.get_json(&["status"])["bucket"].take();
+    (0..3).for_each(|index| market.cluster.kill_node(&format!("provider-{index}")));
+    let result = user.get_json(&["delete-bucket", bucket.as_str().unwrap(), "--current"]);
+    assert_eq!([&result["is_deleted"], &result["is_refunded"]], [true, false]);
+}
+
+#[test]
 fn repeated_sign_up_succeeds_without_cost_after_a_move_and_a_revocation() {
     let market = start_market(4);
     let (user, account) = (market.cluster.create_user(), run_as_company(&market, &[])["account"].take());
