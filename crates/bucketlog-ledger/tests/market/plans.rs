@@ -2,7 +2,7 @@
 
 use bucketlog_ledger::state::{Outcome, USAGE_REPORT_TIMEOUT_MS};
 use bucketlog_proof::market::{DAY_MS, GIB, MarketAction, MarketAnswer, MarketQuery, PeriodicJob, Plan};
-use bucketlog_proof::{Checkpoint, Credits, MigrationStep, PublicKey};
+use bucketlog_proof::{Checkpoint, Credits, EntryKind, MigrationStep, PublicKey};
 
 use crate::harness::*;
 use crate::management::{MANAGER, create_delegation};
@@ -152,6 +152,19 @@ fn move_with_lower_write_and_higher_storage_prices_shortens_neither_term_nor_all
     harness.activate_with_usage(1, 0, 190 * GIB);
     let after = harness.get_agreement(0).limits;
     assert!(after.paid_until_ms >= before.paid_until_ms && after.write_limit_bytes >= before.write_limit_bytes);
+}
+
+#[test]
+fn repair_to_a_far_higher_price_still_admits_deletions_and_revocations_but_no_blob() {
+    for (size, written_bytes) in [(1, 2 * GIB), (GIB / 64, 0)] {
+        let mut harness = Harness::with_bucket();
+        (3..6).for_each(|index| harness.publish_offer(index, create_offer(50, 10)).unwrap());
+        harness.start_exit(0);
+        harness.activate_with_usage(size, 0, written_bytes);
+        let limits = harness.get_agreement(0).limits;
+        let is_admitted = |kind| limits.check_entry_count(kind, size + 1, written_bytes).is_ok();
+        assert_eq!([EntryKind::Blob, EntryKind::Delete, EntryKind::Policy].map(is_admitted), [false, true, true]);
+    }
 }
 
 #[test]

@@ -5,10 +5,14 @@ mod retention;
 use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::limits::ENTRY_CHARGE_BYTES;
 use bucketlog_proof::market::{
     Agreement, DAY_MS, Ineligibility, Limits, MAX_TERM_MS, MONTH_MS, MarketConfig, PaymentKind, Plan, Prices,
 };
-use bucketlog_proof::{BucketId, BucketRecord, Credits, Primaries, ProviderId, ProviderStatus, PublicKey};
+use bucketlog_proof::{
+    BucketId, BucketRecord, Checkpoint, Credits, MigrationRecord, Primaries, ProviderId, ProviderStatus, PublicKey,
+    Record,
+};
 
 use super::MarketRejection;
 use super::escrow::EscrowBatch;
@@ -27,6 +31,9 @@ const RETENTION_PERIODS: Table<BucketId, u64> = Table::new(TableId::RetentionPer
 
 /// The factor by which a migration without the payer's consent may raise a price, unless it is a repair's last choice.
 const MAX_PRICE_FACTOR: u64 = 2;
+/// A repair leaves a write limit of at least the log's charged bytes divided by this. [`Limits::check_entry_count`] then
+/// still admits deletions and revocations.
+const REPAIRED_LIMIT_DIVISOR: u64 = 4;
 /// The primaries are paid for this much longer after a deletion or a reduction, so that reserving capacity is not free.
 pub(super) const NOTICE_PERIOD_MS: u64 = DAY_MS;
 
@@ -296,6 +303,10 @@ impl<S: Store> Ledger<S> {
                 None => row.count_paid_periods(view.summary),
             };
             row.set_term(view.summary, row.plan, period_count);
+            if self.summary.rules >= RulesVersion::V5 && requester.is_none() {
+                let min_limit_bytes = view.count_charged_bytes(&source.bucket)? / REPAIRED_LIMIT_DIVISOR;
+                row.write_limit_bytes = row.write_limit_bytes.max(min_limit_bytes.min(old_row.write_limit_bytes));
+            }
             row.reservation.end_period = Some(0);
         }
         let view = self.view();
@@ -406,6 +417,18 @@ impl<S: Store> View<'_, S> {
     pub(super) fn load_agreement(&self, bucket: &BucketId) -> Result<AgreementRow, StoreError> {
         let row = self.resolve_payer(AGREEMENTS.get_required(self.store, bucket)?)?;
         Ok(AgreementRow { reservation: self.load_reservation(bucket)?, ..row })
+    }
+
+    /// Returns what [`Limits::check_entry_count`] counts for the first checkpoint of the active epoch of `bucket`.
+    fn count_charged_bytes(&self, bucket: &BucketId) -> Result<u64, StoreError> {
+        let Some((_, index)) = self.find_active_epoch(bucket)? else { return Ok(0) };
+        Ok(match self.find_record(index + 1)?.map(|item| item.record) {
+            Some(Record::Migration(MigrationRecord::Activated { first_checkpoint, .. })) => {
+                let Checkpoint { size, byte_count, .. } = first_checkpoint.checkpoint;
+                size.saturating_mul(ENTRY_CHARGE_BYTES).saturating_add(byte_count)
+            }
+            _ => 0,
+        })
     }
 
     /// Gives `row` the current key of its payer.
