@@ -8,7 +8,7 @@
 //! A fence is a policy that names its own bucket as the successor, and holds the grants with inverted keys. Any device of
 //! the owner removes one that has expired. It increments the generation first, so a paused replacement cannot commit.
 
-use bucketlog_proof::bucket_index::is_share_index;
+use bucketlog_proof::bucket_index::{get_first_index, is_share_index};
 use bucketlog_proof::market::{
     Agreement, Delegation, LineageRecord, MarketAction, Replacement, ReplacementState, ReplacementStep,
 };
@@ -59,17 +59,33 @@ impl Client {
     ///
     /// That bucket takes the current one's grants and manager, but none of its entries. After
     /// [`UnavailableCause::AmbiguousSuccessor`] it has no grants and no manager, and may be one without a majority.
+    ///
+    /// The index of a shared folder's bucket switches only that folder.
     pub async fn switch_bucket(&self, owner: &SigningKey, bucket_index: u32) -> Result<Switched, Error> {
+        self.switch_after(owner, bucket_index, std::future::ready(Ok(()))).await
+    }
+
+    /// Like [`Self::switch_bucket`], but awaits `prepare` before the commit, while no device can write to either bucket.
+    pub(crate) async fn switch_after(
+        &self,
+        owner: &SigningKey,
+        bucket_index: u32,
+        prepare: impl Future<Output = Result<(), Error>>,
+    ) -> Result<Switched, Error> {
         let target = self.open_owned_bucket(owner, bucket_index).await?;
         let (state, agreement) = self.get_replacement_state(target.id()).await?;
         if agreement.is_closed {
             return Err(InputError::DeletedTarget { bucket: target.id() }.into());
         }
-        let mut lineage = self.resolve_owner_lineage(owner).await?;
+        let mut lineage = match get_first_index(bucket_index) {
+            0 => self.resolve_owner_lineage(owner).await?,
+            first_index => self.resolve_lineage(&owner.account_key(), first_index, owner).await?,
+        };
         if lineage.has_unknown_successor {
             let source = self.open_owned_bucket(owner, lineage.current_index).await?;
             source.append_policy(&Policy::default(), source.fetch_policy().await?.1).await?;
-            return Box::pin(self.switch_bucket(owner, bucket_index)).await.map(|_| Switched { has_grants: false });
+            let switch = Box::pin(self.switch_after(owner, bucket_index, prepare));
+            return switch.await.map(|_| Switched { has_grants: false });
         }
         let is_candidate = lineage.select_candidate(bucket_index);
         match is_unfinished_import(&target, &state).await {
@@ -94,6 +110,7 @@ impl Client {
             let grants = replacer.fence_source(true).await?.and_then(|fenced| fenced.grants);
             let has_grants = grants.is_some();
             replacer.fence_target(&target, bucket_index, &grants.unwrap_or_default()).await?;
+            prepare.await?;
             replacer.copy_delegation(&target, false).await?;
             replacer.commit_target(&target, bucket_index).await.map(|()| Switched { has_grants })
         };

@@ -2,12 +2,15 @@
 
 use bucketlog_proof::bucket_index::{get_last_index, list_first_share_indexes};
 use bucketlog_proof::market::Agreement;
-use bucketlog_proof::{BucketId, PublicKey};
+use bucketlog_proof::{BucketId, PublicKey, SigningKey};
+use futures::stream::{self, StreamExt};
 
-use crate::{Client, Error};
+use crate::{Client, Error, Switched};
 
 /// The search ends after this many unused first indexes. A vault reserves no more for buckets that are not paid for yet.
 const MAX_UNUSED_COUNT: usize = 256;
+/// The most shared folders that are switched at once.
+const SWITCH_CONCURRENCY: usize = 32;
 
 impl Client {
     /// Lists the index of the current bucket of each shared folder that `owner` has not deleted.
@@ -22,6 +25,34 @@ impl Client {
             indexes.extend((!agreement.is_closed).then_some(index));
         }
         Ok(indexes)
+    }
+
+    /// Returns true if `owner` has ever created a shared folder on this network.
+    pub async fn has_created_shares(&self, owner: &PublicKey) -> Result<bool, Error> {
+        Ok(!self.list_created_shares(owner).await?.is_empty())
+    }
+
+    /// Like [`Self::switch_bucket`], for the vault's `bucket_index` and for each of the shared folders' `share_indexes`, whose
+    /// results it also returns, in order.
+    ///
+    /// The vault commits last, so a failed call can be repeated with the indexes that the replaced vault records. It is
+    /// fenced meanwhile, so that no device records the folders' new indexes in the vault that is being left.
+    pub async fn switch_with_shares(
+        &self,
+        owner: &SigningKey,
+        bucket_index: u32,
+        share_indexes: &[u32],
+    ) -> Result<(Switched, Vec<Switched>), Error> {
+        let mut shares = Vec::new();
+        let switch_shares = async {
+            let switches = stream::iter(share_indexes.to_vec()).map(|index| Box::pin(self.switch_bucket(owner, index)));
+            // A switch that is dropped after another's failure would leave its fence.
+            let results: Vec<_> = switches.buffered(SWITCH_CONCURRENCY).collect().await;
+            shares = results.into_iter().collect::<Result<_, _>>()?;
+            Ok(())
+        };
+        let vault = Box::pin(self.switch_after(owner, bucket_index, switch_shares)).await?;
+        Ok((vault, shares))
     }
 
     /// Returns the lowest first index of a shared folder that `owner` has not created and that is not in `reserved`.

@@ -98,6 +98,12 @@ pub enum ProfileError {
     Damaged { path: PathBuf, reason: String },
     #[error("{} already holds different keys and is never overwritten; use another --profile directory", path.display())]
     Conflict { path: PathBuf },
+    #[error(
+        "{} has a device key only for another network; pass --use-phrase, enroll it here with `bucketlog import` or \
+         `bucketlog init --recover`, or use another --profile directory for a new user",
+        path.display()
+    )]
+    OtherNetwork { path: PathBuf },
     #[error("{} has {VERSION_FIELD} {version}, but this program supports up to {PROFILE_VERSION}; upgrade it", path.display())]
     UnsupportedVersion { path: PathBuf, version: u64 },
 }
@@ -116,10 +122,14 @@ impl Profile {
         load_value(&self.get_phrase_path(), parse_phrase)
     }
 
-    /// Returns the stored phrase, after generating and storing one if there is none.
+    /// Returns the stored phrase, after generating and storing one if there is none. It fails rather than give a profile
+    /// with a device a second user.
     pub fn load_or_create_phrase(&self) -> Result<RecoveryPhrase, ProfileError> {
         loop {
-            if let Some(phrase) = self.load_phrase()? {
+            let stored = self.load_phrase()?;
+            if !self.is_own_phrase(stored.as_ref())? {
+                return Err(ProfileError::OtherNetwork { path: self.directory.clone() });
+            } else if let Some(phrase) = stored {
                 return Ok(phrase);
             }
             match self.save_phrase(&RecoveryPhrase::generate()) {

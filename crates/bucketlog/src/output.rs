@@ -6,11 +6,21 @@ use anyhow::{Context, Result};
 
 /// Writes `bytes` to stdout unchanged. A reader that has closed the pipe, as `head` does, is not an error.
 pub fn write_stdout(bytes: &[u8]) -> Result<()> {
-    let mut stdout = io::stdout().lock();
-    match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
+    match write_and_flush(bytes) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         result => result.context("cannot write to stdout"),
     }
+}
+
+/// Prints serialized JSON or text that no command can print again, so a closed pipe is an error.
+pub fn print_once(text: &str, is_json: bool) -> Result<()> {
+    let escaped = if is_json { escape_json(text) } else { escape_text(text) };
+    write_and_flush((escaped + "\n").as_bytes()).context("cannot write to stdout")
+}
+
+fn write_and_flush(bytes: &[u8]) -> io::Result<()> {
+    let mut stdout = io::stdout().lock();
+    stdout.write_all(bytes).and_then(|()| stdout.flush())
 }
 
 /// Writes user data to stdout: unchanged to a file or pipe, and escaped to a terminal.

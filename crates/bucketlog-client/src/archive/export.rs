@@ -62,7 +62,7 @@ impl Bucket {
         report_progress: impl FnMut(CopyProgress),
     ) -> Result<ArchiveSummary, Error> {
         let archive = self.write_archive(path, options, is_metadata, report_progress).await?;
-        run_blocking(move || archive.commit(&[], true)).await
+        run_blocking(move || archive.commit(None, true)).await
     }
 
     /// Like [`Self::export_with_metadata`], but does not rename the file.
@@ -172,18 +172,19 @@ impl Bucket {
             return Ok(Source { bucket: self.clone(), head: self.head().await?, open_round: None, copies: None });
         }
         if self.record().owner == self.key.account_key() {
-            let (copies, head) = Copies::find(self).await?;
+            let (mut copies, head) = Copies::find(self).await?;
             if !options.allows_lost_entries
                 && let Err(error) = copies.check_readiness()
                 && !copies.is_intact_head(&head.checkpoint).await
             {
                 return Err(error);
             }
-            let open_round = Some(copies.read_open_round(head.checkpoint).await?);
-            return Ok(Source { bucket: self.clone(), head, open_round, copies: Some(copies) });
+            let (head, round) = copies.read_log_end().await?;
+            return Ok(Source { bucket: self.clone(), head, open_round: Some(round), copies: Some(copies) });
         }
         // Other keys have only ordinary reads.
         let copies = Copies::query_ledger(self).await;
+        let evidence = copies.read_evidence().await?;
         // A primary that is behind the known checkpoint refuses this handle, so a handle without state asks each one.
         let stateless = self.client.attach_bucket(self.record(), self.key.clone(), None);
         let read_head = |provider| {
@@ -197,7 +198,7 @@ impl Bucket {
             let error = heads.into_iter().find_map(Result::err);
             return Err(error.unwrap_or(InputError::SalvageByOtherKey { bucket: self.id() }.into()));
         };
-        let open_round = Some(copies.read_open_round(head.checkpoint).await?);
+        let open_round = Some(copies.build_open_round(evidence, head.checkpoint).await);
         if head.checkpoint.round < self.get_known_checkpoint().round {
             return Ok(Source { bucket: stateless, head, open_round, copies: None });
         }

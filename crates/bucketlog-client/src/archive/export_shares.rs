@@ -4,7 +4,7 @@ use std::path::Path;
 
 use bucketlog_proof::file::archive::ArchiveSummary;
 
-use super::{ExportOptions, run_blocking, to_file_error};
+use super::{Archive, ExportOptions, run_blocking, to_file_error};
 use crate::{Bucket, CopyProgress, Error};
 
 /// The result of [`Bucket::export_with_shares`].
@@ -27,14 +27,35 @@ impl Bucket {
         options: ExportOptions,
         is_metadata: Filter,
         shares: impl Future<Output = Result<Vec<(u32, Bucket, Filter)>, Error>>,
-        mut report_progress: impl FnMut(CopyProgress),
+        report_progress: impl FnMut(CopyProgress),
     ) -> Result<Exported, Error> {
-        let archive = Box::pin(self.write_archive(path, options, is_metadata, &mut report_progress)).await?;
+        self.export_with_archived_shares(path, options, is_metadata, |_| shares, report_progress).await
+    }
+
+    /// Like [`Self::export_with_shares`], but `list_shares` gets the vault's new archive if that is a salvage. In an outage,
+    /// only that names all folders.
+    pub async fn export_with_archived_shares<Filter, Shares>(
+        &self,
+        path: &Path,
+        options: ExportOptions,
+        is_metadata: Filter,
+        list_shares: impl FnOnce(Option<Archive>) -> Shares,
+        mut report_progress: impl FnMut(CopyProgress),
+    ) -> Result<Exported, Error>
+    where
+        Filter: Fn(&[u8]) -> bool + Send + 'static,
+        Shares: Future<Output = Result<Vec<(u32, Bucket, Filter)>, Error>>,
+    {
+        let mut archive = Box::pin(self.write_archive(path, options, is_metadata, &mut report_progress)).await?;
+        let open_salvage = move || Ok((options.is_salvage.then(|| archive.open_archive()).transpose()?, archive));
+        let (salvage, archive) = run_blocking(open_salvage).await?;
         let (mut results, mut parts) = (Vec::new(), Vec::new());
-        for (bucket_index, bucket, is_metadata) in shares.await? {
+        for (bucket_index, bucket, is_metadata) in list_shares(salvage).await? {
             let part_path = path.with_added_extension(format!("share-{bucket_index}"));
-            // An interrupted call has left an earlier state of the bucket.
-            if super::Archive::open(&part_path).is_ok_and(|archive| archive.id() == bucket.id()) {
+            // An interrupted call has left an earlier state of the bucket, which may be longer than a salvage.
+            let is_outdated =
+                |part: Archive| part.id() == bucket.id() && !(options.is_salvage && part.summary().is_fresh);
+            if Archive::open(&part_path).is_ok_and(is_outdated) {
                 std::fs::remove_file(&part_path).map_err(|error| to_file_error(&part_path, error))?;
             }
             let export = bucket.export_with_metadata(&part_path, options, is_metadata, &mut report_progress);
@@ -46,7 +67,7 @@ impl Bucket {
             results.push(result);
         }
         let is_complete = results.iter().all(|result| result.as_ref().is_ok_and(|part| part.lost_count == 0));
-        let summary = run_blocking(move || archive.commit(&parts, is_complete)).await?;
+        let summary = run_blocking(move || archive.commit(Some(&parts), is_complete)).await?;
         Ok(Exported { summary, shares: results })
     }
 }

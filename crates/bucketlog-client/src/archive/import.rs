@@ -59,6 +59,9 @@ pub struct Imported {
     pub ungranted_keys: Vec<PublicKey>,
     /// The entries that are lost or damaged in the archive, and that this call has left out.
     pub omitted_ranges: Vec<Range<u64>>,
+    /// The number of the archive's unconfirmed entries that this call has left out, because its bucket has not saved them
+    /// and a revoked device may have added them.
+    pub omitted_unconfirmed_count: u64,
     /// True if an earlier import of the archive had made the current bucket, so that this call has changed nothing.
     pub is_repeated: bool,
 }
@@ -146,6 +149,7 @@ impl Imported {
             former_payer: None,
             ungranted_keys: Vec::new(),
             omitted_ranges: Vec::new(),
+            omitted_unconfirmed_count: 0,
             is_repeated: false,
         }
     }
@@ -183,6 +187,8 @@ impl Client {
         list_forged_entries: impl Fn(ImportSource) -> Check,
         mut report_progress: impl FnMut(CopyProgress),
     ) -> Result<Imported, Error> {
+        let unconfirmed_count = archive.summary().unconfirmed_count;
+        let archive = &Box::pin(self.select_authentic_entries(archive, owner, &options)).await?;
         // The checks must see the same losses as the copy, even on a failing disk.
         let mut log = ImportedLog::open(archive).await?;
         let devices = self.get_device_set(owner.account_key()).await?.into_iter().flat_map(|set| set.devices);
@@ -326,6 +332,7 @@ impl Client {
         Ok(Imported {
             former_payer,
             later_count: copier.size - archive_size,
+            omitted_unconfirmed_count: unconfirmed_count - archive.summary().unconfirmed_count,
             omitted_ranges: copier.log.omitted_ranges.to_vec(),
             ..imported
         })
@@ -341,6 +348,7 @@ impl Client {
         if !self.find_lost_indexes(archive, &owner.account_key(), &options).await?.is_empty() {
             return Err(Error::BucketNotFound { bucket: archive.id() });
         }
+        let archive = &Box::pin(self.select_authentic_entries(archive, owner, &options)).await?;
         self.build_plan(archive, self.inspect_predecessor(archive, owner, &options).await?.as_ref(), &options).await
     }
 

@@ -79,7 +79,7 @@ pub(super) async fn compare_bucket(archive: &Archive, bucket: &Bucket, head: &Ch
 
 /// Checks that `archive` has all that the ledger and the remaining copies show of `bucket`, which has no majority.
 pub(super) async fn check_unavailable_bucket(archive: &Archive, bucket: &Bucket) -> Result<(), Error> {
-    let Ok((copies, head)) = Copies::find(bucket).await else {
+    let Ok((mut copies, head)) = Copies::find(bucket).await else {
         return Err(refuse_import(bucket, ImportConflict::NoCopy));
     };
     if !is_source(bucket, archive) {
@@ -91,7 +91,7 @@ pub(super) async fn check_unavailable_bucket(archive: &Archive, bucket: &Bucket)
     if !is_end_known || archive.find_earliest_possible_loss().is_some() {
         copies.check_readiness()?;
     }
-    if let Some(conflict) = copies.read_open_round(head.checkpoint).await?.find_conflict(archive).await? {
+    if let Some(conflict) = copies.read_log_end().await?.1.find_conflict(archive).await? {
         return Err(refuse_import(bucket, conflict));
     }
     if !is_end_known {

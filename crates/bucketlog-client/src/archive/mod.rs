@@ -8,6 +8,7 @@ mod import;
 mod import_check;
 mod import_copy;
 mod import_lineage;
+mod import_tail;
 mod partial;
 mod reader;
 mod repaired_file;

@@ -1,15 +1,17 @@
 //! The file that an export writes, which gets its final name only when it is complete and durable.
 
+use std::cell::LazyCell;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::thread::JoinHandle;
 
+use bucketlog_proof::bucket_index::get_first_index;
 use bucketlog_proof::file::archive::{
     ArchiveError, ArchiveScanner, ArchiveSummary, ArchiveTrailer, ArchiveWriter, ArchivedLog, FrameReader, LogFrame,
     PartTable, RunFrame, is_archive, write_copies,
 };
-use bucketlog_proof::{BucketId, Entry, EntryHeader, EntryKind, Genesis, SigningKey};
+use bucketlog_proof::{BucketId, Digest, Entry, EntryHeader, EntryKind, Genesis, SigningKey};
 use same_file::Handle;
 
 use super::salvage::Page;
@@ -201,12 +203,20 @@ impl PartialArchive {
 }
 
 impl FinishedArchive {
+    pub fn open_archive(&mut self) -> Result<Archive, Error> {
+        self.output.flush().map_err(|error| to_file_error(&self.partial_path, error))?;
+        Archive::open(&self.partial_path)
+    }
+
     /// Moves the archives of `shares` to the file's end, syncs it and renames it. `are_shares_complete` is false if one lacks
-    /// entries or is omitted.
-    pub fn commit(self, shares: &[(u32, PathBuf)], are_shares_complete: bool) -> Result<ArchiveSummary, Error> {
+    /// entries or is omitted. `shares` is `None` if the caller has not listed them.
+    pub fn commit(self, shares: Option<&[(u32, PathBuf)]>, are_shares_complete: bool) -> Result<ArchiveSummary, Error> {
         let Self { mut output, summary, partial_path, final_path } = self;
         let is_complete = summary.lost_count == 0 && are_shares_complete;
-        if !is_complete && fs::metadata(&final_path).is_ok_and(|metadata| metadata.len() > 0) {
+        let (is_list_fresh, shares) = (summary.is_fresh && shares.is_some(), shares.unwrap_or_default());
+        if fs::metadata(&final_path).is_ok_and(|metadata| metadata.len() > 0)
+            && !(is_complete && covers_archived_shares(&final_path, shares, is_list_fresh)?)
+        {
             return Err(
                 InputError::Destination { path: final_path, conflict: DestinationConflict::LongerArchive }.into()
             );
@@ -250,14 +260,43 @@ pub(super) fn check_replaceable(
     let scanner = ArchiveScanner::new(file).map_err(|_| refuse(DestinationConflict::NotArchive))?;
     check_same_bucket(path, &scanner, genesis, bucket)?;
     let is_covered = |log: &ArchivedLog| {
-        Archive::open(path).map(|archive| archive.checkpoint()).is_ok_and(|existing| {
-            existing.size <= log.get_tail_start().unwrap_or(log.size()) || existing.root == log.compute_root_after([])
-        })
+        let confirmed_size = log.get_tail_start().unwrap_or(log.size());
+        Archive::open(path).is_ok_and(|existing| ends_within(&existing, confirmed_size, &log.compute_root_after([])))
     };
     if !salvaged.is_none_or(is_covered) {
         return Err(refuse(DestinationConflict::LongerArchive));
     }
     Ok(())
+}
+
+/// Returns true if the archives of `shares` lack no saved entry of the shared folders in the archive `path`. With
+/// `is_list_fresh`, a folder that `shares` omits is deleted.
+fn covers_archived_shares(path: &Path, shares: &[(u32, PathBuf)], is_list_fresh: bool) -> Result<bool, Error> {
+    let file = File::open(path).map_err(|error| to_file_error(path, error))?;
+    let table = PartTable::read(file, true).map_err(|error| to_archive_error(path, error))?;
+    let existing = LazyCell::new(|| Archive::open(path).ok());
+    for (bucket_index, _) in table.list_parts().skip(1) {
+        let share = shares.iter().find(|(index, _)| get_first_index(*index) == get_first_index(bucket_index));
+        let is_covered = match share.map(|(_, path)| Archive::open(path)).transpose()? {
+            None => is_list_fresh,
+            Some(share) if share.summary().is_fresh => true,
+            Some(share) => {
+                existing.as_ref().and_then(|archive| archive.open_share(bucket_index).ok()).is_some_and(|part| {
+                    part.id() == share.id()
+                        && ends_within(&part, share.summary().checkpoint.size, &share.checkpoint().root)
+                })
+            }
+        };
+        if !is_covered {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Returns true if `existing` equals the log with `root`, or ends within its first `confirmed_size` entries.
+fn ends_within(existing: &Archive, confirmed_size: u64, root: &Digest) -> bool {
+    existing.checkpoint().size <= confirmed_size || existing.checkpoint().root == *root
 }
 
 /// Locks `file`, unless the export that held the lock has renamed it from `path` to its final name.

@@ -36,6 +36,8 @@ pub struct Archive {
     skipped_entries: Option<Arc<Mutex<BTreeSet<u64>>>>,
     /// If set, exactly these entries are lost, in ascending order, whatever the disk returns later.
     lost_ranges: Option<Arc<[Range<u64>]>>,
+    /// If set, it replaces the summary, and the archive ends with its checkpoint.
+    confirmed_summary: Option<Arc<ArchiveSummary>>,
 }
 
 type ScannedEntry = Result<LogEntry, DamagedEntry>;
@@ -116,7 +118,7 @@ impl Archive {
             };
         }
         let index = Arc::new(Index { path: path.to_owned(), file, shares, summary, log, checkpoint, offsets });
-        Ok(Self { index, skipped_entries: None, lost_ranges: None })
+        Ok(Self { index, skipped_entries: None, lost_ranges: None, confirmed_summary: None })
     }
 
     /// Returns a handle on which an import or a vault continues without the damaged entries, instead of failing.
@@ -129,6 +131,18 @@ impl Archive {
     /// Returns a handle on which a read fails with [`Error::EntryLost`] exactly for the entries of `lost_ranges`.
     pub(super) fn fix_losses(&self, lost_ranges: Arc<[Range<u64>]>) -> Self {
         Self { lost_ranges: Some(lost_ranges), skipped_entries: None, ..self.clone() }
+    }
+
+    /// Returns a handle without the unconfirmed entries.
+    pub(super) fn omit_tail(&self) -> Self {
+        Self {
+            confirmed_summary: Some(ArchiveSummary { unconfirmed_count: 0, ..*self.summary() }.into()),
+            ..self.clone()
+        }
+    }
+
+    pub(super) fn has_certified_tail(&self) -> bool {
+        self.index.log.has_certified_tail()
     }
 
     /// Records that a reader continues without `entry`, or returns its error unless [`Self::allow_damage`] was called.
@@ -153,7 +167,7 @@ impl Archive {
 
     /// Returns what the archive contains, and who exported it.
     pub fn summary(&self) -> &ArchiveSummary {
-        &self.index.summary
+        self.confirmed_summary.as_deref().unwrap_or(&self.index.summary)
     }
 
     /// Returns the ID of the exported bucket.
@@ -164,7 +178,7 @@ impl Archive {
     /// Returns the checkpoint whose entries the archive holds. With [`ArchiveSummary::unconfirmed_count`] above 0, it
     /// includes those entries, no primary has signed it, and its `live_byte_count` is an upper bound.
     pub fn checkpoint(&self) -> Checkpoint {
-        self.index.checkpoint
+        self.confirmed_summary.as_ref().map_or(self.index.checkpoint, |summary| summary.checkpoint)
     }
 
     /// Returns the latest policy and its version, or `None` if that entry is damaged or may be lost.

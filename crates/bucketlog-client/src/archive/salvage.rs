@@ -115,6 +115,25 @@ impl Copies {
         Ok((copies, failures))
     }
 
+    /// Asks the connected copies for their checkpoints again, and returns the highest one that any has stated.
+    async fn refresh_heads(&mut self) -> VerifiedHead {
+        let results = join_all(self.connections.iter().map(|(_, connection)| self.call(connection, 0, 0))).await;
+        for ((provider, _), result) in self.connections.iter().zip(results) {
+            if let Ok((Some(verified), _)) = result
+                && let Some((_, head)) = self.heads.iter_mut().find(|(other, _)| other == provider)
+                && verified.checkpoint().round > head.checkpoint.round
+            {
+                (head.checkpoint, head.signed) = (*verified.checkpoint(), Some(verified.into_signed()));
+            }
+        }
+        self.heads.sort_by_key(|(_, head)| std::cmp::Reverse(head.checkpoint.round));
+        self.connections.sort_by_key(|(provider, _)| self.heads.iter().position(|(other, _)| other == provider));
+        let checkpoint = Checkpoint::initial(self.bucket.id());
+        self.heads
+            .first()
+            .map_or(VerifiedHead { policy_hash: None, checkpoint, signed: None }, |(_, head)| head.clone())
+    }
+
     /// Lists the current primaries whose copies have answered.
     pub fn list_primaries(&self) -> Vec<ProviderId> {
         let has_answered = |primary: &ProviderId| self.heads.iter().any(|(provider, _)| provider == primary);
@@ -124,7 +143,7 @@ impl Copies {
     /// Returns true if a copy that, with the ledger, holds or shows every saved round is not ahead of `head`.
     ///
     /// That is a current primary's that serves ordinary reads, which it refuses while it may have forgotten a vote. It may
-    /// have recovered since it stated its checkpoint, so only a later [`Self::read_open_round`] shows its proposals.
+    /// have recovered since it stated its checkpoint, so only a later [`Self::read_log_end`] shows its proposals.
     pub async fn is_intact_head(&self, head: &Checkpoint) -> bool {
         let (Bucket { client, key, .. }, primaries) = (&self.bucket, self.list_primaries());
         if self.ledger_entry.is_none() || primaries.is_empty() {
@@ -247,9 +266,9 @@ impl Copies {
 impl Bucket {
     /// Returns true if an intact primary and the ledger show that no entry is saved. It needs the owner's key, but no majority.
     pub(crate) async fn is_known_empty(&self) -> bool {
-        let Ok((copies, _)) = Copies::connect_copies(self).await else { return false };
+        let Ok((mut copies, _)) = Copies::connect_copies(self).await else { return false };
         let head = Checkpoint::initial(self.id());
-        copies.is_intact_head(&head).await && copies.read_open_round(head).await.is_ok_and(|round| round.is_log_empty())
+        copies.is_intact_head(&head).await && copies.read_log_end().await.is_ok_and(|(_, round)| round.is_log_empty())
     }
 }
 

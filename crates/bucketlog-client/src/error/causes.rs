@@ -188,6 +188,8 @@ pub enum ImportConflict {
     MissingEntries { first_sequence: u64 },
     #[error("has no primary that answers, so it may have writes that the archive lacks")]
     NoCopy,
+    #[error("cannot confirm the archive's entries from {first_sequence} on, which a revoked device may have added")]
+    UnconfirmedEntries { first_sequence: u64 },
 }
 
 /// Why an export may not replace a file.

@@ -1,5 +1,7 @@
 //! Waits for the changes of other devices and members.
 
+mod late;
+
 use std::time::Duration;
 
 use bucketlog_runtime::time::sleep;

@@ -152,15 +152,17 @@ fn trailer_needs_two_primaries_and_the_exporter() {
 #[test]
 fn only_the_owner_can_add_unconfirmed_entries() {
     let fixture = Fixture::new();
-    let write_archive = |signer: &SigningKey| {
+    let write_archive = |signer: &SigningKey, is_fresh| {
         let mut bytes = Vec::new();
         let mut writer = write_entries(&fixture, &fixture.entries, &mut bytes);
         writer.write_tail(&fixture.entries[..2], signer)?;
-        writer.finish(sign_trailer(&fixture, fixture.get_signed_checkpoint())).map(drop).map(|()| bytes)
+        let claims = ArchiveClaims { is_fresh, ..sign_trailer(&fixture, fixture.get_signed_checkpoint()).claims };
+        writer.finish(ArchiveTrailer::sign(claims, &fixture.owner, &fixture.network)).map(drop).map(|()| bytes)
     };
-    let summary = verify_archive(&*write_archive(&fixture.owner).unwrap(), &fixture.genesis).unwrap();
+    let summary = verify_archive(&*write_archive(&fixture.owner, false).unwrap(), &fixture.genesis).unwrap();
     assert_eq!((summary.checkpoint, summary.unconfirmed_count), (fixture.checkpoint, 2));
-    assert!(write_archive(&SigningKey::generate()).is_err());
+    assert!(write_archive(&SigningKey::generate(), false).is_err());
+    assert!(write_archive(&fixture.owner, true).unwrap_err().to_string().contains("a fresh archive"));
 }
 
 fn append_copies(archive: &[u8]) -> Vec<u8> {

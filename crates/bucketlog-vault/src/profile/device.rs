@@ -14,11 +14,24 @@ use crate::{DeviceCredential, Keys, RecoveryPhrase};
 
 impl Profile {
     /// Returns the keys of the profile's device on `network`, or else those of its stored phrase.
+    ///
+    /// A phrase of another user than the profile's devices counts only on a network on which it already has a bucket.
     pub fn load_keys(&self, network: &NetworkId) -> Result<Option<Keys>, ProfileError> {
         match self.load_device(network)? {
             Some(credential) => Ok(Some(credential.to_keys())),
-            None => Ok(self.load_phrase()?.map(|phrase| Keys::derive(&phrase))),
+            None => match self.load_phrase()? {
+                Some(phrase) if self.get_access_path(network).exists() || self.is_own_phrase(Some(&phrase))? => {
+                    Ok(Some(Keys::derive(&phrase)))
+                }
+                _ => Ok(None),
+            },
         }
+    }
+
+    /// Returns true if the profile has no device, or one of the owner of `phrase`.
+    pub(super) fn is_own_phrase(&self, phrase: Option<&RecoveryPhrase>) -> Result<bool, ProfileError> {
+        let (devices, owner) = (self.list_devices()?, phrase.map(|phrase| Keys::derive(phrase).owner_key()));
+        Ok(devices.is_empty() || devices.iter().any(|device| Some(device.secrets.owner_key()) == owner))
     }
 
     pub fn load_device(&self, network: &NetworkId) -> Result<Option<DeviceCredential>, ProfileError> {

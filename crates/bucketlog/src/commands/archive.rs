@@ -2,20 +2,27 @@
 
 use std::path::Path;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use bucketlog_client::{Archive, Error, ExportOptions, Exported, Source, VerificationCause};
+use bucketlog_client::{Archive, Error, ExportOptions, Exported, Source, UnavailableCause, VerificationCause};
 use bucketlog_proof::Genesis;
+use bucketlog_proof::bucket_index::get_first_index;
 use bucketlog_proof::file::archive::ArchiveSummary;
-use bucketlog_vault::files::{FileError, OwnShare};
+use bucketlog_proof::market::Agreement;
+use bucketlog_vault::files::{Attachment, FileError, Namespace, OwnShare, Share, Vault, VaultOptions};
 use bucketlog_vault::{BucketAccess, DeviceCredential, Keys, build_metadata_filter};
+use tokio::time::timeout;
 
 use super::files::open_namespace;
 use super::files::shares::describe_own_share;
 use super::switch::{open_current_session, open_selected_session, run_on_current_bucket, warn_if_replaced};
-use crate::context::Context;
+use crate::context::{Context, Session};
 use crate::output::print_diagnostic;
 use crate::progress::{create_byte_bar, set_copy_progress};
+
+/// How long an export waits for the ledger to tell whether a shared folder is deleted.
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// An open archive, and the keys that decrypt it.
 pub struct ArchiveSession {
@@ -40,14 +47,15 @@ async fn write_archive(context: &Context, path: &Path, options: ExportOptions) -
     let report_progress = |progress| set_copy_progress(&bar, progress);
     let is_metadata = build_metadata_filter(&session.keys, &session.access);
     let (namespace, own_shares) = (open_namespace(&session).await?, OnceLock::new());
-    let shares = async {
-        let shares = namespace.list_own_shares(options.is_salvage).await.map_err(FileError::into_client_error)?;
+    let list_shares = async |salvage| {
+        let shares = list_exported_shares(&session, &namespace, salvage, options).await?;
         let to_part = |OwnShare { access, bucket, .. }: &OwnShare| {
             (access.bucket_index, bucket.clone(), build_metadata_filter(&session.keys, access))
         };
         Ok(own_shares.get_or_init(|| shares).iter().map(to_part).collect())
     };
-    let result = session.bucket.export_with_shares(path, options, is_metadata, shares, report_progress).await;
+    let result =
+        session.bucket.export_with_archived_shares(path, options, is_metadata, list_shares, report_progress).await;
     drop(bar);
     let is_local_error = matches!(result, Err(Error::File { .. } | Error::InvalidInput(_)));
     let Exported { summary, shares } = result.with_context(|| match is_local_error {
@@ -74,6 +82,68 @@ async fn write_archive(context: &Context, path: &Path, options: ExportOptions) -
     }
     json["shares"] = share_values.into();
     context.print_result(json, &text)
+}
+
+/// Lists the folders that belong to the exported vault, whose archive is `salvage` if it may have no majority.
+async fn list_exported_shares(
+    session: &Session,
+    namespace: &Namespace,
+    salvage: Option<Archive>,
+    options: ExportOptions,
+) -> Result<Vec<OwnShare>, Error> {
+    let (Session { keys, profile, network, .. }, client) = (session, session.bucket.client());
+    let mut shares = namespace.list_own_shares(options.is_salvage).await.map_err(FileError::into_client_error)?;
+    let is_pinned = profile.is_pinned(network);
+    let attachments = match salvage {
+        _ if keys.owner_key() != session.access.owner => return Ok(shares),
+        Some(archive) => list_archived_shares(&archive, keys).await?,
+        None if is_pinned => list_attached_shares(namespace, keys).await?,
+        None => return Ok(shares),
+    };
+    for Attachment { share: Share { access, .. }, path, .. } in attachments {
+        let first_index = get_first_index(access.bucket_index);
+        let position = shares.iter().position(|share| get_first_index(share.access.bucket_index) == first_index);
+        // A replaced vault records the bucket that the folder had at that time. A current one may not know of an import yet.
+        if let Some(position) = position.filter(|_| !is_pinned) {
+            shares[position].path = Some(path);
+            continue;
+        }
+        let agreement = timeout(LEDGER_TIMEOUT, client.get_agreement(access.bucket())).await;
+        if matches!(agreement, Ok(Ok(Agreement { is_closed: true, .. }) | Err(Error::BucketNotFound { .. }))) {
+            continue;
+        }
+        match client.open_bucket(access.bucket(), keys.signing_key()).await {
+            Ok(bucket) => {
+                shares.retain(|share| get_first_index(share.access.bucket_index) != first_index);
+                shares.push(OwnShare { path: Some(path), access, bucket });
+            }
+            Err(error) if options.allows_lost_entries => {
+                print_diagnostic(&format!("warning: the archive lacks the shared folder {path}: {error}"));
+            }
+            Err(error) => {
+                let reason = format!("cannot open the shared folder {path}: {error}");
+                return Err(UnavailableCause::Application(Source::new(reason)).into());
+            }
+        }
+    }
+    Ok(shares)
+}
+
+/// Lists the own shared folders that the vault in `archive` has attached, as far as its metadata is readable.
+pub async fn list_archived_shares(archive: &Archive, keys: &Keys) -> Result<Vec<Attachment>, Error> {
+    let (archive, access) = (archive.clone().allow_damage(), keys.derive_owner_access());
+    let vault = Vault::open(archive.clone(), keys, &access, VaultOptions::default()).await;
+    let vault = vault.map_err(FileError::into_client_error)?;
+    list_attached_shares(&Namespace::from_archive(vault, archive, keys.clone()), keys).await
+}
+
+async fn list_attached_shares(namespace: &Namespace, keys: &Keys) -> Result<Vec<Attachment>, Error> {
+    // An export and an import copy ciphertext, so they also work for files that this device cannot decrypt.
+    if let Err(FileError::Client(error)) = namespace.vault().refresh().await {
+        return Err(error);
+    }
+    let is_own = |item: &Attachment| item.share.access.owner == keys.owner_key() && item.number.is_some();
+    Ok(namespace.vault().list_shares().into_iter().filter(is_own).collect())
 }
 
 fn describe_failure(path: &Path, options: ExportOptions) -> String {

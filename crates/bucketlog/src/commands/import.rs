@@ -5,14 +5,16 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
 use bucketlog::files::load_genesis;
-use bucketlog_client::{Archive, DiskStore, Error, ImportConflict, ImportOptions, InputError};
+use bucketlog_client::{
+    Archive, DiskStore, Error, ImportConflict, ImportOptions, Imported, InputError, Source, VerificationCause,
+};
 use bucketlog_proof::bucket_index::get_first_index;
 use bucketlog_proof::{BucketId, NetworkId};
-use bucketlog_vault::files::{FileError, Vault, VaultOptions, import_files};
+use bucketlog_vault::files::{Attachment, FileError, Vault, VaultOptions, import_files};
 use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase};
 use serde_json::{Value, json};
 
-use super::archive::{ArchiveSession, check_archive, warn_unless_fresh};
+use super::archive::{ArchiveSession, check_archive, list_archived_shares, warn_unless_fresh};
 use super::files::{convert_error, open_namespace};
 use super::init::enroll_profile;
 use super::market::{RequestOptions, print_import_request};
@@ -69,6 +71,7 @@ pub async fn import_archive(
         ));
     }
 
+    warn_of_omitted_tail(&imported, "the archive");
     if let Some(payer) = imported.former_payer {
         print_diagnostic(&format!(
             "warning: the account {payer} does not pay for the new bucket; renew it yourself with `bucketlog fund`"
@@ -78,14 +81,15 @@ pub async fn import_archive(
     let options =
         ImportOptions { max_cost: options.max_cost.map(|limit| limit.saturating_sub(imported.cost)), ..options };
     let (shares, share_text) =
-        import_shares(&session, &archive, options).await.map_err(|error| add_advice(error, path))?;
+        import_shares(&session, &archive, options, allows_damage).await.map_err(|error| add_advice(error, path))?;
     json["shares"] = shares;
     (json["later_count"], json["replaced_bucket_index"]) =
         (imported.later_count.into(), json!(imported.replaced_index));
     (json["size"], json["root"]) = (checkpoint.size.into(), json!(checkpoint.root));
     (json["resumed_count"], json["source"]) = (imported.resumed_count.into(), json!(summary));
     (json["cost"], json["ungranted_keys"]) = (json!(imported.cost), json!(imported.ungranted_keys));
-    let (size, later_count, cost) = (archive.checkpoint().size, imported.later_count, imported.cost);
+    let (size, later_count, cost) =
+        (archive.checkpoint().size - imported.omitted_unconfirmed_count, imported.later_count, imported.cost);
     (json["omitted_ranges"], json["is_repeated"]) = (json!(imported.omitted_ranges), imported.is_repeated.into());
     if !imported.omitted_ranges.is_empty() {
         let ranges = imported.omitted_ranges.iter().map(|range| format!("{} to {}", range.start, range.end - 1));
@@ -116,9 +120,27 @@ pub async fn import_archive(
 }
 
 /// Imports each shared folder of `archive` that the imported vault has. A repeat skips those that are complete.
-async fn import_shares(session: &Session, archive: &Archive, mut options: ImportOptions) -> Result<(Value, String)> {
+async fn import_shares(
+    session: &Session,
+    archive: &Archive,
+    mut options: ImportOptions,
+    allows_damage: bool,
+) -> Result<(Value, String)> {
     let (mut values, mut text) = (Vec::new(), String::new());
+    let missing_paths = list_missing_shares(session, archive, options.is_rollback).await?;
+    let check_completeness = || {
+        let message = format!("the archive lacks the shared folders {}", missing_paths.join(", "));
+        if allows_damage && !missing_paths.is_empty() {
+            print_diagnostic(&format!("warning: {message}"));
+        }
+        let advice =
+            "so it is truncated or incomplete; import another copy, or pass --allow-missing to go without them";
+        let cause = VerificationCause::Application(Source::new(format!("{message}, {advice}")));
+        ensure!(allows_damage || missing_paths.is_empty(), Error::Verification(cause));
+        Ok(())
+    };
     if archive.list_share_indexes().is_empty() {
+        check_completeness()?;
         return Ok((values.into(), text));
     }
     let namespace = open_namespace(session).await?;
@@ -143,6 +165,7 @@ async fn import_shares(session: &Session, archive: &Archive, mut options: Import
             .with_context(|| format!("the vault is imported, but its shared folder {path} is not; repeat the command, with --use-phrase if a key is missing"))?;
         drop(bar);
         options.max_cost = options.max_cost.map(|limit| limit.saturating_sub(imported.cost));
+        warn_of_omitted_tail(&imported, &path);
         if !imported.ungranted_keys.is_empty() {
             print_diagnostic(&format!(
                 "warning: {path} has no members, because any may have been removed after the export; repeat its `bucketlog share`"
@@ -171,7 +194,34 @@ async fn import_shares(session: &Session, archive: &Archive, mut options: Import
         .await
         .map_err(convert_error)
         .context("the import is complete, but not the new keys of its shared folders")?;
-    Ok((values.into(), text))
+    check_completeness().map(|()| (values.into(), text))
+}
+
+/// Lists the own folders that the vault in `archive` has attached, and that the file lacks.
+async fn list_missing_shares(session: &Session, archive: &Archive, is_rollback: bool) -> Result<Vec<String>> {
+    let (client, owner, mut paths) = (session.bucket.client(), &session.access.owner, Vec::new());
+    let indexes = Vec::from_iter(archive.list_share_indexes().into_iter().map(get_first_index));
+    for Attachment { share, path, .. } in list_archived_shares(archive, &session.keys).await? {
+        let first_index = get_first_index(share.access.bucket_index);
+        if indexes.contains(&first_index) {
+            continue;
+        }
+        // An export omits a folder whose bucket is deleted.
+        let is_deleted = !is_rollback
+            && client.ledger().get_bucket(BucketId::derive(owner, first_index)).await?.is_some()
+            && !client.list_share_indexes(owner).await?.into_iter().any(|index| get_first_index(index) == first_index);
+        paths.extend((!is_deleted).then(|| path.to_string()));
+    }
+    Ok(paths)
+}
+
+fn warn_of_omitted_tail(imported: &Imported, name: &str) {
+    if let count @ 1.. = imported.omitted_unconfirmed_count {
+        print_diagnostic(&format!(
+            "warning: {count} unconfirmed entries of {name} are left out, because the bucket has not saved them and a \
+             revoked device may have added them"
+        ));
+    }
 }
 
 /// Returns the keys that import `archive`. If they are not the profile's, it also returns their phrase, with which the
@@ -217,6 +267,9 @@ fn add_advice(error: anyhow::Error, path: &Path) -> anyhow::Error {
             }
             ImportConflict::OtherEntry { .. } | ImportConflict::Deletion => {
                 " (import a new `export` to keep the current contents, or pass --roll-back to keep only this archive)"
+            }
+            ImportConflict::UnconfirmedEntries { .. } => {
+                " (pass --roll-back if no revoked device can have changed the file)"
             }
             _ => " (wait for the primaries, or pass --roll-back to keep only this archive)",
         },

@@ -17,8 +17,9 @@ use super::entries::withdraw_unconfirmed_writes;
 use super::files::{build_vault_options, convert_error};
 use super::market::check_not_deleted;
 use super::read_input;
+use super::switch::check_vault_index;
 use crate::context::Context;
-use crate::output::print_diagnostic;
+use crate::output::{print_diagnostic, print_once};
 use crate::phrase::{MAX_SECRET_BYTES, read_phrase, read_secret};
 
 #[derive(Args, Default)]
@@ -38,12 +39,13 @@ pub struct DeviceOptions {
 pub async fn create_bucket(context: &Context, primaries: Option<Primaries>, options: &DeviceOptions) -> Result<()> {
     let (client, profile) = (context.create_transient_client()?, context.get_profile()?);
     if let Some(access) = profile.load_access(client.network_id())? {
-        let path = profile.get_phrase_path();
+        let (path, phrase) = (profile.get_phrase_path(), profile.load_phrase()?);
+        let has_phrase = phrase.is_some_and(|phrase| Keys::derive(&phrase).owner_key() == access.owner);
         bail!(
             "profile {} already has bucket {}{}; for a new bucket, pass another --profile",
             profile.directory().display(),
             access.bucket(),
-            if path.exists() { format!(", and its phrase is in {}", path.display()) } else { String::new() }
+            if has_phrase { format!(", and its phrase is in {}", path.display()) } else { String::new() }
         );
     }
     let password = options.password_file.as_deref().map(read_password).transpose()?;
@@ -70,7 +72,10 @@ pub async fn create_bucket(context: &Context, primaries: Option<Primaries>, opti
     }
     let storage = if options.keep_phrase { "" } else { " This device does not store it." };
     let advice = format!("Write the phrase down and keep it secret.{storage} It alone restores the bucket.");
-    context.print_result(json, &format!("{text}\nRecovery phrase:\n  {words}\n{advice}"))?;
+    let output = if context.json { json.to_string() } else { format!("{text}\nRecovery phrase:\n  {words}\n{advice}") };
+    print_once(&output, context.json).with_context(|| {
+        format!("the bucket is created, and its recovery phrase stays in {}", profile.get_phrase_path().display())
+    })?;
     remove_phrase(&profile, &phrase, options)
 }
 
@@ -86,6 +91,7 @@ pub async fn recover_bucket(context: &Context, bucket_index: Option<u32>, option
     let mut pinned_generation = None;
     let bucket_index = match bucket_index {
         Some(index) => {
+            check_vault_index(index)?;
             pinned_generation = find_replaced_generation(&client, keys.signing_key(), index).await?;
             index
         }

@@ -25,7 +25,7 @@ use std::io::Read;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result, bail, ensure};
 use bucketlog::files::read_bounded;
 use bucketlog_client::{Error as ClientError, ImportOptions, Refusal};
 use bucketlog_proof::policy::KeyAccess;
@@ -45,9 +45,7 @@ const MAX_WORKER_THREADS: usize = 8;
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn run_command(context: &Context, command: Command) -> Result<()> {
-    if matches!(&command, Command::Files(files::FileCommand::Get { local, .. }) if local == Path::new("-")) {
-        context.streams_to_stdout.get_or_init(|| ());
-    }
+    check_standard_streams(context, &command)?;
     match command {
         Command::Demo => block_on(demo::run_demo(context)),
         Command::Cluster { dir, command } => block_on(cluster::run_cluster_command(context, dir, command)),
@@ -141,6 +139,24 @@ pub fn run_command(context: &Context, command: Command) -> Result<()> {
         Command::Grants => block_on(access::list_grants(context)),
         Command::Join { invitation, owner } => block_on(access::join_bucket(context, invitation, owner)),
     }
+}
+
+/// Rejects a `-` that would name a file, or stdin while that has the recovery phrase.
+fn check_standard_streams(context: &Context, command: &Command) -> Result<()> {
+    let (input, output) = match command {
+        Command::Files(files::FileCommand::Put { local, .. }) => (Some(local), None),
+        Command::Append { file, receipt } => (Some(file), receipt.as_ref()),
+        Command::Export { file, .. } => (None, Some(file)),
+        Command::Migrate(options) => (None, options.proof.as_ref()),
+        _ => (None, None),
+    };
+    let [is_stdin, is_stdout] = [input, output].map(|path| path.is_some_and(|path| path == Path::new("-")));
+    ensure!(
+        !(is_stdin && context.use_phrase),
+        "--use-phrase reads stdin, so the contents must be in a file instead of `-`"
+    );
+    ensure!(!is_stdout, "this command cannot write its file to stdout; pass a path, such as `./-`, instead of `-`");
+    Ok(())
 }
 
 /// Returns `error`, or the cause that only the ledger shows.

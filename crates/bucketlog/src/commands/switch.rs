@@ -1,10 +1,13 @@
 //! `switch`, and how other commands continue in the bucket that an import has created.
 
+mod late_writes;
+mod shares;
+
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use bucketlog_client::{Bucket, Error, ErrorKind, InputError, Refusal};
-use bucketlog_proof::bucket_index::get_first_index;
+use bucketlog_proof::bucket_index::{get_first_index, is_share_index};
 use bucketlog_proof::file::format_time;
 use bucketlog_proof::market::ReplacementState;
 use bucketlog_proof::{BucketId, Policy};
@@ -13,6 +16,7 @@ use bucketlog_vault::files::FileError;
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
+use self::late_writes::copy_late_writes;
 use super::files::open_vault;
 use super::init::describe_bucket;
 use crate::context::{Context, Session};
@@ -78,14 +82,20 @@ pub async fn run_on_current_bucket<T>(context: &Context, command: impl AsyncFn()
                 client.follow_successors(&access.owner, access.bucket_index, key).await?;
                 return Err(error);
             }
+            Box::pin(copy_late_writes(context, &context.open_session().await?)).await.with_context(|| {
+                format!(
+                    "an import has replaced bucket {}, but this profile stays on it until `bucketlog switch`",
+                    access.bucket_index
+                )
+            })?;
             print_diagnostic(&format!(
                 "warning: an import has replaced bucket {}, so this profile now uses bucket {bucket_index}",
                 access.bucket_index
             ));
             profile.save_access(&network, &BucketAccess { bucket_index, ..access })?;
         }
-        if reported_index.is_none() && context.streams_to_stdout.get().is_some() {
-            return Err(error);
+        if context.streams_to_stdout.get().is_some() {
+            return Err(error.context("the output is incomplete; repeat the command"));
         }
     }
     command().await
@@ -162,9 +172,10 @@ pub async fn check_no_concurrent_commit(session: &Session) -> Result<()> {
 
 /// With `bucket_index`, the owner selects the bucket for all devices, and any other key for this profile.
 pub async fn switch_bucket(context: &Context, bucket_index: Option<u32>) -> Result<()> {
-    let (Session { network, profile, keys, access, .. }, client) =
-        (context.open_session().await?, context.create_transient_client()?);
+    let (previous, client) = (context.open_session().await?, context.create_transient_client()?);
+    let Session { network, profile, keys, access, .. } = &previous;
     let key = keys.signing_key();
+    bucket_index.map_or(Ok(()), check_vault_index)?;
     let is_owner = key.account_key() == access.owner;
     let selected_index = match bucket_index {
         Some(index) => Ok(index),
@@ -175,24 +186,46 @@ pub async fn switch_bucket(context: &Context, bucket_index: Option<u32>) -> Resu
     };
     let selected_index =
         selected_index.context("cannot find the current bucket; pass --bucket-index if it is known")?;
-    let access = BucketAccess { bucket_index: selected_index, ..access };
-    let bucket = context.open_bucket(client.genesis().clone(), &profile, &keys, &access).await;
-    let bucket = bucket.with_context(|| {
+    let session = open_other_bucket(context, &previous, selected_index).await.with_context(|| {
         format!("cannot select bucket {selected_index}; indexes start at 0, and each import adds one")
     })?;
-    let is_replacement = is_owner && bucket_index.is_some();
+    let (is_replacement, mut share_paths) = (is_owner && bucket_index.is_some(), Vec::new());
     if !is_owner {
-        bucket.get_successor_index().await?;
+        session.bucket.get_successor_index().await?;
     } else if !is_replacement {
         client.record_successors(key).await?;
-    } else if !client.switch_bucket(key, selected_index).await?.has_grants {
-        print_diagnostic(
-            "warning: no other key has access, because the previous bucket's grants cannot be read or may be \
-             outdated; repeat each `bucketlog grant`",
-        );
+        if selected_index != access.bucket_index
+            && !profile.is_pinned(network)
+            && let Err(error) = Box::pin(copy_late_writes(context, &previous)).await
+        {
+            print_diagnostic(&format!("warning: {error:#}"));
+        }
+    } else {
+        share_paths = Box::pin(shares::switch_with_shares(&client, &session)).await?;
     }
-    let (json, text) = adopt_bucket(&Session { network, profile, keys, access, bucket }, is_replacement).await?;
+    let (json, mut text) = adopt_bucket(&session, is_replacement).await?;
+    if !share_paths.is_empty() {
+        shares::share_folder_keys(&session).await;
+        text += &format!("\nShared folders that were switched too: {}", share_paths.join(", "));
+    }
     context.print_result(json, &text)
+}
+
+/// Rejects the index of a shared folder's bucket, which no profile may select.
+pub fn check_vault_index(bucket_index: u32) -> Result<()> {
+    ensure!(
+        !is_share_index(bucket_index),
+        "--bucket-index {bucket_index} is a shared folder's; pass one of the vault, which also selects its folders"
+    );
+    Ok(())
+}
+
+/// Opens the bucket `bucket_index` of the same owner as `session`.
+async fn open_other_bucket(context: &Context, session: &Session, bucket_index: u32) -> Result<Session> {
+    let Session { network, profile, keys, access, bucket } = session;
+    let access = BucketAccess { bucket_index, ..access.clone() };
+    let bucket = context.open_bucket(bucket.client().genesis().clone(), profile, keys, &access).await?;
+    Ok(Session { network: *network, profile: profile.clone(), keys: keys.clone(), access, bucket })
 }
 
 /// Makes the bucket of `session` the profile's, and describes it. After `is_replacement`, its members get the file key.

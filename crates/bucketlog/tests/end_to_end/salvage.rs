@@ -299,3 +299,35 @@ fn salvage_with_an_unconfirmed_entry_replaces_no_archive_that_has_a_saved_one_th
     device.assert_failure(&["export", file, "--salvage", "--timeout", "5s"], b"", 1, "may hold entries");
     assert_eq!(user.get_stdout(&["read", &sequence, "--archive", file], b""), b"saved");
 }
+
+#[test]
+fn salvage_beside_appends_and_a_silent_primary_has_every_earlier_write_and_reports_no_loss() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    let owner = Keys::derive(&phrase.parse().unwrap()).signing_key().clone();
+    block_on(async {
+        let bucket = create_client(&cluster).open_owned_bucket(&owner, 0).await.unwrap();
+        bucket.append("first").await.unwrap();
+        let stateless = bucket.client().attach_bucket(bucket.record(), owner.clone(), None);
+        cluster.pause_node(&primaries[0]);
+        let saved_size = bucket.append("second").await.unwrap().sequence + 1;
+        let append_blobs = async {
+            loop {
+                bucket.append("later").await.unwrap();
+            }
+        };
+        let options = bucketlog_client::ExportOptions { is_salvage: true, ..Default::default() };
+        let paths = ["writer.archive", "other.archive"].map(|name| user.get_path(name));
+        let exports = futures::future::try_join(
+            bucket.export_archive(&paths[0], options, |_| ()),
+            stateless.export_archive(&paths[1], options, |_| ()),
+        );
+        let summaries = tokio::select! {
+            result = Box::pin(exports) => result.unwrap(),
+            never = append_blobs => never,
+        };
+        for summary in <[_; 2]>::from(summaries) {
+            assert!(summary.checkpoint.size + summary.unconfirmed_count >= saved_size && summary.missing_count == 0);
+        }
+    });
+}

@@ -50,8 +50,9 @@ impl SavedRounds {
 }
 
 impl Copies {
-    /// Combines `head` with the client's and the copies' checkpoints, and the ledger's activation, posted checkpoint and decision.
-    pub(super) async fn find_saved_rounds(&self, head: Checkpoint) -> Result<SavedRounds, Error> {
+    /// Combines the client's and the copies' checkpoints, and the ledger's activation, posted checkpoint and decision.
+    pub(super) async fn find_saved_rounds(&self) -> Result<SavedRounds, Error> {
+        let head = Checkpoint::initial(self.bucket.id());
         let mut saved = SavedRounds { checkpoint: head, archived_size: 0, decision: None, is_seal_decided: false };
         saved.add_checkpoint(self.bucket.get_known_checkpoint());
         self.heads.iter().for_each(|(_, head)| saved.add_checkpoint(head.checkpoint));

@@ -24,7 +24,7 @@ use super::{Copies, PAGE_TIMEOUT_FACTOR, to_unreachable};
 use crate::archive::partial::{PartialArchive, WrittenEntry};
 use crate::archive::run_blocking;
 use crate::optional_requests::{OPTIONAL_REQUEST_TIMEOUT, try_within};
-use crate::{Archive, Error, Failure, ImportConflict, LogEntry, ProviderFailures, UnavailableCause};
+use crate::{Archive, Error, Failure, ImportConflict, LogEntry, ProviderFailures, UnavailableCause, VerifiedHead};
 
 /// An honest primary holds fewer proposals for one round.
 const MAX_CANDIDATE_COUNT: u8 = 16;
@@ -41,6 +41,13 @@ pub(in crate::archive) struct OpenRound {
     devices: Vec<PublicKey>,
 }
 
+/// The evidence of saved rounds, and the copies' proposals. Only a head that is read after it may be compared with it.
+pub(in crate::archive) struct Evidence {
+    saved: SavedRounds,
+    proposals: Vec<(ProviderId, HeldCandidate)>,
+    devices: Vec<PublicKey>,
+}
+
 /// The end of a salvaged archive.
 #[derive(Default)]
 pub(in crate::archive) struct Tail {
@@ -50,34 +57,57 @@ pub(in crate::archive) struct Tail {
 }
 
 impl Copies {
+    /// Returns the copies' highest checkpoint, and the round after it.
+    ///
+    /// It reads the checkpoints last. A round that ends meanwhile is then in a proposal or in a checkpoint, and no evidence
+    /// is of a round that the copies have saved since.
+    pub(in crate::archive) async fn read_log_end(&mut self) -> Result<(VerifiedHead, OpenRound), Error> {
+        let evidence = self.read_evidence().await?;
+        let head = self.refresh_heads().await;
+        let round = self.build_open_round(evidence, head.checkpoint).await;
+        Ok((head, round))
+    }
+
     /// Returns the valid proposals that extend `head`, and the evidence of later rounds.
     pub(in crate::archive) async fn read_open_round(&self, head: Checkpoint) -> Result<OpenRound, Error> {
-        let (saved, owner) = (self.find_saved_rounds(head).await?, self.bucket.record().owner);
+        Ok(self.build_open_round(self.read_evidence().await?, head).await)
+    }
+
+    pub(in crate::archive) async fn read_evidence(&self) -> Result<Evidence, Error> {
+        let (mut saved, owner) = (self.find_saved_rounds().await?, self.bucket.record().owner);
         let mut devices = vec![self.bucket.key.public_key()];
         if self.ledger_entry.is_some() {
             let set = try_within(OPTIONAL_REQUEST_TIMEOUT, self.bucket.client.get_device_set(owner)).await.flatten();
             devices.extend(set.iter().flat_map(|set| &set.devices).map(|device| device.key));
         }
-        let (mut round, mut failures) = (OpenRound { candidates: Vec::new(), saved, head, owner, devices }, Vec::new());
+        let (mut proposals, mut failures) = (Vec::new(), Vec::new());
         let results = join_all(self.connections.iter().map(|(_, connection)| self.read_pending(connection))).await;
         for ((provider, _), result) in self.connections.iter().zip(results) {
             for response in result.map_err(|failure| failures.push((*provider, failure))).unwrap_or_default() {
                 if let Some(target) = response.target
                     && let Ok(target) = self.verify_checkpoint(target).await
                 {
-                    round.saved.add_checkpoint(*target.checkpoint());
+                    saved.add_checkpoint(*target.checkpoint());
                 }
-                let Some(held) = response.candidate else { continue };
-                round.saved.check_for_decided_seal(&held.proposal);
-                if check_parent(&held.proposal, &head).is_ok() && self.is_authentic(&held, provider, &head).await {
-                    round.candidates.push((held.proposal, held.entries));
-                }
+                proposals.extend(response.candidate.map(|held| (*provider, held)));
             }
         }
         if !failures.is_empty() && failures.len() == self.connections.len() {
             return Err(UnavailableCause::Provider(ProviderFailures(failures)).into());
         }
-        Ok(round)
+        Ok(Evidence { saved, proposals, devices })
+    }
+
+    pub(in crate::archive) async fn build_open_round(&self, evidence: Evidence, head: Checkpoint) -> OpenRound {
+        let (Evidence { mut saved, proposals, devices }, mut candidates) = (evidence, Vec::new());
+        saved.add_checkpoint(head);
+        for (provider, held) in proposals {
+            saved.check_for_decided_seal(&held.proposal);
+            if check_parent(&held.proposal, &head).is_ok() && self.is_authentic(&held, &provider, &head).await {
+                candidates.push((held.proposal, held.entries));
+            }
+        }
+        OpenRound { candidates, saved, head, owner: self.bucket.record().owner, devices }
     }
 
     /// Returns true if the writers have written the entries of `held`, which `holder` has sent and which follows `head`.
@@ -157,6 +187,11 @@ impl OpenRound {
     pub fn has_writes(&self) -> bool {
         let mut entries = self.candidates.iter().flat_map(|(_, entries)| entries);
         entries.any(|signed| is_write(&signed.entry.header))
+    }
+
+    /// Returns true if a proposal has the entry of `header`.
+    pub fn has_entry(&self, header: &EntryHeader) -> bool {
+        self.candidates.iter().flat_map(|(_, entries)| entries).any(|signed| signed.entry.header == *header)
     }
 
     /// Returns true if no entry is known to be saved, and none is proposed.

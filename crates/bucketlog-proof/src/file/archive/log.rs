@@ -97,6 +97,11 @@ impl ArchivedLog {
         self.tail.as_ref().map(|(start, _)| start.frontier.size())
     }
 
+    /// Returns true if the issuer key, which revoked devices keep, has signed the unconfirmed entries.
+    pub fn has_certified_tail(&self) -> bool {
+        self.get_tail().is_some_and(|tail| tail.certificate.is_some())
+    }
+
     /// Returns the root that the log would have after the entries of `headers`.
     pub fn compute_root_after<'a>(&self, headers: impl IntoIterator<Item = &'a EntryHeader>) -> Digest {
         let mut end = self.end.clone();

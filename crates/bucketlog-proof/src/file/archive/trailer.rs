@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use super::ArchivedLog;
+use super::{ArchivedLog, to_malformed};
 use crate::devices::IssuerCertificate;
 use crate::encoding::hash_tagged;
 use crate::file::{format_time, verify_bucket_record};
@@ -84,6 +84,9 @@ impl ArchiveTrailer {
         }
         log.check_complete(&checkpoint)?;
         if let Some(&UnconfirmedTail { root, signature, certificate }) = log.get_tail() {
+            if claims.is_fresh {
+                return Err(to_malformed("a fresh archive has unconfirmed entries, which were added after its export"));
+            }
             let (digest, signer) = (hash_tail(&network, &root), certificate.map_or(record.owner, |item| item.key));
             certificate
                 .iter()

@@ -224,7 +224,7 @@ async fn dispatch_command(context: &Context, namespace: &Namespace, command: Fil
             let start = offset.unwrap_or(0);
             let range = offset.or(length).map(|_| start..start.saturating_add(length.unwrap_or(u64::MAX)));
             if local == Path::new("-") {
-                return streams::print_file(namespace, &remote, version, range).await;
+                return streams::print_file(context, namespace, &remote, version, range).await;
             }
             ensure!(range.is_none(), "--offset and --length print to stdout; pass `-` as LOCAL");
             transfer::get_tree(context, namespace, &remote, &local, version).await
@@ -254,6 +254,13 @@ async fn dispatch_command(context: &Context, namespace: &Namespace, command: Fil
 
 pub async fn open_vault(session: &Session) -> Result<Vault> {
     let options = build_vault_options(&session.profile, &session.network, session.bucket.id())?;
+    Vault::open(session.bucket.clone(), &session.keys, &session.access, options).await.map_err(convert_error)
+}
+
+/// Like [`open_vault`], but its reads succeed although an import has replaced the bucket.
+pub async fn open_replaced_vault(session: &Session) -> Result<Vault> {
+    let options = build_vault_options(&session.profile, &session.network, session.bucket.id())?;
+    let options = VaultOptions { allows_replaced_bucket: true, ..options };
     Vault::open(session.bucket.clone(), &session.keys, &session.access, options).await.map_err(convert_error)
 }
 

@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use indicatif::HumanBytes;
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
-use tokio_util::io::ReaderStream;
+use tokio_util::io::{InspectWriter, ReaderStream};
 
 use super::{convert_error, describe_conflicts, format_path, show_progress};
 use crate::context::Context;
@@ -48,6 +48,7 @@ pub async fn put_stdin(context: &Context, namespace: &Namespace, remote: &VaultP
 }
 
 pub async fn print_file(
+    context: &Context,
     namespace: &Namespace,
     remote: &VaultPath,
     version: Option<u64>,
@@ -60,7 +61,7 @@ pub async fn print_file(
         ensure!(size <= MAX_TERMINAL_BYTES, "{remote} has {size} bytes; redirect stdout, or name a local file");
         return write_data(&file.chunks.try_concat().await.map_err(convert_error)?);
     }
-    let mut stdout = tokio::io::stdout();
+    let mut stdout = InspectWriter::new(tokio::io::stdout(), |_| *context.streams_to_stdout.get_or_init(|| ()));
     let copy_contents = async {
         if range.is_none() && namespace.find_attachment(remote).is_none() {
             match namespace.vault().stream_file(remote, version, &mut stdout).await {

@@ -150,3 +150,24 @@ fn bucket_that_was_once_replaced_is_imported_on_another_network() {
     }
     assert_eq!(get_file(&user, "second"), "second");
 }
+
+#[test]
+fn get_to_stdout_does_not_start_again_after_an_import() {
+    use std::io::Read;
+
+    let cluster = crate::harness::TestCluster::start_minimal();
+    let crate::harness::Owner { user, phrase, .. } = cluster.create_owner();
+    let (device, contents) = (cluster.recover_user(&phrase), crate::harness::generate_bytes(40 << 20));
+    user.get_stdout(&["put", "-", "dump"], &contents);
+    let mut reader = crate::files::RunningCommand(device.build_command(&["get", "dump", "-"]).spawn().unwrap());
+    let (mut stdout, mut output) = (reader.0.stdout.take().unwrap(), vec![0]);
+    stdout.read_exact(&mut output).unwrap();
+    user.put_text("dump", "second");
+    user.get_json(&["gc", "--keep", "0"]);
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["import", "archive"]);
+    stdout.read_to_end(&mut output).unwrap();
+    assert!(contents.starts_with(&output));
+    assert_eq!(reader.0.wait().unwrap().success(), output.len() == contents.len());
+    assert_eq!(device.get_text("dump"), "second");
+}

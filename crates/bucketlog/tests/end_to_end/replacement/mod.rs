@@ -3,7 +3,9 @@
 mod contents;
 mod copied_records;
 mod devices;
+mod forged_tails;
 mod interruptions;
+mod late_writes;
 mod ledger_proxy;
 mod mixed_releases;
 mod model;

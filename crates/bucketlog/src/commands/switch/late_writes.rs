@@ -1,0 +1,140 @@
+//! Writes that this device saved in a bucket after an import had replaced it.
+//!
+//! An import that reaches no majority fences the bucket only on the ledger. Primaries need no ledger to save a write, so
+//! those that a partition hides from it go on. The writer therefore checks for such writes before it leaves the bucket.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context as _, Result, ensure};
+use bucketlog_client::{Bucket, Error};
+use bucketlog_proof::EntryKind;
+use bucketlog_proof::market::ReplacementState;
+use bucketlog_vault::files::{FileError, Timestamp, Vault};
+use tokio::time::{sleep, timeout};
+
+use super::{LOOKUP_TIMEOUT, open_other_bucket};
+use crate::commands::files::{convert_error, open_replaced_vault, open_vault};
+use crate::context::{Context, Session};
+use crate::output::print_diagnostic;
+
+/// How far the ledger's time in an answer may lag behind the local time of its arrival.
+const MAX_LEDGER_LAG_MS: u64 = 5000;
+/// How long a device waits for a replaced bucket, which is often lost.
+const REPLACED_BUCKET_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Copies the files that this device has saved in the replaced bucket of `session` since its fence to the current bucket.
+///
+/// It fails if such a write remains only in the replaced bucket.
+pub async fn copy_late_writes(context: &Context, session: &Session) -> Result<()> {
+    let Session { access, keys, bucket, .. } = session;
+    // Only the owner can read a replaced bucket.
+    if keys.owner_key() != access.owner {
+        return Ok(());
+    }
+    let wait_for_copy = async {
+        sleep(LOOKUP_TIMEOUT).await;
+        has_imported_last_entry(context, session).await
+    };
+    let (policy, is_imported) = tokio::select! {
+        result = timeout(REPLACED_BUCKET_TIMEOUT, bucket.get_policy()) => (result.ok().and_then(Result::ok), false),
+        Ok(true) = wait_for_copy => (None, true),
+    };
+    // No write follows a fence in the log.
+    if policy.as_ref().is_some_and(|policy| policy.get_successor_index(&bucket.id()).is_some()) {
+        return Ok(());
+    }
+    let Some(fence_time_ms) = find_fence_time_ms(bucket).await? else { return Ok(()) };
+    let advice = format!("`bucketlog init --recover --bucket-index {}` reads that bucket", access.bucket_index);
+    if policy.is_none() && !is_imported && !has_imported_last_entry(context, session).await? {
+        print_diagnostic(&format!(
+            "warning: the new bucket lacks the last entries that this device has seen in the old one, which does not \
+             answer; {advice}"
+        ));
+    }
+    let start = Timestamp::from_system_time(SystemTime::UNIX_EPOCH + Duration::from_millis(fence_time_ms));
+    let vault = open_replaced_vault(session).await?;
+    let sequences = if policy.is_some() { list_late_blobs(session, &vault, fence_time_ms).await } else { Vec::new() };
+    let paths = Vec::from_iter(vault.list_own_changes(start).iter().map(ToString::to_string));
+    if sequences.is_empty() && paths.is_empty() {
+        return Ok(());
+    }
+    let current = open_last_successor(context, session).await?;
+    if !paths.is_empty() {
+        let result = open_vault(&current).await?.copy_own_changes(&vault, start).await.map_err(convert_error);
+        let (paths, conflicts) = result.with_context(|| {
+            format!("cannot copy {}, which this device saved after the import; {advice}", paths.join(", "))
+        })?;
+        for path in paths {
+            print_diagnostic(&format!(
+                "warning: {path} was changed after the import, and is now copied to the new bucket"
+            ));
+        }
+        for conflict in conflicts {
+            print_diagnostic(&format!("warning: another version of {} is kept as {}", conflict.path, conflict.copy));
+        }
+    }
+    let mut missing = Vec::new();
+    for sequence in sequences {
+        let is_copied = match current.bucket.read(sequence).await {
+            Err(Error::EntryNotFound { .. }) => false,
+            result => result?.header.blob_hash == bucket.read(sequence).await?.header.blob_hash,
+        };
+        missing.extend((!is_copied).then_some(sequence));
+    }
+    // A copy would have another sequence number than the one that `append` has reported.
+    ensure!(
+        missing.is_empty(),
+        "the new bucket lacks the entries {missing:?}, which this device saved after the import; {advice}"
+    );
+    Ok(())
+}
+
+async fn open_last_successor(context: &Context, session: &Session) -> Result<Session> {
+    let Session { access, keys, bucket, .. } = session;
+    let index = bucket.client().follow_successors(&access.owner, access.bucket_index, keys.signing_key()).await?;
+    open_other_bucket(context, session, index).await
+}
+
+/// Returns true if the current bucket has an imported entry at the last sequence number that this device has seen.
+async fn has_imported_last_entry(context: &Context, session: &Session) -> Result<bool> {
+    let Some(sequence) = session.bucket.get_known_checkpoint().size.checked_sub(1) else { return Ok(true) };
+    match open_last_successor(context, session).await?.bucket.read(sequence).await {
+        Err(Error::EntryNotFound { .. }) => Ok(false),
+        result => Ok(result?.header.write_id.get_imported_sequence() == Some(sequence)),
+    }
+}
+
+/// Returns when the ledger fenced `bucket`, by this device's clock.
+async fn find_fence_time_ms(bucket: &Bucket) -> Result<Option<u64>> {
+    let (state, agreement) = bucket.client().get_replacement_state(bucket.id()).await?;
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let to_local_time = |ledger_time_ms: u64| {
+        let latest_ms = now_ms.saturating_sub(agreement.time_ms.saturating_sub(ledger_time_ms));
+        ledger_time_ms.clamp(latest_ms.saturating_sub(MAX_LEDGER_LAG_MS), latest_ms)
+    };
+    Ok(state
+        .fence_expiry_ms
+        .and_then(|time_ms| time_ms.checked_sub(ReplacementState::FENCE_TIMEOUT_MS))
+        .map(to_local_time))
+}
+
+/// Lists the entries other than those of files that this device has appended since `start_time_ms`.
+async fn list_late_blobs(Session { bucket, keys, .. }: &Session, vault: &Vault, start_time_ms: u64) -> Vec<u64> {
+    let mut sequences = Vec::new();
+    for sequence in (0..bucket.get_known_checkpoint().size).rev() {
+        // A damaged entry may be the reason for the import.
+        let Ok(entry) = bucket.read(sequence).await else { break };
+        if entry.header.kind == EntryKind::Policy {
+            continue;
+        } else if entry.header.write_id.get_time_us() / 1000 < start_time_ms {
+            break;
+        }
+        let is_own = entry.header.writer == keys.signing_key().public_key()
+            && entry.header.kind == EntryKind::Blob
+            && entry.deleted_by.is_none();
+        if is_own && !matches!(vault.decrypt_blob(sequence, &entry.blob).await, Err(FileError::InvalidInput(_))) {
+            sequences.insert(0, sequence);
+        }
+    }
+    sequences
+}

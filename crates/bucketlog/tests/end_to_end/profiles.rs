@@ -1,0 +1,59 @@
+//! A profile keeps its only copy of a phrase, and has one user on all networks.
+
+use std::fs;
+
+use bucketlog_vault::RecoveryPhrase;
+
+use crate::harness::{Owner, TestCluster};
+
+const PHRASE_PATH: &str = ".local/share/bucketlog/profile/recovery-phrase";
+
+#[test]
+fn init_keeps_a_phrase_that_it_cannot_print() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_user();
+    // Unlike a dropped pipe, this stays closed while another test's child holds a copy of the descriptor.
+    let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
+    reader.shutdown(std::net::Shutdown::Both).unwrap();
+    let output = user.build_command(&["init"]).stdout(std::os::fd::OwnedFd::from(writer)).output().unwrap();
+    crate::harness::assert_failure(&output, 1, "its recovery phrase stays in");
+    user.assert_failure(&["init"], b"", 1, "its phrase is in");
+    user.put_text("note", "text");
+    assert_eq!(cluster.recover_user(&fs::read_to_string(user.get_path(PHRASE_PATH)).unwrap()).get_text("note"), "text");
+}
+
+#[test]
+fn dash_is_rejected_where_it_is_no_standard_stream() {
+    let cluster = TestCluster::start_minimal();
+    let Owner { user, phrase, .. } = cluster.create_owner();
+    user.put_text("note", "text");
+    for arguments in [&["--use-phrase", "put", "-", "note"][..], &["--use-phrase", "append", "-"]] {
+        user.assert_failure(arguments, phrase.as_bytes(), 1, "--use-phrase reads stdin");
+    }
+    for arguments in [&["export", "-"][..], &["append", "-", "--receipt", "-"]] {
+        user.assert_failure(arguments, b"", 1, "cannot write its file to stdout");
+    }
+    assert!(user.get_text("note") == "text" && !user.get_path("-").exists());
+}
+
+#[test]
+fn profile_gets_no_second_user_on_another_network() {
+    let [cluster, other_cluster] = [(); 2].map(|()| TestCluster::start_minimal());
+    let Owner { mut user, phrase, .. } = cluster.create_owner();
+    user.put_text("note", "text");
+    user.get_json(&["export", "archive"]);
+    let account = user.get_json(&["account"])["account"].take();
+    user.network_file = Some(other_cluster.cluster.network_file());
+    for command in ["account", "key", "init"] {
+        user.assert_failure(&[command], b"", 1, "only for another network");
+    }
+    assert_eq!(user.get_json_with_stdin(&["account", "--use-phrase"], &phrase)["account"], account);
+
+    // Release 0.4 has stored such a phrase.
+    fs::write(user.get_path(PHRASE_PATH), RecoveryPhrase::generate().expose_words()).unwrap();
+    user.assert_failure(&["account"], b"", 1, "only for another network");
+    user.get_json_with_stdin(&["import", "archive"], &phrase);
+    assert_eq!(user.get_json(&["account"])["account"], account);
+    user.assert_failure(&["init"], b"", 1, "already has bucket");
+    assert!(!String::from_utf8_lossy(&user.run_command(&["init"], b"").stderr).contains("its phrase is in"));
+}

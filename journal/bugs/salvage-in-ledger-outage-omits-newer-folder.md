@@ -1,0 +1,9 @@
+# In a ledger outage, a salvage silently omitted a folder that another device had shared
+
+An independent model-run test found this. The export exited 0 without a word on the folder.
+
+**Cause.** Without the ledger, the list of folders came from the cached vault.
+
+**Fix.** A salvage also lists the folders in the vault that it has just archived. A folder that the profile has never opened cannot be read without the ledger, so the export then names it and exits 4, or warns with `--allow-missing`.
+
+**Test.** `archive_shares::salvage_in_a_ledger_outage_names_a_folder_that_another_device_has_shared`.
