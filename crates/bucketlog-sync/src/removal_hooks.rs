@@ -8,12 +8,10 @@ use bucketlog_files::{Attachment, VaultPath};
 use futures::future::BoxFuture;
 
 use crate::Vault;
-use crate::tree::{EarlierLocation, StateStore};
+use crate::tree::StateStore;
 
 pub(crate) struct Hooks {
     pub store: Arc<StateStore>,
-    /// For a shared folder, the buckets that have held its path before, latest first.
-    pub earlier_locations: Vec<EarlierLocation>,
 }
 
 impl Hooks {
@@ -37,18 +35,10 @@ impl RemovalHooks for Hooks {
         Box::pin(async move { Vault::from_parts(files.clone(), self.store.clone()).clear_put_state(root).await })
     }
 
-    fn prepare_share(&self, vault: &bucketlog_files::Vault, files: &bucketlog_files::Vault, attachment: &Attachment) {
-        let (network, Attachment { share, path, .. }) = (files.0.log.get_network_id(), attachment);
-        let to_location = |store, other_root| EarlierLocation { store, other_root, own_root: VaultPath::default() };
-        let replica = vault.0.state.read();
-        let former = replica.catalog.attachments.list_former().rev();
-        let former = former.filter(|former| former.path == *path && former.share.get_id() != share.get_id());
-        let stores =
-            former.map(|former| self.store.for_share(network, Some(former.share.access.bucket()), &former.share));
-        let locations = stores.map(|store| to_location(store, VaultPath::default()));
-        let earlier_locations = locations.chain([to_location(StateStore::clone(&self.store), path.clone())]).collect();
-        let store = self.store.for_share(network, files.0.log.get_bucket_id(), share).into();
-        files.0.removal_hooks.get_or_init(|| Box::new(Self { store, earlier_locations }));
+    fn prepare_share(&self, _: &bucketlog_files::Vault, files: &bucketlog_files::Vault, attachment: &Attachment) {
+        let log = &files.0.log;
+        let store = self.store.for_share(log.get_network_id(), log.get_bucket_id(), &attachment.share).into();
+        files.0.removal_hooks.get_or_init(|| Box::new(Self { store }));
     }
 }
 

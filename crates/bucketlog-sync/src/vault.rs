@@ -4,11 +4,13 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use bucketlog_files::internal::{Result, get_version_2_name};
-use bucketlog_files::{EntryLog, VaultOptions};
+use bucketlog_files::{Attachment, EntryLog, Mount, VaultOptions};
+use bucketlog_proof::BucketId;
 use bucketlog_vault_core::{BucketAccess, Keys};
+use parking_lot::Mutex;
 
 use crate::removal_hooks::Hooks;
-use crate::tree::StateStore;
+use crate::tree::{RemovalFilter, StateStore};
 
 /// The files of one bucket, and their transfer to and from local directories. Clones share their state.
 ///
@@ -20,6 +22,29 @@ pub struct Vault(pub(crate) Shared);
 pub(crate) struct Shared {
     pub files: bucketlog_files::Vault,
     pub tree_states: Arc<StateStore>,
+    pub scope: Arc<Scope>,
+}
+
+/// The role of a bucket in a transfer of a [`crate::Namespace`]. It is empty otherwise.
+#[derive(Default)]
+pub(crate) struct Scope {
+    pub namespace: Option<bucketlog_files::Namespace>,
+    /// `None` for the user's vault.
+    pub attachment: Option<Attachment>,
+    pub removal_filter: Option<Arc<Mutex<RemovalFilter>>>,
+}
+
+impl Shared {
+    /// Returns the ID of the shared folder, or `None` for the user's vault.
+    pub fn get_share_id(&self) -> Option<BucketId> {
+        self.scope.attachment.as_ref().map(|attachment| attachment.share.get_id())
+    }
+
+    /// Returns the vault to which this bucket is attached, or else this one.
+    pub fn get_root_vault(&self) -> Vault {
+        let namespace = self.scope.namespace.as_ref().filter(|_| self.scope.attachment.is_some());
+        namespace.map_or_else(|| Vault(self.clone()), |namespace| Vault::from_files(namespace.vault().clone()))
+    }
 }
 
 impl Vault {
@@ -32,7 +57,7 @@ impl Vault {
         let has_version_2_cache =
             state_directory.is_some_and(|directory| directory.join(get_version_2_name(bucket)).exists());
         let tree_states = Arc::new(StateStore::new(options, &**log, &access.owner, is_owner, has_version_2_cache));
-        removal_hooks.get_or_init(|| Box::new(Hooks { store: tree_states.clone(), earlier_locations: Vec::new() }));
+        removal_hooks.get_or_init(|| Box::new(Hooks { store: tree_states.clone() }));
         Ok(Self::from_parts(files, tree_states))
     }
 
@@ -47,8 +72,17 @@ impl Vault {
         Self::from_parts(files, tree_states)
     }
 
+    pub(crate) fn from_mount(
+        namespace: &bucketlog_files::Namespace,
+        Mount { vault, attachment, .. }: Mount,
+        removal_filter: Option<Arc<Mutex<RemovalFilter>>>,
+    ) -> Self {
+        let scope = Arc::new(Scope { namespace: Some(namespace.clone()), attachment, removal_filter });
+        Self(Shared { scope, ..Self::from_files(vault).0 })
+    }
+
     pub(crate) fn from_parts(files: bucketlog_files::Vault, tree_states: Arc<StateStore>) -> Self {
-        Self(Shared { files, tree_states })
+        Self(Shared { files, tree_states, scope: Arc::default() })
     }
 
     pub(crate) async fn run_blocking<T: Send + 'static>(&self, task: impl FnOnce(&Shared) -> T + Send + 'static) -> T {

@@ -34,6 +34,9 @@ static EDITOR_RULES: LazyLock<Gitignore> = LazyLock::new(|| {
 #[derive(Clone, Default)]
 pub(crate) struct IgnoreRules {
     pub includes_editor_rules: bool,
+    /// The root of the shared folder that is scanned. Its members write the files in it, so those cannot include a path that
+    /// a file outside it ignores.
+    pub shared_root: Option<VaultPath>,
     /// By directory, each file with its path. A file from the vault has none.
     files: BTreeMap<VaultPath, Vec<(Option<VaultPath>, Gitignore)>>,
     /// By directory, why a file from the vault cannot be loaded.
@@ -87,10 +90,11 @@ impl IgnoreRules {
             let prefix = root.local.strip_prefix(directory).expect("directory is an ancestor");
             // No rule names this child, so only one for all children matches it.
             let probe = if root.local.is_dir() { prefix.join("\0") } else { prefix.into() };
-            if rules.matched_path_or_any_parents(probe, false).is_ignore() {
+            if !rules.matched_path_or_any_parents(probe, false).is_ignore() {
+                self.outer_files.push((prefix.into(), rules));
+            } else if !self.is_shared_outer_file(prefix, &root.remote) {
                 break;
             }
-            self.outer_files.push((prefix.into(), rules));
         }
         self.root = root.remote;
         Ok(())
@@ -165,7 +169,12 @@ impl IgnoreRules {
         if find_copy_source(path).is_some_and(|source| self.is_ignored_without(&source, is_directory, removed_files)) {
             return true;
         }
+        let mut is_included = false;
         for directory in (!self.files.is_empty()).then(|| path.list_ancestors().skip(1)).into_iter().flatten() {
+            let is_shared = self.shared_root.as_ref().is_some_and(|root| directory.is_within(root));
+            if is_shared && is_included {
+                continue;
+            }
             let files = self.files.get(&directory).into_iter().flatten();
             let mut files = files.filter(|(file, _)| file.as_ref().is_none_or(|file| !removed_files.contains(file)));
             let mut results =
@@ -174,16 +183,34 @@ impl IgnoreRules {
                 return true;
             }
             if results.all(|result| result.is_whitelist()) && files.any(|(file, _)| file.is_some()) {
-                return false;
+                if !is_shared {
+                    return false;
+                }
+                is_included = true;
             }
         }
         for (prefix, rules) in &self.outer_files {
             let result = rules.matched(prefix.join(path.strip_ancestor(&self.root)), is_directory);
-            if !result.is_none() {
+            if result.is_none() {
+                continue;
+            }
+            if !self.is_shared_outer_file(prefix, &self.root) || result.is_ignore() && !is_included {
                 return result.is_ignore();
             }
+            is_included = true;
         }
-        self.includes_editor_rules && !is_directory && EDITOR_RULES.matched(path.name(), false).is_ignore()
+        !is_included
+            && self.includes_editor_rules
+            && !is_directory
+            && EDITOR_RULES.matched(path.name(), false).is_ignore()
+    }
+
+    /// Returns true if the directory from which `prefix` leads to `root` is in the shared folder.
+    fn is_shared_outer_file(&self, prefix: &Path, root: &VaultPath) -> bool {
+        let directory = root.list_ancestors().nth(prefix.iter().count());
+        directory
+            .zip(self.shared_root.as_ref())
+            .is_some_and(|(directory, shared_root)| directory.is_within(shared_root))
     }
 }
 

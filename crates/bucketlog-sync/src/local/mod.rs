@@ -148,8 +148,8 @@ impl fmt::Display for SkipReason {
             Self::Excluded => "it is the profile directory, which holds the keys",
             Self::Changing => "it changed while it was being read",
             Self::Unmounted => {
-                "its files were on another file system; mount that, restore them with `bucketlog get`, or delete them \
-                 with `bucketlog rm`"
+                "its files were on another file system; mount that, restore them with `bucketlog get`, or remove them \
+                 with `bucketlog rm --keep-history`"
             }
             Self::Outdated => {
                 "it is unchanged, and was replaced or removed in the bucket; `bucketlog sync` updates the local copy"

@@ -13,6 +13,7 @@ use bucketlog_vault_core::record::MODE_MASK;
 use ignore::gitignore::Gitignore;
 use rayon::prelude::*;
 
+use super::displace::KEPT_DIRECTORY_NAME;
 use super::identity::{Mount, is_within_resolution, read_clock};
 use super::ignore::IgnoreRules;
 use super::staging::is_temporary_name;
@@ -66,6 +67,8 @@ pub(crate) enum Selection {
         includes_editor_rules: bool,
     },
     Paths(BTreeSet<VaultPath>),
+    /// All that a state can describe, for the relocation of its bases.
+    All,
 }
 
 pub(crate) struct LocalTree {
@@ -146,6 +149,11 @@ impl LocalTree {
         tree.check_mounts().map(|()| tree)
     }
 
+    /// Returns true for a scan of [`Selection::All`].
+    pub fn is_complete(&self) -> bool {
+        matches!(self.selection, Selection::All)
+    }
+
     /// Removes `path` and its descendants, and marks their state as unknown.
     pub fn skip_path(&mut self, path: VaultPath, reason: SkipReason) {
         self.items.remove(&path);
@@ -197,12 +205,30 @@ impl LocalTree {
         self.rules.ancestor_files.contains_key(path) || find_parent().is_some_and(|item| item.node.is_directory())
     }
 
-    /// Lists those of `removed_files` without which an existing path would not be ignored.
-    pub fn list_required_ignore_files(&self, removed_files: &BTreeSet<&VaultPath>) -> BTreeSet<&VaultPath> {
-        let paths = self.skipped.keys().filter(|_| !removed_files.is_empty());
-        let is_directory =
-            |path| self.mapping.to_local(path).symlink_metadata().is_ok_and(|metadata| metadata.is_dir());
-        paths.flat_map(|path| self.rules.list_required_files(path, is_directory(path), removed_files)).collect()
+    /// Lists those of `removed_files` without which an existing path would not be ignored, also in a shared folder.
+    pub fn list_required_ignore_files(&self, removed_files: &BTreeSet<&VaultPath>) -> BTreeSet<VaultPath> {
+        let mut required_files = BTreeSet::new();
+        for (path, reason) in self.skipped.iter().filter(|_| !removed_files.is_empty()) {
+            let local = self.mapping.to_local(path);
+            let is_directory = local.symlink_metadata().is_ok_and(|metadata| metadata.is_dir());
+            required_files
+                .extend(self.rules.list_required_files(path, is_directory, removed_files).into_iter().cloned());
+            let is_inherited = |file: &&&VaultPath| file.parent().is_some_and(|parent| path.is_within(&parent));
+            let mut inherited_files = removed_files.iter().filter(is_inherited).map(|file| (*file).clone()).peekable();
+            if !matches!(reason, Some(SkipReason::SharedFolder(_))) || !is_directory || inherited_files.peek().is_none()
+            {
+                continue;
+            }
+            let (mapping, mut rules) = (PathMapping { local, remote: path.clone() }, self.rules.clone());
+            rules.shared_root = Some(path.clone());
+            match Self::scan(&mapping, self.selection.clone(), rules, &[], None) {
+                Ok(folder) if folder.items.contains_key(path) => {
+                    required_files.extend(folder.list_required_ignore_files(removed_files));
+                }
+                _ => required_files.extend(inherited_files),
+            }
+        }
+        required_files
     }
 
     pub fn get_skip_reason(&self, path: &VaultPath) -> Option<&SkipReason> {
@@ -247,6 +273,7 @@ impl LocalTree {
             || match &self.selection {
                 Selection::Unignored { .. } => !self.rules.is_ignored(path, is_directory),
                 Selection::Paths(paths) => paths.contains(path),
+                Selection::All => path.name() != KEPT_DIRECTORY_NAME,
             }
     }
 

@@ -1,55 +1,16 @@
-//! Keeps a pass out of the shared folders in its tree, and takes over the bases of a tree that has changed its bucket.
+//! Keeps a pass out of the shared folders in its tree, and keeps other buckets' files out of a shared folder.
 //!
-//! A local path has its base in the state of one bucket. When its folder is shared or detached, the first pass in the new
-//! bucket moves the base there. So an edit or a removal that was made offline is still one, and an outdated file is none.
+//! A *foreign* base has a [`Base::origin`]: its item belongs to another bucket, or to a directory that had the folder's
+//! path. It performs no I/O.
 
-use std::collections::BTreeMap;
-
-use bucketlog_files::internal::Result;
-use bucketlog_files::{Attachment, VaultPath};
+use bucketlog_files::{Attachment, FileError, VaultPath};
 use bucketlog_vault_core::catalog::Catalog;
 
 use super::Command;
 use super::bases::has_content;
 use super::pass::Trees;
-use super::state::SyncState;
-use super::store::{PUT_STATE_NAME, StateFile, StateStore};
 use super::synced::Base;
 use crate::SkipReason;
-use crate::local::PathMapping;
-use crate::removal_hooks::Hooks;
-use crate::vault::Shared;
-
-/// Another bucket that has held a tree of this one.
-#[derive(Clone)]
-pub(crate) struct EarlierLocation {
-    pub store: StateStore,
-    /// The tree's path in that bucket.
-    pub other_root: VaultPath,
-    /// Its path in this one.
-    pub own_root: VaultPath,
-}
-
-/// The bases that a pass takes over.
-#[derive(Default)]
-pub(super) struct MovedBases {
-    bases: BTreeMap<VaultPath, Base>,
-    /// The store, the name and the subtree of each state that they are from.
-    sources: Vec<(StateStore, String, VaultPath)>,
-}
-
-impl MovedBases {
-    pub fn contains(&self, path: &VaultPath) -> bool {
-        self.bases.contains_key(path)
-    }
-}
-
-impl Base {
-    /// Returns true if the base is from another bucket, and precedes all versions of this one.
-    pub fn is_moved(&self) -> bool {
-        (self.version, self.content_version) == (0, u64::MAX)
-    }
-}
 
 /// Lists the shared folders that the pass of `command` leaves out. A `version` may precede some of them.
 pub(super) fn list_attached_paths(remote: &Catalog, root: &VaultPath, version: Option<u64>) -> Vec<VaultPath> {
@@ -60,6 +21,12 @@ pub(super) fn list_attached_paths(remote: &Catalog, root: &VaultPath, version: O
     };
     let attachments = attachments.filter(|item| version.is_none() || get_first_version(item) <= version);
     attachments.map(|item| item.path.clone()).collect()
+}
+
+/// Returns true if the record `number` has attached a shared folder, which then holds the paths that it removed.
+pub(super) fn is_attachment_record(remote: &Catalog, number: u64) -> bool {
+    let mut attachments = remote.attachments.list_shares().chain(remote.attachments.list_former());
+    attachments.any(|attachment| attachment.number == Some(number))
 }
 
 impl Trees {
@@ -75,82 +42,49 @@ impl Trees {
         }
     }
 
-    pub fn load_moved_bases(&mut self, shared: &Shared) -> Result<()> {
-        let (mapping, replica) = (&self.local.mapping, shared.state.read());
-        let mut locations = Hooks::from_vault(&shared.files).earlier_locations.clone();
-        // The vault's state may be large, so a shared folder reads it only until it has its own.
-        locations.retain(|_| self.state.tree.get_first_unsynced_version(&mapping.remote) == 0);
-        let former = replica.catalog.attachments.list_former().rev();
-        locations.extend(former.filter(|former| !replica.catalog.is_attached(&former.path)).map(|former| {
-            EarlierLocation {
-                store: shared.tree_states.for_share(
-                    shared.log.get_network_id(),
-                    Some(former.share.access.bucket()),
-                    &former.share,
-                ),
-                other_root: VaultPath::default(),
-                own_root: former.path.clone(),
+    /// In a shared folder, fails each edit and addition at or below a foreign base, and cancels each removal there.
+    pub fn skip_foreign_changes(&mut self, remote: &Catalog) {
+        let (local, synced, root) = (&self.local, &mut self.state.tree, self.local.mapping.remote.clone());
+        let is_foreign = |path: &VaultPath| synced.get_base(path).is_some_and(|base| base.origin.is_some());
+        let has_foreign_ancestor = |path: &VaultPath| path.list_ancestors().any(|path| is_foreign(&path));
+        if !has_foreign_ancestor(&root) && synced.walk_bases(&root).all(|(_, base)| base.origin.is_none()) {
+            return;
+        }
+        // The user has named the file and its destination.
+        if self.command == Command::Put && local.items.get(&root).is_some_and(|item| !item.node.is_directory()) {
+            if is_foreign(&root) {
+                synced.set_base(&root, None);
             }
-        }));
-        for EarlierLocation { store, other_root, own_root } in
-            locations.into_iter().filter(|_| self.command != Command::GetVersion)
+            return;
+        }
+        let changed_items = local.items.iter().filter(|(path, item)| {
+            !path.is_root()
+                && synced.get_base(path).is_none_or(|base| !has_content(item, base))
+                && remote.get_current(path).is_none_or(|(_, node)| node.content != item.node.content)
+        });
+        let changed_paths = Vec::from_iter(changed_items.map(|(path, _)| path.clone()).filter(has_foreign_ancestor));
+        // Such a path stays foreign after its ancestor has got a base in this folder.
+        let unmarked_paths =
+            changed_paths.iter().chain(local.list_unknown_paths().filter(|path| has_foreign_ancestor(path)));
+        let unmarked_paths = Vec::from_iter(unmarked_paths.filter(|path| !is_foreign(path)).cloned());
+        let is_absent = |path: &VaultPath| !local.items.contains_key(path) && local.is_known_absent(path, false);
+        let absent_paths = synced.walk_bases(&root).map(|(path, _)| path.clone()).filter(is_absent);
+        let absent_paths = Vec::from_iter(absent_paths.filter(has_foreign_ancestor));
+        absent_paths.iter().for_each(|path| synced.set_base(path, None));
+        unmarked_paths.iter().for_each(|path| synced.set_base(path, Some(Base::for_foreign_addition())));
+        // A download makes the directory this folder's.
+        if root.is_root()
+            && self.command != Command::Put
+            && synced.get_base(&root).is_some_and(|base| base.origin.is_some())
         {
-            let root = if mapping.remote.is_within(&own_root) { &mapping.remote } else { &own_root };
-            if !root.is_within(&mapping.remote) {
-                continue;
-            }
-            let remote = root.strip_prefix(&own_root).add_prefix(&other_root);
-            let other = PathMapping { local: mapping.to_local(root), remote };
-            let Some((name, is_same_source)) = SyncState::find_name(&store, &other, self.command)? else { continue };
-            let (tree, earlier_count) = (store.read_tree(&name)?, self.moved.bases.len());
-            for (path, base) in tree.walk_bases(&other.remote) {
-                let path = path.strip_prefix(&other_root).add_prefix(&own_root);
-                if !path.is_root() && (is_same_source || self.local.items.contains_key(&path)) {
-                    self.moved.bases.entry(path).or_insert_with(|| base.clone());
-                }
-            }
-            if self.moved.bases.len() > earlier_count {
-                self.moved.sources.push((store, name, other.remote));
+            synced.set_base(&root, None);
+        }
+        for path in changed_paths {
+            if self.local.items.contains_key(&path) {
+                let message = "it was changed outside this shared folder, in a directory or file that had the same \
+                    path; move it elsewhere, or give a file to the folder's members with `bucketlog put FILE PATH`";
+                self.fail_path(&path, FileError::InvalidInput(message.into()));
             }
         }
-        Ok(())
-    }
-
-    /// Runs after all other corrections, which know nothing about the other bucket.
-    pub fn apply_moved_bases(&mut self, remote: &Catalog) {
-        let (bases, local, synced) = (std::mem::take(&mut self.moved.bases), &self.local, &mut self.state.tree);
-        let is_synced_file = |(path, base)| {
-            local.items.get(path).is_some_and(|item| !item.node.is_directory() && has_content(item, base))
-        };
-        // A directory without any of its files may be on another disk, or new, so it removes nothing.
-        let has_synced_file = bases.iter().any(is_synced_file);
-        for (path, base) in bases {
-            let item = local.items.get(&path);
-            let has_own_base = item
-                .zip(synced.get_base(&path))
-                .is_some_and(|(item, own)| has_content(item, own) && !has_content(item, &base));
-            if has_own_base || item.is_none() && !has_synced_file {
-                continue;
-            }
-            let mut summaries = remote.list_summaries(&path).into_iter();
-            let stored = summaries.find(|summary| summary.node.is_some_and(|node| node.content_id == base.content_id));
-            let (version, content_version) = stored.map_or((0, u64::MAX), |summary| (summary.number, summary.number));
-            synced.set_base(&path, Some(Base { version, content_version, is_unconfirmed: false, ..base }));
-        }
-    }
-
-    /// Removes the moved bases from their states, after this one is saved. It waits for no other pass.
-    pub fn remove_moved_bases(&mut self) -> Result<()> {
-        for (store, name, root) in std::mem::take(&mut self.moved.sources) {
-            let (mut file, mut tree) = match name.as_str() {
-                PUT_STATE_NAME => StateFile::load_put_state(&store)?,
-                _ if store.try_lock(&name).is_none() => continue,
-                _ => StateFile::load(&store, &name)?,
-            };
-            tree.clear_tree(&root);
-            tree.lower_first_unsynced_version(&root, 0);
-            file.save(&mut tree)?;
-        }
-        Ok(())
     }
 }

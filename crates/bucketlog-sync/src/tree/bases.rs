@@ -10,6 +10,7 @@ use bucketlog_files::{NodeSummary, Timestamp, VaultPath};
 use bucketlog_vault_core::catalog::{Catalog, VersionSummary};
 
 use super::Command;
+use super::attached::is_attachment_record;
 use super::synced::{Base, Intent, OTHER_LOG_UPLOAD_VERSION, SyncedTree, Update};
 use crate::local::{LocalItem, LocalTree, is_same_time};
 
@@ -50,7 +51,7 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
             Intent::RemoveRemote { version } => {
                 let summaries = remote.list_summaries(path);
                 let Some(next) = summaries.iter().find(|summary| summary.number > *version) else { continue };
-                next.node.and(state.base.clone())
+                state.base.clone().filter(|_| next.node.is_some() || is_attachment_record(remote, next.number))
             }
             _ if item.is_none() && !local.is_known_absent(path, false) => continue,
             Intent::Download { base, .. } if item.is_some_and(|item| has_content(item, base)) => Some(base.clone()),

@@ -24,7 +24,7 @@ impl Trees {
         let replica = shared.state.read();
         let (remote, root) = (&replica.catalog, self.local.mapping.remote.clone());
         self.state.tree.has_history = replica.has_history;
-        if self.command != Command::GetVersion {
+        if self.command != Command::GetVersion && !self.local.is_complete() {
             self.skip_attached_paths(remote);
         }
         // This comes first, because another disk shows nothing about the intents below it.
@@ -36,7 +36,9 @@ impl Trees {
         apply_other_log_bases(remote, local, synced);
         remove_unknown_bases(remote, local, synced);
         resolve_unconfirmed_bases(remote, local, synced, !is_put_state);
-        let has_remote_tree = root.is_root() || remote.get_current(&root).is_some();
+        let has_remote_tree = root.is_root() || remote.get_current(&root).is_some() || local.is_complete();
+        let is_foreign_tree =
+            shared.get_share_id().is_some() && synced.get_base(&root).is_some_and(|base| base.origin.is_some());
         let is_first_pass = synced.get_first_unsynced_version(&root) == 0;
         // A subtree that was a target before is no copy.
         let (mut compared_roots, mut compared_tree) = (Vec::new(), SyncedTree::default());
@@ -72,6 +74,8 @@ impl Trees {
                 }
                 resolve_missing_paths(remote, local, synced, self.command);
             }
+            // `skip_foreign_changes` needs the bases.
+            Command::Put if is_foreign_tree => {}
             Command::Put => synced.clear_tree(&root),
             // The directory may be an outdated copy, whose other paths the next `sync` must not store as new.
             Command::Get if is_first_pass => {
@@ -90,13 +94,17 @@ impl Trees {
         if matches!(self.command, Command::Put | Command::Sync) {
             synced.end_marks(local);
         }
-        // The vault's root has no versions, and its base only records the change time.
-        if let Some(item) =
-            local.items.get(&VaultPath::default()).filter(|_| self.command == Command::Sync && replica.log_size > 0)
-        {
-            synced.set_base(&VaultPath::default(), Some(Base::new(0, item.node.to_summary(), item)));
+        if shared.get_share_id().is_some() && !local.is_complete() {
+            self.skip_foreign_changes(remote);
         }
-        self.apply_moved_bases(remote);
+        // The vault's root has no versions, and its base only records the change time.
+        let (root, synced) = (VaultPath::default(), &mut self.state.tree);
+        if let Some(item) =
+            self.local.items.get(&root).filter(|_| self.command == Command::Sync && replica.log_size > 0)
+            && synced.get_base(&root).is_none_or(|base| base.origin.is_none())
+        {
+            synced.set_base(&root, Some(Base::new(0, item.node.to_summary(), item)));
+        }
         Ok(())
     }
 

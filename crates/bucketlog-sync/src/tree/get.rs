@@ -83,7 +83,7 @@ impl Vault {
             map_file(remote, local, is_link)?
         };
         let command = if version.is_some() { Command::GetVersion } else { Command::Get };
-        let state = Pass::open_state(self, command, &mapping, is_directory).await?;
+        let state = Pass::open_state(self, command, &mapping, is_directory, version).await?;
         // The bases may be later than the first list.
         let mut items = self.0.list_replayed_tree(remote, version)?;
         let selection = Selection::Paths(items.iter().map(|item| item.path.clone()).collect());
@@ -185,7 +185,10 @@ impl Trees {
             let Some(&Intent::RestoredVersion(content_id)) = state.intent.as_deref() else { return None };
             let summaries = remote.get_current(path).is_none().then(|| remote.list_summaries(path))?;
             let mut versions = summaries.into_iter().filter_map(|summary| Some((summary.number, summary.node?)));
-            let (version, node) = versions.rfind(|(_, node)| node.content_id == content_id)?;
+            // A shared folder lacks the versions from before it was shared.
+            let Some((version, node)) = versions.rfind(|(_, node)| node.content_id == content_id) else {
+                return Some((path.clone(), Base::for_other_bucket(content_id)));
+            };
             let content_version = find_content_version(remote, synced, path, version);
             Some((path.clone(), Base { content_version, ..Base::from_version(version, node) }))
         };

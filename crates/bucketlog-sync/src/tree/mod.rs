@@ -14,13 +14,16 @@ mod get;
 mod lineage;
 mod lost;
 mod migration;
+mod moved;
 mod nested;
 mod pass;
 mod plan;
+mod postponement;
 mod pull;
 mod push;
 mod put;
 mod read;
+mod relocation;
 mod removal;
 mod renames;
 mod reuse;
@@ -36,10 +39,10 @@ mod synced;
 use bucketlog_files::FileError;
 use bucketlog_files::internal::Result;
 
-pub(super) use self::attached::EarlierLocation;
 pub use self::get::GetReport;
 #[cfg(feature = "fuzzing")]
 pub use self::migration::decode_sync_state;
+pub(super) use self::postponement::RemovalFilter;
 pub use self::put::PutReport;
 pub(super) use self::store::StateStore;
 pub use self::sync::{SyncReport, SyncSession};
@@ -59,7 +62,7 @@ enum Command {
 }
 
 /// The result of a transfer that ran to its end. The report lists every path that failed.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 #[must_use]
 pub struct Transfer<Report> {
     /// What was done and what was skipped.

@@ -10,11 +10,13 @@ use bucketlog_files::{ContentId, FileError, VaultPath};
 use itertools::{EitherOrBoth, merge_join_by};
 use parking_lot::Mutex;
 
-use super::attached::{MovedBases, list_attached_paths};
+use super::attached::list_attached_paths;
 use super::bases::has_content;
 use super::migration::{describes_log, find_other_bucket_file, find_version_1_file, migrate_state};
+use super::moved::MovedStates;
 use super::plan::{Plan, plan_changes};
 use super::read::ReadMode;
+use super::relocation::list_sources;
 use super::state::SyncState;
 use super::subtree::Subtrees;
 use super::synced::PathState;
@@ -46,7 +48,8 @@ pub(super) struct Trees {
     /// The stored ignore files that the scan has accounted for, and the targets of their links.
     pub known_ignore_files: BTreeSet<(VaultPath, ContentId)>,
     pub state: SyncState,
-    pub moved: MovedBases,
+    /// In a relocation, the states that this one takes over.
+    pub moved_states: MovedStates,
     pub report: SyncReport,
     /// The first error of an upload or download.
     pub error: Option<FileError>,
@@ -57,8 +60,31 @@ pub(super) struct Trees {
 }
 
 impl Pass {
-    /// Waits for the state of `mapping`, and brings the catalog, which must be fresh, up to the passes that have used it.
+    /// Like [`Self::open_bucket_state`], after it has relocated the bases that other buckets have for `mapping`. `version` is
+    /// that of [`Command::GetVersion`].
     pub async fn open_state(
+        vault: &Vault,
+        command: Command,
+        mapping: &PathMapping,
+        is_directory: bool,
+        version: Option<u64>,
+    ) -> Result<SyncState> {
+        let (state, root) = (Self::open_bucket_state(vault, command, mapping, is_directory).await?, mapping.clone());
+        let find_sources = move |shared: &Shared| (list_sources(shared, &state, &root, command, version), state);
+        let (sources, state) = vault.run_blocking(find_sources).await;
+        let sources = sources?;
+        if sources.is_empty() {
+            return Ok(state);
+        }
+        drop(state);
+        let failures = vault.relocate_bases(sources, &mapping.remote, command).await?;
+        let mut state = Self::open_bucket_state(vault, command, mapping, is_directory).await?;
+        state.relocation_failures = failures;
+        Ok(state)
+    }
+
+    /// Waits for the state of `mapping`, and brings the catalog, which must be fresh, up to the passes that have used it.
+    pub async fn open_bucket_state(
         vault: &Vault,
         command: Command,
         mapping: &PathMapping,
@@ -91,14 +117,17 @@ impl Pass {
         selection: Selection,
         version: Option<u64>,
     ) -> Result<Self> {
-        let attached_paths = list_attached_paths(&vault.0.state.read().catalog, &mapping.remote, version);
+        let attached_paths = match selection {
+            Selection::All => Vec::new(),
+            _ => list_attached_paths(&vault.0.state.read().catalog, &mapping.remote, version),
+        };
         if let Some(path) = attached_paths.iter().find(|path| mapping.remote.is_within(path)) {
             return Err(FileError::Attached { path: path.clone() });
         }
         let scan_log_size = vault.0.state.read().log_size;
         let (rules, known_ignore_files) = match selection {
             Selection::Unignored { .. } => vault.load_ignore_rules(&state, &mapping, command).await?,
-            Selection::Paths(_) => Default::default(),
+            Selection::All | Selection::Paths(_) => Default::default(),
         };
         let scan_tree = move |shared: &Shared| {
             let is_usable = |path: &PathBuf| describes_log(path, &state, &shared.state.read().catalog);
@@ -122,7 +151,7 @@ impl Pass {
             state.root.check_identity()?;
             // The put state first needs its new source.
             if !state.is_put_state() {
-                state.merge_nested_states(shared, &local)?;
+                state.merge_nested_states(&shared.state.read().catalog, &local)?;
             }
             let (staging_directories, subtrees, unrestorable_paths, deferred_removals, report) = Default::default();
             let mut trees = Trees {
@@ -136,21 +165,27 @@ impl Pass {
                 deferred_removals,
                 known_ignore_files,
                 state,
-                moved: MovedBases::default(),
+                moved_states: MovedStates::new(),
                 report,
                 error: None,
                 cancellation_refusal: None,
                 needs_next_pass: false,
             };
+            let staging_paths = trees.local.staging_paths.clone();
             if command != Command::Put {
                 trees.remove_abandoned_staging(pending_paths)?;
             }
-            if std::mem::take(&mut trees.displacer.has_returned_file) {
+            // A staging directory has hard links to the user's files, whose removal sets their change times.
+            let has_removed_staging = staging_paths.iter().any(|path| path.symlink_metadata().is_err());
+            if std::mem::take(&mut trees.displacer.has_returned_file) || has_removed_staging {
                 trees.local = scan_directory()?;
                 trees.state.root.check_identity()?;
             }
             if matches!(selection, Selection::Unignored { .. }) {
                 trees.check_missing_ignore_files(&shared.tree_states)?;
+            }
+            for (path, error) in std::mem::take(&mut trees.state.relocation_failures) {
+                trees.fail_path(&path, error);
             }
             Ok::<_, FileError>(trees)
         };
@@ -165,7 +200,6 @@ impl Pass {
     /// Reads the local files that may equal a version, and corrects the synced tree. Planning can follow.
     pub async fn prepare_trees(&self) -> Result<()> {
         self.cancel_pending_commits().await?;
-        self.run_step(Trees::load_moved_bases).await?;
         if self.run_step(|trees, shared| trees.needs_history(shared)).await {
             self.load_history().await?;
         }
@@ -230,7 +264,6 @@ impl Trees {
     /// Saves the state, and returns the results. `skipped` is from the last plan.
     pub fn finish(&mut self, skipped: Vec<(VaultPath, SkipReason)>) -> Result<(SyncReport, Option<FileError>)> {
         self.state.finish_pass()?;
-        self.remove_moved_bases()?;
         self.state.remove_nested_bases(&self.report.removed_remotely)?;
         self.needs_next_pass |= self.displacer.has_returned_file && self.command == Command::Sync;
         self.report.kept.append(&mut self.displacer.kept_files);
@@ -256,7 +289,8 @@ impl Trees {
     /// Returns false if there is nothing to compare with old versions, as in the first download of a new device.
     fn needs_history(&self, shared: &Shared) -> bool {
         let root = &self.local.mapping.remote;
-        let has_remote_tree = root.is_root() || shared.state.read().catalog.get_current(root).is_some();
+        let has_remote_tree =
+            root.is_root() || self.local.is_complete() || shared.state.read().catalog.get_current(root).is_some();
         let has_local_item = self.local.items.iter().any(|(path, item)| path != root || !item.node.is_directory());
         self.state.tree.walk_tree(root).next().is_some() || has_remote_tree && has_local_item
     }
@@ -270,7 +304,7 @@ impl Trees {
         let replica = shared.state.read();
         let has_history = |path: &VaultPath| {
             !replica.catalog.list_summaries(path).is_empty()
-                || self.moved.contains(path)
+                || self.moved_states.contains_key(path)
                 || self
                     .state
                     .tree

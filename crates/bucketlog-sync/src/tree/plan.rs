@@ -137,10 +137,15 @@ fn is_local_edit(remote: &Catalog, synced: &SyncedTree, path: &VaultPath, node: 
     }
     let first_unsynced_version =
         base.map_or(0, |base| base.version.saturating_add(1)).max(synced.get_first_unsynced_version(path));
-    let accepts_any_version = first_unsynced_version == 0
-        || base.is_some_and(|base| base.content_id == content_id)
-        || synced.get_intent(path) == Some(&Intent::RestoredVersion(content_id));
-    !remote.list_summaries(path).iter().any(|&VersionSummary { number, node: stored, is_restorable }| {
+    let (summaries, is_restored) =
+        (remote.list_summaries(path), synced.get_intent(path) == Some(&Intent::RestoredVersion(content_id)));
+    // The version is from before the folder was shared. A conflict copy would give it to the members.
+    if is_restored && summaries.iter().filter_map(|summary| summary.node).all(|node| node.content_id != content_id) {
+        return false;
+    }
+    let accepts_any_version =
+        first_unsynced_version == 0 || base.is_some_and(|base| base.content_id == content_id) || is_restored;
+    !summaries.iter().any(|&VersionSummary { number, node: stored, is_restorable }| {
         let Some(stored) = stored.filter(|stored| is_restorable && stored.content_id == content_id) else {
             return false;
         };

@@ -66,8 +66,8 @@ impl Pass {
     /// Decides the commits of interrupted passes, so that the plan reflects them and none is saved after this pass.
     pub async fn cancel_pending_commits(&self) -> Result<()> {
         let (root, ids) = {
-            let Trees { command, state, .. } = &*self.trees.lock();
-            if !matches!(command, Command::Put | Command::Sync) {
+            let Trees { command, state, local, .. } = &*self.trees.lock();
+            if !matches!(command, Command::Put | Command::Sync) || local.is_complete() {
                 return Ok(());
             }
             (state.tree.compared_root.clone(), state.tree.list_pending_commits(&state.tree.compared_root))
@@ -112,11 +112,14 @@ impl Pass {
             plan = self.run_step(|trees, _| trees.skip_outdated_removals(plan)).await;
             {
                 let (mut trees, catalog) = (self.trees.lock(), &self.vault.0.state.read().catalog);
-                let failed_uploads = trees.select_failed_uploads(catalog, sizes, &operations, refusal.is_some());
+                let mut failed_uploads = trees.select_failed_uploads(catalog, sizes, &operations, refusal.is_some());
                 if let Some(error) = refusal.as_ref().filter(|_| !failed_uploads.is_empty()) {
                     trees.record_error(FileError::clone(error));
                 }
+                let mut filter = self.vault.0.scope.removal_filter.as_ref().map(|filter| filter.lock());
+                failed_uploads.extend(filter.iter().flat_map(|filter| filter.failed_uploads.clone()));
                 trees.postpone_removals(catalog, &mut plan, &failed_uploads);
+                filter.iter_mut().for_each(|filter| trees.apply_removal_filter(catalog, &mut plan, filter));
             }
             summary.uploaded_bytes += byte_count;
             let repairs = std::mem::take(&mut plan.repairs);
@@ -146,6 +149,9 @@ impl Pass {
             self.vault.record_lineage().await.ok();
         }
         // Other devices' changes during the commit can leave more to store.
+        if let Some(filter) = self.vault.0.scope.removal_filter.as_ref().map(|filter| filter.lock()) {
+            plan.remote_changes.retain(|change| !filter.postponed_files.contains_key(change.path()));
+        }
         let mut trees = self.trees.lock();
         trees.needs_next_pass |= trees.error.is_none() && !(plan.uploads.is_empty() && plan.remote_changes.is_empty());
         Ok((plan, summary))

@@ -1,5 +1,6 @@
 //! Stores files and trees.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use bucketlog_files::internal::{IoContext, Result};
@@ -57,7 +58,7 @@ impl Vault {
             mapping.remote = remote.join(local.file_name().unwrap_or_default().as_encoded_bytes())?;
         }
         let selection = Selection::Unignored { includes_editor_rules: false };
-        let state = Pass::open_state(self, Command::Put, &mapping, is_directory).await?;
+        let state = Pass::open_state(self, Command::Put, &mapping, is_directory, None).await?;
         let pass = Pass::start(self, Command::Put, mapping, state, selection, None).await?;
         let other_count = pass.run_step(Trees::check_source).await?;
         pass.prepare_trees().await?;
@@ -93,18 +94,24 @@ impl Trees {
             && shared.state.read().catalog.has_children(remote)
         {
             return Err(FileError::InvalidInput(format!(
-                "{} is empty, but {remote} is not; check that its disk is mounted, or delete the files with `bucketlog rm`",
+                "{} is empty, but {remote} is not; check that its disk is mounted, or remove the files with `bucketlog rm --keep-history`",
                 local.display()
             )));
         }
-        let mut other_roots = self.state.set_put_source(&self.local)?;
-        if self.state.is_put_state() {
-            self.state.merge_nested_states(shared, &self.local)?;
-            other_roots.retain(|root| self.state.tree.get_put_source(root).is_some());
-        }
-        other_roots.iter().for_each(|root| self.local.ignore_path(root.clone()));
+        let other_roots = self.select_put_source(shared)?;
         let catalog = &shared.state.read().catalog;
         let paths = other_roots.iter().flat_map(|root| catalog.walk_tree(root)).map(|(path, _)| path);
         Ok(paths.filter(|path| catalog.get_current(path).is_some()).unique().count())
+    }
+
+    /// Makes the put state describe the scanned tree. Returns the trees of other sources, which the pass leaves out.
+    pub fn select_put_source(&mut self, shared: &Shared) -> Result<BTreeSet<VaultPath>> {
+        let mut other_roots = self.state.set_put_source(&self.local)?;
+        if self.state.is_put_state() {
+            self.state.merge_nested_states(&shared.state.read().catalog, &self.local)?;
+            other_roots.retain(|root| self.state.tree.get_put_source(root).is_some());
+        }
+        other_roots.iter().for_each(|root| self.local.ignore_path(root.clone()));
+        Ok(other_roots)
     }
 }

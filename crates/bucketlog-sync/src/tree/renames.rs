@@ -128,7 +128,7 @@ impl Trees {
         for (source, destination) in sources.into_iter().filter(|(source, _)| !failed_paths.contains(source)) {
             let message = format!(
                 "its contents may have moved to {destination}, which was not stored; if you deleted them, run \
-                 `bucketlog rm` on it"
+                 `bucketlog rm --keep-history` on it"
             );
             self.local.skip_path(source, SkipReason::Failed(message));
         }

@@ -38,6 +38,7 @@ impl Vault {
         command: Command,
     ) -> Result<(IgnoreRules, BTreeSet<(VaultPath, ContentId)>)> {
         let (mut rules, state_mapping) = (IgnoreRules::default(), &state.root.mapping);
+        rules.shared_root = self.0.scope.attachment.as_ref().map(|_| VaultPath::default());
         // A corrected ignore file can always be stored.
         if is_ignore_file_name(mapping.remote.name()) {
             return Ok((rules, BTreeSet::new()));
@@ -140,7 +141,7 @@ impl Trees {
             .local
             .list_required_ignore_files(&removed_files)
             .into_iter()
-            .map(|path| self.local.mapping.to_local(path));
+            .map(|path| self.local.mapping.to_local(&path));
         let kept_paths: BTreeSet<_> = paths.flat_map(|path| [path.canonicalize().ok(), Some(path)]).flatten().collect();
         let is_kept = |path: &mut VaultPath| kept_paths.contains(&self.local.mapping.to_local(path));
         plan.skipped

@@ -18,7 +18,6 @@ use super::nested::{NestedPass, finish_interrupted_pass, finish_interrupted_pass
 use super::store::{PUT_STATE_NAME, StateFile, StateStore, get_state_name};
 use super::synced::{Base, Intent, PutSource, SyncedTree, Update};
 use crate::local::{DirectoryId, LocalTree, PathMapping, UnflushedPaths, correct_case, is_alias};
-use crate::vault::Shared;
 
 /// A pair of a local and a remote path that can have a state.
 #[derive(Clone)]
@@ -130,6 +129,8 @@ pub(super) struct SyncState {
     pub root: StateRoot,
     /// True if no file existed.
     pub is_new: bool,
+    /// The trees whose bases are still in another bucket's state, and which the pass must leave out.
+    pub relocation_failures: Vec<(VaultPath, FileError)>,
     file: StateFile,
     /// Local paths whose changes the tree describes, and that may not be durable.
     unflushed_paths: UnflushedPaths,
@@ -202,6 +203,7 @@ impl SyncState {
                 file,
                 unflushed_paths: UnflushedPaths::default(),
                 pass_stage: PassStage::default(),
+                relocation_failures: Vec::new(),
             });
         }
         // A nested target leaves the source in the put state, so that a rebuild still replaces it.
@@ -224,25 +226,60 @@ impl SyncState {
         Ok(state)
     }
 
-    /// Returns the name of the state that has the bases of `mapping`, without opening it. The flag is false if those are from
-    /// another source of `put`.
-    pub fn find_name(store: &StateStore, mapping: &PathMapping, command: Command) -> Result<Option<(String, bool)>> {
-        let Ok(metadata) = mapping.local.symlink_metadata() else { return Ok(None) };
-        let mut roots = vec![StateRoot::read(mapping.clone(), metadata.is_dir())?];
+    /// Returns true if a state in `store` describes a path of `mapping`, which must exist locally. It takes no lock. With
+    /// `accepts_any_source`, a `put` also finds the bases that were stored from another directory.
+    pub fn has_bases(
+        store: &StateStore,
+        mapping: &PathMapping,
+        command: Command,
+        accepts_any_source: bool,
+    ) -> Result<bool> {
+        let is_directory = mapping.local.symlink_metadata().with_path(&mapping.local)?.is_dir();
+        let mut roots = vec![StateRoot::read(mapping.clone(), is_directory)?];
         for parent in std::iter::successors(mapping.parent(), PathMapping::parent) {
             roots.push(StateRoot::read(parent, true)?);
         }
+        let has_bases = |tree: &SyncedTree| {
+            let mut states = tree.walk_tree(&mapping.remote).map(|(_, state)| state);
+            states.any(|state| {
+                state.base.is_some() || matches!(state.intent.as_deref(), Some(Intent::RestoredVersion(_)))
+            })
+        };
+        let mut has_own_state = false;
         for root in roots.iter().rev() {
             if store.contains(&root.get_name())? {
-                return Ok(Some((root.get_name(), true)));
+                let tree = store.read_tree(&root.get_name())?;
+                if has_bases(&tree) || tree.enclosing_state().is_some() && !has_own_state {
+                    return Ok(true);
+                }
+                has_own_state = true;
             }
+        }
+        for directory in store.list_origin_directories() {
+            let path = directory.strip_prefix(&mapping.local).ok().and_then(|path| VaultPath::parse(path).ok());
+            let root = path.and_then(|path| roots[0].read_nested(&path.add_prefix(&mapping.remote)));
+            if let Some(root) = root
+                && has_bases(&store.read_tree(&root.get_name())?)
+            {
+                return Ok(true);
+            }
+        }
+        if has_own_state {
+            return Ok(false);
         }
         let put_tree = store.read_tree(PUT_STATE_NAME)?;
         let is_source = |root: &StateRoot| {
-            root.is_put_source(&put_tree) || command == Command::Put && root.replaces_put_source(&put_tree)
+            root.is_put_source(&put_tree)
+                || command == Command::Put && (accepts_any_source || root.replaces_put_source(&put_tree))
         };
-        let is_same_source = roots.iter().any(is_source);
-        Ok((is_same_source || command == Command::Put).then(|| (PUT_STATE_NAME.to_owned(), is_same_source)))
+        let nested_roots =
+            put_tree.list_put_roots(&mapping.remote).into_iter().filter_map(|path| roots[0].read_nested(&path));
+        Ok(has_bases(&put_tree) && roots.iter().cloned().chain(nested_roots).any(|root| is_source(&root)))
+    }
+
+    /// Returns false for the put state, if its bases were stored from another directory.
+    pub fn is_same_source(&self) -> bool {
+        !self.is_put_state() || self.root.is_put_source(&self.tree)
     }
 
     /// Takes the bases at and below `path` that `put` has stored from `source`.
@@ -262,8 +299,8 @@ impl SyncState {
     /// have compared a subtree, the later one describes it.
     ///
     /// The put state serves no other command, so a directory takes its bases back from that at its next use.
-    pub fn merge_nested_states(&mut self, shared: &Shared, local: &LocalTree) -> Result<()> {
-        let store = &shared.tree_states;
+    pub fn merge_nested_states(&mut self, remote: &Catalog, local: &LocalTree) -> Result<()> {
+        let store = &self.file.store.clone();
         let prefixes = store.list_name_prefixes();
         if prefixes.iter().all(|prefix| self.file.name.starts_with(prefix)) {
             return Ok(());
@@ -273,7 +310,7 @@ impl SyncState {
         // The put state removes only what its source has stored.
         let missing_paths = match self.is_put_state() {
             true => BTreeSet::new(),
-            false => list_missing_paths(&shared.state.read().catalog, local),
+            false => list_missing_paths(remote, local),
         };
         let paths = local.mapping.remote.list_ancestors().chain(local.items.keys().chain(&missing_paths).cloned());
         for path in paths.filter(may_have_state).collect::<BTreeSet<_>>() {
@@ -472,12 +509,12 @@ impl SyncState {
         let outdated =
             self.tree.walk_bases(remote).filter(|(path, _)| !self.root.is_put_source(&self.tree) && is_included(path));
         for (path, base) in outdated.map(|(path, base)| (path.clone(), base.clone())).collect::<Vec<_>>() {
-            self.tree.adopt_base(&path, Some(base));
+            self.tree.adopt_base(&path, Some(base).filter(|base| base.origin.is_none()));
         }
         for (path, base) in foreign_bases.into_iter().filter(|(path, _)| is_included(path)) {
             let is_replaced =
                 local.items.contains_key(&path) || Some(find_put_root(&self.tree, &path)) == replaced_root;
-            self.tree.adopt_base(&path, is_replaced.then_some(base));
+            self.tree.adopt_base(&path, Some(base).filter(|base| is_replaced && base.origin.is_none()));
         }
         let is_root = self.root.mapping.remote == *remote;
         if is_root && self.tree.get_put_source(remote).is_none() {
@@ -514,6 +551,7 @@ impl SyncState {
             file,
             unflushed_paths: UnflushedPaths::default(),
             pass_stage: PassStage::default(),
+            relocation_failures: Vec::new(),
         })
     }
 }

@@ -152,6 +152,13 @@ impl StateStore {
             .collect()
     }
 
+    /// Lists the directories with which the states were last used.
+    pub(super) fn list_origin_directories(&self) -> BTreeSet<PathBuf> {
+        let Self::Directory(directory, _) = self else { return BTreeSet::new() };
+        let origins = list_states(directory, "").filter_map(|path| Origin::load(&path));
+        origins.map(|origin| OsStr::from_bytes(&origin.directory).into()).collect()
+    }
+
     /// Loads the states of the directories that synchronize `remote`, of which a new one may be a copy. The flag is true
     /// for one that was moved to another file system, or copied together with the profile.
     pub(super) fn load_synchronized_trees(&self, remote: &VaultPath) -> Vec<(SyncedTree, bool)> {

@@ -101,7 +101,7 @@ impl SyncSession {
             return Err(FileError::InvalidInput(message));
         }
         let selection = Selection::Unignored { includes_editor_rules: true };
-        let state = Pass::open_state(vault, Command::Sync, &mapping, true).await?;
+        let state = Pass::open_state(vault, Command::Sync, &mapping, true, None).await?;
         let pass = Pass::start(vault, Command::Sync, mapping, state, selection, None).await?;
         pass.run_step(move |trees, _| {
             trees.report = SyncReport { skipped: std::mem::take(&mut trees.report.skipped), ..report };

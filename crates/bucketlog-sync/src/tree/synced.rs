@@ -6,7 +6,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_files::{Content, Timestamp, VaultPath};
-use bucketlog_proof::Digest;
+use bucketlog_proof::{BucketId, Digest};
 use bucketlog_vault_core::catalog::{ContentId, NodeSummary};
 use bucketlog_vault_core::record::EditId;
 
@@ -32,6 +32,17 @@ pub(super) struct Base {
     pub is_unconfirmed: bool,
     /// The local item's inode number and change time.
     pub local_identity: Option<(u64, Timestamp)>,
+    /// Set if the item belongs to another bucket, or to an earlier directory of a shared folder's path.
+    pub origin: Option<Box<BaseOrigin>>,
+}
+
+/// The bucket to which the item of a [`Base`] belongs.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct BaseOrigin {
+    /// The ID of a shared folder, or `None` for the vault.
+    pub share: Option<BucketId>,
+    /// The base's version there, or 0 if that is unknown.
+    pub version: u64,
 }
 
 /// The [`Base::version`] in an [`Update::OtherLogBase`] whose contents the user may have written.
@@ -41,6 +52,7 @@ pub(super) const OTHER_LOG_UPLOAD_VERSION: u64 = u64::MAX;
 const HAS_LOCAL_IDENTITY: u8 = 2;
 const IS_DOWNLOADED: u8 = 4;
 const IS_UNCONFIRMED: u8 = 8;
+const HAS_ORIGIN: u8 = 16;
 
 impl BorshSerialize for Base {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -55,13 +67,16 @@ impl BorshSerialize for Base {
             is_downloaded,
             is_unconfirmed,
             local_identity,
+            origin,
         } = self;
         let flags = u8::from(*is_inferred)
             | local_identity.map_or(0, |_| HAS_LOCAL_IDENTITY)
             | if *is_downloaded { IS_DOWNLOADED } else { 0 }
-            | if *is_unconfirmed { IS_UNCONFIRMED } else { 0 };
+            | if *is_unconfirmed { IS_UNCONFIRMED } else { 0 }
+            | if origin.is_some() { HAS_ORIGIN } else { 0 };
         (version, content_version, content_id, remote_mode, local_mode, local_modified, flags).serialize(writer)?;
-        local_identity.map_or(Ok(()), |identity| identity.serialize(writer))
+        local_identity.map_or(Ok(()), |identity| identity.serialize(writer))?;
+        origin.as_ref().map_or(Ok(()), |origin| origin.serialize(writer))
     }
 }
 
@@ -72,6 +87,7 @@ impl BorshDeserialize for Base {
         let flags = u8::deserialize_reader(reader)?;
         let local_identity =
             (flags & HAS_LOCAL_IDENTITY != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
+        let origin = (flags & HAS_ORIGIN != 0).then(|| BorshDeserialize::deserialize_reader(reader)).transpose()?;
         let is_inferred = flags & 1 != 0;
         Ok(Self {
             version,
@@ -84,6 +100,7 @@ impl BorshDeserialize for Base {
             is_downloaded: flags & IS_DOWNLOADED != 0,
             is_unconfirmed: flags & IS_UNCONFIRMED != 0,
             local_identity,
+            origin,
         })
     }
 }
@@ -114,6 +131,7 @@ impl Base {
             is_downloaded: false,
             is_unconfirmed: false,
             local_identity: None,
+            origin: None,
         }
     }
 }
@@ -287,6 +305,17 @@ impl SyncedTree {
     pub fn list_roots_above(&self, root: &VaultPath, version: u64) -> Vec<VaultPath> {
         let entries = walk_subtree(&self.first_unsynced_versions, root);
         entries.filter(|(_, first)| **first > version).map(|(path, _)| path.clone()).collect()
+    }
+
+    /// Lists the outermost subtrees at and below `root` that have never been compared.
+    pub fn list_unsynced_roots(&self, root: &VaultPath) -> Vec<VaultPath> {
+        if self.get_first_unsynced_version(root) == 0 {
+            return vec![root.clone()];
+        }
+        let entries = self.first_unsynced_versions.range(root.get_descendant_range());
+        let is_outermost =
+            |path: &VaultPath| path.parent().is_some_and(|parent| self.get_first_unsynced_version(&parent) > 0);
+        entries.filter(|(path, first)| **first == 0 && is_outermost(path)).map(|(path, _)| path.clone()).collect()
     }
 
     pub fn ignore_files(&self) -> &BTreeSet<Vec<u8>> {
