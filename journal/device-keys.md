@@ -48,18 +48,8 @@ wait for the ledger. Reads and writes do not.
 
 ## What a revoked device has added
 
-`--with-enrolled` must tell which device added a grant or a manager, although an import, a switch and a new shared folder copy both under another device's
-signature. [The bug](bugs/with-enrolled-misses-delegated-access.md) has the chosen design. These options were rejected on paper.
-
-| Option | Why not |
-|---|---|
-| Each policy names the granter of each key | The stolen device writes that field too, so primaries would have to check it against the previous policy, which an import's fence does not have. |
-| An imported policy keeps its original writer | It changes the policy's encoding, and misses the grants that a rollback or a switch takes from the replaced bucket. It would keep guests after that bucket is deleted. |
-| Remove every manager | A company's manager renews the bucket, so its removal can end the term. |
-| The ledger records the signer of each owner's delegation by digest | Delegations are free, so the rows have no bound. |
-
-Where the history is missing, the grant is revoked and printed, because a repeated `grant` undoes that. By reading, two cases remain. A replaced bucket keeps the
-device's manager. And after several switches between the same buckets, the search can continue in an earlier source than the last one.
+`--with-enrolled` must tell which device added a grant, a manager or another user's folder, although an import, a switch and a new shared folder copy them under another device's
+signature. [complete-revocation.md](complete-revocation.md) has the options.
 
 ## Wrong guesses
 

@@ -71,4 +71,3 @@ In a load run, 11 writers on 7 devices of 3 users ran `put -` in one folder duri
 ## Not built
 
 - A payer is not charged without its consent, so a company-paid folder takes a request. A ledger allowance for each user would remove that step.
-- Primaries do not know a member's devices, only the key that they share. Checking the ledger's device list for every member would close [two](bugs/revoked-device-uses-pending-invitation.md) [open bugs](bugs/stolen-device-replaces-delegate.md).

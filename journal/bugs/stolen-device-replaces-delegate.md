@@ -1,6 +1,6 @@
 # A member's stolen device keeps a shared folder after `devices revoke`
 
-Status: open. Rank 1.
+Status: fixed. Rank 1.
 
 **Found by** a review of the documented limits of a revocation.
 
@@ -10,10 +10,6 @@ revoked device still reads the folder. The member's other devices have no access
 **Cause.** A delegate may name any key as its replacement, because the primaries do not know the member's devices. They then refuse the other devices as they
 refuse a former member's, so the revoking device takes the share for ended.
 
-**Fix.** None yet. It needs the last option of [the related bug](revoked-device-uses-pending-invitation.md). A check that the new delegate is the ledger's group key
-is not enough: the device can replace the group key, make that the delegate, and replace it again without passing on the earlier secret. The current group key
-itself must be able to replace the delegate.
+**Fix.** The ledger sends a member's current group key to the folder's primaries, and that key may [claim the grant](../complete-revocation.md#folders-of-other-users) from any delegate.
 
-**Workaround.** Revoke a stolen device with `devices revoke NAME --use-phrase`, also as a repeat. Or the folder's owner repeats `share`.
-
-**Test.** [An expected failure](../../tests/known-bugs/1-access/stolen-device-replaces-delegate.py).
+**Test.** `devices::members::revocation_replaces_a_delegate_that_the_device_has_chosen_and_has_used_up`.

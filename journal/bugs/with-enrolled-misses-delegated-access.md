@@ -11,6 +11,6 @@ Status: fixed before a release. Rank 1.
 | A key that the device made a member's delegate stays. | The search skipped delegates. | It traces them, and removes the member. |
 | Nobody can replace the device's manager, not even the phrase. | The device signs the version `u32::MAX`. | A device may sign only the next version. |
 
-[device-keys.md](../device-keys.md#what-a-revoked-device-has-added) has the rejected options.
+[Recorded authors and appointments](../complete-revocation.md) have since replaced the first three fixes.
 
 **Tests.** `devices::delegated_access`, and the ledger's `device_cannot_use_up_the_delegation_versions`.

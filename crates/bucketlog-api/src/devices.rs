@@ -103,7 +103,7 @@ impl Session {
         let revoked = devices::revoke_device(client, keys, name, with_enrolled).await?;
         let granters = Vec::from_iter(revoked.iter().map(|device| device.key).filter(|_| with_enrolled));
         let (bucket, namespace) = (self.get_bucket(), self.get_namespace());
-        client.remove_managers_appointed_by(keys.signing_key(), bucket.id(), &granters).await?;
+        client.remove_managers_appointed_by(keys.signing_key(), &granters).await?;
         let (vault, shares) =
             tokio::join!(devices::finish_revocation(&bucket, &granters), namespace.finish_revocation(&granters));
         vault.and(shares)?;

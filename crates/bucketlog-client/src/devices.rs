@@ -1,25 +1,32 @@
 //! An owner's devices on the ledger, and their copy in a bucket's policy.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bucketlog_client_core::Target;
 use bucketlog_proof::devices::{DeviceOperation, DeviceSet, MAX_DEVICES, PolicyDevices};
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
-use bucketlog_proof::policy::{KeyAccess, Member};
 use bucketlog_proof::{Operation, Policy, PublicKey, SigningKey};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_runtime::time::{sleep, timeout};
 use futures::future::{self, join_all};
+use parking_lot::Mutex;
 
 use crate::optional_requests::{OPTIONAL_REQUEST_TIMEOUT, try_within};
-use crate::policy::{MAX_CHANGE_ATTEMPTS, wait_for_policy_lease};
+use crate::policy::wait_for_policy_lease;
 use crate::transaction::report_mismatch;
-use crate::{Bucket, Client, Error, InputError, Saved, UnavailableCause};
+use crate::{Bucket, Client, Error, Saved, UnavailableCause};
 
 const ACCESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a primary may refuse a new device. Its feed lags by seconds after a restart of the ledger.
 const ENROLLMENT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What the latest attempt of [`Bucket::finish_revocation`] has changed.
+#[derive(Default)]
+struct Outcome {
+    removed_keys: Vec<PublicKey>,
+    is_first_policy: bool,
+    has_members: bool,
+}
 
 impl Client {
     /// Returns `None` if `owner` has never had a device.
@@ -59,25 +66,21 @@ impl Client {
 }
 
 impl Bucket {
-    /// Replaces the access of the user `identity` and of all its devices. `None` revokes it, and needs no ledger.
-    pub async fn set_member_access(&self, identity: PublicKey, access: Option<KeyAccess>) -> Result<Saved, Error> {
-        let set_access = |mut policy: Policy, _| async move {
-            // The policy is read first, so a revocation that this misses finds the entry and replaces the delegate.
-            let delegate = if access.is_some() { self.client.get_member_key(identity).await? } else { identity };
-            policy.set_member_access(Member { identity, delegate, change_count: 0 }, access);
-            Ok(Some(policy))
-        };
-        Ok(self.change_policy(set_access).await?.expect("the change is unconditional"))
-    }
-
     /// Makes the policy name the owner's current group key, and the devices that have it. After a revocation, it returns
     /// once every write that starts uses a key that the revoked devices lack.
     ///
     /// A bucket without a policy entry gets one only after a revocation.
     pub async fn update_devices(&self) -> Result<(), Error> {
-        let is_first_policy = &AtomicBool::new(false);
+        self.finish_revocation(&[]).await.map(drop)
+    }
+
+    /// Like [`Self::update_devices`]. Unless `granters` is empty, the same policy entry removes each grant that one of
+    /// these revoked devices may have made. It returns their keys, and for a member the identity.
+    pub async fn finish_revocation(&self, granters: &[PublicKey]) -> Result<Vec<PublicKey>, Error> {
+        let owner = self.record().owner;
+        let outcome = &Mutex::new(Outcome::default());
         let copy_devices = |mut policy: Policy, version: u64| async move {
-            let Some(set) = self.client.get_device_set(self.record().owner).await? else { return Ok(None) };
+            let Some(set) = self.client.get_device_set(owner).await? else { return Ok(None) };
             let is_current = match policy.devices.as_deref() {
                 Some(PolicyDevices { version, group_key, keys }) => {
                     (set.revocation_version..=set.version).contains(version)
@@ -86,16 +89,33 @@ impl Bucket {
                 }
                 None => version == 0 && policy == Policy::default() && set.revocation_version == 0,
             };
-            is_first_policy.store(!is_current && version == 0, Ordering::Relaxed);
+            let (kept, removed): (Vec<_>, Vec<_>) = policy.list_grants().into_iter().partition(|grant| {
+                let authors = &grant.origin.authors;
+                granters.is_empty()
+                    || !authors.is_empty() && authors.iter().all(|key| set.is_unaffected(&owner, key, granters))
+            });
+            let is_changed = !is_current || !removed.is_empty();
+            policy.replace_grants(kept);
+            *outcome.lock() = Outcome {
+                removed_keys: removed.iter().map(|grant| grant.origin.key).collect(),
+                is_first_policy: is_changed && version == 0,
+                has_members: !policy.members.is_empty(),
+            };
             policy.devices = Some(set.to_policy_devices().into());
-            Ok((!is_current).then_some(policy))
+            Ok(is_changed.then_some(policy))
         };
         self.change_policy(copy_devices).await?;
+        let Outcome { removed_keys, is_first_policy, has_members } = std::mem::take(&mut *outcome.lock());
         // It removes no listed key, although a revoked device has the key that precedes it.
-        if is_first_policy.load(Ordering::Relaxed) {
+        if is_first_policy {
             wait_for_policy_lease().await;
         }
-        Ok(())
+        // A revoked device may have removed registrations.
+        if has_members {
+            let (policy, version) = self.fetch_policy().await?;
+            self.register_members(&policy, version).await?;
+        }
+        Ok(removed_keys)
     }
 
     /// Makes the policy list this handle's key, which is a device of the owner. Only a policy that lists no devices yet
@@ -116,26 +136,7 @@ impl Bucket {
         self.update_policy(|policy| keys.iter().for_each(|key| policy.set_access(*key, None))).await
     }
 
-    /// In another user's bucket, makes the current group key of `identity` its delegate. The handle's key is `identity`,
-    /// or the previous delegate. It returns once every write that starts uses a key that the previous one lacks.
-    pub async fn update_delegate(&self, identity: PublicKey) -> Result<(), Error> {
-        for _ in 0..MAX_CHANGE_ATTEMPTS {
-            let (policy, version) = self.fetch_current_policy().await?;
-            let delegate = self.client.get_member_key(identity).await?;
-            if policy.find_member(&identity).is_none_or(|member| member.delegate == delegate) {
-                return Ok(());
-            }
-            let policy = policy.replace_delegate(&self.key.public_key(), delegate);
-            let policy = policy.ok_or(InputError::DelegateNotReplaceable { bucket: self.id() })?;
-            if self.append_exact_policy(&policy, version).await?.is_some() {
-                wait_for_policy_lease().await;
-                return Ok(());
-            }
-        }
-        Err(UnavailableCause::PolicyContention { attempt_count: MAX_CHANGE_ATTEMPTS }.into())
-    }
-
-    /// Waits until no primary refuses this handle's key, which the ledger has just enrolled.
+    /// Waits until no primary refuses this handle's key, which the ledger has just made a device or a member's group key.
     pub async fn wait_for_enrollment(&self) {
         let wait_for_primary = async |provider| {
             // A request to one primary reports its refusal as a failure of that provider, and not as a final error.

@@ -48,11 +48,11 @@ mod epoch;
 mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
-mod grant_history;
 mod host;
 mod import_detection;
 mod lineage;
 mod market;
+mod members;
 mod migration;
 mod open;
 mod operations;

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use bucketlog_client_core::{Answer, Target, Task};
 use bucketlog_proof::fresh::hash_policy;
-use bucketlog_proof::policy::KeyAccess;
+use bucketlog_proof::policy::{GrantOrigin, KeyAccess};
 use bucketlog_proof::random::generate_bytes;
 use bucketlog_proof::{EntryKind, Policy, PublicKey, WriteId, encode};
 use bucketlog_protocol::api::Refusal;
 use futures::future;
 use futures::stream::{FuturesUnordered, StreamExt, TryStreamExt};
 
+use crate::optional_requests::{OPTIONAL_REQUEST_TIMEOUT, try_within};
 use crate::{Bucket, Error, InputError, Saved, UnavailableCause, VerificationCause, VerifiedHead};
 
 /// For how long after requesting a fresh policy a device may encrypt for its members. A revocation outlasts it.
@@ -28,7 +29,8 @@ impl Bucket {
         Ok(self.fetch_policy().await?.0)
     }
 
-    /// Replaces the policy. Only the owner and its devices may. It keeps [`Policy::devices`].
+    /// Replaces the policy. Only the owner and its devices may. It keeps [`Policy::devices`], and sets
+    /// [`Policy::origins`].
     pub async fn set_policy(&self, policy: &Policy) -> Result<Saved, Error> {
         self.update_policy(|current| *current = policy.clone()).await
     }
@@ -55,7 +57,13 @@ impl Bucket {
 
     /// Replaces the access of `key`, and keeps that of all others. `None` revokes it.
     pub async fn set_access(&self, key: PublicKey, access: Option<KeyAccess>) -> Result<Saved, Error> {
-        self.update_policy(|policy| policy.set_access(key, access)).await
+        let set_access = |policy: &mut Policy| {
+            policy.set_access(key, access);
+            if access.is_some() && policy.find_member(&key).is_none() {
+                policy.set_origin(GrantOrigin { key, authors: vec![self.key.public_key()], delegate_version: 0 });
+            }
+        };
+        self.update_policy(set_access).await
     }
 
     pub(crate) async fn update_policy(&self, update: impl Fn(&mut Policy)) -> Result<Saved, Error> {
@@ -67,21 +75,31 @@ impl Bucket {
         Ok(self.change_policy(change).await?.expect("the change is unconditional"))
     }
 
-    /// Appends what `change` returns for the current policy and its version, unless the bucket is replaced.
+    /// Appends what `change` returns for the current grants and their policy's version, unless the bucket is replaced.
+    ///
+    /// `change` gets neither a marker nor a hidden key, which a stolen device or an interrupted import may have left.
     pub(crate) async fn change_policy<Change: Future<Output = Result<Option<Policy>, Error>>>(
         &self,
         change: impl Fn(Policy, u64) -> Change,
     ) -> Result<Option<Saved>, Error> {
         for _ in 0..MAX_CHANGE_ATTEMPTS {
-            let (mut policy, version) = self.fetch_current_policy().await?;
+            let (current, version) = self.fetch_current_policy().await?;
             let owner = self.record().owner;
-            let is_inverted = policy.has_inverted_keys(&owner);
-            let members = Vec::from_iter(policy.list_recipients().filter(|key| policy.may_decrypt(&owner, key)));
-            // An interrupted import of format version 2 leaves its marker, under which vaults would invert the keys.
-            policy.successor.take_if(|_| !is_inverted);
-            let Some(mut policy) = change(policy, version).await? else { return Ok(None) };
+            let members = Vec::from_iter(current.list_recipients().filter(|key| !current.is_auditor(&owner, key)));
+            let previous =
+                Policy { devices: current.devices.clone(), ..current.extract_grants(&owner) }.to_consistent();
+            let Some(mut policy) = change(previous.clone(), version).await? else { return Ok(None) };
             policy.members.iter_mut().for_each(|member| member.change_count = 0);
+            match policy.has_inverted_keys(&owner) {
+                true => policy.origins.clear(),
+                false => policy.record_authors(&previous, self.key.public_key()),
+            }
             let Some(saved) = self.append_policy(&policy, version).await? else { continue };
+            if !(previous.members.is_empty() && policy.members.is_empty()) {
+                // It removes former members, and adds those of release 0.4. A revocation must not depend on the ledger.
+                let registration = Box::pin(self.register_members(&policy, version.saturating_add(1)));
+                try_within(OPTIONAL_REQUEST_TIMEOUT, registration).await;
+            }
             if members.iter().any(|key| !policy.may_decrypt(&owner, key)) {
                 wait_for_policy_lease().await;
             }

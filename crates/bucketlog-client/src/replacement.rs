@@ -13,7 +13,7 @@ use bucketlog_proof::market::{
     Agreement, Delegation, LineageRecord, MarketAction, Replacement, ReplacementState, ReplacementStep,
 };
 use bucketlog_proof::policy::Successor;
-use bucketlog_proof::{BucketId, Policy, PublicKey, SigningKey};
+use bucketlog_proof::{BucketId, Policy, SigningKey};
 
 use crate::import_detection::{is_unfinished_import, may_be_reused_target};
 use crate::lineage::Lineage;
@@ -241,19 +241,27 @@ impl Replacer {
         bucketlog_runtime::time::sleep(POLICY_LEASE).await;
         let read_source = async {
             let head = self.source.head().await?;
-            let grants = extract_grants(&self.source.fetch_policy_at(&head).await?.0, &self.source.record().owner);
+            let grants = self.source.fetch_policy_at(&head).await?.0.extract_grants(&self.source.record().owner);
             Ok(self.build_fenced_source(head.checkpoint.size, grants))
         };
         Ok(if may_have_majority { try_within(REPLACEMENT_TIMEOUT, read_source).await } else { None })
     }
 
-    /// Appends a fence with `grants` to `target`, and returns its sequence number.
+    /// Appends a fence with `grants` to `target`, and returns its sequence number. The target's primaries cannot check
+    /// the authors of `grants`, so this device becomes one of them.
     pub async fn fence_target(&self, target: &Bucket, target_index: u32, grants: &Policy) -> Result<u64, Error> {
+        let (mut copied, mut grants) = (grants.list_grants(), grants.clone());
+        copied.iter_mut().for_each(|grant| grant.add_author(target.key.public_key()));
+        grants.replace_grants(copied);
         for _ in 0..MAX_CHANGE_ATTEMPTS {
             // In this order, the entry cannot follow a revocation in a target that another device has committed.
             let (_, version) = target.fetch_policy().await?;
             self.check_generation().await?;
-            if let Some(saved) = target.append_policy(&build_fence(grants, target.id(), target_index), version).await? {
+            if !grants.members.is_empty() {
+                target.register_members(&grants, version).await?;
+            }
+            if let Some(saved) = target.append_policy(&build_fence(&grants, target.id(), target_index), version).await?
+            {
                 return Ok(saved.sequence);
             }
         }
@@ -262,6 +270,17 @@ impl Replacer {
 
     /// Gives `target` the source's manager. With `is_new`, it keeps one that its sign-up request has chosen.
     pub async fn copy_delegation(&self, target: &Bucket, is_new: bool) -> Result<(), Error> {
+        // A revocation may remove the source's manager while it is copied.
+        for _ in 0..MAX_CHANGE_ATTEMPTS {
+            if !self.update_delegation(target, is_new).await? {
+                return Ok(());
+            }
+        }
+        Err(self.report_conflict())
+    }
+
+    /// Returns false if `target` has the delegation that [`Self::copy_delegation`] selects.
+    async fn update_delegation(&self, target: &Bucket, is_new: bool) -> Result<bool, Error> {
         let client = &target.client;
         let (source_status, status) =
             futures::try_join!(client.get_bucket_status(self.source.id()), client.get_bucket_status(target.id()))?;
@@ -271,18 +290,19 @@ impl Replacer {
             Some(current) => requested.manager == current.manager && allows_no_more_operators(requested, current),
             None => source_status.summary.delegation_version == 0,
         };
-        if status.delegation == source_status.delegation
-            || is_new && status.delegation.as_deref().is_some_and(is_chosen)
-        {
-            return Ok(());
-        }
         // The owner may have revoked that manager in a bucket that an ambiguous lineage has discarded.
         let delegation = source_status.delegation.as_deref().filter(|_| !self.state.has_outdated_grants);
+        if [delegation, source_status.delegation.as_deref()].contains(&status.delegation.as_deref())
+            || is_new && status.delegation.as_deref().is_some_and(is_chosen)
+        {
+            return Ok(false);
+        }
         // In this order, the change cannot follow a revocation in a target that another device has committed.
         self.check_generation().await?;
         client
             .replace_delegation(&target.key, target.id(), status.summary.delegation_version, delegation.cloned())
-            .await
+            .await?;
+        Ok(true)
     }
 
     /// Makes the fenced `target` the current bucket, and removes its fence.
@@ -323,7 +343,7 @@ impl Replacer {
         let (policy, version) = self.source.fetch_policy().await?;
         let (state, agreement) = self.source.client.get_replacement_state(self.source.id()).await?;
         if version == fence_version && agreement.successor_index.is_none() && is_fence_expired(&state, &agreement) {
-            self.source.append_policy(&extract_grants(&policy, &self.source.record().owner), version).await?;
+            self.source.append_policy(&policy.extract_grants(&self.source.record().owner), version).await?;
         }
         Ok(())
     }
@@ -418,7 +438,7 @@ impl Replacer {
             if has_successor && !self.is_in_cycle() && !self.state.has_outdated_grants {
                 break;
             }
-            let grants = extract_grants(&policy, &self.source.record().owner);
+            let grants = policy.extract_grants(&self.source.record().owner);
             if let Some(saved) =
                 self.source.append_policy(&build_fence(&grants, id, self.source_index), version).await?
             {
@@ -433,7 +453,7 @@ impl Replacer {
 impl Bucket {
     /// Like [`Self::get_policy`], but returns the grants behind a fence in place of the fence.
     pub async fn get_grants(&self) -> Result<Policy, Error> {
-        Ok(extract_grants(&self.get_policy().await?, &self.record().owner))
+        Ok(self.get_policy().await?.extract_grants(&self.record().owner))
     }
 
     /// Removes the fence of the owner's current bucket if it has expired. It does nothing if another device is faster.
@@ -468,7 +488,7 @@ impl Bucket {
                 generation += 1;
             }
             if logged_index == Some(index) {
-                self.append_policy(&extract_grants(&policy, &owner), version).await?;
+                self.append_policy(&policy.extract_grants(&owner), version).await?;
             }
             self.client.execute_step(&self.key, index, generation, ReplacementStep::Finish).await
         };
@@ -498,23 +518,15 @@ impl Bucket {
     }
 }
 
-/// Returns the grants that `policy`, of a bucket of `owner`, has in force or behind a fence.
-pub(crate) fn extract_grants(policy: &Policy, owner: &PublicKey) -> Policy {
-    match policy.successor.as_deref() {
-        Some(successor) if BucketId::derive(owner, successor.bucket_index) == successor.replaced_bucket => {
-            Policy { successor: None, ..policy.to_inactive() }
-        }
-        _ if policy.has_inverted_keys(owner) => Policy::default(),
-        _ => Policy { successor: None, ..policy.clone() },
-    }
-}
-
 fn is_fence_expired(state: &ReplacementState, agreement: &Agreement) -> bool {
     state.fence_expiry_ms.is_none_or(|time_ms| time_ms <= agreement.time_ms)
 }
 
 fn build_fence(grants: &Policy, replaced_bucket: BucketId, bucket_index: u32) -> Policy {
-    Policy { successor: Some(Successor { replaced_bucket, bucket_index }.into()), ..grants.to_inactive() }
+    Policy {
+        successor: Some(Successor { replaced_bucket, bucket_index }.into()),
+        ..grants.to_consistent().to_inactive()
+    }
 }
 
 fn allows_no_more_operators(delegation: &Delegation, other: &Delegation) -> bool {

@@ -101,7 +101,8 @@ pub async fn enroll_device(
 }
 
 /// Revokes on the ledger the device that has `name`, or whose key starts with it, and returns the revoked devices. With
-/// `with_enrolled` they include those that it has paired, directly or through others, except for the caller.
+/// `with_enrolled` they include those that it has paired, directly or through others, except for the caller. A device
+/// counts as one of them if the ledger no longer lists an ancestor that may be.
 ///
 /// From then on they can neither pay nor move or delete a bucket, and honest primaries refuse them. They can decrypt what
 /// is written to a bucket until [`finish_revocation`] or [`update_bucket_keys`] has returned for it. A repeat returns the
@@ -125,14 +126,9 @@ pub async fn revoke_device(client: &Client, keys: &Keys, name: &str, with_enroll
     Err(report_contention())
 }
 
-/// Completes a revocation in the owner's `bucket`, and revokes and returns the keys that one of `granters` has granted.
+/// Completes a revocation in the owner's `bucket`, and revokes and returns the keys that one of `granters` may have granted.
 pub async fn finish_revocation(bucket: &Bucket, granters: &[PublicKey]) -> Result<Vec<PublicKey>> {
-    bucket.update_devices().await?;
-    let granted_keys = if granters.is_empty() { Vec::new() } else { bucket.list_keys_granted_by(granters).await? };
-    if !granted_keys.is_empty() {
-        bucket.revoke_keys(&granted_keys).await?;
-    }
-    Ok(granted_keys)
+    Ok(bucket.finish_revocation(granters).await?)
 }
 
 /// Completes a revocation in `bucket`, which belongs to the owner of `keys` or has that owner as a member. Once it has
@@ -141,14 +137,28 @@ pub async fn update_bucket_keys(client: &Client, keys: &Keys, bucket: BucketId) 
     let (handle, identity) = (client.open_bucket(bucket, keys.signing_key()).await?, keys.owner_key());
     if handle.record().owner == identity {
         return Ok(handle.update_devices().await?);
+    }
+    let is_refused =
+        |result: &Result<(), Error>| matches!(result, Err(Error::Refused { refusal: Refusal::Unauthorized, .. }));
+    let group = load_group(client, keys).await?;
+    let is_registered =
+        client.list_registered_members(bucket).await?.is_some_and(|members| members.contains(&identity));
+    if let Some(key) = group.list_signing_keys().next().filter(|_| is_registered) {
+        let claimant = client.open_bucket(bucket, &key).await?;
+        let mut result = claimant.update_delegate(identity).await;
+        if is_refused(&result) {
+            claimant.wait_for_enrollment().await;
+            result = claimant.update_delegate(identity).await;
+        }
+        return Ok(result?);
     } else if !keys.is_device() {
         return Ok(handle.update_delegate(identity).await?);
     }
-    // The policy names one of the group keys, and only that one can read it.
+    // The primaries know only the group key that the policy names.
     let mut result = Ok(());
-    for key in load_group(client, keys).await?.list_signing_keys() {
+    for key in group.list_signing_keys() {
         result = client.open_bucket(bucket, &key).await?.update_delegate(identity).await;
-        if !matches!(result, Err(Error::Refused { refusal: Refusal::Unauthorized, .. })) {
+        if !is_refused(&result) {
             break;
         }
     }
@@ -157,13 +167,7 @@ pub async fn update_bucket_keys(client: &Client, keys: &Keys, bucket: BucketId) 
 
 /// Returns the keys with which this user signs and decrypts in other users' buckets. A revocation outdates them.
 pub async fn load_member_keys(client: &Client, keys: &Keys) -> Result<Keys> {
-    let group = match keys.is_device() {
-        true => load_group(client, keys).await?,
-        false => {
-            client.get_device_set(keys.owner_key()).await?.and_then(|set| keys.open_group(&set)).unwrap_or_default()
-        }
-    };
-    Ok(keys.to_member_keys(Some(group)))
+    Ok(keys.to_member_keys(Some(load_group(client, keys).await?)))
 }
 
 /// Enrolls the device of `consent`, and returns what it needs to use the owner's bucket `bucket_index`.
@@ -221,9 +225,10 @@ async fn add_device(
     Err(report_contention())
 }
 
-async fn load_group(client: &Client, keys: &Keys) -> Result<GroupSecrets> {
-    let set = client.get_device_set(keys.owner_key()).await?;
-    set.and_then(|set| keys.open_group(&set)).ok_or(FileError::DeviceRevoked)
+/// The recovery phrase has no group secret until its first device.
+pub(crate) async fn load_group(client: &Client, keys: &Keys) -> Result<GroupSecrets> {
+    let group = client.get_device_set(keys.owner_key()).await?.and_then(|set| keys.open_group(&set));
+    group.or_else(|| (!keys.is_device()).then(Default::default)).ok_or(FileError::DeviceRevoked)
 }
 
 /// Returns the keys of the bucket's files. If the bucket has a policy, it first makes that name the group key, so that
@@ -293,18 +298,31 @@ fn select_revoked_devices(
     };
     let report_error = |reason: &str| Err(FileError::InvalidInput(format!("{name:?} {reason}")));
     let (revoked, current): (Vec<_>, Vec<_>) = devices.iter().filter(is_named).partition(|device| device.is_revoked);
-    let mut keys = match (&current[..], revoked.last()) {
+    let report_ambiguity = || {
+        let keys = Vec::from_iter(current.iter().chain(&revoked).map(|device| device.key.to_string()));
+        report_error(&format!("matches several devices; pass the key of one: {}", keys.join(", ")))
+    };
+    let named = match (&current[..], revoked.last()) {
         ([device], _) if device.key == *own_key => {
             return report_error("is this device; revoke it on another one, or with the recovery phrase");
         }
-        ([device], _) | ([], Some(device)) => vec![device.key],
+        ([device], _) | ([], Some(device)) => *device,
         ([], None) => return report_error("is not the name of a device; `bucketlog devices` lists them"),
-        _ => return report_error("matches several devices; pass the full key of one"),
+        _ => return report_ambiguity(),
     };
+    let find_device = |key: PublicKey| devices.iter().find(|device| device.key == key);
+    // A stolen device can give its name to a descendant, and then revoke itself.
+    let ancestors = std::iter::successors(Some(named), |device| find_device(device.enrolled_by?));
+    if with_enrolled && ancestors.skip(1).take(devices.len()).any(|device| is_named(&device)) {
+        return report_ambiguity();
+    }
+    let mut keys = vec![named.key];
     let is_enrolled = |device: &&DeviceInfo, keys: &[PublicKey]| {
+        let may_descend =
+            |parent| find_device(parent).is_none() && device.enrollment_time_ms >= named.enrollment_time_ms;
         device.key != *own_key
             && !keys.contains(&device.key)
-            && device.enrolled_by.is_some_and(|key| keys.contains(&key))
+            && device.enrolled_by.is_some_and(|parent| keys.contains(&parent) || may_descend(parent))
     };
     while let Some(device) = devices.iter().find(|device| with_enrolled && is_enrolled(device, &keys)) {
         keys.push(device.key);
@@ -316,4 +334,42 @@ fn select_revoked_devices(
 fn report_contention() -> FileError {
     let reason = format!("other devices changed the owner's devices in each of {MAX_CHANGE_ATTEMPTS} attempts");
     Error::Unavailable(UnavailableCause::Application(Source::new(reason))).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each device is a number, which is also its time of enrollment, its name, its parent's number, and whether it is revoked.
+    fn select_numbers(devices: &[(u8, &str, Option<u8>, bool)], name: &str) -> Result<Vec<u8>> {
+        let to_device = |&(number, name, parent, is_revoked): &(u8, &str, Option<u8>, bool)| DeviceInfo {
+            name: name.parse().unwrap(),
+            key: PublicKey([number; 32]),
+            enrolled_by: parent.map(|parent| PublicKey([parent; 32])),
+            enrollment_time_ms: number.into(),
+            is_revoked,
+        };
+        let selected =
+            select_revoked_devices(devices.iter().map(to_device).collect(), &PublicKey([0; 32]), name, true)?;
+        Ok(selected.iter().map(|device| device.key.0[0]).collect())
+    }
+
+    #[test]
+    fn later_device_with_an_unlisted_ancestor_counts_as_a_descendant() {
+        let devices = [
+            (2, "earlier", Some(1), false),
+            (3, "laptop", None, false),
+            (5, "later", Some(4), true),
+            (6, "phone", Some(5), false),
+            (7, "tablet", Some(2), false),
+        ];
+        assert_eq!(select_numbers(&devices, "laptop").unwrap(), [3, 5, 6]);
+    }
+
+    #[test]
+    fn name_that_a_revoked_ancestor_also_has_is_ambiguous() {
+        let devices = [(1, "laptop", None, true), (2, "phone", Some(1), false), (3, "laptop", Some(1), false)];
+        assert!(select_numbers(&devices, "laptop").unwrap_err().to_string().contains(&PublicKey([1; 32]).to_string()));
+        assert_eq!(select_numbers(&devices, "01010101").unwrap(), [1, 2, 3]);
+    }
 }

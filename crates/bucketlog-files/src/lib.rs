@@ -58,7 +58,7 @@ pub use garbage::{GarbageOptions, GarbageReport};
 #[cfg(not(target_family = "wasm"))]
 pub use import::import_files;
 pub use log::{EntryLog, LogHead};
-pub use namespace::{Member, Mount, Namespace, OwnShare, Partial, ShareStatus, derive_bucket_access};
+pub use namespace::{Member, Mount, Namespace, OwnShare, Partial, ShareRevocation, ShareStatus, derive_bucket_access};
 pub use options::VaultOptions;
 pub use path::VaultPath;
 pub use record::{Content, EditId, Node, Timestamp};

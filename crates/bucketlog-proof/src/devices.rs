@@ -1,11 +1,18 @@
 //! The keys that act for an owner, whose own secret stays in the recovery phrase. See `docs/reference/access.md`.
 
+mod members;
+
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub use self::members::{MAX_MEMBER_BUCKETS, MAX_MEMBERS, MemberKey, MemberRegistration};
 use crate::encoding::hash_tagged;
 use crate::error::check_limit;
-use crate::{BucketId, Digest, NetworkId, Policy, PublicKey, Signature, SignedDigest, SigningKey, VerifyError};
+use crate::{
+    BucketId, Digest, Entry, EntryKind, NetworkId, Policy, PublicKey, Signature, SignedDigest, SigningKey, VerifyError,
+};
 
 /// The most current devices of one owner, and the most revoked ones that its [`DeviceSet`] lists.
 pub const MAX_DEVICES: usize = 128;
@@ -22,6 +29,8 @@ pub const PAIRING_TIMEOUT_MS: u64 = 10 * 60_000;
 /// The longest encrypted name or sealed secret.
 const MAX_SECRET_BYTES: usize = 256;
 const MAX_EARLIER_SECRETS_BYTES: usize = 4096;
+/// Starts a version 2 encoding of [`DeviceKeys`]. Version 1 starts with its `version`, which is never this high.
+const KEYS_VERSION_2_PREFIX: [u8; 4] = [2, 0xff, 0xff, 0xff];
 
 /// An owner's devices, as the ledger stores them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -66,6 +75,9 @@ pub enum DeviceOperation {
     Enroll(Box<Enrollment>),
     Revoke(Box<Revocation>),
     PostMessage(PairingMessage),
+    RegisterMembers(MemberRegistration),
+    /// States that the sender has accepted the shared folder that has this first bucket.
+    RecordAcceptance(BucketId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -107,17 +119,25 @@ pub struct PairingMessage {
     pub bytes: Vec<u8>,
 }
 
-/// What a bucket's primaries know of its owner's devices.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+/// What a bucket's primaries know of the devices of its owner and of its members.
+///
+/// It has one encoding: that of the earliest version that has all of its fields.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DeviceKeys {
     pub version: u32,
     pub keys: Vec<PublicKey>,
     /// The keys that the latest revocations have removed, each with the version that its revocation produced.
     pub revoked_keys: Vec<(PublicKey, u32)>,
+    /// The owner's group key, once a revocation has replaced the first one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group_key: Option<PublicKey>,
+    /// The group key of each registered member that has devices, after a few of the keys that these have replaced.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub member_keys: Vec<MemberKey>,
 }
 
-/// The ledger sends one to a bucket's primaries at its creation, in each new epoch, and after each change of the devices.
+/// The ledger sends one to a bucket's primaries at its creation, in each new epoch, and after each change of its keys.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DeviceRecord {
@@ -158,6 +178,13 @@ impl DeviceSet {
         self.devices.iter().find(|device| device.key == *key)
     }
 
+    /// Returns true if `key`, which has acted for `owner`, is known not to be one of the revoked devices `revoked_keys`
+    /// or their descendants. The set no longer lists the ancestry of a device that was revoked long ago.
+    pub fn is_unaffected(&self, owner: &PublicKey, key: &PublicKey, revoked_keys: &[PublicKey]) -> bool {
+        let is_listed = self.devices.iter().chain(&self.revoked_devices).any(|device| device.key == *key);
+        key == owner || is_listed && !revoked_keys.contains(key)
+    }
+
     pub fn to_policy_devices(&self) -> PolicyDevices {
         let keys = self.devices.iter().map(|device| device.key).collect();
         PolicyDevices { version: self.version, group_key: self.group.key, keys }
@@ -188,6 +215,10 @@ impl DeviceOperation {
                 check_limit("pairing step", usize::from(*step), 2)?;
                 let max_length = if *step == 2 { MAX_PAIRING_BYTES } else { 2 * MAX_SECRET_BYTES };
                 check_limit("pairing message length", bytes.len(), max_length)
+            }
+            Self::RecordAcceptance(_) => Ok(()),
+            Self::RegisterMembers(registration) => {
+                check_limit("member count", registration.identities.len(), MAX_MEMBERS)
             }
         }
     }
@@ -221,6 +252,53 @@ impl DeviceKeys {
         };
         self.is_current(policy, key)
             || self.revoked_keys.iter().any(|(revoked, version)| revoked == key && !is_logged(*version))
+    }
+}
+
+impl Policy {
+    /// Returns true if `entry` is a policy that revokes: it has fewer granted keys than this one, or it has no more and is
+    /// the first to name `group_key`, the [`DeviceKeys::group_key`].
+    ///
+    /// A bucket over its limits accepts it. No device can predict that key, and only few such entries can follow each other.
+    pub fn is_revocation(&self, group_key: Option<PublicKey>, Entry { header, blob }: &Entry) -> bool {
+        let next = (header.kind == EntryKind::Policy).then(|| Self::from_blob(blob).ok()).flatten();
+        let count_keys = |policy: &Self| policy.writers.len() + policy.readers.len();
+        let has_group_key =
+            |policy: &Self| policy.devices.as_ref().is_some_and(|devices| Some(devices.group_key) == group_key);
+        next.is_some_and(|next| match (has_group_key(self), has_group_key(&next)) {
+            (false, true) => count_keys(&next) <= count_keys(self),
+            (true, false) => false,
+            _ => count_keys(&next) < count_keys(self),
+        })
+    }
+}
+
+impl BorshSerialize for DeviceKeys {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { version, keys, revoked_keys, group_key, member_keys } = self;
+        if group_key.is_none() && member_keys.is_empty() {
+            BorshSerialize::serialize(&(version, keys, revoked_keys), writer)
+        } else {
+            let fields = (KEYS_VERSION_2_PREFIX, version, keys, revoked_keys, group_key, member_keys);
+            BorshSerialize::serialize(&fields, writer)
+        }
+    }
+}
+
+impl BorshDeserialize for DeviceKeys {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let prefix = <[u8; 4]>::deserialize_reader(reader)?;
+        if prefix != KEYS_VERSION_2_PREFIX {
+            let (keys, revoked_keys) = BorshDeserialize::deserialize_reader(reader)?;
+            return Ok(Self { version: u32::from_le_bytes(prefix), keys, revoked_keys, ..Self::default() });
+        }
+        let (version, keys, revoked_keys, group_key, member_keys) = BorshDeserialize::deserialize_reader(reader)?;
+        let decoded = Self { version, keys, revoked_keys, group_key, member_keys };
+        if decoded.group_key.is_none() && decoded.member_keys.is_empty() {
+            let reason = "device keys must have the encoding of the earliest version that has all of their fields";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+        }
+        Ok(decoded)
     }
 }
 

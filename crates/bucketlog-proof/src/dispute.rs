@@ -204,7 +204,9 @@ pub fn is_revoked_by(entry: &EntryHeader, is_owner: bool, policy: &Entry) -> boo
         let is_member_policy = entry.kind == EntryKind::Policy && policy.find_member(&entry.writer).is_some();
         !policy.may_append(owner, entry) && !is_member_policy
     };
-    let is_outdated = *entry != policy.header && entry.is_outdated_policy(policy.header.get_policy_version());
+    // A policy without a version outdates none, but can invalidate one whose validity depends on its predecessor.
+    let version = Some(policy.header.get_policy_version()).filter(|version| *version > 0).unwrap_or(u64::MAX);
+    let is_outdated = *entry != policy.header && entry.is_outdated_policy(version);
     policy.header.kind == EntryKind::Policy && (is_outdated || Policy::from_blob(&policy.blob).is_ok_and(is_excluded))
 }
 

@@ -1,10 +1,13 @@
 //! Who may write and read a bucket.
 
+mod authors;
+
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::devices::{MAX_DEVICES, PolicyDevices};
+pub use self::authors::{Grant, GrantOrigin, MAX_GRANT_AUTHORS};
+use crate::devices::{MAX_DEVICES, MAX_MEMBERS, MemberKey, PolicyDevices};
 use crate::error::check_limit;
 use crate::limits::MAX_POLICY_KEYS;
 use crate::{BucketId, Entry, EntryHeader, EntryKind, PublicKey, VerifyError, decode};
@@ -12,6 +15,7 @@ use crate::{BucketId, Entry, EntryHeader, EntryKind, PublicKey, VerifyError, dec
 /// Starts a version 2 encoding. Version 1 starts with the number of writers, which is never this high.
 const VERSION_2_PREFIX: [u8; 4] = [2, 0xff, 0xff, 0xff];
 const VERSION_3_PREFIX: [u8; 4] = [3, 0xff, 0xff, 0xff];
+const VERSION_4_PREFIX: [u8; 4] = [4, 0xff, 0xff, 0xff];
 
 /// Marks the result of [`Policy::to_inactive`]. No bucket has this ID.
 const INACTIVE_MARKER: Successor = Successor { replaced_bucket: BucketId([0; 32]), bucket_index: 0 };
@@ -40,6 +44,8 @@ pub struct Policy {
     pub devices: Option<Box<PolicyDevices>>,
     /// The granted users that have devices.
     pub members: Vec<Member>,
+    /// Who has made each grant. The SDK sets them.
+    pub origins: Vec<GrantOrigin>,
 }
 
 /// Two keys of one user, which have the same access. Either may replace `delegate` with a policy that changes nothing else.
@@ -80,35 +86,56 @@ impl Policy {
         let policy: Self = decode(blob)?;
         check_limit("policy key count", policy.writers.len() + policy.readers.len(), MAX_POLICY_KEYS)?;
         check_limit("policy deleter count", policy.deleters.len(), MAX_POLICY_KEYS)?;
-        check_limit("policy member count", policy.members.len(), MAX_POLICY_KEYS / 2)?;
+        check_limit("policy member count", policy.members.len(), MAX_MEMBERS)?;
+        check_limit("policy origin count", policy.origins.len(), MAX_POLICY_KEYS)?;
+        for origin in &policy.origins {
+            check_limit("author count of a grant", origin.authors.len(), MAX_GRANT_AUTHORS)?;
+        }
         check_limit("policy device count", policy.devices.as_ref().map_or(0, |item| item.keys.len()), MAX_DEVICES)?;
         Ok(policy)
     }
 
-    /// Replaces the access of `key`, and of the other key of its [`Member`]. `None` revokes it.
+    /// Replaces the access of `key`, and of its delegate if it is a member's identity. `None` revokes it, and the whole
+    /// member if it is a delegate.
+    ///
+    /// A member chooses its delegate without that key's consent, so a grant to a delegate separates it from the member.
     pub fn set_access(&mut self, key: PublicKey, access: Option<KeyAccess>) {
         match self.find_member(&key) {
-            Some(member) => self.set_member_access(member, access),
-            None => self.set_key_access(key, access),
+            Some(member) if member.identity == key || access.is_none() => self.set_member_access(member, access),
+            _ => {
+                self.detach_delegate(&key);
+                self.set_key_access(key, access);
+            }
         }
     }
 
-    /// Replaces the delegate and the access of `member.identity`. `None` revokes both keys.
+    /// Replaces the delegate and the access of `member.identity`. `None` revokes both keys. Another member that has either
+    /// key as its delegate loses that.
     pub fn set_member_access(&mut self, member: Member, access: Option<KeyAccess>) {
         if let Some(index) = self.members.iter().position(|listed| listed.identity == member.identity) {
             let previous = self.members.remove(index);
-            self.set_key_access(previous.delegate, None);
+            if previous.delegate != member.identity {
+                self.set_key_access(previous.delegate, None);
+            }
         }
+        self.detach_delegate(&member.identity);
         self.set_key_access(member.identity, access);
         if access.is_some() {
+            self.detach_delegate(&member.delegate);
             self.set_key_access(member.delegate, access);
             self.members.push(member);
         }
     }
 
-    /// Returns the member that has `key` as its identity or as its delegate.
+    /// Returns the member that has `key` as its identity, or else as its delegate.
     pub fn find_member(&self, key: &PublicKey) -> Option<Member> {
-        self.members.iter().copied().find(|member| member.identity == *key || member.delegate == *key)
+        let members = || self.members.iter().copied();
+        members().find(|member| member.identity == *key).or_else(|| members().find(|member| member.delegate == *key))
+    }
+
+    /// Returns true if `key` has access other than as a member's delegate.
+    pub fn has_own_grant(&self, key: &PublicKey) -> bool {
+        self.get_access(key).is_some() && self.find_member(key).is_none_or(|member| member.identity == *key)
     }
 
     /// Returns the access that this policy grants to `key`.
@@ -131,6 +158,21 @@ impl Policy {
         (self.get_access(&delegate).is_none() && self.find_member(&delegate).is_none()).then(|| {
             let mut policy = self.clone();
             policy.set_member_access(Member { identity, delegate, change_count: change_count + 1 }, Some(access));
+            policy
+        })
+    }
+
+    /// Returns the only policy with which `key`, if the ledger confirms it, may make itself its member's delegate.
+    ///
+    /// It has no limit of its own, because each claim needs a revocation on the ledger or follows a replacement.
+    pub fn claim_delegate(&self, &MemberKey { identity, group_key, version }: &MemberKey) -> Option<Self> {
+        let member = self.find_member(&identity).filter(|member| member.identity == identity)?;
+        let (access, origin) = (self.get_access(&identity)?, self.get_origin(&identity));
+        let is_new = member.delegate != group_key && origin.delegate_version <= version;
+        (is_new && self.successor.is_none() && !self.has_own_grant(&group_key)).then(|| {
+            let mut policy = self.clone();
+            policy.set_member_access(Member { delegate: group_key, ..member }, Some(access));
+            policy.set_origin(GrantOrigin { delegate_version: version, ..origin });
             policy
         })
     }
@@ -162,7 +204,14 @@ impl Policy {
         self.writers.iter().chain(&self.readers).chain(devices).copied()
     }
 
+    fn detach_delegate(&mut self, key: &PublicKey) {
+        for member in self.members.iter_mut().filter(|member| member.delegate == *key) {
+            member.delegate = member.identity;
+        }
+    }
+
     fn set_key_access(&mut self, key: PublicKey, access: Option<KeyAccess>) {
+        self.origins.retain(|origin| origin.key != key || access.is_some());
         for keys in [&mut self.writers, &mut self.readers, &mut self.deleters] {
             keys.retain(|listed| *listed != key);
         }
@@ -188,8 +237,9 @@ impl Policy {
     }
 
     /// Like [`Self::to_inactive`], but primaries refuse the inverted keys too, unless the limit of deleters is reached.
+    /// It has no origins, which the importing device could not justify.
     pub fn to_imported(&self) -> Self {
-        let mut policy = self.to_inactive();
+        let mut policy = Self { origins: Vec::new(), ..self.to_inactive() };
         let is_marked = !self.has_same_grants(&Self::default()) && policy.deleters.len() < MAX_POLICY_KEYS;
         policy.deleters.extend(is_marked.then_some(IMPORT_MARKER));
         policy
@@ -209,6 +259,17 @@ impl Policy {
         })
     }
 
+    /// Returns the grants that this policy, of a bucket of `owner`, has in force or behind a fence, and its devices.
+    pub fn extract_grants(&self, owner: &PublicKey) -> Self {
+        match self.successor.as_deref() {
+            Some(successor) if BucketId::derive(owner, successor.bucket_index) == successor.replaced_bucket => {
+                self.invert_keys()
+            }
+            _ if self.has_inverted_keys(owner) => Self::default(),
+            _ => Self { successor: None, ..self.clone() },
+        }
+    }
+
     /// Returns true if both policies give the same keys the same access.
     pub fn has_same_grants(&self, other: &Self) -> bool {
         (&self.writers, &self.readers, &self.deleters) == (&other.writers, &other.readers, &other.deleters)
@@ -226,6 +287,7 @@ impl Policy {
             successor: None,
             devices: self.devices.clone(),
             members: self.members.clone(),
+            origins: self.origins.clone(),
         }
     }
 
@@ -267,8 +329,10 @@ impl Policy {
 
 impl BorshSerialize for Policy {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { writers, readers, deleters, successor, devices, members } = self;
-        if devices.is_some() || !members.is_empty() {
+        let Self { writers, readers, deleters, successor, devices, members, origins } = self;
+        if !origins.is_empty() {
+            (VERSION_4_PREFIX, writers, readers, deleters, successor, devices, members, origins).serialize(writer)
+        } else if devices.is_some() || !members.is_empty() {
             (VERSION_3_PREFIX, writers, readers, deleters, successor, devices, members).serialize(writer)
         } else if deleters.is_empty() && successor.is_none() {
             (writers, readers).serialize(writer)
@@ -281,16 +345,20 @@ impl BorshSerialize for Policy {
 impl BorshDeserialize for Policy {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let prefix = <[u8; 4]>::deserialize_reader(reader)?;
-        if prefix != VERSION_2_PREFIX && prefix != VERSION_3_PREFIX {
+        if ![VERSION_2_PREFIX, VERSION_3_PREFIX, VERSION_4_PREFIX].contains(&prefix) {
             let (writers, readers) = BorshDeserialize::deserialize_reader(&mut prefix.as_slice().chain(reader))?;
             return Ok(Self { writers, readers, ..Self::default() });
         }
         let (writers, readers, deleters, successor) = BorshDeserialize::deserialize_reader(reader)?;
         let mut policy = Self { writers, readers, deleters, successor, ..Self::default() };
         let mut has_earlier_encoding = policy.deleters.is_empty() && policy.successor.is_none();
-        if prefix == VERSION_3_PREFIX {
+        if prefix != VERSION_2_PREFIX {
             (policy.devices, policy.members) = BorshDeserialize::deserialize_reader(reader)?;
             has_earlier_encoding = policy.devices.is_none() && policy.members.is_empty();
+        }
+        if prefix == VERSION_4_PREFIX {
+            policy.origins = BorshDeserialize::deserialize_reader(reader)?;
+            has_earlier_encoding = policy.origins.is_empty();
         }
         if has_earlier_encoding {
             let reason = "a policy must have the encoding of the earliest version that has all of its fields";

@@ -93,6 +93,17 @@ impl BucketInfo {
         self.devices.as_ref().is_some_and(|devices| devices.revoked_keys.iter().any(|(revoked, _)| revoked == key))
     }
 
+    /// Returns true if `key` may read as a granted key, or as the current group key of a member.
+    pub fn has_read_grant(&self, key: &PublicKey) -> bool {
+        self.policy.may_read(&self.record.owner, key) && !self.is_outdated_member_key(key)
+            || self.devices.as_ref().is_some_and(|devices| devices.is_member_key(&self.policy, key))
+    }
+
+    /// See [`DeviceKeys::is_outdated_member_key`].
+    pub fn is_outdated_member_key(&self, key: &PublicKey) -> bool {
+        self.devices.as_ref().is_some_and(|devices| devices.is_outdated_member_key(&self.policy, key))
+    }
+
     /// Returns true if the policy lets the header's writer append it, other than as a change of its delegate.
     pub fn may_append(&self, header: &EntryHeader) -> bool {
         let owner = if self.is_owner_writer(&header.writer) { &header.writer } else { &self.record.owner };

@@ -19,7 +19,6 @@ use super::{Archive, DamagedEntry, run_blocking};
 use crate::import_detection::{
     REMAINING_COUNT_BYTES, get_remaining_count, is_device_write, is_import_of_granted_entry,
 };
-use crate::replacement::extract_grants;
 use crate::{Bucket, EntryStream, Error, InputError, LogEntry, Refusal, UnavailableCause};
 
 /// The first bytes of that ID, which all imports of one archive share, including those of earlier releases.
@@ -334,7 +333,7 @@ fn convert_entry(mut entry: LogEntry, owner: &PublicKey) -> LogEntry {
     if entry.header.kind == EntryKind::Policy
         && let Ok(policy) = Policy::from_blob(&entry.blob)
     {
-        entry.blob = encode(&extract_grants(&policy.to_original(), owner).to_imported()).into();
+        entry.blob = encode(&policy.to_original().extract_grants(owner).to_imported()).into();
     }
     entry
 }

@@ -3,12 +3,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bucketlog_proof::market::{Delegation, DelegationRequest, ManagementOperation, MarketAnswer, MarketQuery};
+use bucketlog_proof::bucket_index::get_first_index;
+use bucketlog_proof::market::{
+    Appointment, Delegation, DelegationRequest, ManagementOperation, MarketAnswer, MarketQuery,
+};
 use bucketlog_proof::{BucketId, Credits, Operation, PublicKey, SigningKey};
 use bucketlog_runtime::time::{sleep, timeout};
 
+use crate::policy::MAX_CHANGE_ATTEMPTS;
 use crate::transaction::report_mismatch;
-use crate::{Client, Error};
+use crate::{BucketStatus, Client, Error, UnavailableCause};
 
 /// How long a deletion waits for the whole refund. Without two primaries' reports, it arrives 10 minutes later.
 const REFUND_TIMEOUT: Duration = Duration::from_secs(5);
@@ -37,36 +41,58 @@ impl Client {
         self.replace_delegation(owner, bucket, version, delegation).await
     }
 
-    /// Removes the manager of `owner`'s current bucket `vault` if one of the revoked `devices` has appointed it, and
-    /// returns the removed managers. A shared folder copies the vault's delegation, so it loses any other one.
+    /// Removes each manager of `owner`'s buckets that one of the revoked `devices` may have appointed, and returns them.
+    ///
+    /// A device of release 0.4 may have appointed any manager that has no recorded appointment, except for the account that
+    /// created the owner's first bucket.
     pub async fn remove_managers_appointed_by(
         &self,
         owner: &SigningKey,
-        vault: BucketId,
         devices: &[PublicKey],
     ) -> Result<Vec<PublicKey>, Error> {
-        if devices.is_empty() {
-            return Ok(Vec::new());
-        }
-        // In this order, a concurrent `set_delegation` outdates each removal.
-        let (identity, mut statuses) = (owner.account_key(), Vec::new());
-        for index in self.list_share_indexes(&identity).await? {
-            statuses.push(self.get_bucket_status(BucketId::derive(&identity, index)).await?);
-        }
-        let status = self.get_bucket_status(vault).await?;
-        let MarketAnswer::Appointer(appointer) = self.ledger().query_market(&MarketQuery::Appointer(vault)).await?
+        let identity = owner.account_key();
+        let set = if devices.is_empty() { None } else { self.get_device_set(identity).await? };
+        let Some(set) = set else { return Ok(Vec::new()) };
+        let mut managers = BTreeSet::new();
+        let first_payer = self.get_agreement(BucketId::derive(&identity, 0)).await?.payer;
+        let MarketAnswer::Appointments(appointments) =
+            self.ledger().query_market(&MarketQuery::Appointments(identity)).await?
         else {
             return Err(report_mismatch());
         };
-        let kept = status.delegation.clone().filter(|_| appointer.is_none_or(|key| !devices.contains(&key)));
-        let mut managers = BTreeSet::new();
-        for status in statuses.into_iter().chain([status]).filter(|status| status.delegation != kept) {
-            let Some(delegation) = status.delegation else { continue };
-            self.replace_delegation(owner, status.summary.record.bucket, status.summary.delegation_version, None)
-                .await?;
-            managers.insert(delegation.manager);
+        let (kept, revoked): (Vec<Appointment>, Vec<_>) = appointments
+            .into_iter()
+            .partition(|appointment| set.is_unaffected(&identity, &appointment.signer, devices));
+        let is_listed = |appointments: &[Appointment], manager| appointments.iter().any(|item| item.manager == manager);
+        let is_removed = |manager| {
+            is_listed(&revoked, Some(manager))
+                || is_listed(&revoked, None) && manager != first_payer && !is_listed(&kept, Some(manager))
+        };
+        // A concurrent import or share may copy a delegation before its removal, so the last pass finds none.
+        for _ in 0..MAX_CHANGE_ATTEMPTS {
+            let mut is_changed = false;
+            for BucketStatus { summary, delegation, .. } in self.list_owned_statuses(&identity).await? {
+                let manager = delegation.map(|delegation| delegation.manager).filter(|manager| is_removed(*manager));
+                let Some(manager) = manager.filter(|_| !summary.agreement.is_closed) else { continue };
+                self.replace_delegation(owner, summary.record.bucket, summary.delegation_version, None).await?;
+                managers.insert(manager);
+                is_changed = true;
+            }
+            if !is_changed {
+                return Ok(managers.into_iter().collect());
+            }
         }
-        Ok(managers.into_iter().collect())
+        Err(UnavailableCause::ReplacementConflict { bucket: BucketId::derive(&identity, 0) }.into())
+    }
+
+    /// Lists the current, replaced and unfinished buckets of `owner`'s vault and shared folders.
+    async fn list_owned_statuses(&self, owner: &PublicKey) -> Result<Vec<BucketStatus>, Error> {
+        let mut buckets = Vec::new();
+        for index in [0].into_iter().chain(self.list_share_indexes(owner).await?) {
+            let indexes = get_first_index(index)..self.find_next_bucket_index(owner, index).await?;
+            buckets.extend(indexes.map(|index| BucketId::derive(owner, index)));
+        }
+        Ok(self.get_bucket_statuses(&buckets).await?.into_iter().flatten().collect())
     }
 
     /// Like [`Self::set_delegation`], but has no effect if the bucket's delegation is later than `version`.

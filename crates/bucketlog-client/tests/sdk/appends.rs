@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bucketlog_client::*;
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
+use bucketlog_proof::policy::GrantOrigin;
 use bucketlog_proof::{BucketRequest, Policy, PublicKey};
 use tokio::sync::mpsc;
 
@@ -166,7 +167,9 @@ async fn policy_changes_keep_other_keys() {
     world.append_entries(150);
     tokio::try_join!(bucket.grant_writer(second), other_device.grant_reader(third)).unwrap();
     bucket.revoke_key(first).await.unwrap();
-    let expected = Ok(Policy { writers: vec![second], readers: vec![third], ..Policy::default() });
+    let to_origin = |key| GrantOrigin { key, authors: vec![bucket.record().owner], delegate_version: 0 };
+    let origins = [second, third].map(to_origin).into();
+    let expected = Ok(Policy { writers: vec![second], readers: vec![third], origins, ..Policy::default() });
     assert_eq!(bucket.get_policy().await, expected);
     for index in 0..3 {
         world.set_all_behaviors(Behavior::Honest);

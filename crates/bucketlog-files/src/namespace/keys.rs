@@ -6,7 +6,8 @@ use bucketlog_proof::{decode, encode};
 use bucketlog_state::{Durability, StateError};
 
 use super::Namespace;
-use crate::error::{FileError, Result};
+use crate::devices::load_group;
+use crate::error::Result;
 use crate::{BucketAccess, Keys};
 
 /// Returns the access of the owner of `keys` to a bucket of its vault or of one of its shared folders.
@@ -39,8 +40,7 @@ impl Namespace {
         {
             return Ok(keys.to_member_keys(Some(group)));
         }
-        let group = client.get_device_set(self.get_identity()).await?.and_then(|set| keys.open_group(&set));
-        let group = group.or_else(|| (!keys.is_device()).then(Default::default)).ok_or(FileError::DeviceRevoked)?;
+        let group = load_group(client, keys).await?;
         let value = bytes::Bytes::from(cipher.encrypt_blob(&encode(&group))?);
         if let Some(store) = store {
             store.update_value(&key, Durability::Relaxed, |_| Ok::<_, StateError>(Some(value.clone()))).await.ok();

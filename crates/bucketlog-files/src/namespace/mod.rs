@@ -33,7 +33,7 @@ pub use self::host::ShareHost;
 pub use self::keys::derive_bucket_access;
 pub use self::mount::Mount;
 use self::opening::{ShareSlot, ShareSource};
-pub use self::sharing::{Member, OwnShare, ShareStatus};
+pub use self::sharing::{Member, OwnShare, ShareRevocation, ShareStatus};
 use crate::error::{FileError, Result};
 use crate::{Attachment, Keys, Progress, Vault, VaultPath};
 

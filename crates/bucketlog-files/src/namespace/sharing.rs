@@ -1,18 +1,21 @@
 //! Invitations and members.
 
+mod revocation;
+
 use bucketlog_client::Bucket;
-use bucketlog_proof::bucket_index::{get_first_index, is_share_index};
+use bucketlog_proof::bucket_index::is_share_index;
+use bucketlog_proof::devices::DeviceOperation;
 use bucketlog_proof::policy::KeyAccess;
 use bucketlog_proof::{BucketId, PublicKey};
 use bucketlog_runtime::time::timeout;
 use bucketlog_vault_core::{Invitation, InvitationError};
 use futures::future::join_all;
-use itertools::Itertools;
 
+pub use self::revocation::ShareRevocation;
 use super::keys::derive_bucket_access;
 use super::{LEDGER_TIMEOUT, Mount, Namespace};
 use crate::catalog::AttachmentChange;
-use crate::devices::{finish_revocation, update_bucket_keys};
+use crate::devices::update_bucket_keys;
 use crate::error::{FileError, Result};
 use crate::{Attachment, BucketAccess, Share, VaultPath};
 
@@ -122,6 +125,8 @@ impl Namespace {
         }
         let invited = Attachment { share: share.clone(), path: path.clone(), number: None };
         self.run_in_share(&invited, |mount| async move { mount.vault.refresh().await }).await?;
+        let acceptance = DeviceOperation::RecordAcceptance(share.get_id());
+        client.execute_device_operation(self.0.keys.signing_key(), acceptance).await?;
         match existing {
             Some(_) => drop(self.change_attachments([AttachmentChange::Add { share, path: path.clone() }]).await?),
             None => self.attach_empty_directory(&share, path, true).await?,
@@ -210,30 +215,6 @@ impl Namespace {
         Ok(shares)
     }
 
-    /// Completes the revocation of one of the user's devices in every shared folder, also in those that the user has left.
-    /// In the user's own, it also removes the members that one of the devices `granters` has added, and returns their keys.
-    ///
-    /// It finishes all other folders before it returns an error, and a repeat continues.
-    pub async fn finish_revocation(&self, granters: &[PublicKey]) -> Result<Vec<PublicKey>> {
-        let (client, keys) = (self.get_client()?, &self.0.keys);
-        let update_own = |index| async move {
-            finish_revocation(&client.open_owned_bucket(keys.signing_key(), index).await?, granters).await
-        };
-        let own = join_all(client.list_share_indexes(&self.get_identity()).await?.into_iter().map(update_own));
-        let update_accepted = async {
-            self.vault().refresh().await?;
-            let mut shares = self.vault().list_shares();
-            shares.extend(self.vault().0.state.read().catalog.attachments.list_former().rev().cloned());
-            let accepted = shares.into_iter().filter(|attachment| !self.is_own(attachment));
-            let accepted = Vec::from_iter(accepted.unique_by(|attachment| attachment.share.get_id()));
-            let update_share = |attachment: Attachment| async move { self.update_share_keys(&attachment).await };
-            Ok::<_, FileError>(join_all(accepted.into_iter().map(update_share)).await)
-        };
-        let (own, accepted) = futures::join!(own, update_accepted);
-        accepted?.into_iter().collect::<Result<()>>()?;
-        own.into_iter().flatten_ok().collect()
-    }
-
     /// Gives the user's current devices the keys of every shared folder. They have them already, unless the recovery phrase
     /// has just enrolled the first device on this network, or a stolen device has locked the others out.
     pub async fn admit_devices(&self) -> Result<()> {
@@ -260,13 +241,8 @@ impl Namespace {
 
     /// Makes the user's current group key its delegate in another user's folder, unless its access there has ended.
     pub(super) async fn update_share_keys(&self, attachment: &Attachment) -> Result<()> {
-        let (client, access) = (self.get_client()?, &attachment.share.access);
-        let key = self.load_member_keys(true).await?.signing_key().clone();
-        let bucket = match client.follow_successors(&access.owner, get_first_index(access.bucket_index), &key).await {
-            // The share is on the network from which the vault was imported.
-            Err(bucketlog_client::Error::BucketNotFound { .. }) => return Ok(()),
-            result => BucketId::derive(&access.owner, result?),
-        };
+        let client = self.get_client()?;
+        let Some(bucket) = self.find_current_bucket(attachment).await? else { return Ok(()) };
         if client.get_agreement(bucket).await?.is_closed {
             return Ok(());
         }

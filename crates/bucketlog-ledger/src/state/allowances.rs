@@ -37,6 +37,10 @@ pub(super) enum Allowance {
     /// Per owner.
     EnrollmentsByOwner = 20,
     EnrollmentsByDevices = 21,
+    /// Per bucket. The unit is a new member.
+    MemberRegistrations = 22,
+    /// Per owner or device.
+    Acceptances = 23,
 }
 
 /// One unit of an allowance, which [`Ledger::spend_allowance`] takes once its operation has succeeded.
@@ -59,6 +63,8 @@ impl Allowance {
             Self::UnstakedAnchors => ("anchors of a provider without a stake or a bucket", 256, HOUR_MS),
             Self::MarketOperations => ("operations of this account", 256, HOUR_MS),
             Self::EnrollmentsByOwner | Self::EnrollmentsByDevices => ("enrollments and pairing codes", 256, HOUR_MS),
+            Self::MemberRegistrations => ("new members of this bucket", 1024, 10_000),
+            Self::Acceptances => ("accepted folders of this device", 512, HOUR_MS / 60),
             Self::NewAccounts => ("new accounts", 4096, 10_000),
             Self::DamagedBytes => ("damaged bytes of this provider", 64 << 10, 40_000),
             Self::LagPeriods => ("lag periods of this provider", 256, 3_000),

@@ -3,18 +3,23 @@
 //! Nothing that a device does can make the owner's revocation fail: that needs no credits, no nonce, no allowance that a
 //! device can spend, and no current version.
 
+mod acceptances;
+mod appointments;
+mod members;
+
 use std::borrow::Cow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::devices::{
     Device, DeviceConsent, DeviceKeys, DeviceOperation, DeviceRecord, DeviceSet, Enrollment, FIRST_SHARED_BUCKET_INDEX,
-    MAX_DEVICE_BUCKETS, MAX_DEVICES, PAIRING_TIMEOUT_MS, PairingMessage, Revocation, RevocationRecord,
-    SHARED_BUCKET_STRIDE,
+    MAX_DEVICE_BUCKETS, MAX_DEVICES, MAX_MEMBER_BUCKETS, PAIRING_TIMEOUT_MS, PairingMessage, Revocation,
+    RevocationRecord, SHARED_BUCKET_STRIDE,
 };
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::market::MarketAction;
 use bucketlog_proof::{BucketId, BucketRecord, PublicKey, Record};
 
+use self::appointments::MAX_APPOINTMENTS;
 use super::allowances::{Allowance, AllowanceUnit};
 use super::deadlines::Deadline;
 use super::store::{Table, TableId};
@@ -64,6 +69,10 @@ pub enum DeviceRejection {
     TooManyBuckets,
     #[error("the pairing code is unknown, expired or already used")]
     UnavailableChannel,
+    #[error("the user {identity:.12} is a member of {MAX_MEMBER_BUCKETS} buckets, which is the limit")]
+    TooManyMemberBuckets { identity: PublicKey },
+    #[error("the owner's devices have appointed {MAX_APPOINTMENTS} managers, which is the limit; add `--use-phrase`")]
+    TooManyAppointments,
 }
 
 impl From<DeviceRejection> for ApplyError {
@@ -88,6 +97,8 @@ impl<S: Store> Ledger<S> {
             DeviceOperation::Enroll(enrollment) => self.enroll_device(sender, enrollment)?,
             DeviceOperation::Revoke(revocation) => self.revoke_devices(sender, revocation)?,
             DeviceOperation::PostMessage(message) => self.post_pairing_message(sender, message)?,
+            DeviceOperation::RegisterMembers(registration) => self.register_members(sender, registration)?,
+            DeviceOperation::RecordAcceptance(folder) => self.record_acceptance(sender, folder)?,
         }
         Ok(Outcome::Applied)
     }
@@ -164,14 +175,15 @@ impl<S: Store> Ledger<S> {
         }
         row.buckets.push(record.bucket);
         DEVICE_SETS.put(&mut self.store, &record.owner, &row);
-        self.append_device_record(record, &row);
-        Ok(())
+        self.append_device_record(record, Some(&row))
     }
 
-    /// Sends the owner's devices to the primaries of the new epoch `record`.
+    /// Sends the owner's devices and the members' keys, if there are any, to the primaries of `record`.
     pub(super) fn publish_devices(&mut self, record: &BucketRecord) -> Result<(), StoreError> {
         let row = DEVICE_SETS.get(&self.store, &record.owner)?.filter(|row| row.buckets.contains(&record.bucket));
-        row.inspect(|row| self.append_device_record(record, row));
+        if row.is_some() || !self.view().list_member_keys(&record.bucket)?.is_empty() {
+            self.append_device_record(record, row.as_ref())?;
+        }
         Ok(())
     }
 
@@ -211,6 +223,9 @@ impl<S: Store> Ledger<S> {
         DEVICE_OWNERS.put(&mut self.store, key, &(*owner, true));
         if self.summary.rules >= RulesVersion::V5 {
             ENROLLMENT_VERSIONS.put(&mut self.store, key, &row.set.version);
+        }
+        if row.set.version == 1 {
+            self.publish_member_key(owner, &row.set)?;
         }
         Ok(self.save_device_row(owner, row)?)
     }
@@ -287,6 +302,7 @@ impl<S: Store> Ledger<S> {
         if self.summary.rules >= RulesVersion::V5 {
             self.append_revocation_record(&row)?;
         }
+        self.publish_member_key(&owner, &row.set)?;
         self.save_device_row(&owner, row)
     }
 
@@ -334,19 +350,26 @@ impl<S: Store> Ledger<S> {
     fn save_device_row(&mut self, owner: &PublicKey, mut row: DeviceRow) -> Result<(), StoreError> {
         let records = self.view().list_open_buckets(&row.buckets)?;
         row.buckets = records.iter().map(|record| record.bucket).collect();
-        records.iter().for_each(|record| self.append_device_record(record, &row));
+        records.iter().try_for_each(|record| self.append_device_record(record, Some(&row)))?;
         DEVICE_SETS.put(&mut self.store, owner, &row);
         Ok(())
     }
 
-    fn append_device_record(&mut self, record: &BucketRecord, DeviceRow { set, revoked_keys, .. }: &DeviceRow) {
-        let devices = DeviceKeys {
+    /// `row` is `None` if no device of the owner has access to the bucket.
+    fn append_device_record(&mut self, record: &BucketRecord, row: Option<&DeviceRow>) -> Result<(), StoreError> {
+        let mut devices = row.map_or_else(DeviceKeys::default, |DeviceRow { set, revoked_keys, .. }| DeviceKeys {
             version: set.version,
             keys: set.devices.iter().map(|device| device.key).collect(),
             revoked_keys: revoked_keys.clone(),
-        };
+            ..DeviceKeys::default()
+        });
+        if self.summary.rules >= RulesVersion::V5 {
+            devices.group_key = row.filter(|row| row.set.revocation_version > 0).map(|row| row.set.group.key);
+            devices.member_keys = self.view().list_member_keys(&record.bucket)?;
+        }
         let device_record = DeviceRecord { bucket: record.bucket, devices: devices.into() };
         self.append_record(Record::Devices(device_record), Audience::Primaries(record.primaries));
+        Ok(())
     }
 }
 

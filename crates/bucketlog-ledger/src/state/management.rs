@@ -29,8 +29,6 @@ const MANAGERS: Table<BucketId, ManagerRow> = Table::new(TableId::Managers);
 const DELEGATIONS: Table<Digest, (Delegation, u64)> = Table::new(TableId::Delegations);
 /// The buckets whose manager is not their payer, and has not named them in a purchase. Anyone can delegate to anyone.
 const UNACCEPTED: Table<BucketId, ()> = Table::new(TableId::UnacceptedDelegations);
-/// The device that has signed a bucket's delegation. One that the owner's own key has signed has no row.
-const APPOINTERS: Table<BucketId, PublicKey> = Table::new(TableId::Appointers);
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct ManagerRow {
@@ -110,7 +108,7 @@ impl<S: Store> Ledger<S> {
         let (mut results, mut count_changes) = (Vec::with_capacity(requests.len()), BTreeMap::<_, i64>::new());
         for request in requests {
             let result = match request {
-                Ok(request) => split_error(self.replace_delegation(request, digest, manager))?,
+                Ok(request) => split_error(self.replace_delegation(request, delegation.zip(digest), manager))?,
                 Err(InvalidOwner(signer)) => Err(VerifyError::InvalidSignature { signer: *signer }.into()),
             };
             if let Ok(previous_digest) = result {
@@ -134,9 +132,10 @@ impl<S: Store> Ledger<S> {
     fn replace_delegation(
         &mut self,
         &VerifiedDelegationRequest { owner: signer, bucket, version }: &VerifiedDelegationRequest,
-        delegation: Option<Digest>,
+        terms: Option<(&Delegation, Digest)>,
         manager: Option<PublicKey>,
     ) -> Result<Option<Digest>, ApplyError> {
+        let delegation = terms.map(|(_, digest)| digest);
         let owner = self.view().resolve_key(&signer)?;
         self.check_owner(&bucket, &owner)?;
         let (previous, row) =
@@ -153,10 +152,12 @@ impl<S: Store> Ledger<S> {
             let next_version = previous.version.max(DelegationRequest::FIRST_VERSION).saturating_add(1);
             check_limit("delegation version of a device", version as usize, next_version as usize)?;
         }
-        let appointer = delegation.and(device);
         // A sign-up by the owner's own key reads no further row.
-        if appointer.is_some() || previous.delegation.is_some() {
-            self.store_appointer(&bucket, appointer)?;
+        if let Some((terms, _)) = terms
+            && self.summary.rules >= RulesVersion::V5
+            && (device.is_some() || version > DelegationRequest::FIRST_VERSION)
+        {
+            self.record_appointment(&owner, signer, terms)?;
         }
         if self.summary.rules >= RulesVersion::V3
             && previous.delegation != delegation
@@ -175,23 +176,6 @@ impl<S: Store> Ledger<S> {
         Ok(previous.delegation)
     }
 
-    /// If `target` has the delegation of `source`, which it replaces, its signer has only copied that.
-    pub(super) fn copy_appointer(&mut self, source: &BucketId, target: &BucketId) -> Result<(), StoreError> {
-        if self.view().get_delegation(source)? == self.view().get_delegation(target)? {
-            self.store_appointer(target, self.view().get_appointer(source)?)?;
-        }
-        Ok(())
-    }
-
-    fn store_appointer(&mut self, bucket: &BucketId, appointer: Option<PublicKey>) -> Result<(), StoreError> {
-        match appointer {
-            Some(key) => _ = APPOINTERS.put(&mut self.store, bucket, &key),
-            None if self.view().get_appointer(bucket)?.is_some() => APPOINTERS.delete(&mut self.store, bucket),
-            None => {}
-        }
-        Ok(())
-    }
-
     pub(super) fn accept_delegation(&mut self, bucket: &BucketId) {
         UNACCEPTED.delete(&mut self.store, bucket);
     }
@@ -206,10 +190,6 @@ impl<S: Store> View<'_, S> {
     pub fn get_delegation(&self, bucket: &BucketId) -> Result<Option<Delegation>, StoreError> {
         let digest = MANAGERS.get(self.store, bucket)?.and_then(|row| row.delegation);
         digest.map(|digest| self.load_delegation(&digest)).transpose()
-    }
-
-    pub(super) fn get_appointer(&self, bucket: &BucketId) -> Result<Option<PublicKey>, StoreError> {
-        APPOINTERS.get(self.store, bucket)
     }
 
     /// Returns the delegation with `digest`, with the current key of its manager.

@@ -211,12 +211,84 @@ fn primaries_of_every_bucket_of_the_owner_get_each_change() {
     let revocation = harness.build_revocation(&[]);
     harness.execute_device_operation(OWNER, revocation).unwrap();
 
-    let enrolled = DeviceKeys { version: 1, keys: vec![LAPTOP], revoked_keys: Vec::new() };
-    let revoked = DeviceKeys { version: 2, keys: Vec::new(), revoked_keys: vec![(LAPTOP, 2)] };
+    let enrolled = DeviceKeys { version: 1, keys: vec![LAPTOP], ..DeviceKeys::default() };
+    let group_key = Some(harness.get_device_set().group.key);
+    let revoked = DeviceKeys { version: 2, revoked_keys: vec![(LAPTOP, 2)], group_key, ..DeviceKeys::default() };
     for bucket_index in [0, 77, FIRST_SHARED_BUCKET_INDEX, share_index + 1] {
         assert_eq!(harness.list_device_records(bucket_index), [enrolled.clone(), revoked.clone()], "{bucket_index}");
     }
     assert_eq!(harness.list_device_records(1), [enrolled]);
+}
+
+impl Harness {
+    fn register_members(
+        &mut self,
+        sender: PublicKey,
+        bucket: BucketId,
+        policy_version: u64,
+        identities: &[PublicKey],
+    ) -> Result<(), Rejection> {
+        let registration = MemberRegistration { bucket, policy_version, identities: identities.into() };
+        self.execute_device_operation(sender, DeviceOperation::RegisterMembers(registration))
+    }
+
+    fn get_member_keys(&self, bucket: BucketId) -> Vec<PublicKey> {
+        let records = self.view().list_records(0..self.view().summary.frontier.size()).unwrap();
+        let extract_keys = |record| match record {
+            Record::Devices(record) if record.bucket == bucket => Some(record.devices.member_keys),
+            _ => None,
+        };
+        let keys = records.into_iter().rev().find_map(|item| extract_keys(item.record));
+        keys.unwrap_or_default().iter().map(|key| key.group_key).collect()
+    }
+}
+
+#[test]
+fn primaries_get_each_group_key_of_a_registered_member() {
+    let mut harness = Harness::with_offers();
+    assert_eq!(harness.create_buckets(OWNER, 0..2, [0, 1, 2]), [None, None]);
+    let bucket = get_bucket_id(1);
+    assert!(harness.register_members(PAYER, bucket, 0, &[OWNER]).is_err());
+    assert_eq!(harness.view().list_members(&bucket).unwrap(), None);
+    harness.register_members(OWNER, bucket, 0, &[OWNER, PAYER]).unwrap();
+    assert_eq!(harness.view().list_member_buckets(&PAYER).unwrap(), [bucket]);
+    harness.enroll_device(OWNER, LAPTOP).unwrap();
+    let mut expected = vec![harness.get_device_set().group.key];
+    for _ in 0..20 {
+        assert_eq!(harness.get_member_keys(bucket), expected[expected.len().saturating_sub(17)..]);
+        let revocation = harness.build_revocation(&[LAPTOP]);
+        harness.execute_device_operation(LAPTOP, revocation).unwrap();
+        expected.push(harness.get_device_set().group.key);
+    }
+    assert_eq!(harness.get_member_keys(get_bucket_id(0)), []);
+
+    harness.register_members(LAPTOP, bucket, 1, &[PAYER]).unwrap();
+    assert_eq!(harness.get_member_keys(bucket), []);
+    assert_eq!(harness.view().list_member_buckets(&OWNER).unwrap(), []);
+    harness.delete_bucket(OWNER, 1).unwrap();
+    assert_eq!(harness.view().list_member_buckets(&PAYER).unwrap(), []);
+}
+
+#[test]
+fn registration_removes_only_members_of_earlier_policies() {
+    let (mut harness, bucket, [first, second]) = (create_harness(), get_bucket_id(0), [1, 2].map(create_key));
+    for (version, identities, expected) in [
+        (5, &[first][..], &[first][..]),
+        (5, &[second], &[first, second]),
+        (4, &[], &[first, second]),
+        (u64::MAX, &[second], &[second]),
+    ] {
+        harness.register_members(PHONE, bucket, version, identities).unwrap();
+        assert_eq!(harness.view().list_members(&bucket).unwrap().unwrap(), expected);
+    }
+    let identities = Vec::from_iter((3..3 + MAX_MEMBERS as u32).map(create_key));
+    assert!(harness.register_members(PHONE, bucket, 7, &identities).is_err());
+
+    let revocation = harness.build_revocation(&[LAPTOP]);
+    harness.execute_device_operation(LAPTOP, revocation).unwrap();
+    assert!(harness.register_members(PHONE, bucket, 7, &[]).is_err());
+    harness.register_members(LAPTOP, bucket, 7, &identities).unwrap();
+    assert_eq!(harness.view().list_members(&bucket).unwrap().unwrap(), identities);
 }
 
 #[test]

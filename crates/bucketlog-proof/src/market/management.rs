@@ -58,6 +58,14 @@ impl Delegation {
     }
 }
 
+/// States that an owner or its device has signed a delegation other than a copy of the vault's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Appointment {
+    pub signer: PublicKey,
+    /// `None` for a device that may have appointed any manager before the ledger recorded that.
+    pub manager: Option<PublicKey>,
+}
+
 /// An owner's consent to one [`Delegation`] of its bucket, or to a revocation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DelegationRequest {

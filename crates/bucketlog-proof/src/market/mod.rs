@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::faults::{Cause, CauseCount, FaultRecord};
 pub use self::management::{
-    Delegation, DelegationRequest, MAX_DELEGATED_OPERATORS, ManagementOperation, SignUpRequest,
+    Appointment, Delegation, DelegationRequest, MAX_DELEGATED_OPERATORS, ManagementOperation, SignUpRequest,
 };
 pub use self::offer::{MAX_REGION_BYTES, Offer, Prices};
 pub use self::query::{

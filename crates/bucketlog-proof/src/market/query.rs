@@ -62,12 +62,18 @@ pub enum MarketQuery {
     DeviceOwner(PublicKey),
     /// The messages of the pairing with this channel, by step.
     PairingMessages(u32),
-    /// The device that has appointed this bucket's manager. An import or a switch keeps it.
-    Appointer(BucketId),
+    /// The managers that this owner's keys have appointed since its first device.
+    Appointments(PublicKey),
     /// This bucket's manager, if that has agreed to pay for it.
     AcceptedManager(BucketId),
     /// The ledger time before which no payment is recorded, or 0 if all are.
     StatementStart,
+    /// The members that this bucket's owner has registered. The answer is `None` if it has never registered any.
+    Members(BucketId),
+    /// The buckets that have registered this user as a member, other than deleted ones.
+    MemberBuckets(PublicKey),
+    /// The first buckets of the latest shared folders that this owner or device has accepted.
+    Acceptances(PublicKey),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -97,9 +103,12 @@ pub enum MarketAnswer {
     Devices(Option<Box<crate::devices::DeviceSet>>),
     DeviceOwner(Option<PublicKey>),
     PairingMessages(Vec<Vec<u8>>),
-    Appointer(Option<PublicKey>),
+    Appointments(Vec<super::Appointment>),
     AcceptedManager(Option<PublicKey>),
     StatementStart(u64),
+    Members(Option<Vec<PublicKey>>),
+    MemberBuckets(Vec<BucketId>),
+    Acceptances(Vec<BucketId>),
 }
 
 /// Records that have no effect on a provider that has missed nothing.

@@ -1,6 +1,6 @@
 //! The primaries' rules for an owner's devices and for a member's delegate.
 
-use bucketlog_proof::devices::{DeviceKeys, PolicyDevices};
+use bucketlog_proof::devices::{DeviceKeys, MemberKey, PolicyDevices};
 use bucketlog_proof::policy::{KeyAccess, Member};
 use bucketlog_proof::*;
 
@@ -63,10 +63,91 @@ fn delegate_cannot_use_up_the_changes_of_its_identity() {
 }
 
 #[test]
+fn grant_to_a_delegate_gives_its_member_nothing() {
+    let mut policy = create_shared_policy();
+    policy.set_access(DELEGATE, Some(KeyAccess::Delete));
+    assert_eq!([IDENTITY, DELEGATE].map(|key| policy.get_access(&key)), [KeyAccess::Read, KeyAccess::Delete].map(Some));
+    assert_eq!(policy.replace_delegate(&IDENTITY, NEW_KEY).unwrap().get_access(&DELEGATE), Some(KeyAccess::Delete));
+
+    for (identity, delegate) in [(DELEGATE, NEW_KEY), (NEW_KEY, DELEGATE)] {
+        let mut policy = create_shared_policy();
+        policy.set_member_access(Member { identity, delegate, change_count: 0 }, Some(KeyAccess::Write));
+        policy.set_access(IDENTITY, None);
+        assert_eq!([identity, delegate].map(|key| policy.get_access(&key)), [Some(KeyAccess::Write); 2]);
+    }
+}
+
+fn create_member_record(group_keys: &[PublicKey]) -> DeviceKeys {
+    let to_member_key =
+        |(version, group_key): (u32, &PublicKey)| MemberKey { identity: IDENTITY, group_key: *group_key, version };
+    DeviceKeys { member_keys: (0..).zip(group_keys).map(to_member_key).collect(), ..DeviceKeys::default() }
+}
+
+#[test]
+fn current_group_key_claims_the_grant_from_any_delegate() {
+    let (stolen_key, record) = (PublicKey([6; 32]), create_member_record(&[DELEGATE, NEW_KEY]));
+    let mut policy = create_shared_policy().replace_delegate(&DELEGATE, stolen_key).unwrap();
+    policy.members[0].change_count = u8::MAX;
+    let keys = [IDENTITY, GUEST, NEW_KEY, DELEGATE, stolen_key];
+    assert_eq!(keys.map(|key| record.is_member_key(&policy, &key)), [false, false, true, false, false]);
+    assert_eq!(keys.map(|key| record.is_outdated_member_key(&policy, &key)), [false, false, false, true, true]);
+
+    let claimed = policy.claim_delegate(&record.member_keys[1]).unwrap();
+    assert_eq!([NEW_KEY, stolen_key].map(|key| claimed.get_access(&key)), [Some(KeyAccess::Read), None]);
+    for (writer, version, expected) in [(NEW_KEY, 8, true), (NEW_KEY, 9, false), (DELEGATE, 8, false)] {
+        assert_eq!(record.is_delegate_claim(&policy, 7, &create_policy_entry(&claimed, writer, version)), expected);
+    }
+    let raised = Policy { deleters: vec![NEW_KEY], writers: vec![NEW_KEY], ..claimed.clone() };
+    assert!(!record.is_delegate_claim(&policy, 7, &create_policy_entry(&raised, NEW_KEY, 8)));
+    assert!(
+        !record.is_member_key(&Policy::default(), &NEW_KEY) && !record.is_member_key(&policy.to_imported(), &NEW_KEY)
+    );
+
+    // A primary that lacks the latest record follows the log.
+    let outdated = create_member_record(&[DELEGATE]);
+    assert!(!outdated.is_member_key(&claimed, &DELEGATE) && !outdated.is_outdated_member_key(&claimed, &NEW_KEY));
+    assert_eq!(claimed.claim_delegate(&record.member_keys[0]), None);
+    let replaced = create_shared_policy().replace_delegate(&IDENTITY, NEW_KEY).unwrap();
+    let reverted = replaced.claim_delegate(&record.member_keys[0]).unwrap();
+    assert!(!record.is_delegate_claim(&replaced, 7, &create_policy_entry(&reverted, DELEGATE, 8)));
+}
+
+#[test]
+fn device_keys_have_the_encoding_of_the_earliest_version() {
+    let first = DeviceKeys { version: 3, keys: vec![GUEST], revoked_keys: vec![(NEW_KEY, 2)], ..DeviceKeys::default() };
+    assert_eq!(encode(&first), encode(&(3u32, vec![GUEST], vec![(NEW_KEY, 2u32)])));
+    for keys in [DeviceKeys { group_key: Some(DELEGATE), ..first.clone() }, create_member_record(&[DELEGATE]), first] {
+        assert_eq!(decode(&encode(&keys)), Ok(keys));
+    }
+    assert!(decode::<DeviceKeys>(&[&[2, 0xff, 0xff, 0xff][..], &[0; 17]].concat()).is_err());
+}
+
+#[test]
+fn only_a_bounded_sequence_of_policies_counts_as_revocations() {
+    let create_policy = |group_key, writers: &[PublicKey]| Policy {
+        writers: writers.into(),
+        devices: Some(PolicyDevices { version: 3, group_key, keys: Vec::new() }.into()),
+        ..Policy::default()
+    };
+    for (previous_key, group_key, writers, expected) in [
+        (DELEGATE, NEW_KEY, &[GUEST][..], true),
+        (DELEGATE, NEW_KEY, &[GUEST, IDENTITY], false),
+        (DELEGATE, IDENTITY, &[GUEST], false),
+        (NEW_KEY, NEW_KEY, &[GUEST], false),
+        (NEW_KEY, NEW_KEY, &[], true),
+        (NEW_KEY, DELEGATE, &[], false),
+    ] {
+        let entry = create_policy_entry(&create_policy(group_key, writers), OWNER, 8);
+        assert_eq!(create_policy(previous_key, &[GUEST]).is_revocation(Some(NEW_KEY), &entry), expected);
+    }
+}
+
+#[test]
 fn revoked_device_loses_access_with_either_the_record_or_the_policy() {
     let [laptop, phone] = [GUEST, NEW_KEY];
-    let before = DeviceKeys { version: 2, keys: vec![laptop, phone], revoked_keys: Vec::new() };
-    let after = DeviceKeys { version: 3, keys: vec![phone], revoked_keys: vec![(laptop, 3)] };
+    let before = DeviceKeys { version: 2, keys: vec![laptop, phone], ..DeviceKeys::default() };
+    let after = DeviceKeys { version: 3, keys: vec![phone], revoked_keys: vec![(laptop, 3)], ..DeviceKeys::default() };
+    let expired = DeviceKeys { revoked_keys: Vec::new(), ..after.clone() };
     let create_policy = |version, keys: &[PublicKey]| Policy {
         devices: Some(PolicyDevices { version, group_key: OWNER, keys: keys.into() }.into()),
         ..Policy::default()
@@ -76,8 +157,10 @@ fn revoked_device_loses_access_with_either_the_record_or_the_policy() {
         (&before, create_policy(3, &[phone]), [false, false]),
         (&after, create_policy(2, &[laptop, phone]), [false, true]),
         (&after, create_policy(3, &[phone]), [false, false]),
+        // A policy that still lists the device has not logged its revocation.
+        (&after, create_policy(u32::MAX, &[laptop, phone]), [false, true]),
         // A policy alone admits no key.
-        (&after, create_policy(u32::MAX, &[laptop, phone]), [false, false]),
+        (&expired, create_policy(u32::MAX, &[laptop, phone]), [false, false]),
     ] {
         assert_eq!(
             [record.is_current(&policy, &laptop), record.is_valid_writer(&policy, &laptop)],

@@ -2,6 +2,7 @@
 
 mod archive;
 mod audit;
+mod authors;
 mod collapse;
 mod deletions;
 mod devices;

@@ -9,6 +9,7 @@ use super::Bucket;
 use crate::Storage;
 use crate::api::Refusal;
 use crate::context::Context;
+use crate::storage::BucketInfo;
 
 impl Bucket {
     /// Returns true if the current policy, horizon and devices let the writer of `entry` append it.
@@ -16,11 +17,15 @@ impl Bucket {
         if let Some(horizon) = Horizon::from_header(header) {
             return self.info.record.primaries.0.contains(&header.writer) && self.info.horizon.precedes(&horizon);
         }
-        (self.info.may_append(header) || self.info.policy.is_delegate_change(self.info.policy_version, entry))
+        let BucketInfo { record, policy, policy_version, devices, .. } = &self.info;
+        (self.info.may_append(header) && policy.accepts_authors(*policy_version, &record.owner, entry)
+            || policy.is_delegate_change(*policy_version, entry)
+            || devices.as_ref().is_some_and(|devices| devices.is_delegate_claim(policy, *policy_version, entry)))
             && !self.is_outdated(header)
     }
 
-    /// Returns true if a later record of the ledger could authorize the entry, by enrolling its writer as a device.
+    /// Returns true if a later record of the ledger could authorize the entry, by making its writer a device or a member's
+    /// group key.
     pub(super) fn may_ledger_authorize(&self, header: &EntryHeader) -> bool {
         self.info.may_be_unknown_device(&header.writer)
             && self.info.policy.may_append(&header.writer, header)

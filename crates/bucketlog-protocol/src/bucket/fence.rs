@@ -27,7 +27,9 @@ impl Bucket {
                 true
             }
             _ if !self.info.has_owner_access(&header.writer)
-                && (self.info.policy.has_inverted_keys(owner) || self.info.is_owner_writer(&header.writer)) =>
+                && (self.info.policy.has_inverted_keys(owner)
+                    || self.info.is_owner_writer(&header.writer)
+                    || self.info.is_outdated_member_key(&header.writer)) =>
             {
                 true
             }

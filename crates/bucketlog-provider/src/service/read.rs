@@ -393,10 +393,9 @@ fn build_range_read(
 impl Access {
     fn is_allowed(&self, state: &BucketState) -> bool {
         // A revocation in the bucket's successor does not reach this policy.
-        let (owner, is_replaced) =
-            (state.info.record.owner, state.info.limits.is_some_and(|limits| limits.is_replaced()));
+        let is_replaced = state.info.limits.is_some_and(|limits| limits.is_replaced());
         self.reader.is_none_or(|reader| {
-            state.info.has_owner_access(&reader) || !is_replaced && state.info.policy.may_read(&owner, &reader)
+            state.info.has_owner_access(&reader) || !is_replaced && state.info.has_read_grant(&reader)
         })
     }
 

@@ -133,8 +133,10 @@ fn first_round_of_a_log_takes_no_more_of_the_journal_than_the_second() {
 fn index_and_journal_keep_the_owners_devices() {
     let (disk, mut bucket, keys) = (TestDisk::new(), ModelBucket::new(0), [PublicKey([1; 32]), PublicKey([2; 32])]);
     let mut store = disk.open_store();
-    bucket.state.info.devices =
-        Some(DeviceKeys { version: 3, keys: vec![keys[0]], revoked_keys: vec![(keys[1], 3)] }.into());
+    bucket.state.info.devices = Some(
+        DeviceKeys { version: 3, keys: vec![keys[0]], revoked_keys: vec![(keys[1], 3)], ..DeviceKeys::default() }
+            .into(),
+    );
     bucket.save(&mut store, &[100]);
     store.close();
     store = disk.open_store();

@@ -118,29 +118,55 @@ async fn revoke_device(context: &Context, name: &str, with_enrolled: bool) -> Re
     let update_bucket = async || {
         let session = open_owner_bucket(context, &client, &keys).await?;
         let granters = if with_enrolled { &revoked_keys[..] } else { &[] };
-        let managers = client.remove_managers_appointed_by(keys.signing_key(), session.bucket.id(), granters).await?;
+        let managers = client.remove_managers_appointed_by(keys.signing_key(), granters).await?;
         let namespace = open_namespace(&session).await?;
         let (guests, members) =
             tokio::join!(devices::finish_revocation(&session.bucket, granters), namespace.finish_revocation(granters));
-        let guests = [guests.map_err(convert_error)?, members.map_err(convert_error)?].concat();
-        Ok((guests, managers, session.bucket.get_grants().await?, session.bucket.id()))
+        let (guests, shares) = match (guests.map_err(convert_error)?, members.map_err(convert_error)) {
+            (guests, Ok(shares)) => (guests, shares),
+            (guests, Err(error)) => {
+                describe_removals(&guests, &managers).lines().skip(1).for_each(print_diagnostic);
+                return Err(error);
+            }
+        };
+        shares.warnings.iter().for_each(|warning| print_diagnostic(&format!("warning: {warning}")));
+        let guests = [guests, shares.removed_keys].concat();
+        Ok((guests, managers, shares.left_folders, session.bucket.get_grants().await?, session.bucket.id()))
     };
-    let (guests, managers, grants, bucket) = run_on_current_bucket(context, update_bucket).await.with_context(|| {
-        format!("the ledger has revoked {names}, but the vault or a shared folder has no new file key yet; repeat this command")
+    let (guests, managers, folders, grants, bucket) = run_on_current_bucket(context, update_bucket).await.with_context(|| {
+        format!(
+            "the ledger has revoked {names}, but the vault or a shared folder has no new file key yet; repeat this command, \
+             with --use-phrase if this device is refused"
+        )
     })?;
-    let mut text = format!("Revoked {names}.");
-    guests.iter().for_each(|key| text += &format!("\nRevoked the granted key {key}."));
-    managers.iter().for_each(|key| text += &format!("\nRemoved the manager {key}."));
+    let mut text = format!("Revoked {names}.{}", describe_removals(&guests, &managers));
+    for folder in &folders {
+        let (path, owner) = (folder.path.to_string(), folder.share.access.owner);
+        text +=
+            &format!("\nLeft the shared folder {path:?} of {owner}; if you expect it, accept its invitation again.");
+    }
     if !(grants.writers.is_empty() && grants.readers.is_empty()) {
         text += "\nOther keys still have access; check them with `bucketlog grants`.";
     }
     if client.get_bucket_status(bucket).await.is_ok_and(|status| status.delegation.is_some()) {
         text += "\nThe bucket has a manager; check it with `bucketlog manager`.";
     }
+    if with_enrolled {
+        text += "\nA revocation does not undo payments, deletions, or moves of files, folders and buckets; check them \
+                 with `bucketlog account`, `bucketlog head` and `bucketlog shares`.";
+    }
     let to_json = |device: &DeviceInfo| json!({ "name": device.name.as_str(), "key": device.key });
     let revoked = Value::from_iter(revoked.iter().map(to_json));
-    let json = json!({ "revoked": revoked, "revoked_keys": guests, "removed_managers": managers });
+    let folders = Vec::from_iter(folders.iter().map(|folder| folder.path.to_string()));
+    let json =
+        json!({ "revoked": revoked, "revoked_keys": guests, "removed_managers": managers, "left_folders": folders });
     context.print_result(json, &text)
+}
+
+/// Returns one line for each of `guests` and `managers`, each after a line break.
+fn describe_removals(guests: &[PublicKey], managers: &[PublicKey]) -> String {
+    let guests = guests.iter().map(|key| format!("\nRevoked the granted key {key}."));
+    guests.chain(managers.iter().map(|key| format!("\nRemoved the manager {key}."))).collect()
 }
 
 /// Opens the profile's bucket, or the owner's current one if the profile has none or has selected a replaced one.

@@ -211,7 +211,9 @@ fn export_and_import_continue_through_a_deletion_a_crash_and_a_small_quota() {
         // The fence and the grants follow the archive's entries, whose policy is copied inactive.
         let added = actual.split_off(expected.len());
         assert!(added.len() == 2 && added[1] == expected[20_000]);
-        actual[20_000].1 = encode(&Policy::from_blob(&actual[20_000].1).unwrap().to_original());
+        let [copy, grants] = [&actual[20_000].1, &added[1].1].map(|blob| Policy::from_blob(blob).unwrap());
+        assert_eq!(copy.origins, []);
+        actual[20_000].1 = encode(&Policy { origins: grants.origins, ..copy.to_original() });
         assert!(imported.cost > Credits::ZERO && actual == expected);
         assert_eq!(client.find_current_bucket_index(&owner).await, Ok(Some(1)));
     });

@@ -311,12 +311,15 @@ impl<S: Store> View<'_, S> {
             MarketQuery::HeldRefund(bucket) => MarketAnswer::HeldRefund(self.get_held_refund(bucket)?),
             MarketQuery::LeaseEnd(account, job) => MarketAnswer::LeaseEnd(self.get_lease_end_ms(account, *job)?),
             MarketQuery::Devices(owner) => MarketAnswer::Devices(self.get_device_set(owner)?.map(Box::new)),
-            MarketQuery::Appointer(bucket) => MarketAnswer::Appointer(self.get_appointer(bucket)?),
+            MarketQuery::Appointments(owner) => MarketAnswer::Appointments(self.list_appointments(owner)?),
             MarketQuery::AcceptedManager(bucket) => {
                 let manager = self.get_delegation(bucket)?.map(|delegation| delegation.manager);
                 let is_unaccepted = manager.map_or(Ok(false), |key| self.is_awaiting_acceptance(bucket, &key))?;
                 MarketAnswer::AcceptedManager(manager.filter(|_| !is_unaccepted))
             }
+            MarketQuery::Acceptances(key) => MarketAnswer::Acceptances(self.list_acceptances(key)?),
+            MarketQuery::Members(bucket) => MarketAnswer::Members(self.list_members(bucket)?),
+            MarketQuery::MemberBuckets(identity) => MarketAnswer::MemberBuckets(self.list_member_buckets(identity)?),
             MarketQuery::DeviceOwner(key) => MarketAnswer::DeviceOwner(self.get_device_owner(key)?),
             MarketQuery::PairingMessages(channel) => {
                 MarketAnswer::PairingMessages(self.list_pairing_messages(*channel)?)

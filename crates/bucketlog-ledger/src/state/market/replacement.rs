@@ -72,7 +72,6 @@ impl<S: Store> Ledger<S> {
                 target_state.continues_unrecorded_import = state.continues_unrecorded_import;
                 if target != bucket {
                     target_state.has_outdated_grants = false;
-                    self.copy_appointer(&bucket, &target)?;
                     self.store_successor(bucket, Some(target_index))?;
                 }
                 self.store_successor(target, None)?;
@@ -142,13 +141,19 @@ impl<S: Store> View<'_, S> {
 
     /// Returns true if another bucket has replaced `bucket`, and the current one of its successors is not deleted.
     pub(in crate::state) fn has_open_successor(&self, bucket: &BucketId) -> Result<bool, StoreError> {
+        let current = self.find_last_successor(bucket)?;
+        Ok(current != *bucket && self.get_agreement(&current)?.is_some_and(|agreement| !agreement.is_closed))
+    }
+
+    /// Returns `bucket` itself if it has no successor.
+    pub(in crate::state) fn find_last_successor(&self, bucket: &BucketId) -> Result<BucketId, StoreError> {
         let mut current = *bucket;
         for _ in 0..MAX_SUCCESSOR_DEPTH {
             let Some(index) = REPLACED_BUCKETS.get(self.store, &current)? else { break };
             let Some((record, _)) = self.find_active_epoch(&current)? else { break };
             current = BucketId::derive(&record.owner, index);
         }
-        Ok(current != *bucket && self.get_agreement(&current)?.is_some_and(|agreement| !agreement.is_closed))
+        Ok(current)
     }
 
     /// Returns true if primaries must learn the decisions of `bucket` from their feeds, in which its fence is earlier.

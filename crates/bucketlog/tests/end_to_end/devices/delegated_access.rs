@@ -1,5 +1,6 @@
 //! `devices revoke --with-enrolled` removes the grants and the managers that the revoked devices have added.
 
+use bucketlog_proof::market::Delegation;
 use bucketlog_proof::policy::Member;
 use serde_json::json;
 
@@ -33,17 +34,38 @@ fn grants_keep_their_granter_across_imports_and_a_rollback() {
 }
 
 #[test]
-fn grant_from_a_deleted_bucket_is_revoked() {
+fn grants_keep_their_granter_after_the_replaced_bucket_is_deleted() {
     let cluster = TestCluster::start_minimal();
     let (laptop, _) = create_named_owner(&cluster, "laptop");
     let phone = pair_device(&cluster, &laptop, "phone");
-    let guest_key = cluster.create_user().join_bucket(&phone, &[]);
+    let [guest_key, earlier_key] = [&phone, &laptop].map(|device| cluster.create_user().join_bucket(device, &[]));
     let bucket = laptop.get_json(&["head"])["bucket"].clone();
     import_new_archive(&laptop, "archive");
     laptop.get_json(&["delete-bucket", bucket.as_str().unwrap()]);
     let friend_key = cluster.create_user().join_bucket(&laptop, &[]);
     assert_eq!(revoke_with_enrolled(&laptop, "phone")["revoked_keys"], json!([guest_key]));
-    assert_eq!(laptop.get_json(&["grants"])["writers"], json!([friend_key]));
+    assert_eq!(laptop.get_json(&["grants"])["writers"], json!([earlier_key, friend_key]));
+}
+
+#[test]
+fn key_behind_an_import_marker_decrypts_no_later_file() {
+    let cluster = TestCluster::start_minimal();
+    let ((laptop, _), guest) = (create_named_owner(&cluster, "laptop"), cluster.create_user());
+    let phone = pair_device(&cluster, &laptop, "phone");
+    guest.join_bucket(&phone, &[]);
+    let keys = phone.load_keys(&cluster);
+    block_on(async {
+        let bucket = create_client(&cluster).open_owned_bucket(keys.signing_key(), 0).await.unwrap();
+        let current = bucket.get_policy().await.unwrap();
+        let mut policy = current.to_imported();
+        policy.writers.extend(current.writers);
+        bucket.set_policy(&policy).await.unwrap();
+    });
+    laptop.get_json(&["devices", "revoke", "phone"]);
+    put_file(&laptop, "later");
+    let archive = laptop.get_path("archive").display().to_string();
+    laptop.get_json(&["export", &archive]);
+    guest.assert_failure(&["get", "later", "-", "--archive", &archive], b"", 1, "no key");
 }
 
 #[test]
@@ -61,6 +83,24 @@ fn key_that_a_device_has_granted_as_a_delegate_is_revoked() {
     });
     revoke_with_enrolled(&laptop, "phone");
     assert!(!laptop.get_json(&["grants"])["writers"].as_array().unwrap().contains(&json!(delegate)));
+}
+
+#[test]
+fn manager_keeps_its_appointer_in_a_request_that_differs_from_the_vault() {
+    let cluster = TestCluster::start_minimal();
+    let ((laptop, _), thief) = (create_named_owner(&cluster, "laptop"), cluster.create_user().get_key());
+    let phone = pair_device(&cluster, &laptop, "phone");
+    phone.get_json(&["manager", "set", &thief]);
+    let keys = laptop.load_keys(&cluster);
+    let bucket = block_on(async {
+        // It stands for the target of an import, whose request has copied the delegation before its change.
+        let (client, key) = (create_client(&cluster), keys.signing_key());
+        let bucket = client.create_bucket(key, 1, None).await.unwrap().id();
+        let delegation = Delegation { manager: thief.parse().unwrap(), operators: None };
+        client.set_delegation(key, bucket, Some(delegation)).await.map(|()| bucket).unwrap()
+    });
+    assert_eq!(revoke_with_enrolled(&laptop, "phone")["removed_managers"], json!([thief]));
+    assert_eq!(block_on(async { create_client(&cluster).get_bucket_status(bucket).await.unwrap().delegation }), None);
 }
 
 #[test]

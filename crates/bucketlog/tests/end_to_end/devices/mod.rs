@@ -1,7 +1,9 @@
 //! Device keys on the command line: enrollment, pairing, revocation, and the migration of a profile that stores the phrase.
 
 mod delegated_access;
+mod members;
 mod model;
+mod upgrade;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -9,9 +11,10 @@ use std::process::{Child, Command};
 use std::sync::Arc;
 
 use bucketlog_api::{ClientConfig, MemoryStore, Network, SaveState};
+use bucketlog_client::Bucket;
 use bucketlog_proof::devices::PolicyDevices;
 use bucketlog_proof::policy::Successor;
-use bucketlog_proof::{Entry, EntryKind, Policy, SignedEntry, WriteId, encode};
+use bucketlog_proof::{Entry, EntryKind, Policy, SignedEntry, SigningKey, WriteId, encode};
 use bucketlog_vault::files::{Vault, VaultOptions};
 use bucketlog_vault::{Keys, Profile};
 use serde_json::Value;
@@ -41,6 +44,30 @@ pub fn pair_device(cluster: &TestCluster, user: &User, name: &str) -> User {
     assert_eq!(device.get_json(&["init", "--pair", &code.to_lowercase(), "--device-name", name])["device_name"], name);
     assert!(child.wait_with_output().unwrap().status.success());
     device
+}
+
+/// Appends `policy` unchanged, as a modified program can.
+async fn submit_policy(
+    bucket: &Bucket,
+    key: &SigningKey,
+    policy: &Policy,
+    version: u64,
+) -> Result<(), bucketlog_client::Error> {
+    let write_id = WriteId::from_time(version, bucketlog_proof::random::generate_bytes());
+    let entry = Entry::new(bucket.id(), EntryKind::Policy, write_id, key.public_key(), encode(policy).into()).unwrap();
+    let signed = SignedEntry::sign_entries(vec![entry], key, bucket.client().network_id()).remove(0);
+    bucket.submit(signed).await?.await.map(drop)
+}
+
+/// Returns the version of the last policy entry.
+async fn read_policy_version(bucket: &Bucket) -> Result<u64, bucketlog_client::Error> {
+    for sequence in (0..bucket.head().await?.checkpoint.size).rev() {
+        let header = bucket.read(sequence).await?.header;
+        if header.kind == EntryKind::Policy {
+            return Ok(header.get_policy_version());
+        }
+    }
+    Ok(0)
 }
 
 fn copy_user(cluster: &TestCluster, user: &User) -> User {

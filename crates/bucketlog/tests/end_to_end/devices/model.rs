@@ -4,6 +4,7 @@
 //! may be lost, and a revoked device may neither change anything nor decrypt a later entry.
 
 mod shares;
+mod stolen_device;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
