@@ -33,3 +33,4 @@ restored `data_directory` and expected no loss; `old_data_directory_is_current_i
 - `bulk::old_copy_of_the_data_directory_is_detected_and_deletes_no_later_segment` expected foreign segments to be removable as soon as the lost state was acknowledged, which is
   [a bug](../bugs/old-data-directory-deletes-both-copies.md). It now requires that they are not, runs the checks, and continues as before.
 - `compaction::superseded_metadata_is_reclaimed` compares all metadata. It now leaves out the one key `store/pending-checks`, which every store writes.
+- `lost_disks::restored_journal_has_every_log_after_a_power_loss_at_any_step` allowed the repeated restore to be refused. It now requires that it succeeds.

@@ -2,6 +2,8 @@
 //!
 //! It only saves work. A handler verifies, one at a time, whatever this stage has skipped or found in a failed batch.
 
+use std::thread::{Builder, Scope};
+
 use bucketlog_proof::authenticator::WriterSecret;
 use bucketlog_proof::limits::MAX_ROUND_ENTRIES;
 use bucketlog_proof::{
@@ -235,6 +237,17 @@ struct Verifier<'a> {
     writer_secret: &'a WriterSecret,
 }
 
+/// Runs `job` on a thread of `builder`, and returns a function that waits for its result. If the process has reached its task
+/// limit, that function runs `job` itself.
+fn start_job<'scope, T: Send + 'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    builder: Builder,
+    job: impl Fn() -> T + Copy + Send + 'scope,
+) -> impl FnOnce() -> T + 'scope {
+    let thread = builder.spawn_scoped(scope, job);
+    move || thread.map_or_else(|_| job(), |thread| thread.join().expect("verification does not panic"))
+}
+
 impl Verifier<'_> {
     fn verify_in_parallel(
         self,
@@ -248,10 +261,10 @@ impl Verifier<'_> {
         }
         let (own_tasks, other_tasks) = tasks.split_at(tasks.len().div_ceil(thread_count));
         std::thread::scope(|scope| {
-            let start_thread = |part| scope.spawn(move || self.verify_entries(part, Vec::new()));
+            let start_thread = |part| start_job(scope, Builder::new(), move || self.verify_entries(part, Vec::new()));
             let threads: Vec<_> = other_tasks.chunks(own_tasks.len()).map(start_thread).collect();
             let mut checks = self.verify_entries(own_tasks, signatures);
-            checks.extend(threads.into_iter().flat_map(|thread| thread.join().expect("verification does not panic")));
+            checks.extend(threads.into_iter().flat_map(|finish_job| finish_job()));
             checks
         })
     }
@@ -334,5 +347,12 @@ mod tests {
                 .iter()
                 .all(|check| check.proof == Some(WriterProof::Signature))
         );
+    }
+
+    #[test]
+    fn job_runs_although_its_thread_cannot_start() {
+        let builder = Builder::new().stack_size(usize::MAX / 2);
+        let thread_id = std::thread::scope(|scope| start_job(scope, builder, || std::thread::current().id())());
+        assert_eq!(thread_id, std::thread::current().id());
     }
 }

@@ -200,6 +200,20 @@ impl DataDirectory {
         self.root.open_or_create_directory(name)
     }
 
+    /// Deletes a discarded index before the activation, so that its rebuild has space. Returns false if there is none.
+    pub fn remove_discarded_index(&self) -> io::Result<bool> {
+        let state = self.state.lock();
+        if !state.markers.contains(&Marker::RebuildIndex) || !self.root.contains_name(INDEX_NAME)? {
+            return Ok(false);
+        }
+        // A failed rebuild may have left this, and the markers may need space.
+        ignore_missing(self.root.remove_entry(SCRATCH_INDEX_NAME))?;
+        // The index may be the only evidence of a loss.
+        state.markers.iter().try_for_each(|marker| self.write_marker(*marker))?;
+        self.root.remove_entry(INDEX_NAME)?;
+        self.root.sync().map(|()| true)
+    }
+
     /// Deletes a discarded index, and replaces it with the scratch index if `has_scratch_index`. The marker stays until all
     /// of it is gone, so a partial index is never opened.
     pub fn install_index(&self, has_scratch_index: bool) -> io::Result<()> {

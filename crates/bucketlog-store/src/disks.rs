@@ -5,7 +5,11 @@
 //! journal segment on them, the last one included, so their removal is lost state.
 
 use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, OnceLock};
+use std::thread;
+use std::time::Duration;
 
 use crate::directory::{DataDirectory, Marker};
 use crate::identity::DiskIdentity;
@@ -15,6 +19,8 @@ use crate::progress::{is_device_error, is_disk_full};
 use crate::{OpenError, StoreConfig};
 
 const MAX_EXTRA_DIRECTORIES: usize = 63;
+/// Exceeds the time that a hard disk takes to spin up.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const ID_FILE_NAME: &str = "disk-id";
 pub(crate) const JOURNAL_NAME: &str = "journal";
 pub(crate) const BULK_NAME: &str = "bulk";
@@ -85,6 +91,8 @@ pub(crate) struct DiskList {
     text: String,
     /// True if a disk with journal segments is no longer configured.
     pub has_removed_disk: bool,
+    /// The indexes of the bulk disks that were removed and have returned. The journal has continued without their segments.
+    returned_indexes: Vec<usize>,
 }
 
 impl DiskList {
@@ -102,6 +110,11 @@ impl DiskList {
             if present_ids.len() == MAX_EXTRA_DIRECTORIES {
                 return refuse("exceeds the limit of 63 extra directories");
             }
+            if !is_directory_responding(&config.platform, path, OPEN_TIMEOUT) {
+                return refuse(
+                    "has not answered for 30 s; repair its disk, or start without this directory in extra_data_directories",
+                );
+            }
             let root = match config.platform.open_directory(path) {
                 Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
                     return refuse("does not exist; mount its disk, or create it if the disk is new");
@@ -117,7 +130,7 @@ impl DiskList {
         let is_missing = |id: &str| present_ids.iter().flatten().all(|present_id| present_id != id);
         let missing_disks = Vec::from_iter(parse_list(&text).filter(|(id, _)| is_missing(id)));
         let is_own_id = |id: &str| identity.is_some_and(|identity| id.starts_with(&identity.get_disk_id_prefix()));
-        let mut ids = Vec::new();
+        let (mut ids, mut returned_indexes) = (Vec::new(), Vec::new());
         for ((path, disk), id) in config.extra_directories.iter().zip(&disks[1..]).zip(&present_ids) {
             let refuse = |reason| Err(OpenError::ExtraDirectory { directory: path.clone(), reason });
             let unique_id = id.clone().filter(|_| !ids.contains(id));
@@ -141,6 +154,10 @@ impl DiskList {
                     "is not in use while a disk in use is missing; mount that disk, or if it is lost, start once without \
                      this directory in extra_data_directories",
                 );
+            } else if unique_id.as_deref().is_some_and(is_own_id)
+                && SegmentFile::list(std::slice::from_ref(disk))?.iter().all(|file| file.segment.end.is_some())
+            {
+                returned_indexes.push(ids.len() + 1);
             } else if has_files(JOURNAL_NAME)?
                 || id.as_deref().is_some_and(|id| !is_own_id(id))
                 || (unique_id.is_none() && has_files(BULK_NAME)?)
@@ -170,12 +187,17 @@ impl DiskList {
             }
         }
         let has_removed_disk = missing_disks.iter().any(|(_, is_bulk_only)| !is_bulk_only);
-        Ok((Self { ids, has_removed_disk, text }, disks))
+        Ok((Self { ids, has_removed_disk, returned_indexes, text }, disks))
+    }
+
+    /// Returns true if `file` is on a disk that has returned.
+    pub fn has_returned(&self, file: &SegmentFile) -> bool {
+        self.returned_indexes.contains(&file.segment.disk_index)
     }
 
     /// Takes the new ones of `disks`, which have `files`, into use. Returns the ID of each extra directory.
     pub fn save(
-        self,
+        &self,
         config: &StoreConfig,
         directory: &DataDirectory,
         disks: &[Disk],
@@ -189,7 +211,7 @@ impl DiskList {
             format!("{}{high:016x}{low:016x}", identity.get_disk_id_prefix())
         };
         let (mut ids, mut lines) = (Vec::new(), Vec::new());
-        for ((disk_index, disk), id) in disks.iter().enumerate().skip(1).zip(self.ids) {
+        for ((disk_index, disk), id) in disks.iter().enumerate().skip(1).zip(self.ids.clone()) {
             let id = id.unwrap_or_else(generate_id);
             if write_text(&*disk.root, ID_FILE_NAME, &id)? {
                 directory.add_lock(&*disk.root, ID_FILE_NAME)?;
@@ -206,6 +228,20 @@ impl DiskList {
         write_text(&*directory.root, LIST_FILE_NAME, &lines.join("\n"))?;
         Ok(ids)
     }
+}
+
+/// Returns false if the first reads of the extra directory at `path` do not end within `timeout`.
+fn is_directory_responding(platform: &Arc<dyn Platform>, path: &Path, timeout: Duration) -> bool {
+    if !platform.has_threads() {
+        return true;
+    }
+    let (platform, path, (sender, receiver)) = (platform.clone(), path.to_owned(), mpsc::channel::<()>());
+    // The caller repeats the reads, and reports their errors. A failed spawn also drops `sender`.
+    let _thread = thread::Builder::new().name("store-open".into()).spawn(move || {
+        let _sender = sender;
+        platform.open_directory(&path).and_then(|root| read_text(&*root, ID_FILE_NAME)).ok();
+    });
+    receiver.recv_timeout(timeout) != Err(RecvTimeoutError::Timeout)
 }
 
 /// Returns the IDs of `bulk_disks`. Refuses one that the store with `identity` has not used, which may be a mount point.
@@ -265,8 +301,27 @@ fn write_text(directory: &(dyn Directory + 'static), name: &str, text: &str) -> 
     };
     let [name, copy_name] = list_copy_names(name);
     match replace_copy(&copy_name) {
-        // An earlier release wrote no second copy, and its disk may be full.
-        Err(error) if !is_disk_full(&error) => Err(error),
+        // An earlier release wrote no second copy, and its disk may be full or read-only.
+        Err(error) if !is_disk_full(&error) && error.kind() != ErrorKind::ReadOnlyFilesystem => Err(error),
         _ => replace_copy(&name),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::sys::stat::Mode;
+
+    use super::*;
+    use crate::platform::NativePlatform;
+
+    #[test]
+    fn directory_whose_read_hangs_is_not_responding() {
+        let (directory, platform): (_, Arc<dyn Platform>) = (tempfile::tempdir().unwrap(), Arc::new(NativePlatform));
+        assert!(is_directory_responding(&platform, directory.path(), Duration::from_hours(1)));
+        // Opening a FIFO blocks until it has a writer.
+        let path = directory.path().join(ID_FILE_NAME);
+        nix::unistd::mkfifo(&path, Mode::S_IRWXU).unwrap();
+        assert!(!is_directory_responding(&platform, directory.path(), Duration::from_millis(10)));
+        std::fs::File::options().write(true).open(path).unwrap();
     }
 }

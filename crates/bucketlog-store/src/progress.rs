@@ -73,6 +73,12 @@ pub fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
+/// Returns true if the process or the system lacks descriptors, threads or memory.
+pub(crate) fn is_resource_exhausted(error: &io::Error) -> bool {
+    use nix::libc::{EAGAIN, EMFILE, ENFILE, ENOMEM};
+    matches!(error.raw_os_error(), Some(EAGAIN | EMFILE | ENFILE | ENOMEM))
+}
+
 /// Returns true if a read found the stored data missing or malformed. A failure of the read itself, such as `EIO` or
 /// `EMFILE`, shows nothing about the data.
 pub(crate) fn is_data_unreadable(error: &io::Error) -> bool {

@@ -22,7 +22,7 @@ use crate::journal::scan::{ScanItem, sync_tail};
 use crate::journal::segments::Segments;
 use crate::loss::DamagedRecord;
 use crate::pack::{Pack, PackRecord, PackReference};
-use crate::progress::is_data_unreadable;
+use crate::progress::{is_data_unreadable, is_disk_full};
 use crate::record::{RepairRecord, UpdateRecord};
 use crate::replay_analysis::ReplayAnalysis;
 use crate::runs::RunRecord;
@@ -89,6 +89,9 @@ pub(crate) fn recover_state<'a>(
         match replay_journal(config, directory, segments, identity, create_tree(), &mut truncations) {
             Err(StorageError::Damaged(reason)) if counts != (truncations.len(), segments.footers.count_files()) => {
                 tracing::warn!(reason, "repeating the rebuild of the index");
+            }
+            Err(StorageError::Io(error)) if is_disk_full(&error) && directory.remove_discarded_index()? => {
+                tracing::warn!(%error, "repeating the rebuild of the index in the space of the discarded one");
             }
             result => return Ok((result?, false)),
         }

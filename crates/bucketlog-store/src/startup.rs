@@ -82,7 +82,8 @@ impl Store {
         let (disk_list, disks) = DiskList::open_disks(&config, &directory, file_identity)?;
         let files = SegmentFile::list(&disks)?;
         let identity = DiskIdentity::select(&config, &directory, file_identity, &disks, &files)?;
-        let listing = Listing::new(&disks, &files, identity.get_frame_seed())?;
+        let used_files = Vec::from_iter(files.iter().copied().filter(|file| !disk_list.has_returned(file)));
+        let listing = Listing::new(&disks, &used_files, identity.get_frame_seed())?;
         for conflict in &listing.conflicts {
             let markers = conflict.is_loss.then_some(Marker::LostState).into_iter();
             markers
@@ -194,11 +195,17 @@ impl Store {
         }
         directory.enable_writes()?;
         activation.identity.save_file(&*directory.root)?;
-        let disk_ids = activation.disk_list.save(config, directory, disks, &files, &activation.identity)?;
+        // The list of disks must not make these files a part of the journal again.
+        files
+            .iter()
+            .filter(|file| activation.disk_list.has_returned(file))
+            .try_for_each(|file| file.quarantine(disks))?;
+        let save_disk_list = || activation.disk_list.save(config, directory, disks, &files, &activation.identity);
+        let disk_ids = self.retry_with_spare_space(save_disk_list)?;
         self.shared.attach_bulk_disks(&disk_ids);
         activation.listing.remove_other_files(disks)?;
         journal.segments.footers.remove_obsolete_files(|_| true);
-        self.shared.save_truncations()?;
+        self.retry_with_spare_space(|| Ok(self.shared.save_truncations()?))?;
         directory.install_index(!activation.has_stored_index && tree.has_files())?;
         tree.enable_writes()?;
         if disks.len() > 1 {
@@ -210,6 +217,18 @@ impl Store {
         }
         journal.activate(disks[0].get_journal().get_write_alignment()?)?;
         Ok(self.workers.start()?)
+    }
+
+    /// Calls `write_file` again after deleting a spare file, if the disk is full and has one.
+    fn retry_with_spare_space<T>(&self, write_file: impl Fn() -> Result<T, OpenError>) -> Result<T, OpenError> {
+        match write_file() {
+            Err(OpenError::Storage(StorageError::Io(error)))
+                if is_disk_full(&error) && self.shared.journal.segments.remove_spare_file()? =>
+            {
+                write_file()
+            }
+            result => result,
+        }
     }
 }
 

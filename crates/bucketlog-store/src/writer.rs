@@ -66,7 +66,10 @@ impl Storage for Store {
     }
 
     fn has_capacity(&self) -> bool {
-        self.has_free_space() && self.has_reserve()
+        let journal = &self.shared.journal;
+        // The last check of the free space has not seen the unsynced records.
+        let has_unsynced_space = journal.get_unsynced_bytes() <= journal.available_bytes.load(Ordering::Relaxed) / 4;
+        self.has_free_space() && self.has_reserve() && has_unsynced_space
     }
 
     fn has_copy_capacity(&self) -> bool {

@@ -12,7 +12,7 @@ use crate::budget::DiskBudget;
 use crate::disks::{BULK_NAME, ID_FILE_NAME, list_copy_names};
 use crate::maintenance::Signal;
 use crate::platform::{Caching, Directory, FileReader, Platform, check_bulk_access};
-use crate::progress::{is_data_unreadable, is_disk_full};
+use crate::progress::{is_data_unreadable, is_disk_full, is_resource_exhausted};
 
 /// The most reads in progress, and so the most threads that a hung disk can block.
 const MAX_READ_COUNT: usize = 4;
@@ -118,7 +118,7 @@ impl BulkDisk {
             || self.health.lock().work_time.is_some_and(|time| now >= time + WORKER_TIMEOUT)
     }
 
-    /// Returns true if the disk answers a read that bypasses the page cache.
+    /// Returns true if the disk answers a read that bypasses the page cache, or if the process lacks the resources to try.
     pub fn is_readable(&self) -> bool {
         let read_file = |name: String| {
             let root = self.root.clone();
@@ -130,7 +130,9 @@ impl BulkDisk {
                 }
             })
         };
-        list_copy_names(ID_FILE_NAME).into_iter().any(|name| read_file(name).is_ok())
+        list_copy_names(ID_FILE_NAME)
+            .into_iter()
+            .any(|name| read_file(name).err().is_none_or(|error| is_resource_exhausted(&error)))
     }
 
     /// Fails if the disk has had an error and now answers no read. The kernel answers the other checks from its caches.
@@ -152,7 +154,8 @@ impl BulkDisk {
     ) -> io::Result<T> {
         check_bulk_access()?;
         let result = if self.platform.has_threads() { self.spawn_read(read) } else { read() };
-        self.health.lock().error_count += u64::from(result.as_ref().is_err_and(|error| !is_data_unreadable(error)));
+        let is_disk_error = |error: &io::Error| !is_data_unreadable(error) && !is_resource_exhausted(error);
+        self.health.lock().error_count += u64::from(result.as_ref().is_err_and(is_disk_error));
         result
     }
 
@@ -164,13 +167,21 @@ impl BulkDisk {
             self.reads.read_finished.wait_for(&mut state, remaining_time.ok_or_else(build_error)?);
         }
         let (slots, platform, (sender, receiver)) = (self.reads.clone(), self.platform.clone(), mpsc::sync_channel(1));
-        thread::Builder::new().name("store-read".into()).spawn(move || {
+        let pending_read = Arc::new(Mutex::new(Some(read)));
+        let run_read = move || pending_read.lock().take().expect("only one thread runs the read")();
+        let run_in_thread = run_read.clone();
+        let result = thread::Builder::new().name("store-read".into()).spawn(move || {
             // The caller may have given up.
-            let _ = sender.send(read());
+            let _ = sender.send(run_in_thread());
             let mut state = slots.state.lock();
             *state = (state.0 - 1, (state.0 > 1).then(|| platform.get_monotonic_time()));
             slots.read_finished.notify_one();
-        })?;
+        });
+        if result.is_err() {
+            // The process has reached its task limit, which shows nothing about the disk.
+            drop(state);
+            return run_read();
+        }
         *state = (state.0 + 1, state.1.or(Some(self.platform.get_monotonic_time())));
         drop(state);
         receiver.recv_timeout(READ_TIMEOUT).map_err(|_| build_error())?

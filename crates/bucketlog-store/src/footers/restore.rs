@@ -34,7 +34,7 @@ pub struct RestoredJournal {
 /// Fills the data directory, which has no journal, from the footers on the extra directories. Spilled segments stay. Blocks.
 ///
 /// The result is a journal with lost state. It lacks its last records, the blobs that had not moved, and the signatures of
-/// superseded checkpoints. An interrupted call leaves no journal, and can be repeated.
+/// superseded checkpoints. The call can be repeated until a store has been activated on the result.
 pub fn restore_journal(config: &StoreConfig) -> Result<RestoredJournal, OpenError> {
     let directory = DataDirectory::lock(config)?;
     let refuse = |reason| OpenError::CannotRestore { directory: config.directory.clone(), reason };
@@ -47,10 +47,14 @@ pub fn restore_journal(config: &StoreConfig) -> Result<RestoredJournal, OpenErro
         directory.add_lock(&*root, ".")?;
         disks.push(Disk::new(root));
     }
-    if !SegmentFile::list(&disks[..1])?.is_empty() {
+    let own_files = SegmentFile::list(&disks[..1])?;
+    // An activation adds a segment that is not compacted, and then removes the marker.
+    let is_unused =
+        directory.has_marker(Marker::RestoredJournal) && own_files.iter().all(|file| file.segment.end.is_some());
+    if !own_files.is_empty() && !is_unused {
         return Err(refuse("it has a journal; empty the directory if that is no longer needed"));
     }
-    let spilled_ranges = SegmentFile::list(&disks)?.into_iter().map(|file| Some(file.start..file.segment.end?));
+    let spilled_ranges = SegmentFile::list(&disks[1..])?.into_iter().map(|file| Some(file.start..file.segment.end?));
     let spilled_ranges = spilled_ranges
         .collect::<Option<Vec<_>>>()
         .map(merge_ranges)

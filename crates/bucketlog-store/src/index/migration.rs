@@ -1,7 +1,9 @@
 //! Converts an index of format version 2 or 3, which `lsm-tree` wrote. That reads a small fraction of what a rebuild would.
 
-use std::io::ErrorKind;
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
 
 use bucketlog_protocol::StorageError;
 use lsm_tree::{AbstractTree, Config, Guard, SeqNo, SequenceNumberCounter};
@@ -12,10 +14,12 @@ use crate::platform::{Directory, ignore_missing};
 use crate::progress::{is_data_unreadable, is_disk_full};
 
 const CURRENT_NAME: &str = "current";
+/// That of the directory through which the library reads the index.
+const LINKS_EXTENSION: &str = "links";
 /// The last tier of those releases.
 const IMPORTED_TIER: usize = 3;
 
-pub(crate) fn is_old_index(directory: &(dyn Directory + 'static)) -> std::io::Result<bool> {
+pub(crate) fn is_old_index(directory: &(dyn Directory + 'static)) -> io::Result<bool> {
     directory.contains_name(CURRENT_NAME)
 }
 
@@ -24,8 +28,12 @@ impl Tree {
     /// index must be rebuilt instead.
     pub fn import_old_index(&self, directory: &(dyn Directory + 'static)) -> Result<(), StorageError> {
         verify_manifest(directory)?;
+        // `lsm-tree` deletes the files that it no longer needs, although the start may still be refused.
+        let links_path = directory.path().with_extension(LINKS_EXTENSION);
         let copy_rows = || {
-            let config = Config::new(directory.path(), SequenceNumberCounter::new(1), SequenceNumberCounter::default());
+            ignore_missing(fs::remove_dir_all(&links_path))?;
+            link_directory(directory.path(), &links_path).map_err(build_error)?;
+            let config = Config::new(&links_path, SequenceNumberCounter::new(1), SequenceNumberCounter::default());
             let old_tree = config.open().map_err(convert_error)?;
             let mut rows = old_tree.iter(SeqNo::MAX, None).peekable();
             if rows.peek().is_none() {
@@ -40,13 +48,25 @@ impl Tree {
                 Ok(Run { tier: IMPORTED_TIER, end_position: u64::MAX, ..Run::default() })
             })
         };
-        match catch_unwind(AssertUnwindSafe(copy_rows)) {
+        let result = catch_unwind(AssertUnwindSafe(copy_rows));
+        ignore_missing(fs::remove_dir_all(&links_path))?;
+        match result {
             // A small store can be rebuilt in memory.
             Ok(Err(StorageError::Io(error))) if is_disk_full(&error) => Err(build_error(error)),
             Ok(result) => result,
             Err(_) => Err(build_error("a table cannot be parsed")),
         }
     }
+}
+
+/// Creates the directory `target` with a hard link to each file below `source`.
+fn link_directory(source: &Path, target: &Path) -> io::Result<()> {
+    fs::create_dir(target)?;
+    fs::read_dir(source)?.try_for_each(|entry| {
+        let entry = entry?;
+        let (path, link_path) = (entry.path(), target.join(entry.file_name()));
+        if path.is_dir() { link_directory(&path, &link_path) } else { fs::hard_link(path, link_path) }
+    })
 }
 
 /// Checks the list of tables against the checksum in the file `current`, which `lsm-tree` writes but does not check.

@@ -55,6 +55,17 @@ impl SegmentFile {
         disks[self.segment.disk_index].get_journal().path().join(self.get_name())
     }
 
+    /// Durably gives the file a name that no start reads.
+    pub fn quarantine(&self, disks: &[Disk]) -> io::Result<()> {
+        let (journal, name) = (disks[self.segment.disk_index].get_journal(), self.get_name());
+        let names = journal.list_names()?;
+        let new_name = (1..).map(|number| format!("{name}.quarantined-{number}")).find(|name| !names.contains(name));
+        let new_name = new_name.expect("the iterator is infinite");
+        tracing::warn!(path = ?journal.path().join(&new_name), "quarantining a segment of another history");
+        journal.rename(&name, &new_name)?;
+        journal.sync()
+    }
+
     /// Returns the position before which no later file of the same history starts.
     fn get_min_end(&self) -> u64 {
         self.segment.end.unwrap_or(0).max(self.start + 1)
@@ -186,25 +197,26 @@ impl Listing {
     /// Renames the conflicting files, and deletes the replaced and the temporary ones.
     pub fn remove_other_files(&self, disks: &[Disk]) -> io::Result<()> {
         // A compacted file's name must be durable before the files that it replaces are removed.
+        let journals = disks.iter().map(Disk::find_journal).collect::<io::Result<Vec<_>>>()?;
         let journals =
-            disks.iter().filter_map(|disk| disk.find_journal().transpose()).collect::<io::Result<Vec<_>>>()?;
-        journals.iter().try_for_each(|journal| journal.sync())?;
-        for Conflict { quarantined: file, .. } in &self.conflicts {
-            let (journal, name) = (disks[file.segment.disk_index].get_journal(), file.get_name());
-            let names = journal.list_names()?;
-            let new_name =
-                (1..).map(|number| format!("{name}.quarantined-{number}")).find(|name| !names.contains(name));
-            let new_name = new_name.expect("the iterator is infinite");
-            tracing::warn!(path = ?journal.path().join(&new_name), "quarantining a segment of another history");
-            journal.rename(&name, &new_name)?;
-            journal.sync()?;
-        }
+            Vec::from_iter((0..).zip(journals).filter_map(|(disk_index, journal)| Some((disk_index, journal?))));
+        // A bulk disk that refuses writes can still be read.
+        let check_result = |disk_index: usize, result: io::Result<()>| match result {
+            Err(error) if disk_index > 0 && self.replaced_files.is_empty() => {
+                tracing::warn!(%error, path = ?disks[disk_index].root.path(), "cannot write to a bulk disk");
+                Ok(())
+            }
+            result => result,
+        };
+        journals.iter().try_for_each(|(disk_index, journal)| check_result(*disk_index, journal.sync()))?;
+        self.conflicts.iter().try_for_each(|conflict| conflict.quarantined.quarantine(disks))?;
         for file in &self.replaced_files {
             ignore_missing(disks[file.segment.disk_index].get_journal().remove_file(&file.get_name()))?;
         }
-        for journal in journals {
+        for (disk_index, journal) in journals {
             let is_temporary = |name: &String| matches!(parse_name(name), Some((_, _, TEMPORARY_EXTENSION)));
-            journal.list_names()?.into_iter().filter(is_temporary).try_for_each(|name| journal.remove_file(&name))?;
+            let mut names = journal.list_names()?.into_iter().filter(is_temporary);
+            check_result(disk_index, names.try_for_each(|name| journal.remove_file(&name)))?;
         }
         Ok(())
     }

@@ -143,6 +143,17 @@ impl Segments {
         Ok(())
     }
 
+    /// Frees the space of one spare file. Returns false if there is none.
+    pub fn remove_spare_file(&self) -> io::Result<bool> {
+        let Some(journal) = self.disks[0].find_journal()? else { return Ok(false) };
+        for name in SPARE_FILE_NAMES {
+            if ignore_missing(journal.remove_file(name))?.is_some() {
+                return journal.sync().map(|()| true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Durably makes a spare file that of the segment at `start`, which has no durable record. Another program could take the
     /// space that deleting it would free.
     pub fn take_spare_file(&self, start: u64) -> io::Result<Option<Box<dyn FileWriter>>> {

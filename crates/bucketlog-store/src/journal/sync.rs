@@ -20,7 +20,7 @@ use crate::progress::is_disk_full;
 
 /// The longest wait of a record whose sync nobody requests, and the interval between checks of the free space.
 const SYNC_INTERVAL: Duration = Duration::from_millis(500);
-/// The free space is also checked after this many written bytes.
+/// The free space is also checked after this many written bytes, or after an eighth of it.
 const SPACE_CHECK_BYTES: u64 = 32 << 20;
 /// Zero fill doubles the bytes written, so it is used only while the mean batch is at most this large.
 const MAX_ZERO_FILL_BATCH_BYTES: u64 = 32 << 10;
@@ -207,6 +207,7 @@ impl SyncWorker {
                     tracing::warn!(%error, "the journal waits for free disk space");
                     journal.wake_blocked_threads();
                 }
+                self.check_disk(journal);
                 return Err(error);
             }
             result => result,
@@ -223,7 +224,12 @@ impl SyncWorker {
         journal.queue.lock().closed_batch = None;
         journal.sync_completed.notify_all();
         journal.segments.parity.add_batch(&*journal.segments.disks()[0].root, &batch);
-        if batch.get_end() >= self.space_check_position + SPACE_CHECK_BYTES
+        // Without parity, damage to the last batch looks like a rollback. A busy store leaves the write to a later batch.
+        if !journal.queue.lock().is_sync_requested {
+            journal.segments.parity.write_slots();
+        }
+        let check_bytes = SPACE_CHECK_BYTES.min(journal.available_bytes.load(Ordering::Relaxed) / 8);
+        if journal.get_end() >= self.space_check_position + check_bytes
             || self.get_time() - self.space_check_time >= SYNC_INTERVAL
         {
             self.check_disk(journal);

@@ -93,7 +93,7 @@ pub trait Directory: Send + Sync {
     /// is locked.
     fn try_lock(&self, name: &str) -> io::Result<LockGuard>;
 
-    /// Returns the free space of the file system.
+    /// Returns the free space of the file system, or 0 if it has almost no free inodes.
     fn get_available_bytes(&self) -> io::Result<u64>;
 
     /// Returns the multiple of bytes at which writes with [`Caching::Direct`] must start and end.

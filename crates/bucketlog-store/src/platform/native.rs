@@ -16,6 +16,9 @@ use super::{Caching, Directory, FileReader, FileWriter, LockGuard, Platform};
 use crate::journal::batch::{BLOCK_BYTES, BUFFER_ALIGNMENT};
 use crate::progress::is_disk_full;
 
+/// With fewer free inodes a disk counts as full, while the accepted entries can still get their files.
+const MIN_FREE_INODE_COUNT: u64 = 32;
+
 /// The real disks. Segments use direct I/O where the file system supports it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NativePlatform;
@@ -158,14 +161,22 @@ impl Directory for NativeDirectory {
 
     fn try_lock(&self, name: &str) -> io::Result<LockGuard> {
         // NFS grants an exclusive lock of a file only to a descriptor that can write.
-        let file = self.open_file(name, if name == "." { OFlags::RDONLY } else { OFlags::WRONLY })?;
+        let file = match self.open_file(name, if name == "." { OFlags::RDONLY } else { OFlags::WRONLY }) {
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => self.open_file(name, OFlags::RDONLY)?,
+            result => result?,
+        };
         file.try_lock().map_err(TryLockError::into).map(|()| Box::new(NativeLock(file)) as LockGuard)
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
         // `rustix` bypasses libc, in which the benchmark injects a full disk.
         let statistics = nix::sys::statvfs::fstatvfs(&self.file)?;
-        Ok((statistics.blocks_available() as u64).saturating_mul(statistics.fragment_size() as u64))
+        let available_bytes = (statistics.blocks_available() as u64).saturating_mul(statistics.fragment_size() as u64);
+        Ok(if has_free_inodes(statistics.files_available() as u64, statistics.files() as u64) {
+            available_bytes
+        } else {
+            0
+        })
     }
 
     fn get_write_alignment(&self) -> io::Result<usize> {
@@ -182,6 +193,11 @@ impl Directory for NativeDirectory {
             }
         }
     }
+}
+
+/// A file system that allocates inodes on demand reports a `total_count` of 0.
+fn has_free_inodes(available_count: u64, total_count: u64) -> bool {
+    total_count == 0 || available_count >= MIN_FREE_INODE_COUNT
 }
 
 struct NativeLock(File);
@@ -319,5 +335,18 @@ mod linux {
 
     pub fn evict_pages(_file: &File) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn disk_is_full_without_free_inodes_unless_it_reports_no_total() {
+        assert_eq!(
+            [(0, 300), (31, 300), (32, 300), (0, 0)].map(|(free, total)| has_free_inodes(free, total)),
+            [false, false, true, true]
+        );
     }
 }

@@ -128,3 +128,32 @@ fn reads_during_moves_and_compactions_find_no_damage() {
     wait_until(|| store.get_statistics().moved_bytes > 0);
     assert_eq!(store.get_statistics().damaged_entry_count, 0);
 }
+
+/// While its flag is set, each read of a bulk disk fails with `EMFILE`.
+#[derive(Debug)]
+struct ExhaustedDescriptors(Arc<AtomicBool>);
+
+impl Interceptor for ExhaustedDescriptors {
+    fn get_available_bytes(&self, _directory: &Path) -> io::Result<u64> {
+        Ok(1 << 40)
+    }
+
+    fn check_read(&self) -> io::Result<()> {
+        let is_failing = self.0.load(Ordering::Relaxed) && std::thread::current().name() == Some("store-read");
+        if is_failing { Err(nix::errno::Errno::EMFILE.into()) } else { Ok(()) }
+    }
+}
+
+#[test]
+fn lack_of_descriptors_is_no_outage_of_a_bulk_disk() {
+    let (mut disk, is_exhausted) = (TestDisk::with_eager_compaction(), Arc::new(AtomicBool::new(false)));
+    disk.config.platform = intercept_platform(ExhaustedDescriptors(is_exhausted.clone()));
+    let (mut store, mut bucket) = (disk.open_store(), ModelBucket::new(0));
+    save_until(&mut store, &mut bucket, |store| store.get_statistics().moved_bytes > 0);
+    is_exhausted.store(true, Ordering::Relaxed);
+    let error_count = store.list_disks()[1].error_count;
+    while !store.scrub_blobs(0).unwrap().is_pass_complete {}
+    assert_eq!(store.list_disks()[1].error_count, error_count);
+    is_exhausted.store(false, Ordering::Relaxed);
+    bucket.verify(&store).unwrap();
+}

@@ -111,6 +111,18 @@ fn store_of_release_3_opens_whole() {
 }
 
 #[test]
+fn read_only_store_changes_no_file_of_an_old_index() {
+    let disk = create_disks();
+    run_tar(&disk, &["-xzf", &format!("{DATA_DIRECTORY}/store-0.3.tar.gz")]);
+    // An earlier list of the tables.
+    fs::write(disk.get_path("index/v0"), b"").unwrap();
+    let expected_paths = disk.list_files("index");
+    assert!(Store::open_read_only(disk.config.clone()).unwrap().get_statistics().index_bytes > 0);
+    assert_eq!(disk.list_files("index"), expected_paths);
+    assert!(!disk.get_path("index.links").exists());
+}
+
+#[test]
 fn log_of_release_3_is_salvaged_without_its_first_record() {
     let (disk, bucket) = (create_disks(), ModelBucket::new(0).id);
     run_tar(&disk, &["-xzf", &format!("{DATA_DIRECTORY}/store-0.3.tar.gz")]);

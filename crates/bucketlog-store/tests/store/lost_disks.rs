@@ -203,9 +203,8 @@ fn restored_journal_has_every_log_after_a_power_loss_at_any_step() {
         provider.platform.schedule_fault(step, Fault::PowerLoss);
         let is_interrupted = restore_journal(&provider.build_config()).is_err();
         provider.platform.clear_faults();
-        if is_interrupted && let Err(error) = restore_journal(&provider.build_config()) {
-            assert!(matches!(error, OpenError::CannotRestore { .. }), "{error}");
-        }
+        // The command can also be interrupted after the store's part of it.
+        assert_eq!(restore_journal(&provider.build_config()).unwrap().lost_bytes, 0);
         let store = Store::open(provider.build_config()).unwrap();
         assert_eq!((store.get_loss(), store.get_metadata("key").unwrap()), (Loss::Unknown, b"last".to_vec()));
         // A lone survivor lacks only blobs.

@@ -311,6 +311,22 @@ fn damaged_sector_without_a_footer_stops_nothing_and_loses_no_state() {
 }
 
 #[test]
+fn zeroed_last_sector_right_after_a_kill_is_no_rollback() {
+    let mut provider = Provider::new(0, 0);
+    let mut store = provider.open_store();
+    provider.buckets[0].save(&mut store, &[100]);
+    store.sync_journal().unwrap();
+    provider.position =
+        BatchPosition { boot_id: store.boot_id(), journal_sequence: store.get_durable_sequence(), ..provider.position };
+    provider.platform.kill_process();
+    drop(store);
+    let (path, bytes) = provider.list_files("journal").pop_last().unwrap();
+    let start = bytes.iter().rposition(|byte| *byte != 0).unwrap() / SECTOR_BYTES * SECTOR_BYTES;
+    provider.platform.corrupt_file(&path, |bytes| bytes[start..][..SECTOR_BYTES].fill(0));
+    provider.verify_store(&provider.open_store());
+}
+
+#[test]
 fn scrub_restores_the_parity_of_the_index_before_a_table_needs_it() {
     let original = Provider::new(0, 0);
     for is_start_damaged in [true, false] {

@@ -154,3 +154,86 @@ fn fault_at_each_step_of_a_spill_loses_nothing() {
         (0..step_count).for_each(|step| _ = run_with_fault(Some((step, fault))));
     }
 }
+
+#[test]
+fn read_only_bulk_disk_prevents_no_start() {
+    let (machine, store, buckets) = build_spilled_store();
+    let index = find_spill_disk(&store);
+    drop(store);
+    machine.platform.set_read_only(&format!("bulk-{}", index + 1));
+    let store = machine.open_store();
+    store.run_task(BackgroundTask::WriteBulkDisks).unwrap();
+    assert_eq!(list_states(&store)[index + 1], DiskState::Failed);
+    verify_buckets(&buckets, &store).unwrap();
+}
+
+#[test]
+fn removed_disk_with_spilled_segments_can_return() {
+    for is_repaired in [false, true] {
+        let (mut machine, store, buckets) = build_spilled_store();
+        let index = find_spill_disk(&store);
+        drop(store);
+        let repair_store = |machine: &Machine, store: &Store| {
+            store.run_task(BackgroundTask::WriteBulkDisks).unwrap();
+            for _ in 0..20 {
+                while store.check_damage().unwrap().is_some() {}
+                machine.platform.advance_time(Duration::from_secs(31));
+                store.finish_tasks().ok();
+            }
+            assert_eq!(store.get_repair_progress().damaged_range_count, 0);
+        };
+        let path = machine.config.extra_directories.remove(index);
+        let store = machine.open_store();
+        if is_repaired {
+            repair_store(&machine, &store);
+        }
+        drop(store);
+        machine.config.extra_directories.push(path);
+        for _ in 0..2 {
+            let store = machine.open_store();
+            repair_store(&machine, &store);
+            buckets.iter().for_each(|bucket| _ = bucket.verify_entries(&store, 100));
+        }
+    }
+}
+
+#[test]
+fn bulk_disk_can_be_added_or_removed_while_the_data_directory_is_full() {
+    for (old_count, new_count) in [(2, 3), (3, 2)] {
+        let mut machine = build_machine();
+        let paths = machine.config.extra_directories.clone();
+        machine.config.extra_directories = paths[..old_count].into();
+        let (store, buckets) = save_small_entries(&machine, 100 << 10);
+        drop(store);
+        machine.platform.set_free_bytes("fast", 0);
+        machine.config.extra_directories = paths[..new_count].into();
+        verify_buckets(&buckets, &machine.open_store()).unwrap();
+    }
+}
+
+#[test]
+fn rebuild_uses_the_space_of_the_discarded_index() {
+    let mut machine = build_machine();
+    machine.config.memtable_bytes = 2 << 10;
+    let (store, buckets) = save_small_entries(&machine, 4 << 20);
+    let index_bytes = store.get_statistics().index_bytes;
+    drop(store);
+    let directory = machine.platform.open_directory("/fast/data/index/tables".as_ref()).unwrap();
+    let names = directory.list_names().unwrap();
+    directory.remove_file(names.iter().min_by_key(|name| directory.get_file_length(name).unwrap()).unwrap()).unwrap();
+    machine.platform.set_free_bytes("fast", index_bytes / 2);
+    verify_buckets(&buckets, &machine.open_store()).unwrap();
+}
+
+#[test]
+fn unsynced_records_take_only_a_part_of_the_free_space() {
+    let machine = build_machine();
+    let (mut store, mut bucket) = (machine.open_store(), ModelBucket::new(0));
+    machine.platform.set_free_bytes("fast", 2 << 20);
+    machine.finish_tasks(&store);
+    while store.has_capacity() {
+        bucket.save(&mut store, &[100_000]);
+    }
+    store.sync_journal().unwrap();
+    assert!(bucket.entries.len() > 1);
+}

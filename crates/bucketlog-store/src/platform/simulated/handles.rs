@@ -53,6 +53,9 @@ impl Handle {
     /// Starts an operation that writes or syncs, and increments the count that `get_count` selects.
     fn start_step(&self, get_count: fn(&mut IoCounts) -> &mut u64, needs_space: bool) -> io::Result<Operation<'_>> {
         let mut operation = self.start_operation()?;
+        if operation.get_disk().is_read_only {
+            return Err(Errno::ROFS.into());
+        }
         *get_count(&mut operation.get_disk().counts) += 1;
         let machine = &mut *operation.machine;
         machine.step_count += 1;

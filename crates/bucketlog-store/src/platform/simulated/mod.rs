@@ -72,6 +72,7 @@ struct SimulatedDisk {
     root: Arc<Mutex<DirectoryInode>>,
     capacity_bytes: u64,
     is_failed: bool,
+    is_read_only: bool,
     counts: IoCounts,
 }
 
@@ -96,9 +97,9 @@ impl SimulatedPlatform {
         elapsed_time: Duration,
     ) -> Self {
         let (capacity_bytes, counts) = (DEFAULT_CAPACITY_BYTES, IoCounts::default());
-        let disks = roots
-            .into_iter()
-            .map(|(name, root)| (name, SimulatedDisk { root, capacity_bytes, is_failed: false, counts }));
+        let disks = roots.into_iter().map(|(name, root)| {
+            (name, SimulatedDisk { root, capacity_bytes, is_failed: false, is_read_only: false, counts })
+        });
         Self(Arc::new(Mutex::new(Machine {
             disks: disks.collect(),
             random: StdRng::seed_from_u64(seed),
@@ -147,6 +148,11 @@ impl SimulatedPlatform {
     /// Makes every operation on the disk fail with `EIO`, or ends that.
     pub fn set_failed(&self, disk_name: &str, is_failed: bool) {
         self.change_disk(disk_name, |disk| disk.is_failed = is_failed);
+    }
+
+    /// Makes every write and sync on the disk fail with `EROFS`, as ext4 does after an error.
+    pub fn set_read_only(&self, disk_name: &str) {
+        self.change_disk(disk_name, |disk| disk.is_read_only = true);
     }
 
     /// Makes a random `percent` of the reads of files fail with `EIO`, although their bytes are intact.

@@ -1,0 +1,13 @@
+# One hung bulk disk blocks a provider's start
+
+Status: fixed.
+
+**Found by** an independent model-run test.
+
+**Symptom.** The provider neither served nor exited, and named no disk.
+
+**Cause.** The first reads of an extra directory had no timeout.
+
+**Fix.** They run on a thread, and the start is refused after 30 s with the directory's name. A disk that hangs only later in the start still blocks it.
+
+**Test.** `disks::tests::directory_whose_read_hangs_is_not_responding`.
