@@ -8,12 +8,12 @@ use bucketlog_proof::bucket_index::{get_first_index, list_first_share_indexes};
 use bucketlog_proof::market::SignUpRequest;
 
 use super::keys::derive_bucket_access;
-use super::{Namespace, ShareSource};
+use super::{Mount, Namespace, ShareSource};
 use crate::catalog::{AttachmentChange, Catalog, MAX_SHARE_COUNT};
 use crate::error::{FileError, Result};
 use crate::packs::add_pack_overhead;
 use crate::record::Operation;
-use crate::{Attachment, Share, VaultPath};
+use crate::{Attachment, BucketAccess, Share, VaultPath};
 
 /// How often a step is repeated because another device has changed the folder or the shares meanwhile.
 pub(super) const MAX_ATTEMPTS: usize = 16;
@@ -64,9 +64,11 @@ impl Namespace {
     /// Deletes the buckets of the unfinished shares among `shares` that a record has removed. Until that record, another
     /// device may attach them.
     pub(super) async fn delete_cancelled_buckets(&self, shares: &[Attachment]) -> Result<()> {
-        for Attachment { share, .. } in shares.iter().filter(|item| item.number.is_none() && self.is_own(item)) {
-            if self.vault().0.state.read().catalog.attachments.get_share(&share.get_id()).is_none() {
-                self.delete_buckets(share).await?;
+        for attachment in shares.iter().filter(|item| item.number.is_none() && self.is_own(item)) {
+            let id = attachment.share.get_id();
+            let is_removed = || self.vault().0.state.read().catalog.attachments.get_share(&id).is_none();
+            if is_removed() && !self.has_members(attachment).await? && is_removed() {
+                self.delete_buckets(&attachment.share).await?;
             }
         }
         Ok(())
@@ -153,11 +155,33 @@ impl Namespace {
     }
 
     /// Appends `changes` in one record. Returns false if one has no effect.
-    pub(super) async fn change_attachments(&self, changes: impl IntoIterator<Item = AttachmentChange>) -> Result<bool> {
-        let (vault, operations) = (self.vault(), changes.into_iter().map(Operation::ChangeAttachment).collect());
-        let (_, outcome) = vault.append_record(operations).await?;
-        vault.cache_saved_write().await;
-        Ok(outcome.rejected_indexes.is_empty())
+    ///
+    /// A single `Add` only updates a share, and does not restore one that another device has removed.
+    #[doc(hidden)]
+    pub async fn change_attachments(&self, changes: impl IntoIterator<Item = AttachmentChange>) -> Result<bool> {
+        let (vault, operations) = (self.vault(), Vec::from_iter(changes.into_iter().map(Operation::ChangeAttachment)));
+        for attempt in 1..=MAX_ATTEMPTS {
+            let mut log_size = None;
+            if let [Operation::ChangeAttachment(AttachmentChange::Add { share, .. })] = &operations[..] {
+                vault.confirm_key().await?;
+                vault.refresh().await?;
+                let state = vault.0.state.read();
+                if state.catalog.attachments.get_share(&share.get_id()).is_none() {
+                    return Ok(false);
+                }
+                // The last attempt has no condition, so that another device's upload cannot block it.
+                log_size = (attempt < MAX_ATTEMPTS).then_some(state.log_size);
+            }
+            match vault.append_record_at(operations.clone(), log_size).await? {
+                (_, Some(outcome)) => {
+                    vault.cache_saved_write().await;
+                    return Ok(outcome.rejected_indexes.is_empty());
+                }
+                _ if log_size.is_none() => break,
+                _ => {}
+            }
+        }
+        Err(FileError::ConcurrentCollection)
     }
 
     /// Fails for a guest of another user's vault.
@@ -177,7 +201,11 @@ impl Namespace {
             }
             check_location(&self.vault().0.state.read().catalog, path)?;
             if let Some(attachment) = self.list_pending_shares(path).into_iter().next() {
-                return Ok(attachment);
+                match Box::pin(self.check_pending_share(&attachment)).await? {
+                    Some(correction) => self.change_attachments([correction]).await?,
+                    None => return Ok(attachment),
+                };
+                continue;
             }
             self.vault().get_item(path).ok_or_else(|| FileError::NotFound { path: path.clone() })?;
             self.check_share_count()?;
@@ -188,9 +216,51 @@ impl Namespace {
                 || FileError::InvalidInput("this user has created the most shared folders that one can".into());
             let access = derive_bucket_access(&self.0.keys, bucket_index.ok_or_else(to_error)?);
             let share = Share { access, file_keys: Vec::new() };
-            self.change_attachments([AttachmentChange::Add { share, path: path.clone() }]).await?;
+            let addition = AttachmentChange::Add { share, path: path.clone() };
+            self.vault().append_record(vec![Operation::ChangeAttachment(addition)]).await?;
+            self.vault().cache_saved_write().await;
         }
         Err(FileError::ChangingFolder { path: path.clone() })
+    }
+
+    /// Returns the change that must precede the next copy into the unfinished share `attachment`, if any.
+    async fn check_pending_share(&self, attachment: &Attachment) -> Result<Option<AttachmentChange>> {
+        let Attachment { share, path, .. } = attachment;
+        let removal = AttachmentChange::Remove { id: share.get_id(), is_attached: false };
+        let is_deleted = if let ShareSource::Host(host) = &self.0.source {
+            host.has_bucket(&share.access) && host.open_log(&share.access).is_none()
+        } else {
+            let (client, access) = (self.get_client()?, &share.access);
+            let bucket_index =
+                match client.follow_successors(&access.owner, access.bucket_index, self.0.keys.signing_key()).await {
+                    Err(Error::BucketNotFound { .. }) => return Ok(None),
+                    result => result?,
+                };
+            // An import has replaced the bucket.
+            if bucket_index != access.bucket_index {
+                let share = Share { access: BucketAccess { bucket_index, ..access.clone() }, ..share.clone() };
+                return Ok(Some(AttachmentChange::Add { share, path: path.clone() }));
+            }
+            match client.get_agreement(access.bucket()).await {
+                Err(Error::BucketNotFound { .. }) => return Ok(None),
+                result => result?.is_closed,
+            }
+        };
+        Ok((is_deleted || self.has_members(attachment).await?).then_some(removal))
+    }
+
+    /// Returns true if the bucket of the unfinished share `attachment` has members, whose files it may hold. It was then
+    /// attached in a later state of the vault, which an import has rolled back, or has just been attached.
+    pub(super) async fn has_members(&self, attachment: &Attachment) -> Result<bool> {
+        let has_members = |mount: Mount| async move {
+            mount.vault.refresh().await?;
+            let state = mount.vault.0.state.read();
+            Ok(!state.policy().members.is_empty() || !state.policy().writers.is_empty())
+        };
+        match self.run_in_share(attachment, has_members).await {
+            Err(FileError::ShareEnded { .. }) => Ok(false),
+            result => result,
+        }
     }
 
     pub(super) fn check_ownership(&self, attachment: Attachment) -> Result<Attachment> {

@@ -91,6 +91,9 @@ impl Namespace {
             }
             Ok(GarbageReport::default())
         };
+        if self.has_members(attachment).await? {
+            return Ok(GarbageReport::default());
+        }
         match self.run_in_share(attachment, prune_bucket).await {
             // The bucket is not created yet, or is deleted.
             Err(FileError::ShareEnded { .. }) => Ok(GarbageReport::default()),

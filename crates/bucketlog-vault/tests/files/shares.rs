@@ -6,8 +6,9 @@ mod model;
 use std::pin::pin;
 
 use bucketlog_proof::Policy;
-use bucketlog_vault::files::{FileError, GarbageOptions};
+use bucketlog_vault::files::{Attachment, FileError, GarbageOptions};
 use bucketlog_vault::{Keys, RecoveryPhrase};
+use bucketlog_vault_core::catalog::AttachmentChange;
 
 use crate::support::{MIB, generate_bytes, parse_path};
 use crate::users::{TestNetwork, User, UserDevice};
@@ -124,6 +125,47 @@ async fn slower_of_two_shares_changes_nothing() {
         assert_eq!(restore_versions(&member, "trip/plan").await, ["first", "second"], "{index}");
         assert_eq!(restore_versions(&member, "trip/removed").await, ["removed"], "{index}");
     }
+}
+
+#[tokio::test]
+async fn folder_that_a_rolled_back_vault_lists_as_unfinished_keeps_its_files() {
+    for command in ["share", "delete", "remove"] {
+        let (user, owner, member) = create_users().await;
+        owner.write_text("trip/plan", "plan").await;
+        owner.device.log.fail_after(1);
+        owner.create_share(&parse_path("trip")).await.unwrap_err();
+        owner.device.log.resume();
+        let imported = User { bucket: user.bucket.copy_bucket(), network: user.network.clone() };
+        owner.share_with("trip", &member, "trip").await;
+        member.write_text("trip/photo", "photo").await;
+        let device = imported.open_device().await;
+        device.write_text("trip/private", "private").await;
+        match command {
+            "share" => drop(device.create_share(&parse_path("trip")).await.unwrap()),
+            "delete" => drop(device.delete_tree(&parse_path("trip/plan")).await.unwrap()),
+            _ => drop(device.remove_tree(&parse_path("trip")).await.unwrap()),
+        }
+        assert!(owner.count_share_bytes(&owner.vault().list_shares()[0]).is_some(), "{command}");
+        assert_eq!(member.read_files().await, ["trip/photo=photo", "trip/plan=plan"], "{command}");
+    }
+}
+
+#[tokio::test]
+async fn update_of_a_share_does_not_restore_it_after_its_deletion() {
+    let (user, desktop, member) = create_users().await;
+    desktop.write_text("trip/plan", "plan").await;
+    let (Attachment { share, path, .. }, laptop) =
+        (desktop.share_with("trip", &member, "trip").await, user.open_device().await);
+    let update = AttachmentChange::Add { share, path: path.clone() };
+    let (result, _) =
+        interleave(&desktop, 0, desktop.change_attachments([update.clone()]), laptop.delete_tree(&path)).await;
+    assert_eq!((result.unwrap(), desktop.vault().list_shares()), (false, Vec::new()));
+
+    // Release 0.4 has left such a share.
+    desktop.change_attachments([update.clone(), update]).await.unwrap();
+    desktop.write_text("trip/new", "new").await;
+    desktop.share_with("trip", &member, "second").await;
+    assert_eq!(member.read_text("second/new", None).await.unwrap(), "new");
 }
 
 #[tokio::test]

@@ -127,3 +127,31 @@ fn renewal_audit_and_migration_include_own_folders_and_an_outage_stops_only_its_
     bob.get_json(&["sync", "home"]);
     assert_eq!(alice.get_text("Trip/plan"), "third");
 }
+
+#[test]
+fn unfinished_share_continues_after_an_import() {
+    let cluster = TestCluster::start_minimal();
+    let (company, alice, bob) = (cluster.create_user(), cluster.create_user(), cluster.create_owner().user);
+    let submit_request = |arguments: &[&str]| {
+        let request = alice.get_stdout(&[arguments, &["--request"]].concat(), b"");
+        company.get_stdout(&["account", "--key-file", "company.key", "create-buckets", "-"], &request);
+    };
+    let account = company.get_json(&["account", "--key-file", "company.key"])["account"].clone();
+    submit_request(&["init", "--manager", account.as_str().unwrap()]);
+    alice.get_json(&["init"]);
+    for path in ["Trip/plan", "Trip/passport", "Club/rules"] {
+        alice.put_text(path, "first");
+    }
+    for path in ["Trip", "Club"] {
+        submit_request(&["share", path]);
+    }
+    for path in ["Trip/passport", "Club"] {
+        alice.get_json(&["rm", path]);
+    }
+    assert_eq!(alice.get_json(&["shares"])["shares"].as_array().unwrap().len(), 1);
+    alice.get_json(&["export", "all.archive"]);
+    submit_request(&["import", "all.archive"]);
+    alice.get_json(&["import", "all.archive"]);
+    alice.share_folder("Trip", &bob, "Trip", &[]);
+    assert_eq!(bob.list_remote_files("Trip"), ["Trip/plan"]);
+}
