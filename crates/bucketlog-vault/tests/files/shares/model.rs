@@ -319,7 +319,10 @@ impl Model {
         let result = if is_abandoned {
             device.device.log.fail_after(index);
             let result = Box::pin(device.create_share(&path)).await;
-            device.device.log.resume();
+            // The append that has failed is lost. It could otherwise attach the folder at a later step.
+            let home = self.devices[user].remove(0).device.home;
+            let device = self.users[user].open_device_with(&self.users[user].bucket.phrase, home).await;
+            self.devices[user].insert(0, device);
             result
         } else {
             let run_other = async {
