@@ -33,3 +33,5 @@ during which the directory must not change. `rm` of a file in an unfinished shar
 ## Evidence
 
 `shares::model` runs three users with two devices each, with writes, renames, removals, deletions, `gc`, `share`, `accept` and crashes between appends. It compares the current files and the restorable texts with a model.
+On the code before the fixes, 23 of the seeds 0 to 39 failed. Their last steps were a `mv` of a folder (lost or hidden versions, and the interrupted `mv`), an `accept` at a path with history,
+an `rm`, a `gc` or a `share`; not each was traced to a report. It has no `sync`, guests, imports, quotas or queued edits, which the other tests in `shares` and `renames` cover in part.
