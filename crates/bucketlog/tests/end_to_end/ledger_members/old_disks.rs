@@ -189,6 +189,9 @@ fn nodes_with_different_genesis_files_resume_with_one_roster() {
     ledger.kill_nodes(&[2, 3, 4]);
     let transfer = ["--timeout", "5s", "account", "transfer", &ledger.recipient.get_key(), "1"];
     ledger.operators.user.assert_failure(&transfer, b"", 4, "unavailable");
+    // Under the roster of their genesis file, the two nodes would be a majority.
+    let is_leader = |name| ledger.cluster.fetch_page(name, "/metrics").contains("\nbucketlog_ledger_is_leader 1");
+    wait_until("no node leads", || (!is_leader("ledger-0") && !is_leader("ledger-1")).then_some(()));
     ledger.start_nodes(&[2, 3, 4]);
     ledger.wait_until_ready();
     ledger.kill_nodes(&[0, 1]);
