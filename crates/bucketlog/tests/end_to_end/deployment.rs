@@ -223,6 +223,8 @@ fn provider_repairs_a_damaged_registration_without_consent() {
     let offset = memchr::memmem::find(&bytes, b"1/incarnation").unwrap();
     bytes[offset..offset + 8].fill(0);
     fs::remove_dir_all(fixture.get_path("data/journal-parity")).unwrap();
+    // A provider that has run for 5 s also has the record in a footer.
+    fs::remove_dir_all(fixture.get_path("data/footers")).ok();
     fs::write(segment, bytes).and_then(|()| fs::remove_dir_all(fixture.get_path("data/index"))).unwrap();
     fixture.cluster.start_all();
     assert!(fixture.cluster.fetch_page("provider-0", "/metrics").contains("bucketlog_incarnation 2"));
