@@ -255,21 +255,31 @@ impl DeviceKeys {
     }
 }
 
-impl Policy {
-    /// Returns true if `entry` is a policy that revokes: it has fewer granted keys than this one, or it has no more and is
-    /// the first to name `group_key`, the [`DeviceKeys::group_key`].
-    ///
-    /// A bucket over its limits accepts it. No device can predict that key, and only few such entries can follow each other.
-    pub fn is_revocation(&self, group_key: Option<PublicKey>, Entry { header, blob }: &Entry) -> bool {
-        let next = (header.kind == EntryKind::Policy).then(|| Self::from_blob(blob).ok()).flatten();
-        let count_keys = |policy: &Self| policy.writers.len() + policy.readers.len();
-        let has_group_key =
-            |policy: &Self| policy.devices.as_ref().is_some_and(|devices| Some(devices.group_key) == group_key);
-        next.is_some_and(|next| match (has_group_key(self), has_group_key(&next)) {
-            (false, true) => count_keys(&next) <= count_keys(self),
+/// Recognizes a policy entry that revokes, which a bucket over its limits still accepts.
+#[derive(Clone, Copy, Debug)]
+pub struct RevocationCheck {
+    group_key: Option<PublicKey>,
+    has_group_key: bool,
+    granted_key_count: usize,
+}
+
+impl RevocationCheck {
+    /// `policy` is the current one, and `group_key` the [`DeviceKeys::group_key`].
+    pub fn new(policy: &Policy, group_key: Option<PublicKey>) -> Self {
+        let has_group_key = policy.devices.as_ref().is_some_and(|devices| Some(devices.group_key) == group_key);
+        Self { group_key, has_group_key, granted_key_count: policy.writers.len() + policy.readers.len() }
+    }
+
+    /// Returns true if `entry` is a policy with fewer granted keys, or with no more that is the first to name the group
+    /// key. No device can predict that key, and only few such entries can follow each other.
+    pub fn is_revocation(&self, Entry { header, blob }: &Entry) -> bool {
+        let next = (header.kind == EntryKind::Policy).then(|| Policy::from_blob(blob).ok()).flatten();
+        let Some(next) = next.map(|policy| Self::new(&policy, self.group_key)) else { return false };
+        match (self.has_group_key, next.has_group_key) {
+            (false, true) => next.granted_key_count <= self.granted_key_count,
             (true, false) => false,
-            _ => count_keys(&next) < count_keys(self),
-        })
+            _ => next.granted_key_count < self.granted_key_count,
+        }
     }
 }
 

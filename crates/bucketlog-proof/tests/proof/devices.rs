@@ -1,6 +1,6 @@
 //! The primaries' rules for an owner's devices and for a member's delegate.
 
-use bucketlog_proof::devices::{DeviceKeys, MemberKey, PolicyDevices};
+use bucketlog_proof::devices::{DeviceKeys, MemberKey, PolicyDevices, RevocationCheck};
 use bucketlog_proof::policy::{KeyAccess, Member};
 use bucketlog_proof::*;
 
@@ -138,7 +138,10 @@ fn only_a_bounded_sequence_of_policies_counts_as_revocations() {
         (NEW_KEY, DELEGATE, &[], false),
     ] {
         let entry = create_policy_entry(&create_policy(group_key, writers), OWNER, 8);
-        assert_eq!(create_policy(previous_key, &[GUEST]).is_revocation(Some(NEW_KEY), &entry), expected);
+        assert_eq!(
+            RevocationCheck::new(&create_policy(previous_key, &[GUEST]), Some(NEW_KEY)).is_revocation(&entry),
+            expected
+        );
     }
 }
 

@@ -192,7 +192,7 @@ impl Bucket {
         let time_ms = context.get_ledger_time_ms();
         let mut allowance =
             if origin == Origin::Client { self.get_allowance(time_ms) } else { self.get_round_allowance(time_ms) };
-        if let Err(error) = allowance.add_entry(&entry.entry.header) {
+        if let Err(error) = allowance.add_entry(&entry.entry) {
             let is_final = !self.is_lagging(context) && self.has_current_ledger_state(context);
             return Err(if is_final { error.into() } else { Refusal::CatchingUp });
         }

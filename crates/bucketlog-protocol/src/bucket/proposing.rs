@@ -170,7 +170,7 @@ impl Bucket {
         self.refuse_entries_over_limits(context);
         let mut allowance = self.get_round_allowance(context.get_ledger_time_ms());
         let mut is_admitted =
-            |signed: &SignedEntry| budget.try_add(signed) && allowance.add_entry(&signed.entry.header).is_ok();
+            |signed: &SignedEntry| budget.try_add(signed) && allowance.add_entry(&signed.entry).is_ok();
         let mut entry_count = 0;
         let mut capacity = self.get_round_capacity(context);
         let mut promised_count = self.queue.iter().filter(|(_, queued)| queued.is_promised).count();

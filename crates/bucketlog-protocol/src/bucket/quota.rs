@@ -4,8 +4,9 @@
 //! have the same agreement record agree on it.
 
 use bucketlog_proof::deletion::merge_ranges;
+use bucketlog_proof::devices::RevocationCheck;
 use bucketlog_proof::market::{LimitError, Limits};
-use bucketlog_proof::{Deletion, Entry, EntryHeader, EntryKind, SignedEntry};
+use bucketlog_proof::{Deletion, Entry, EntryKind, SignedEntry};
 
 use super::Bucket;
 use super::persistence::Change;
@@ -23,12 +24,15 @@ pub(super) struct Allowance {
     written_bytes: u64,
     entry_count: u64,
     time_ms: u64,
+    revocation_check: RevocationCheck,
 }
 
 impl Allowance {
-    /// Only the entry count limits policy and delete entries. A deletion frees quota from the next round on.
-    pub fn add_entry(&mut self, header: &EntryHeader) -> Result<(), LimitError> {
-        self.add_entries(header.kind, 1, header.blob_length.into())
+    /// Only the entry count limits policy and delete entries, and nothing limits a revocation, because a stolen device can
+    /// use up that count. A deletion frees quota from the next round on.
+    pub fn add_entry(&mut self, entry: &Entry) -> Result<(), LimitError> {
+        let result = self.add_entries(entry.header.kind, 1, entry.header.blob_length.into());
+        result.or_else(|error| if self.revocation_check.is_revocation(entry) { Ok(()) } else { Err(error) })
     }
 
     fn add_entries(&mut self, kind: EntryKind, entry_count: u64, byte_count: u64) -> Result<(), LimitError> {
@@ -57,7 +61,9 @@ impl Bucket {
         let (live_bytes, written_bytes) = (self.checkpoint.live_byte_count, self.checkpoint.byte_count);
         // The ledger sends a bucket's agreements only to its current primaries.
         let limits = self.info.limits.filter(|_| self.is_active());
-        Allowance { limits, live_bytes, written_bytes, entry_count: self.checkpoint.size, time_ms }
+        let group_key = self.info.devices.as_ref().and_then(|devices| devices.group_key);
+        let revocation_check = RevocationCheck::new(&self.info.policy, group_key);
+        Allowance { limits, live_bytes, written_bytes, entry_count: self.checkpoint.size, time_ms, revocation_check }
     }
 
     /// Returns the allowance for the entries of a proposal that is dated `time_ms`.
@@ -78,7 +84,7 @@ impl Bucket {
         }
         let is_final = self.has_current_ledger_state(context);
         self.queue.retain(|_, queued| {
-            let Err(error) = { allowance }.add_entry(&queued.entry.entry.header) else { return true };
+            let Err(error) = { allowance }.add_entry(&queued.entry.entry) else { return true };
             if queued.is_promised && !is_final {
                 self.retention.defer_entry();
             }

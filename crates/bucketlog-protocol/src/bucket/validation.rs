@@ -168,7 +168,7 @@ impl Bucket {
                 return Err(reject_proposal("a writer is not authorized"));
             }
             if !has_two_supports {
-                allowance.add_entry(header).map_err(|error| reject_proposal(&error.to_string()))?;
+                allowance.add_entry(&signed.entry).map_err(|error| reject_proposal(&error.to_string()))?;
             }
             // A forwarded entry was verified when it was queued.
             if self.queue.get(id).is_none_or(|queued| queued.entry != *signed) {

@@ -1,7 +1,9 @@
 //! `devices revoke --with-enrolled` removes the grants and the managers that the revoked devices have added.
 
+use bucketlog_client::{Error, Refusal};
+use bucketlog_proof::limits::MAX_POLICY_KEYS;
 use bucketlog_proof::market::Delegation;
-use bucketlog_proof::policy::Member;
+use bucketlog_proof::policy::{GrantOrigin, MAX_GRANT_AUTHORS, Member};
 use serde_json::json;
 
 use super::*;
@@ -66,6 +68,41 @@ fn key_behind_an_import_marker_decrypts_no_later_file() {
     let archive = laptop.get_path("archive").display().to_string();
     laptop.get_json(&["export", &archive]);
     guest.assert_failure(&["get", "later", "-", "--archive", &archive], b"", 1, "no key");
+}
+
+#[test]
+fn bucket_over_its_entry_limit_accepts_revocations() {
+    let cluster = TestCluster::start_minimal();
+    let (laptop, _) = create_named_owner(&cluster, "laptop");
+    let keys = pair_device(&cluster, &laptop, "phone").load_keys(&cluster);
+    laptop.get_json(&["fund", "--lower", "--quota", "1MiB", "--writes", "1MiB"]);
+    let guest_key = cluster.create_user().join_bucket(&laptop, &[]);
+    block_on(async {
+        let bucket = create_client(&cluster).open_owned_bucket(keys.signing_key(), 0).await.unwrap();
+        let (mut policy, mut version) =
+            (bucket.get_policy().await.unwrap(), read_policy_version(&bucket).await.unwrap());
+        // It predicts the version of its revocation.
+        policy.devices.as_mut().unwrap().version += 1;
+        policy.devices.as_mut().unwrap().keys.push(keys.device_key());
+        let origin = GrantOrigin {
+            key: keys.device_key(),
+            authors: vec![keys.device_key(); MAX_GRANT_AUTHORS],
+            delegate_version: 0,
+        };
+        for origin_count in [MAX_POLICY_KEYS, 16, 0] {
+            policy.origins = vec![origin.clone(); origin_count];
+            let error = loop {
+                match submit_policy(&bucket, keys.signing_key(), &policy, version + 1).await {
+                    Ok(()) => version += 1,
+                    Err(error) => break error,
+                }
+            };
+            assert!(matches!(error, Error::Refused { refusal: Refusal::Limit(_), .. }), "{error}");
+        }
+    });
+    laptop.get_json(&["devices", "revoke", "phone"]);
+    laptop.assert_failure(&["grant", &cluster.create_user().get_key()], b"", 1, "written bytes");
+    laptop.get_json(&["revoke", &guest_key]);
 }
 
 #[test]
