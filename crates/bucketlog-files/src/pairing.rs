@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use bucketlog_client::{Client, Error, ErrorKind, Source, UnavailableCause};
 use bucketlog_proof::SigningKey;
-use bucketlog_proof::devices::{DeviceOperation, MAX_PAIRING_BYTES, PAIRING_TIMEOUT_MS, PairingMessage};
+use bucketlog_proof::devices::{DeviceConsent, DeviceOperation, MAX_PAIRING_BYTES, PAIRING_TIMEOUT_MS, PairingMessage};
 use bucketlog_runtime::time::{sleep, timeout};
 use bucketlog_vault_core::device::{NameRequest, Seed};
 pub use bucketlog_vault_core::pairing::{PairingCode, PairingError};
 use bucketlog_vault_core::pairing::{PairingOffer, PairingResult};
 use bucketlog_vault_core::{DeviceCredential, DeviceName, Keys};
 
-use crate::VaultOptions;
-use crate::devices::admit_device;
+use crate::devices::{Admitted, admit_device};
 use crate::error::{FileError, Result};
+use crate::{BucketAccess, Namespace, Vault, VaultOptions};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the new device waits for the enrolled one, which polls while it shows the code.
@@ -58,13 +58,14 @@ impl Pairing {
             Ok(opened) => opened,
             Err(error) => return post_result(Vec::new()).await.and(Err(error.into())),
         };
-        let result = admit_device(client, keys, bucket_index, (consent, &name), options).await.and_then(|admitted| {
-            let (name, secrets) = (admitted.name.to_string(), admitted.secrets);
-            let message = channel.encrypt_result(&Ok(PairingResult { secrets, bucket_index, name }));
-            let reason = "the bucket has too many file keys for a pairing; use the recovery phrase";
-            let is_short = message.len() <= MAX_PAIRING_BYTES;
-            is_short.then_some((admitted.name, message)).ok_or_else(|| FileError::InvalidInput(reason.to_owned()))
-        });
+        let result =
+            admit_with_keys(client, keys, bucket_index, (consent, &name), options).await.and_then(|admitted| {
+                let (name, secrets) = (admitted.name.to_string(), admitted.secrets);
+                let message = channel.encrypt_result(&Ok(PairingResult { secrets, bucket_index, name }));
+                let reason = "the bucket has too many file keys for a pairing; use the recovery phrase";
+                let is_short = message.len() <= MAX_PAIRING_BYTES;
+                is_short.then_some((admitted.name, message)).ok_or_else(|| FileError::InvalidInput(reason.to_owned()))
+            });
         match result {
             Ok((name, message)) => post_result(message).await.map(|()| name),
             Err(error) => {
@@ -73,6 +74,30 @@ impl Pairing {
             }
         }
     }
+}
+
+/// Like [`admit_device`], but with the recovery phrase's `keys` it fails unless the device gets the keys of all files.
+///
+/// Before an owner's first device, only the phrase has those keys. A device has them through its group.
+async fn admit_with_keys(
+    client: &Client,
+    keys: &Keys,
+    bucket_index: u32,
+    request: (DeviceConsent, &NameRequest),
+    options: VaultOptions,
+) -> Result<Admitted> {
+    if keys.is_device() {
+        return admit_device(client, keys, bucket_index, request, options).await;
+    }
+    let access = BucketAccess { bucket_index, ..keys.derive_owner_access() };
+    let bucket = client.open_bucket(access.bucket(), keys.signing_key()).await?;
+    let vault_options = VaultOptions { allows_replaced_bucket: true, ..options.clone() };
+    let vault = Vault::open(bucket, keys, &access, vault_options).await?;
+    // An outage then enrolls no device.
+    vault.refresh().await?;
+    let mut admitted = Box::pin(admit_device(client, keys, bucket_index, request, options)).await?;
+    admitted.read_error.take().map_or(Ok(()), Err)?;
+    Box::pin(Namespace::new(vault, client.clone(), keys.clone()).admit_devices()).await.map(|()| admitted)
 }
 
 /// Asks the device that shows `code` to enroll the key of `seed`. A repeat with the same `seed` enrolls no other device.

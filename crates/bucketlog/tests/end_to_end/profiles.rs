@@ -1,6 +1,7 @@
 //! A profile keeps its only copy of a phrase, and has one user on all networks.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 
 use bucketlog_vault::RecoveryPhrase;
 
@@ -56,4 +57,28 @@ fn profile_gets_no_second_user_on_another_network() {
     assert_eq!(user.get_json(&["account"])["account"], account);
     user.assert_failure(&["init"], b"", 1, "already has bucket");
     assert!(!String::from_utf8_lossy(&user.run_command(&["init"], b"").stderr).contains("its phrase is in"));
+}
+
+#[test]
+fn first_paired_device_gets_every_key_or_is_not_enrolled() {
+    let cluster = TestCluster::start_minimal();
+    let (user, friend, phone) = (cluster.create_user(), cluster.create_owner().user, cluster.create_user());
+    let primaries = user.get_json(&["init", "--keep-phrase"])["providers"].take();
+    for (owner, member) in [(&user, &friend), (&friend, &user)] {
+        owner.put_text("Own/file", "text");
+        owner.share_folder("Own", member, "Accepted", &[]);
+    }
+    (0..2).for_each(|index| cluster.kill_node(primaries[index].as_str().unwrap()));
+    let mut offer = user.build_command(&["devices", "pair", "--timeout", "5s"]).spawn().unwrap();
+    let mut line = String::new();
+    BufReader::new(offer.stderr.as_mut().unwrap()).read_line(&mut line).unwrap();
+    let code = line.strip_prefix("Pairing code: ").unwrap().trim();
+    assert!(!phone.run_command(&["init", "--pair", code], b"").status.success());
+    assert_eq!(offer.wait_with_output().unwrap().status.code(), Some(4));
+
+    cluster.start_all();
+    assert_eq!(user.get_json(&["devices"])["devices"], serde_json::json!([]));
+    user.get_json(&["ls"]);
+    let phone = crate::devices::pair_device(&cluster, &user, "phone");
+    assert_eq!([phone.get_text("Own/file"), phone.get_text("Accepted/file")], ["text"; 2]);
 }

@@ -9,11 +9,11 @@ use anyhow::{Context as _, Result, ensure};
 use bucketlog_client::{Bucket, Error};
 use bucketlog_proof::EntryKind;
 use bucketlog_proof::market::ReplacementState;
-use bucketlog_vault::files::{FileError, Timestamp, Vault};
+use bucketlog_vault::files::{Attachment, FileError, Share, Timestamp, Vault, VaultOptions};
 use tokio::time::{sleep, timeout};
 
 use super::{LOOKUP_TIMEOUT, open_other_bucket};
-use crate::commands::files::{convert_error, open_replaced_vault, open_vault};
+use crate::commands::files::{build_vault_options, convert_error};
 use crate::context::{Context, Session};
 use crate::output::print_diagnostic;
 
@@ -24,13 +24,46 @@ const REPLACED_BUCKET_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Copies the files that this device has saved in the replaced bucket of `session` since its fence to the current bucket.
 ///
-/// It fails if such a write remains only in the replaced bucket.
+/// It does the same in the owner's shared folders, and fails if such a write remains only in a replaced bucket.
 pub async fn copy_late_writes(context: &Context, session: &Session) -> Result<()> {
-    let Session { access, keys, bucket, .. } = session;
+    let Session { network, profile, access, keys, bucket } = session;
     // Only the owner can read a replaced bucket.
     if keys.owner_key() != access.owner {
         return Ok(());
     }
+    // A folder has the cache and the device ID of its vault.
+    let options = build_vault_options(profile, network, bucket.id())?;
+    let advice = format!("`bucketlog init --recover --bucket-index {}` reads the old files", access.bucket_index);
+    let Some(vault) = copy_bucket_writes(context, session, &options, &advice).await? else { return Ok(()) };
+    for Attachment { share: Share { access, .. }, path, .. } in vault.list_shares() {
+        if access.owner != keys.owner_key() {
+            continue;
+        }
+        match bucket.client().get_agreement(access.bucket()).await {
+            Ok(agreement) if agreement.successor_index.is_some_and(|index| index != access.bucket_index) => {}
+            Ok(_) | Err(Error::BucketNotFound { .. }) => continue,
+            Err(error) => return Err(error.into()),
+        }
+        let bucket = bucket.client().open_bucket(access.bucket(), keys.signing_key()).await?;
+        let folder = Session { network: *network, profile: profile.clone(), keys: keys.clone(), access, bucket };
+        let result = copy_bucket_writes(context, &folder, &options, &advice).await;
+        result.with_context(|| format!("the shared folder {path} has later writes"))?;
+    }
+    Ok(())
+}
+
+/// Returns the files of the replaced bucket of `session`, unless it is known to have been fenced in time.
+async fn copy_bucket_writes(
+    context: &Context,
+    session: &Session,
+    options: &VaultOptions,
+    advice: &str,
+) -> Result<Option<Vault>> {
+    let bucket = &session.bucket;
+    let open_vault = async |Session { bucket, keys, access, .. }: &Session, allows_replaced_bucket| {
+        let options = VaultOptions { allows_replaced_bucket, ..options.clone() };
+        Vault::open(bucket.clone(), keys, access, options).await.map_err(convert_error)
+    };
     let wait_for_copy = async {
         sleep(LOOKUP_TIMEOUT).await;
         has_imported_last_entry(context, session).await
@@ -41,10 +74,9 @@ pub async fn copy_late_writes(context: &Context, session: &Session) -> Result<()
     };
     // No write follows a fence in the log.
     if policy.as_ref().is_some_and(|policy| policy.get_successor_index(&bucket.id()).is_some()) {
-        return Ok(());
+        return Ok(None);
     }
-    let Some(fence_time_ms) = find_fence_time_ms(bucket).await? else { return Ok(()) };
-    let advice = format!("`bucketlog init --recover --bucket-index {}` reads that bucket", access.bucket_index);
+    let Some(fence_time_ms) = find_fence_time_ms(bucket).await? else { return Ok(None) };
     if policy.is_none() && !is_imported && !has_imported_last_entry(context, session).await? {
         print_diagnostic(&format!(
             "warning: the new bucket lacks the last entries that this device has seen in the old one, which does not \
@@ -52,15 +84,15 @@ pub async fn copy_late_writes(context: &Context, session: &Session) -> Result<()
         ));
     }
     let start = Timestamp::from_system_time(SystemTime::UNIX_EPOCH + Duration::from_millis(fence_time_ms));
-    let vault = open_replaced_vault(session).await?;
+    let vault = open_vault(session, true).await?;
     let sequences = if policy.is_some() { list_late_blobs(session, &vault, fence_time_ms).await } else { Vec::new() };
     let paths = Vec::from_iter(vault.list_own_changes(start).iter().map(ToString::to_string));
     if sequences.is_empty() && paths.is_empty() {
-        return Ok(());
+        return Ok(Some(vault));
     }
     let current = open_last_successor(context, session).await?;
     if !paths.is_empty() {
-        let result = open_vault(&current).await?.copy_own_changes(&vault, start).await.map_err(convert_error);
+        let result = open_vault(&current, false).await?.copy_own_changes(&vault, start).await.map_err(convert_error);
         let (paths, conflicts) = result.with_context(|| {
             format!("cannot copy {}, which this device saved after the import; {advice}", paths.join(", "))
         })?;
@@ -86,7 +118,7 @@ pub async fn copy_late_writes(context: &Context, session: &Session) -> Result<()
         missing.is_empty(),
         "the new bucket lacks the entries {missing:?}, which this device saved after the import; {advice}"
     );
-    Ok(())
+    Ok(Some(vault))
 }
 
 async fn open_last_successor(context: &Context, session: &Session) -> Result<Session> {

@@ -13,6 +13,9 @@ fn device_keeps_the_writes_that_a_partitioned_bucket_saved_after_its_import() {
     let [device, appender] = [(); 2].map(|()| cluster.recover_user(&phrase));
     ["edited", "removed", "contested"].iter().for_each(|path| device.put_text(path, "archived"));
     appender.append_blob(b"archived");
+    let member = cluster.create_owner().user;
+    device.put_text("Trip/plan", "archived");
+    device.share_folder("Trip", &member, "Trip", &[]);
     user.get_json(&["export", "archive"]);
     device.put_text("rolled-back", "text");
     user.get_json(&["audit", "--full"]);
@@ -26,7 +29,7 @@ fn device_keeps_the_writes_that_a_partitioned_bucket_saved_after_its_import() {
     user.put_text("contested", "current");
     cluster.kill_node("ledger-0");
     primaries.iter().for_each(|primary| cluster.cluster.signal_node(primary, Signal::CONT).unwrap());
-    ["edited", "contested", "new/file"].iter().for_each(|path| device.put_text(path, "late"));
+    ["edited", "contested", "new/file", "Trip/plan"].iter().for_each(|path| device.put_text(path, "late"));
     device.get_json(&["rm", "removed", "--keep-history"]);
     let sequence = appender.append_blob(b"late");
 
@@ -39,8 +42,8 @@ fn device_keeps_the_writes_that_a_partitioned_bucket_saved_after_its_import() {
     let files = files.as_array().unwrap().iter().filter(|item| item["type"] == "file");
     let mut contents = Vec::from_iter(files.map(|item| get_file(&user, item["path"].as_str().unwrap())));
     contents.sort();
-    assert_eq!(contents, ["current", "late", "late", "late"]);
-    assert_eq!(["edited", "new/file"].map(|path| get_file(&user, path)), ["late"; 2]);
+    assert_eq!(contents, ["current", "late", "late", "late", "late"]);
+    assert_eq!(["edited", "new/file", "Trip/plan"].map(|path| get_file(&user, path)), ["late"; 3]);
 
     wait_until("the appender's command fails", || (!appender.run_command(&["ls"], b"").status.success()).then_some(()));
     appender.assert_failure(&["ls"], b"", 1, &format!("lacks the entries [{sequence}]"));
