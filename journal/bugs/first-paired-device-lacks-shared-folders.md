@@ -4,6 +4,6 @@ An independent model-run test found this. After a profile with the phrase had pa
 
 **Cause.** `Pairing::finish` never called `Namespace::admit_devices`.
 
-**Fix.** It does so whenever it has the phrase's keys, so `--use-phrase devices pair` also repairs what release 0.4 has left.
+**Fix.** It does so whenever it has the phrase's keys. `enroll_device` now calls it for every device, so `init --recover` repairs what release 0.4 has left. That delays a later enrollment by at most 10 s.
 
 **Test.** `profiles::first_paired_device_gets_every_key_or_is_not_enrolled`.

@@ -3,13 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_files::devices::{self, DeviceInfo};
+use bucketlog_client::Error as ClientError;
+use bucketlog_files::FileError;
+use bucketlog_files::devices::{self, DeviceInfo, Enrolled};
 use bucketlog_files::pairing::{self, join_pairing};
+use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::random::generate_bytes;
 use bucketlog_runtime::run_blocking;
 use bucketlog_runtime::time::timeout;
+use bucketlog_state::Durability;
 use bucketlog_vault_core::device::NameRequest;
 use bucketlog_vault_core::{RecoveryKey, RecoveryPhrase};
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::account::Account;
@@ -45,18 +50,33 @@ pub async fn decrypt_recovery_key(recovery_key: &str, password: &str) -> Result<
 
 impl Network {
     /// Enrolls this device for the owner of `phrase`, and returns its device key for [`Self::sign_in`]. The application
-    /// keeps that instead of the phrase. If another device has `name`, this one gets a number after it.
+    /// keeps that instead of the phrase. If another device has `name`, this one gets a number after it. A repeat of a failed call
+    /// enrolls no second device.
     pub async fn enroll_device(&self, phrase: &str, name: &str) -> Result<String> {
         let (account, name) = (self.create_account(phrase)?, parse_name(name)?);
         let bucket_index = account.find_bucket_index().await?;
         let bucket_index =
             bucket_index.ok_or(Error::new(ErrorKind::NotFound, "the phrase owns no bucket on this network"))?;
         let Account { client, keys, .. } = &account;
-        let enrolled =
-            devices::enroll_device(client, keys, bucket_index, (generate_bytes(), &name), account.build_options())
-                .await?;
+        // A failed call may have enrolled its key. A repeat derives the same one, which the store alone does not reveal.
+        let id = hash_tagged("bucketlog/enrollment/5", &(client.network_id(), keys.owner_key(), name.name.as_str()));
+        let (key, new_nonce) = (format!("enrollment-{id:.32}"), Bytes::from(generate_bytes::<32>().to_vec()));
+        let keep_nonce = |stored: std::result::Result<Option<Bytes>, _>| {
+            Ok::<_, FileError>(stored.unwrap_or_default().or(Some(new_nonce.clone())))
+        };
+        let nonce = self.store.update_value(&key, Durability::Strict, keep_nonce).await?.unwrap_or(new_nonce);
+        let seed = hash_tagged("bucketlog/enrollment-seed/5", &(keys.derive_signing_seed(), &nonce[..])).0;
+        let enrolled = devices::enroll_device(client, keys, bucket_index, (seed, &name), account.build_options()).await;
+        // The ledger rejects a key that has been revoked meanwhile.
+        if matches!(
+            enrolled,
+            Ok(Enrolled { read_error: None, .. }) | Err(FileError::Client(ClientError::LedgerRejected(_)))
+        ) {
+            self.store.update_value(&key, Durability::Strict, |_| Ok::<_, FileError>(None)).await?;
+        }
+        let Enrolled { credential, read_error, .. } = enrolled?;
         // The application would discard the phrase, which may be the only key of some files.
-        enrolled.read_error.map_or(Ok(enrolled.credential.expose_text()), |error| Err(error.into()))
+        read_error.map_or(Ok(credential.expose_text()), |error| Err(error.into()))
     }
 
     /// Like [`Self::enroll_device`], with the `code` that another device has got from [`Session::start_pairing`].

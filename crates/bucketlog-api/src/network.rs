@@ -15,7 +15,7 @@ use crate::{Error, ErrorKind, Result, Session};
 pub struct Network {
     genesis: Genesis,
     config: ClientConfig,
-    store: Arc<dyn StateStore>,
+    pub(crate) store: Arc<dyn StateStore>,
 }
 
 /// Returns the 24 words of a new recovery phrase. No store keeps it.

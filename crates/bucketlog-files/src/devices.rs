@@ -16,6 +16,8 @@ use crate::{Namespace, Vault, VaultOptions};
 const MAX_CHANGE_ATTEMPTS: usize = 8;
 /// An enrollment must work for a bucket without a majority, which only an enrolled device can salvage.
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the enrollment of a later device waits for the shared folders, whose keys it usually has already.
+const SHARE_ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The shortest start of a key that selects a device.
 const MIN_KEY_DIGITS: usize = 8;
 
@@ -92,9 +94,11 @@ pub async fn enroll_device(
                 Vault::open(bucket, keys, &access, VaultOptions { allows_replaced_bucket: true, ..options }).await?;
             Namespace::new(vault, client.clone(), keys.clone()).admit_devices().await
         };
-        // A later device has the keys through its group, so an outage of a folder does not concern it.
+        // A later device has the keys through its group, unless the first enrollment has stopped before this step.
         if list_devices(client, keys).await?.iter().filter(|device| !device.is_revoked).count() == 1 {
             read_error = Box::pin(admit_to_shares).await.err();
+        } else if !matches!(timeout(SHARE_ADMISSION_TIMEOUT, Box::pin(admit_to_shares)).await, Ok(Ok(()))) {
+            tracing::warn!("cannot confirm that the devices have the keys of every shared folder");
         }
     }
     Ok(Enrolled { credential, name, read_error })

@@ -2,10 +2,13 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::sync::Arc;
 
+use bucketlog_api::Network;
+use bucketlog_client::MemoryStore;
 use bucketlog_vault::RecoveryPhrase;
 
-use crate::harness::{Owner, TestCluster};
+use crate::harness::{Owner, TestCluster, block_on, wait_until};
 
 const PHRASE_PATH: &str = ".local/share/bucketlog/profile/recovery-phrase";
 
@@ -81,4 +84,28 @@ fn first_paired_device_gets_every_key_or_is_not_enrolled() {
     user.get_json(&["ls"]);
     let phone = crate::devices::pair_device(&cluster, &user, "phone");
     assert_eq!([phone.get_text("Own/file"), phone.get_text("Accepted/file")], ["text"; 2]);
+}
+
+#[test]
+fn repeated_enrollment_adds_one_device_with_every_folder() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_user();
+    let created = user.get_json(&["init", "--keep-phrase"]);
+    let phrase = created["recovery_phrase"].as_str().unwrap();
+    user.put_text("Own/file", "text");
+    user.share_folder("Own", &cluster.create_owner().user, "Accepted", &[]);
+    let genesis = fs::read_to_string(cluster.cluster.network_file()).unwrap();
+    let network = Network::new(&genesis, Default::default(), Arc::new(MemoryStore::default())).unwrap();
+    (0..2).for_each(|index| cluster.kill_node(created["providers"][index].as_str().unwrap()));
+    (0..2).for_each(|_| assert!(block_on(network.enroll_device(phrase, "phone")).is_err()));
+    cluster.start_all();
+
+    // This enrollment is not the owner's first, and completes that one.
+    wait_until("a later device reads the folder", || {
+        (cluster.recover_user(phrase).run_command(&["get", "Own/file", "-"], b"").stdout == b"text").then_some(())
+    });
+    wait_until("the enrollment succeeds", || block_on(network.enroll_device(phrase, "phone")).ok());
+    let devices = user.get_json(&["devices"])["devices"].take();
+    let names = devices.as_array().unwrap().iter().map(|device| device["name"].as_str().unwrap());
+    assert_eq!(Vec::from_iter(names.filter(|name| name.starts_with("phone"))), ["phone"]);
 }

@@ -25,7 +25,7 @@ fn device_keeps_the_writes_that_a_partitioned_bucket_saved_after_its_import() {
     cluster.kill_node("ledger-0");
     block_on(cluster.cluster.start_node("ledger-0")).unwrap();
     let destination = list_other_providers(&user, &primaries).join(",");
-    user.get_json(&["import", "archive", "--roll-back", "--providers", &destination]);
+    user.get_json(&["import", "archive", "--roll-back", "--providers", &destination, "--timeout", "40s"]);
     user.put_text("contested", "current");
     cluster.kill_node("ledger-0");
     primaries.iter().for_each(|primary| cluster.cluster.signal_node(primary, Signal::CONT).unwrap());
