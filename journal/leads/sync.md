@@ -7,10 +7,10 @@
 | `get --version` into a new directory, and `put` of it, reverts the bucket | Reproduced, and intended: that is how an old version is stored again. The later one stays as a conflict copy. |
 | A long `put` applies an outdated removal | [Reproduced and fixed](../bugs/long-put-removes-restored-file.md). |
 | A second `put` runs entirely between the last check of a long one and the save of its pending commit | Not tested. By reading, its edit becomes a conflict copy. The window has no request, so the first process must be paused in it. |
-| `put D`; `put` of a copy of `D`; `rm` of a file whose name another device reuses; `sync D` | Seen once: the deleted contents are uploaded as a conflict copy. `D` has no bases then, so it counts as a backup with a [last copy](../../docs/reference/files.md#protection-against-accidental-loss). |
+| `put D`; `put` of a copy of `D`; `rm` of a file whose name another device reuses; `sync D` | [Reproduced and fixed](../bugs/known-put-of-copy-uploads-deleted-contents.md). |
 | A nested `put` whose ancestor has replaced a stored file | Not tested. By reading, that file becomes a conflict copy. |
-| A nested target is moved out of a source of `put` and synchronized at its new path, and then the source is stored again | Seen on real processes. `put` removes the files that the directory had at its old path, and the next `sync` removes them from the moved one, as for a deletion on another device. They stay in the history. |
-| Two disks without IDs that share most files | No fix is known: nothing on them tells them from one disk with deletions. |
-| A write through an open descriptor after a replaced file's second hash | Not tested. By reading it is lost, as after any replacement by a rename. |
-| Deleting a synchronized directory, then `get --version` and `sync`, undoes the restore | Seen once by a model-run test. It may be intended. |
+| A nested target is moved out of a source of `put` and synchronized at its new path, and then the source is stored again | [Reproduced and fixed](../bugs/known-put-removes-files-of-moved-directory.md). |
+| Two disks without IDs that share most files | [Reproduced and fixed](../bugs/known-sync-takes-second-disk-for-deletions.md). |
+| A write through an open descriptor after a replaced file's second hash | [Reproduced and fixed](../bugs/known-write-through-open-descriptor-is-lost.md). |
+| Deleting a synchronized directory, then `get --version` and `sync`, undoes the restore | [Reproduced and fixed](../bugs/known-sync-undoes-restore-of-deleted-directory.md). |
 | In a full bucket, `gc` spends the reserve, and `gc --keep 0` fails after further autosaves | Seen once by a model-run test. |

@@ -2,7 +2,7 @@
 //!
 //! No system call unlinks a name only if it still has certain contents. A file is therefore first *displaced* to a name
 //! that no editor saves to, and hashed there. It is unlinked only if it is unchanged and the bucket can restore it. A
-//! changed file gets its name back, and an unrestorable one moves to [`KEPT_DIRECTORY_NAME`].
+//! changed or open file gets its name back, and an unrestorable one moves to [`KEPT_DIRECTORY_NAME`].
 //!
 //! The disk alone tells how to finish an interrupted displacement, so any profile can do that.
 
@@ -19,6 +19,7 @@ use rustix::fs::{OFlags, RenameFlags};
 use super::disk::{
     create_directory, is_unchanged, open_parent, read_node, rename_to_copy, rename_to_unused, rename_with, unlink_path,
 };
+use super::lease::has_writer;
 use super::link::was_linked;
 use super::{LocalItem, OWNER_ACCESS, UnflushedPaths, check_fault, install_item, open_path, read_clock};
 use crate::frames::{encode_frame, parse_frame};
@@ -87,7 +88,7 @@ impl Displacer {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
             result => result?.then_some(()).ok_or(ErrorKind::AlreadyExists)?,
         }
-        if !is_unchanged(&displaced_path, Some(expected)).unwrap_or(false) {
+        if may_have_changed(&displaced_path, expected) {
             return self.return_file(&displaced_path, path).map(|()| false);
         }
         match kept_root {
@@ -103,7 +104,9 @@ impl Displacer {
         let Some((expected_id, name)) = displaced_path.file_name().and_then(parse_removal_name) else { return Ok(()) };
         match read_content_id(displaced_path)? {
             None => Ok(()),
-            Some(content_id) if content_id == expected_id => unlink_path(displaced_path, false),
+            Some(content_id) if content_id == expected_id && !has_writer(displaced_path) => {
+                unlink_path(displaced_path, false)
+            }
             Some(_) => self.return_file(displaced_path, &displaced_path.with_file_name(name)),
         }
     }
@@ -196,7 +199,7 @@ pub(crate) fn replace_file(staged_path: &Path, path: &Path, expected: &Node, is_
     if !is_unchanged(path, Some(expected))? {
         return Ok(false);
     }
-    let has_changed = |displaced_path: &Path| !is_unchanged(displaced_path, Some(expected)).unwrap_or(false);
+    let has_changed = |displaced_path: &Path| may_have_changed(displaced_path, expected);
     let exchange_files = || rename_with(staged_path, path, RenameFlags::EXCHANGE);
     let displaced_path = match exchange_files() {
         Ok(()) if has_changed(staged_path) => return Ok(exchange_files().is_err()),
@@ -241,6 +244,11 @@ pub(crate) fn undo_displacement(staged_path: &Path, path: &Path) -> io::Result<b
         }
         _ => Ok(true),
     }
+}
+
+/// No program can open a displaced file any more, so it is final if it has no writer.
+fn may_have_changed(displaced_path: &Path, expected: &Node) -> bool {
+    has_writer(displaced_path) || !is_unchanged(displaced_path, Some(expected)).unwrap_or(false)
 }
 
 fn read_inode(path: &Path) -> Option<(u64, u64)> {

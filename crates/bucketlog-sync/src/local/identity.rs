@@ -12,6 +12,7 @@ use bucketlog_files::internal::{IoContext, Result};
 use itertools::Itertools;
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 
+use super::volume::read_volume_id;
 #[cfg(test)]
 use crate::tree::simulation;
 
@@ -96,17 +97,18 @@ pub(crate) struct DirectoryId {
     pub inode: Option<u64>,
     pub created: Option<Timestamp>,
     /// The `f_fsid`. A btrfs snapshot copies the other two fields, and the roots of two ext4 disks may share them.
+    /// Without one, a directory that has no unique ID has the [`read_volume_id`].
     volume: Option<u64>,
 }
 
 impl DirectoryId {
     pub fn read(directory: &Path) -> io::Result<Self> {
         #[cfg(test)]
-        if simulation::get_machine().is_some_and(|machine| machine.lacks_directory_ids) {
-            return Ok(Self { inode: None, created: None, volume: None });
+        if let Some(machine) = simulation::get_machine().filter(|machine| machine.lacks_directory_ids) {
+            return Ok(Self { inode: None, created: None, volume: machine.volume_id.get() });
         }
         let (metadata, file_system) = (directory.metadata()?, read_file_system_type(directory)?);
-        Ok(Self {
+        let id = Self {
             inode: (!TYPES_WITHOUT_STABLE_INODES.contains(&file_system)).then(|| metadata.ino()),
             created: metadata.created().ok().map(Timestamp::from_system_time).filter(|time| time.seconds > 0),
             volume: if [BTRFS, EXT4].contains(&file_system) {
@@ -114,7 +116,8 @@ impl DirectoryId {
             } else {
                 None
             },
-        })
+        };
+        Ok(Self { volume: id.volume.or_else(|| (!id.is_unique()).then(|| read_volume_id(directory))?), ..id })
     }
 
     /// Returns the ID of `path` if it is a mount point.
@@ -126,10 +129,17 @@ impl DirectoryId {
 
     /// Returns the ID that `directory` had in version 2 of the sync state.
     pub fn to_version_2(self, directory: &Path) -> io::Result<Self> {
-        Ok(if read_file_system_type(directory)? == EXT4 { Self { volume: None, ..self } } else { self })
+        Ok(if read_file_system_type(directory)? == BTRFS { self } else { Self { volume: None, ..self } })
     }
 
-    /// Compares an ID from a state, which in version 2 had no `volume` on ext4.
+    /// Returns the ID that `directory` had in release 0.4, which lacked the [`read_volume_id`].
+    pub fn to_release_4(self, directory: &Path) -> io::Result<Self> {
+        let is_unchanged =
+            self.is_unique() || self.inode.is_some() && [BTRFS, EXT4].contains(&read_file_system_type(directory)?);
+        Ok(if is_unchanged { self } else { Self { volume: None, ..self } })
+    }
+
+    /// Compares an ID from a state, which may be from a release that read no `volume` for it.
     pub fn matches(&self, current: &Self) -> bool {
         *current == Self { volume: self.volume.or(current.volume), ..*self }
     }

@@ -4,9 +4,11 @@ mod disk;
 mod displace;
 mod identity;
 mod ignore;
+mod lease;
 mod link;
 mod scan;
 mod staging;
+mod volume;
 
 use std::fmt;
 use std::fs;
@@ -37,6 +39,7 @@ pub(super) use self::ignore::{
     IGNORE_FILE_NAME, IgnoreRules, MAX_IGNORE_FILE_BYTES, MAX_SAVE_TIME, is_ignore_file_name, load_ignore_file,
     parse_ignore_file,
 };
+pub(super) use self::lease::has_writer;
 pub(super) use self::scan::{LocalItem, LocalTree, Selection};
 pub(super) use self::staging::{StagedFile, StagingDirectory, create_chunkless_item, is_temporary_name};
 
@@ -120,6 +123,8 @@ pub enum SkipReason {
     SharedFolder(VaultPath),
     /// It is a shared folder to which the user has no access any more.
     ShareEnded,
+    /// The vault has replaced or removed it, and a program has it open for writing. A later `sync` applies that change.
+    OpenForWriting,
     /// Its upload or download failed, with this message.
     Failed(String),
 }
@@ -146,6 +151,7 @@ impl fmt::Display for SkipReason {
             Self::SharedFolder(_) => "it is a shared folder",
             Self::ShareEnded => "it is a shared folder that was unshared or deleted, or that is not in this archive",
             Self::Excluded => "it is the profile directory, which holds the keys",
+            Self::OpenForWriting => "a program has it open for writing, so it is not replaced or removed until that closes it",
             Self::Changing => "it changed while it was being read",
             Self::Unmounted => {
                 "its files were on another file system; mount that, restore them with `bucketlog get`, or remove them \

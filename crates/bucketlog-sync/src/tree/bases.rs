@@ -248,13 +248,14 @@ pub(super) fn find_summary(remote: &Catalog, path: &VaultPath, base: &Base) -> O
 /// backup. Such an item is no edit. Outside a copy, it must also have the version's time, as a download does.
 ///
 /// The bases below `copies` are those of other directories. A missing or different item there is no change of its
-/// base, and may equal any version.
+/// base, and may equal any version. With `keeps_restores`, what `get --version` has restored there is still an edit.
 pub(super) fn infer_bases(
     remote: &Catalog,
     local: &LocalTree,
     synced: &mut SyncedTree,
     command: Command,
     copies: &BTreeSet<VaultPath>,
+    keeps_restores: bool,
 ) {
     let mut bases = Vec::new();
     for (path, base) in copies.iter().flat_map(|root| synced.walk_bases(root)) {
@@ -287,7 +288,9 @@ pub(super) fn infer_bases(
             None => synced.get_first_unsynced_version(path),
         };
         let is_in_copy = !copies.is_empty() && path.list_ancestors().any(|path| copies.contains(&path));
-        if !is_in_copy && synced.get_intent(path) == Some(&Intent::RestoredVersion(item.node.content.compute_id())) {
+        if (!is_in_copy || keeps_restores)
+            && synced.get_intent(path) == Some(&Intent::RestoredVersion(item.node.content.compute_id()))
+        {
             continue;
         }
         // Equal contents alone must not revert an edit, remove a new file, or keep `put` from storing it.

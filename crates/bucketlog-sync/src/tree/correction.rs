@@ -1,9 +1,11 @@
 //! Applies the corrections of `bases`, `copies`, `disks` and `lost` to the synced tree, in their order.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 
-use bucketlog_files::VaultPath;
 use bucketlog_files::internal::{IoContext, Result};
+use bucketlog_files::{Content, VaultPath};
 use bucketlog_vault_core::catalog::Catalog;
 use itertools::iproduct;
 
@@ -13,9 +15,10 @@ use super::copies::{check_mounts, inherit_bases, mark_missing_paths, resolve_mis
 use super::disks::{find_older_images, has_files, is_replaced_directory, may_be_other_disk, precedes_base};
 use super::lost::recover_lost_bases;
 use super::pass::Trees;
+use super::store::{StateStore, get_state_name};
 use super::synced::{Base, Intent, SyncedTree};
 use crate::SkipReason;
-use crate::local::{DirectoryId, read_clock};
+use crate::local::{DirectoryId, PathMapping, read_clock};
 use crate::vault::Shared;
 
 impl Trees {
@@ -30,6 +33,9 @@ impl Trees {
         // This comes first, because another disk shows nothing about the intents below it.
         let mut copies = self.find_copies(remote)?;
         self.remove_ignored_bases();
+        self.remove_departed_bases(&shared.tree_states);
+        self.remove_interrupted_relocation(shared)?;
+        let keeps_restores = self.has_restore_target(&shared.tree_states);
         self.resolve_intents(remote);
         let is_put_state = self.state.is_put_state();
         let (local, synced) = (&self.local, &mut self.state.tree);
@@ -49,7 +55,7 @@ impl Trees {
         let restore_compared_roots =
             |synced: &mut SyncedTree| compared_roots.iter().for_each(|root| synced.copy_tree(&compared_tree, root));
         let compare_copies = |synced: &mut SyncedTree, copies: &BTreeSet<VaultPath>| {
-            infer_bases(remote, local, synced, self.command, copies);
+            infer_bases(remote, local, synced, self.command, copies, keeps_restores);
             if !copies.is_empty() && local.items.len() > 1 {
                 let others = shared.tree_states.load_synchronized_trees(&self.state.root.mapping.remote);
                 for ((other, _), copy) in iproduct!(others.iter().filter(|other| other.1), copies) {
@@ -106,6 +112,40 @@ impl Trees {
             synced.set_base(&root, Some(Base::new(0, item.node.to_summary(), item)));
         }
         Ok(())
+    }
+
+    /// Removes the bases of each absent directory that the profile synchronizes at another local path. It was not deleted.
+    fn remove_departed_bases(&mut self, store: &StateStore) {
+        let (local, synced, directory_id) = (&self.local, &mut self.state.tree, Content::Directory.compute_id());
+        let prefixes = LazyCell::new(|| store.list_name_prefixes());
+        let has_departed = |path: &VaultPath| {
+            let is_same_directory = |(directory, is_outdated): (PathBuf, bool)| {
+                let id = DirectoryId::read(&directory).ok().filter(|id| id.is_unique() && !is_outdated);
+                let mapping = PathMapping { local: directory, remote: path.clone() };
+                id.is_some_and(|id| is_replaced_directory(&mapping, synced, id) == Some(false))
+            };
+            !local.items.contains_key(path)
+                && local.is_known_absent(path, true)
+                && prefixes.contains(&get_state_name(path, None))
+                && store.list_synchronized_directories(Some(path)).into_iter().any(is_same_directory)
+        };
+        let directories = synced.walk_bases(&local.mapping.remote).filter(|(_, base)| base.content_id == directory_id);
+        let paths = Vec::from_iter(directories.map(|(path, _)| path.clone()).filter(has_departed));
+        paths.iter().for_each(|path| synced.clear_tree(path));
+    }
+
+    /// Returns true if `get --version` has restored files into a directory that is or replaces a synchronized one. In any
+    /// other directory, the first `sync` takes them for an outdated copy.
+    fn has_restore_target(&self, store: &StateStore) -> bool {
+        let (synced, root) = (&self.state.tree, &self.state.root.mapping);
+        let mut intents = synced.walk_tree(&self.local.mapping.remote).filter_map(|(_, state)| state.intent.as_deref());
+        let is_replaced = |(directory, is_outdated): (PathBuf, bool)| {
+            is_outdated
+                && std::iter::successors(Some(root.clone()), PathMapping::parent).any(|root| root.local == directory)
+        };
+        intents.any(|intent| matches!(intent, Intent::RestoredVersion(_)))
+            && (synced.get_first_unsynced_version(&root.remote) > 0
+                || store.list_synchronized_directories(None).into_iter().any(is_replaced))
     }
 
     /// Returns the directories whose bases describe another directory. One for which that cannot be decided fails.

@@ -151,7 +151,7 @@ impl Pass {
             state.root.check_identity()?;
             // The put state first needs its new source.
             if !state.is_put_state() {
-                state.merge_nested_states(&shared.state.read().catalog, &local)?;
+                state.merge_nested_states(Some(shared), &local)?;
             }
             let (staging_directories, subtrees, unrestorable_paths, deferred_removals, report) = Default::default();
             let mut trees = Trees {

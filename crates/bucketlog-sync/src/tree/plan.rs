@@ -397,7 +397,9 @@ impl Planner<'_> {
                 local_mode = Some(mode);
             }
         }
-        let keeps_copy = is_local_edit || is_last_copy;
+        // A conflict copy would store a deleted version again, so that goes to `.bucketlog-kept`.
+        let is_deleted = || row.base.is_some_and(|base| find_summary(self.remote, row.path, base).is_some());
+        let keeps_copy = is_local_edit || is_last_copy && !is_deleted();
         // A rename cannot replace a directory with a file, or the reverse.
         if !keeps_copy && row.local.is_some_and(|item| item.node.is_directory() != node.is_directory()) {
             self.plan.local_removals.push(path.clone());

@@ -37,10 +37,11 @@ const ITEMS_PER_TASK: usize = 512;
 
 impl Pass {
     pub async fn pull_changes(&self, plan: Plan) -> Result<()> {
-        let Plan { downloads, local_removals, mut local_attributes, .. } = plan;
+        let Plan { mut downloads, mut local_removals, mut local_attributes, .. } = plan;
         let new_directories = downloads.iter().map(|download| &download.item).filter(|item| item.node.is_directory());
         local_attributes.extend(new_directories.map(|item| (item.clone(), item.node.mode)));
         let prepare_files = move |trees: &mut Trees, shared: &Shared| {
+            trees.skip_open_files(&mut downloads, &mut local_removals);
             trees.find_unrestorable_paths(&shared.state.read().catalog, &downloads, &local_removals);
             trees.widen_directories(&downloads, &local_removals)?;
             let local_removals = trees.defer_removals(&downloads, local_removals);

@@ -108,7 +108,7 @@ impl Trees {
     pub fn select_put_source(&mut self, shared: &Shared) -> Result<BTreeSet<VaultPath>> {
         let mut other_roots = self.state.set_put_source(&self.local)?;
         if self.state.is_put_state() {
-            self.state.merge_nested_states(&shared.state.read().catalog, &self.local)?;
+            self.state.merge_nested_states(Some(shared), &self.local)?;
             other_roots.retain(|root| self.state.tree.get_put_source(root).is_some());
         }
         other_roots.iter().for_each(|root| self.local.ignore_path(root.clone()));

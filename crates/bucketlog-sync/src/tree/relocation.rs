@@ -10,7 +10,6 @@ use std::path::Path;
 use bucketlog_files::internal::Result;
 use bucketlog_files::{FileError, Mount, Share, VaultPath};
 use bucketlog_proof::BucketId;
-use bucketlog_vault_core::catalog::Catalog;
 use futures::FutureExt;
 
 use super::Command;
@@ -228,6 +227,38 @@ impl Vault {
 }
 
 impl Trees {
+    /// Release 0.4 cleared a moved folder's state only after the vault's pass had removed the files at its former path. This
+    /// removes each base of an absent path that the vault's state has taken over, so that its absence is no removal.
+    pub fn remove_interrupted_relocation(&mut self, shared: &Shared) -> Result<()> {
+        let (Some(id), local, synced) = (shared.get_share_id(), &self.local, &mut self.state.tree) else {
+            return Ok(());
+        };
+        let (vault, PathMapping { local: directory, remote: root }) = (shared.get_root_vault(), &local.mapping);
+        let former_paths: BTreeSet<_> = {
+            let attachments = &vault.0.state.read().catalog.attachments;
+            attachments.list_former().filter(|item| item.share.get_id() == id).map(|item| item.path.clone()).collect()
+        };
+        let is_absent = |path: &VaultPath| !local.items.contains_key(path) && local.is_known_absent(path, false);
+        for prefix in former_paths {
+            let absent = synced.walk_bases(root).filter(|(path, _)| is_absent(path));
+            let absent = Vec::from_iter(absent.map(|(path, base)| (path.clone(), base.local_identity)));
+            if absent.is_empty() || !directory.is_dir() {
+                break;
+            }
+            let mapping = PathMapping { local: directory.clone(), remote: root.add_prefix(&prefix) };
+            let vault_tree = SyncState::read_tree(&vault.0.tree_states, &mapping)?;
+            for (path, identity) in absent {
+                let copy = vault_tree.get_base(&path.add_prefix(&prefix));
+                if copy
+                    .is_some_and(|copy| copy.origin.is_none() && identity.is_some() && copy.local_identity == identity)
+                {
+                    synced.set_base(&path, None);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether the bases are from this source of `put` and from this directory, and the trees of other sources.
     fn prepare_export(&mut self, shared: &Shared) -> Result<(bool, bool, BTreeSet<VaultPath>)> {
         self.check_root()?;
@@ -276,7 +307,7 @@ fn export_stored_states(shared: &Shared, source: Source, id: BucketId, command: 
     state.recover_downloads(true)?;
     let excluded_directory = shared.options.excluded_directory.as_deref();
     let local = LocalTree::scan(&mapping, Selection::All, IgnoreRules::default(), &[], excluded_directory)?;
-    state.merge_nested_states(&Catalog::default(), &local)?;
+    state.merge_nested_states(None, &local)?;
     state.save()?;
     let find_origin = |_: &_, base: &Base| BaseOrigin { share: Some(id), version: base.version };
     let mut states = export_states(&local, &state.tree, find_origin);

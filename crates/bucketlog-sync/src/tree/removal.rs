@@ -6,16 +6,53 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 
 use bucketlog_files::internal::{IoContext, Result};
-use bucketlog_files::{Content, VaultPath, Version};
+use bucketlog_files::{Content, FileError, VaultPath, Version};
 use bucketlog_vault_core::catalog::Catalog;
 
+use super::Command;
 use super::download::Download;
 use super::pass::Trees;
 use super::plan::PlannedDownload;
 use super::synced::Intent;
-use crate::local::{Replacement, begin_replacements, remove_directory};
+use crate::SkipReason;
+use crate::local::{MAX_SAVE_TIME, Replacement, begin_replacements, has_writer, remove_directory};
+
+/// How often the files that are open for writing are checked during [`MAX_SAVE_TIME`].
+const WRITER_CHECK_COUNT: u32 = 10;
 
 impl Trees {
+    /// Skips the replacement or removal of each file that a program keeps open for writing.
+    pub fn skip_open_files(&mut self, downloads: &mut Vec<PlannedDownload>, removals: &mut Vec<VaultPath>) {
+        let replaced_paths =
+            downloads.iter().filter(|download| !download.keeps_copy).map(|download| &download.item.path);
+        let is_open =
+            |path: &VaultPath| self.local.items.contains_key(path) && has_writer(&self.local.mapping.to_local(path));
+        let mut open_paths: BTreeSet<_> =
+            replaced_paths.chain(&*removals).filter(|path| is_open(path)).cloned().collect();
+        for _ in 0..WRITER_CHECK_COUNT {
+            if open_paths.is_empty() {
+                return;
+            }
+            std::thread::sleep(MAX_SAVE_TIME / WRITER_CHECK_COUNT);
+            open_paths.retain(is_open);
+        }
+        // A directory of such a file stays too, and so does the file in the position of a directory.
+        let kept_paths: BTreeSet<_> = open_paths.iter().flat_map(VaultPath::list_ancestors).collect();
+        removals.retain(|path| !kept_paths.contains(path));
+        downloads.retain(|PlannedDownload { item, .. }| {
+            !kept_paths.contains(&item.path) && !item.path.list_ancestors().any(|path| open_paths.contains(&path))
+        });
+        for path in open_paths {
+            match self.command {
+                Command::Sync => self.local.skip_path(path, SkipReason::OpenForWriting),
+                _ => {
+                    let source = std::io::Error::other(SkipReason::OpenForWriting.to_string());
+                    self.fail_path(&path, FileError::Io { path: self.local.mapping.to_local(&path), source });
+                }
+            }
+        }
+    }
+
     /// Sets [`Self::unrestorable_paths`].
     pub fn find_unrestorable_paths(&mut self, remote: &Catalog, downloads: &[PlannedDownload], removals: &[VaultPath]) {
         // A renamed file is restorable under its new path.

@@ -18,6 +18,7 @@ use super::nested::{NestedPass, finish_interrupted_pass, finish_interrupted_pass
 use super::store::{PUT_STATE_NAME, StateFile, StateStore, get_state_name};
 use super::synced::{Base, Intent, PutSource, SyncedTree, Update};
 use crate::local::{DirectoryId, LocalTree, PathMapping, UnflushedPaths, correct_case, is_alias};
+use crate::vault::Shared;
 
 /// A pair of a local and a remote path that can have a state.
 #[derive(Clone)]
@@ -28,6 +29,7 @@ pub(super) struct StateRoot {
     pub directory_id: DirectoryId,
     key: Digest,
     version_2_key: Digest,
+    release_4_key: Digest,
 }
 
 impl StateRoot {
@@ -41,7 +43,16 @@ impl StateRoot {
         let listed_name = (is_directory && !directory_id.is_unique()).then(|| correct_case(local));
         let key = hash_key(directory_id, listed_name.as_deref().unwrap_or(name));
         let version_2_key = hash_key(directory_id.to_version_2(&directory).with_path(&directory)?, name);
-        Ok(Self { mapping, directory, directory_id, key, version_2_key })
+        let release_4_id = directory_id.to_release_4(&directory).with_path(&directory)?;
+        let release_4_key = hash_key(release_4_id, listed_name.as_deref().unwrap_or(name));
+        Ok(Self { mapping, directory, directory_id, key, version_2_key, release_4_key })
+    }
+
+    /// Lists the root of `mapping`, and then those of its ancestors.
+    fn list_enclosing(mapping: &PathMapping, is_directory: bool) -> Result<Vec<Self>> {
+        let parents =
+            std::iter::successors(mapping.parent(), PathMapping::parent).map(|parent| Self::read(parent, true));
+        std::iter::once(Self::read(mapping.clone(), is_directory)).chain(parents).collect()
     }
 
     /// Returns the root at `path`, which is this one or below it, if the local path exists.
@@ -75,13 +86,14 @@ impl StateRoot {
 
     fn has_state(&self, store: &StateStore) -> Result<bool> {
         let name = self.get_name();
+        store.rename_state(&get_state_name(&self.mapping.remote, Some(self.release_4_key)), &name)?;
         store.rename_version_2_state(&self.get_version_2_name(), &name)?;
         store.contains(&name)
     }
 
     fn is_put_source(&self, put_tree: &SyncedTree) -> bool {
         let source = put_tree.get_put_source(&self.mapping.remote);
-        source.is_some_and(|source| [self.key, self.version_2_key].contains(&source.state_key))
+        source.is_some_and(|source| [self.key, self.version_2_key, self.release_4_key].contains(&source.state_key))
     }
 
     /// Like [`Self::is_put_source`], but also true for a new directory at the source's path and on its file system.
@@ -151,10 +163,7 @@ impl SyncState {
     /// Opens the state of the outermost directory that has one and includes `mapping`, or else that of `mapping`.
     pub fn open(store: &StateStore, mapping: &PathMapping, is_directory: bool, command: Command) -> Result<Self> {
         finish_interrupted_passes(store, &mapping.remote)?;
-        let mut roots = vec![StateRoot::read(mapping.clone(), is_directory)?];
-        for parent in std::iter::successors(mapping.parent(), PathMapping::parent) {
-            roots.push(StateRoot::read(parent, true)?);
-        }
+        let roots = StateRoot::list_enclosing(mapping, is_directory)?;
         let includes_target = |root: &StateRoot, tree: &SyncedTree| {
             if root.has_alias(&mapping.local)? {
                 return Ok(false);
@@ -226,7 +235,7 @@ impl SyncState {
         Ok(state)
     }
 
-    /// Returns true if a state in `store` describes a path of `mapping`, which must exist locally. It takes no lock. With
+    /// Returns true if a state in `store` describes a path of `mapping`, which must exist locally. It waits for no pass. With
     /// `accepts_any_source`, a `put` also finds the bases that were stored from another directory.
     pub fn has_bases(
         store: &StateStore,
@@ -235,10 +244,7 @@ impl SyncState {
         accepts_any_source: bool,
     ) -> Result<bool> {
         let is_directory = mapping.local.symlink_metadata().with_path(&mapping.local)?.is_dir();
-        let mut roots = vec![StateRoot::read(mapping.clone(), is_directory)?];
-        for parent in std::iter::successors(mapping.parent(), PathMapping::parent) {
-            roots.push(StateRoot::read(parent, true)?);
-        }
+        let roots = StateRoot::list_enclosing(mapping, is_directory)?;
         let has_bases = |tree: &SyncedTree| {
             let mut states = tree.walk_tree(&mapping.remote).map(|(_, state)| state);
             states.any(|state| {
@@ -247,7 +253,7 @@ impl SyncState {
         };
         let mut has_own_state = false;
         for root in roots.iter().rev() {
-            if store.contains(&root.get_name())? {
+            if root.has_state(store)? {
                 let tree = store.read_tree(&root.get_name())?;
                 if has_bases(&tree) || tree.enclosing_state().is_some() && !has_own_state {
                     return Ok(true);
@@ -277,6 +283,16 @@ impl SyncState {
         Ok(has_bases(&put_tree) && roots.iter().cloned().chain(nested_roots).any(|root| is_source(&root)))
     }
 
+    /// Reads the state of the outermost directory that has one and includes the directory `mapping`, without opening it.
+    pub fn read_tree(store: &StateStore, mapping: &PathMapping) -> Result<SyncedTree> {
+        for root in StateRoot::list_enclosing(mapping, true)?.iter().rev() {
+            if store.contains(&root.get_name())? {
+                return store.read_tree(&root.get_name());
+            }
+        }
+        Ok(SyncedTree::default())
+    }
+
     /// Returns false for the put state, if its bases were stored from another directory.
     pub fn is_same_source(&self) -> bool {
         !self.is_put_state() || self.root.is_put_source(&self.tree)
@@ -298,8 +314,9 @@ impl SyncState {
     /// Takes over the states of the paths in `local` that were targets before an enclosing directory was. Where both
     /// have compared a subtree, the later one describes it.
     ///
-    /// The put state serves no other command, so a directory takes its bases back from that at its next use.
-    pub fn merge_nested_states(&mut self, remote: &Catalog, local: &LocalTree) -> Result<()> {
+    /// The put state serves no other command, so a directory takes its bases back from that at its next use. Without
+    /// `shared`, the states of deleted files stay.
+    pub fn merge_nested_states(&mut self, shared: Option<&Shared>, local: &LocalTree) -> Result<()> {
         let store = &self.file.store.clone();
         let prefixes = store.list_name_prefixes();
         if prefixes.iter().all(|prefix| self.file.name.starts_with(prefix)) {
@@ -308,9 +325,9 @@ impl SyncState {
         let outer_path = self.root.mapping.remote.clone();
         let may_have_state = |path: &VaultPath| *path > outer_path && prefixes.contains(&get_state_name(path, None));
         // The put state removes only what its source has stored.
-        let missing_paths = match self.is_put_state() {
-            true => BTreeSet::new(),
-            false => list_missing_paths(remote, local),
+        let missing_paths = match shared.filter(|_| !self.is_put_state()) {
+            None => BTreeSet::new(),
+            Some(shared) => list_missing_paths(&shared.state.read().catalog, local),
         };
         let paths = local.mapping.remote.list_ancestors().chain(local.items.keys().chain(&missing_paths).cloned());
         for path in paths.filter(may_have_state).collect::<BTreeSet<_>>() {

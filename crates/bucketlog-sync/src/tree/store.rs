@@ -159,6 +159,16 @@ impl StateStore {
         origins.map(|origin| OsStr::from_bytes(&origin.directory).into()).collect()
     }
 
+    /// Lists the directories with which `sync` last used the states of `remote`, or of any path. The flag is true for one that
+    /// is gone or replaced.
+    pub(super) fn list_synchronized_directories(&self, remote: Option<&VaultPath>) -> Vec<(PathBuf, bool)> {
+        let Self::Directory(directory, _) = self else { return Vec::new() };
+        let prefix = remote.map(|remote| get_state_name(remote, None)).unwrap_or_default();
+        let origins = list_states(directory, &prefix).filter_map(|path| Origin::load(&path));
+        let origins = origins.filter(|origin| origin.is_synchronized);
+        origins.map(|origin| (OsStr::from_bytes(&origin.directory).into(), origin.is_outdated(directory))).collect()
+    }
+
     /// Loads the states of the directories that synchronize `remote`, of which a new one may be a copy. The flag is true
     /// for one that was moved to another file system, or copied together with the profile.
     pub(super) fn load_synchronized_trees(&self, remote: &VaultPath) -> Vec<(SyncedTree, bool)> {
@@ -220,6 +230,27 @@ impl StateStore {
         }
         fs::remove_file(old_lock_path).ok();
         Ok(())
+    }
+
+    /// Renames the files of the state `old_name` for all logs. Its lock file goes last, so an interrupted call is repeated.
+    pub(super) fn rename_state(&self, old_name: &str, name: &str) -> Result<()> {
+        let Self::Directory(directory, _) = self else { return Ok(()) };
+        let [old_lock_path, lock_path] =
+            [old_name, name].map(|name| directory.join(name).with_extension(LOCK_EXTENSION));
+        if old_name == name || !old_lock_path.exists() {
+            return Ok(());
+        }
+        let _locks = [self.lock(old_name)?, self.lock(name)?];
+        if Origin::load(&lock_path).is_none() {
+            fs::copy(&old_lock_path, &lock_path).with_path(&lock_path)?;
+        }
+        for old_path in directory.read_dir().with_path(directory)?.flatten().map(|entry| entry.path()) {
+            let path = lock_path.with_extension(old_path.extension().unwrap_or_default());
+            if old_path.file_stem() == Some(old_name.as_ref()) && !path.exists() {
+                fs::rename(&old_path, path).with_path(&old_path)?;
+            }
+        }
+        sync_directory(directory).and_then(|()| fs::remove_file(&old_lock_path)).with_path(directory)
     }
 
     /// Returns the [`get_state_name`] without a key of each remote path that may have a state.

@@ -3,6 +3,7 @@
 //! Unlike the concurrent simulation, it needs no unique contents. Its users undo edits and restore old copies, and
 //! its providers save failed appends at any later time. See `crates/bucketlog-sim/README.md`.
 
+mod directory_cases;
 mod folder_cases;
 mod folders;
 mod scenarios;

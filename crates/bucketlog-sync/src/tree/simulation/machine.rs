@@ -35,6 +35,8 @@ pub(crate) struct Machine {
     pub lacks_rename_flags: bool,
     /// True if all directories have the same ID, as on FAT.
     pub lacks_directory_ids: bool,
+    /// Of a disk without directory IDs.
+    pub volume_id: Cell<Option<u64>>,
     /// A path that exists only because the file system ignores case.
     pub alias: RefCell<Option<PathBuf>>,
     /// True if every item has the mode 777, as on exFAT.

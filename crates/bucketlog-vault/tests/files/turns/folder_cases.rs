@@ -248,7 +248,9 @@ async fn file_that_moves_into_a_failing_bucket_stays_stored() {
         laptop.device.run_script("cd home; mv photo trip/renamed; rm other");
         log.set_offline(is_offline);
         log.control.send_modify(|control| control.quota_bytes = Some(0));
-        assert!(list_failures(&laptop, "home").await.contains(&"photo".into()));
+        let skipped = laptop.run_sync("home", "home").await.unwrap().report.skipped;
+        let reason = &skipped.iter().find(|skipped| skipped.path.ends_with("photo")).unwrap().reason;
+        assert!(reason.to_string().contains("`bucketlog rm --keep-history`"), "{reason}");
         assert_eq!(desktop.read_files().await, ["home/photo=the only photo", "home/trip/plan=plan"]);
         log.set_offline(false);
         log.resume();

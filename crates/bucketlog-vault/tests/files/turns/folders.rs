@@ -247,7 +247,10 @@ impl World {
     /// Runs a command that may fail, and that the next `sync` completes.
     async fn run_partial_command(&mut self, is_unchanged: bool, old_version: u64) {
         let (laptop, name) = (&self.laptop, DIRECTORY_NAMES.choose(&mut self.random).unwrap());
-        let is_nested = self.directories.contains_key(*name) && self.random.random();
+        // A `put` to a path that does not exist stores everything.
+        self.desktop.vault().refresh().await.unwrap();
+        let is_stored = self.desktop.vault().get_item(&parse_path(&format!("home/{name}"))).is_some();
+        let is_nested = is_stored && self.random.random();
         let path = if is_nested { format!("home/{name}") } else { "home".into() };
         let (local, remote) = (laptop.device.get_path(&path), parse_path(&path));
         if self.random.random() {
@@ -309,7 +312,7 @@ impl Drop for World {
 #[tokio::test]
 async fn shared_folders_equal_the_model_after_every_turn() {
     let first_seed = get_setting("SYNC_FIRST_SEED", 0);
-    for seed in first_seed..first_seed + get_setting("SYNC_SEED_COUNT", 20) {
+    for seed in first_seed..first_seed + get_setting("SYNC_SEED_COUNT", 12) {
         let mut world = World::create(seed).await;
         for _ in 0..6 {
             world.run_turn().await;

@@ -180,3 +180,19 @@ fn watching_sync_follows_a_folder_into_its_share() {
     watcher.kill().and(watcher.wait()).unwrap();
     assert_eq!(bob.list_remote_files("/"), ["Trip/a"]);
 }
+
+#[test]
+fn file_that_is_newer_than_a_roll_back_is_stored_after_its_folder_has_moved() {
+    let cluster = TestCluster::start_minimal();
+    let (alice, bob) = (cluster.create_owner(), cluster.create_owner().user);
+    let (desktop, laptop) = (&alice.user, cluster.recover_user(&alice.phrase));
+    desktop.put_text("Trip/plan", "plan");
+    desktop.share_folder("Trip", &bob, "Trip", &[]);
+    desktop.get_json(&["export", "vault.archive"]);
+    laptop.write_local_files(&[("home/Trip/later", "later")]);
+    laptop.get_json(&["sync", "home"]);
+    desktop.get_json(&["import", "vault.archive", "--roll-back"]);
+    desktop.get_json(&["mv", "Trip", "Rome"]);
+    laptop.get_json(&["sync", "home"]);
+    assert_eq!(desktop.list_remote_files("/"), ["Rome/plan", "Trip/later"]);
+}

@@ -1,4 +1,4 @@
-//! Version 1 of the state of `sync` and `put`.
+//! The states of `sync` and `put` that earlier releases have stored.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -8,7 +8,7 @@ use bucketlog_proof::encode;
 
 use crate::harness::{TestCluster, User};
 
-/// Release 0.1 wrote the fixtures, whose recovery phrases protect nothing.
+/// The recovery phrases of the fixtures protect nothing.
 const DATA_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data");
 /// The hash, and the directory's inode number and creation time.
 const STATE_HEADER_BYTES: usize = 32 + 8 + 13;
@@ -76,4 +76,27 @@ fn idle_device_uploads_no_version_that_release_0_1_has_collected() {
     let device = install_fixture(&cluster, "collected-sync-state-1.tar.gz");
     device.run_script("bucketlog export current.archive; bucketlog import current.archive; bucketlog sync notes notes");
     assert_eq!(device.read_remote_files("notes"), ["edited=second", "kept=kept"]);
+}
+
+/// Both the folder's and the vault's state have the bases of the 400 files, of which the killed `sync` has removed some.
+#[test]
+fn sync_that_release_0_4_began_at_the_former_path_of_a_folder_removes_nothing() {
+    let cluster = TestCluster::start_minimal();
+    let device = cluster.create_user();
+    // A state's name derives from its directory, which `tar` has created anew. A first pass shows the new names.
+    device.run_script(&format!(
+        r#"mkdir recorded trip; tar -xzf {DATA_DIRECTORY}/sync-state-4.tar.gz -C recorded
+        bucketlog import recorded/bucket.archive < recorded/phrase
+        bucketlog sync trip Trip; bucketlog sync trip Rome; rm trip/*; cp -a recorded/trip/* trip
+        cd $(find .local -type d -name trees)
+        for lock in *-*.lock; do
+            rm -f ${{lock%.*}}.v3-* ${{lock%.*}}.last-*
+            for file in ~/recorded/trees/${{lock%-*}}-*; do cp $file ${{lock%.*}}.${{file##*.}}; done
+        done
+        cp ~/recorded/trees/lineages/* lineages"#
+    ));
+    device.run_script("echo edited > trip/1; bucketlog sync trip Rome");
+    let files = device.read_files("trip");
+    assert_eq!((files.len(), files.contains(&"1=edited".into())), (400, true));
+    assert_eq!(device.run_script("bucketlog get Rome/99 -; bucketlog get Rome/1 -"), "99\nedited");
 }

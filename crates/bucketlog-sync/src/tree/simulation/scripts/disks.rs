@@ -156,3 +156,19 @@ fn path_in_the_key_of_a_state_has_the_listed_case() {
     let corrected_path = devices.machine.run_process(|| correct_case(&devices.get_path(0, "notes")));
     assert_eq!(corrected_path, devices.get_path(0, "Notes"));
 }
+
+#[test]
+fn second_disk_without_directory_ids_has_its_own_bases() {
+    let devices =
+        Devices { machine: Rc::new(Machine { lacks_directory_ids: true, ..Machine::default() }), ..Devices::new() };
+    ["a", "b", "c", "deleted", "first"].into_iter().for_each(|name| devices.write_file(0, name, name));
+    // Release 0.4 read no volume ID.
+    devices.run_passes(&[0]);
+    devices.machine.volume_id.set(Some(1));
+    fs::remove_file(devices.get_path(0, "deleted")).unwrap();
+    devices.run_passes(&[0]);
+    devices.machine.volume_id.set(Some(2));
+    fs::remove_file(devices.get_path(0, "first")).unwrap();
+    devices.run_passes(&[0, 1]);
+    assert_eq!(devices.list_texts(1, ""), ["a", "b", "c", "first"]);
+}
