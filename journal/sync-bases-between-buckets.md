@@ -29,6 +29,15 @@ directory has been synchronized.
 does not store. The second repeats the buckets that have any, with the failures of the others. For a bucket that failed as a whole, only a local
 file with the removed one's name, or its length and time, counts. Counting all of its files would block nearly every removal during an outage.
 
+## The model
+
+`turns::folders` lets a laptop change directories offline, while a desktop shares, renames, removes and replaces them. Before these changes, 12 of
+its first 30 seeds failed. The traces that were read show `private-files-reach-accepted-folder` or `offline-edit-reaches-other-folders-members`, and
+`share-undoes-offline-removals`. A seed stops at its first failure, and none stopped at another bug. The model has no imports, backups, ignore files or
+kills, so `turns::folder_cases` and the process tests cover those. With the changes, seeds 0 to 11 and 100 to 299 pass.
+
+Its first version wrongly expected a `put` to a path that does not exist to skip unchanged files. Such a `put` stores everything.
+
 ## Costs
 
 These were not measured.
