@@ -28,6 +28,8 @@ Comparing Merkle roots was rejected, because a transfer appends no record. IDs i
 **A plain resume refuses disks that are known to be old.** Each voter announces its last synced committed entry once a second. A node whose log is below what another has recorded counts as lost.
 That detects a copy that was made before the recording node stopped. No rule can detect a later copy, because the running nodes then have the same state as after an ordinary crash ([ledger-recovery.md](ledger-recovery.md)). The returning node then exits.
 
+The command first counted a node as absent after 3 s, also while it was opening its files. On an overloaded machine it then failed, or chose the log's own nodes, in 10 of 30 runs. It now waits 30 s for a node that runs.
+
 A node whose log is above a new barrier exits too. The lost history can have skipped more terms than the ledger, and that node would otherwise depose the leader.
 
 **A learner's log does not raise the bound,** because a learner cannot campaign. If it has the highest log at an accepted loss, a joint roster lets it lead until the others have that log.

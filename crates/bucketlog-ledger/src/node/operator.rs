@@ -16,11 +16,13 @@ use crate::raft::peers::Peers;
 use crate::raft::rejoin::{Acceptance, Reports, Survey};
 use crate::raft::types::{LogId, NodeIndex};
 
-const RESUME_TIMEOUT: Duration = Duration::from_secs(60);
+const RESUME_TIMEOUT: Duration = Duration::from_secs(90);
 const CONSENT_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A node counts as absent once it has not answered for this long, which covers a handshake across continents.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the command waits for a running node whose storage is closed. A failed disk can keep it closed for good.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The result of [`resume_ledger`]. Nodes are named by their index.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,6 +69,12 @@ pub async fn resume_ledger(
             true => peers.list_nodes(&[], LogId::default()).iter().map(|node| node.index.into()).collect(),
             false => reports.list_missing_nodes().into_iter().map(usize::from).collect(),
         };
+        // A node has no report while it opens its files, but it answers this request.
+        let record_answer = async |index: &usize| {
+            let peer = peers.find_peer(*index as NodeIndex).filter(|_| start_time.elapsed() < OPEN_TIMEOUT)?;
+            peers.exchange_membership(&peer).await.ok().map(|_| (peer.index, Instant::now()))
+        };
+        answer_times.extend(join_all(absent_indexes.iter().map(record_answer)).await.into_iter().flatten());
         let number = peers.get_known().membership.get_number();
         for leader in list_leaders(&peers, &reports) {
             let report = &reports.0[&leader.index];

@@ -225,6 +225,22 @@ async fn owners_wait_for_the_providers_after_an_accepted_loss() {
     assert!(delay > Duration::from_secs(14), "the ledger accepted a transaction after {delay:?}");
 }
 
+#[tokio::test]
+async fn resume_waits_for_a_node_that_is_opening_its_files() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill_nodes(&[0, 1, 2]);
+    let fault_path = cluster.get_node_directory(2).join(FULL_DISK);
+    File::create(&fault_path).unwrap();
+    cluster.start_nodes(&[0, 1, 2]);
+    wait_until("node 2 runs", async || cluster.read_metric(2, "is_voter").await).await;
+    let repair_disk = async {
+        sleep(OBSERVATION_TIME).await;
+        fs::remove_file(fault_path).unwrap();
+    };
+    let (result, ()) = tokio::join!(cluster.resume_ledger(false), repair_disk);
+    assert!(result.unwrap().absent_indexes.is_empty());
+}
+
 async fn check_missing_commits(is_log_purged: bool) {
     let mut cluster = Cluster::new(3, 6);
     restore_one_of_two_holders(&mut cluster).await;

@@ -183,7 +183,13 @@ fn nodes_with_different_genesis_files_resume_with_one_roster() {
     let mut ledger = Ledger::start(3);
     (0..2).for_each(|_| _ = ledger.add_node(None));
     ledger.distribute_network_file(&[3, 4]);
+    // The first three nodes open their files before any node can tell them of the later configuration.
+    let members = std::mem::replace(&mut ledger.members, vec![0, 1, 2]);
     ledger.lose_disks(None);
+    ledger.operators.processes[..3].iter().for_each(|process| process.wait_for_log("lost their data"));
+    [3, 4].into_iter().for_each(|index| delete_disk(&ledger.operators.processes[index].node));
+    ledger.start_nodes(&[3, 4]);
+    ledger.members = members;
     ledger.accept_loss();
     ledger.wait_until_ready();
     ledger.kill_nodes(&[2, 3, 4]);
