@@ -72,12 +72,12 @@ impl Session {
 
     /// Starts a file that the user believes to be new. If `path` exists when it is saved, both versions are kept.
     pub fn create_document(&self, path: &str) -> Result<Document> {
-        Ok(Document::new(self.get_vault().create_document(&path.parse()?), self.synchronizer.clone()))
+        Ok(Document::new(self.get_namespace().create_document(&path.parse()?), self.synchronizer.clone()))
     }
 
     /// Drops the queued edits of `path`, such as one of [`Status::failed_edits`].
     pub async fn discard_edits(&self, path: &str) -> Result<()> {
-        self.get_vault().discard_queued_edits(&path.parse()?).await?;
+        self.get_namespace().discard_queued_edits(&path.parse()?).await?;
         self.synchronizer.report_queue_change();
         Ok(())
     }

@@ -109,6 +109,7 @@ impl Synchronizer {
             biased;
             _ = status.wait_for(|status| status.is_closed).map(drop) => {}
             never = self.follow_other_tabs() => match never {},
+            never = self.follow_reassignments() => match never {},
             never = self.follow_shares() => match never {},
             never = self.exchange_changes() => match never {},
         }
@@ -130,6 +131,18 @@ impl Synchronizer {
                 next_count = timeout(TAKEOVER_DELAY, store.wait_for_announcement(count)).await;
             }
             self.request_flush();
+        }
+    }
+
+    /// Starts the flush of the bucket to which another flush has assigned an edit.
+    async fn follow_reassignments(&self) -> Infallible {
+        let mut status = self.status.subscribe();
+        loop {
+            let OpenBucket { vault, bucket_index, .. } = self.get_current();
+            tokio::select! {
+                () = vault.watch_reassignments().for_each(async |()| self.request_flush()) => {}
+                () = status.wait_for(|_| self.get_current().bucket_index != bucket_index).map(drop) => self.request_flush(),
+            }
         }
     }
 

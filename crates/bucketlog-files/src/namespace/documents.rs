@@ -1,72 +1,106 @@
 //! Documents and their queued edits.
 //!
-//! The device has one queue, whose paths are those of the namespace. An edit is saved in whichever bucket holds its path
-//! by then, so none is stranded if a folder is shared, moved or left while the device is offline.
+//! The device has one queue for the vault and its shared folders. Each edit is assigned to the bucket of its file.
 
 use std::collections::BTreeMap;
 
-use futures::future::try_join_all;
+use futures::future::{FutureExt, try_join_all};
 
 use super::{Mount, Namespace};
 use crate::error::{FileError, Result};
 use crate::{Attachment, ContentId, Document, FlushedEdit, SaveState, VaultPath};
 
+/// The content ID and the state of each path. A queued removal has no content ID.
+type DocumentStates = BTreeMap<VaultPath, (Option<ContentId>, SaveState)>;
+
 impl Namespace {
     /// Like [`crate::Vault::open_document`].
     pub async fn open_document(&self, path: &VaultPath) -> Result<Document> {
-        let open_document = |mount: Mount| async move { mount.vault.open_document(&mount.to_inner_path(path)).await };
+        if let Some(document) = self.vault().open_queued_document(path, Some(self)).boxed().await? {
+            return Ok(document);
+        }
+        let open_document =
+            |mount: Mount| async move { mount.vault.open_saved_document(&mount.to_inner_path(path)).await };
+        // The cache may have a later state than this process.
+        self.vault().update_catalog().await?;
         if self.find_attachment(path).is_none() {
-            let result = self.vault().open_document(path).await;
-            // The cache may have had a later state than this process.
+            let result = self.vault().open_saved_document(path).await;
             if self.find_attachment(path).is_none() {
                 return result;
             }
         }
         match self.find_attachment(path) {
             Some(attachment) => self.run_in_share(&attachment, open_document).await,
-            None => self.vault().open_document(path).await,
+            None => self.vault().open_saved_document(path).await,
         }
     }
 
-    /// Like [`crate::Vault::list_document_states`]. It omits the saved files of a shared folder that this process has not
-    /// opened and that the cache lacks, so it never waits for another bucket.
-    pub async fn list_document_states(
-        &self,
-        root: &VaultPath,
-    ) -> Result<BTreeMap<VaultPath, (Option<ContentId>, SaveState)>> {
-        let mut documents = self.vault().list_document_states(root).await?;
-        let enclosing = self.find_attachment(root);
-        for attachment in enclosing.map_or_else(|| self.list_attachments(root), |attachment| vec![attachment]) {
-            let Some(mount) = self.open_cached_share(&attachment).await else { continue };
-            let inner_root =
-                if root.is_within(&attachment.path) { mount.to_inner_path(root) } else { VaultPath::default() };
-            let states = mount.vault.list_document_states(&inner_root).await?;
-            // An edit may have been saved since the first listing.
-            documents.retain(|path, _| !path.is_within(&attachment.path));
-            documents.extend(states.into_iter().map(|(path, state)| (mount.to_outer_path(&path), state)));
+    /// Like [`crate::Vault::create_document`].
+    pub fn create_document(&self, path: &VaultPath) -> Document {
+        match self.find_attachment(path).and_then(|attachment| self.find_open_share(&attachment)) {
+            Some(mount) => mount.vault.create_document(&mount.to_inner_path(path)),
+            None => self.vault().create_document(path),
         }
+    }
+
+    /// Like [`crate::Vault::list_document_states`]. It omits a shared folder only if the user's access has ended.
+    pub async fn list_document_states(&self, root: &VaultPath) -> Result<DocumentStates> {
+        // An edit leaves the queue after it has reached the cache, so this order misses none.
+        let queued = self.list_queued_documents(root).await?;
+        let mut documents = self.vault().list_saved_states(root).await?;
+        let enclosing = self.find_attachment(root);
+        let attachments = enclosing.map_or_else(|| self.list_attachments(root), |attachment| vec![attachment]);
+        let list_states = |mount: Mount| async move {
+            let is_inside = root.is_within(&mount.get_root());
+            let inner_root = if is_inside { mount.to_inner_path(root) } else { VaultPath::default() };
+            let states = mount.vault.list_saved_states(&inner_root).await?;
+            Ok(Vec::from_iter(states.into_iter().map(|(path, state)| (mount.to_outer_path(&path), state))))
+        };
+        let shared = self.run_in_shares(attachments, list_states).await.into_result()?;
+        documents.extend(shared.into_iter().flatten().chain(queued));
         Ok(documents)
+    }
+
+    /// Like [`Self::list_document_states`], for the files that have a queued edit. It needs no bucket.
+    pub async fn list_queued_documents(&self, root: &VaultPath) -> Result<DocumentStates> {
+        self.vault().list_queued_states(root, Some(self)).boxed().await
+    }
+
+    /// Like [`crate::Vault::discard_queued_edits`].
+    pub async fn discard_queued_edits(&self, path: &VaultPath) -> Result<()> {
+        self.vault().discard_edits(path, Some(self)).boxed().await
     }
 
     /// Like [`crate::Vault::flush_queue`]. The edits of a shared folder that cannot be reached fail alone.
     pub async fn flush_queue(&self) -> Result<Vec<FlushedEdit>> {
-        let mut flushed = self.vault().flush_queue().await?;
-        let attachments = self.list_attachments(&VaultPath::default());
-        let results = try_join_all(attachments.iter().map(|attachment| self.flush_share(attachment))).await?;
-        flushed.extend(results.into_iter().flatten());
-        Ok(flushed)
+        let mut flushed = Vec::new();
+        loop {
+            let reassignments = self.vault().0.queue.as_ref().map(|queue| queue.reassignments.subscribe());
+            flushed.extend(self.vault().flush_queue().await?);
+            let attachments = self.list_attachments(&VaultPath::default());
+            let results = try_join_all(attachments.iter().map(|attachment| self.flush_share(attachment))).await?;
+            flushed.extend(results.into_iter().flatten());
+            if !reassignments.is_some_and(|receiver| receiver.has_changed().is_ok_and(|has_changed| has_changed)) {
+                return Ok(flushed);
+            }
+            // The next round attempts the failed edits again.
+            flushed.retain(|edit| edit.result.is_ok());
+        }
     }
 
     /// Saves the queued edits of one shared folder, which [`crate::Vault::flush_queue`] leaves in the queue.
     pub async fn flush_share(&self, attachment: &Attachment) -> Result<Vec<FlushedEdit>> {
-        let mut paths = self.vault().list_queued_paths().await?;
-        paths.retain(|path| path.is_within(&attachment.path));
-        if paths.is_empty() {
+        let id = attachment.share.get_id();
+        if self.vault().list_share_edits(id, None).await?.is_empty() {
             return Ok(Vec::new());
         }
-        let fail_edits =
-            |error: FileError| paths.into_iter().map(|path| FlushedEdit { path, result: Err(error.clone()) }).collect();
-        Ok(self.run_in_share(attachment, flush_mount).await.unwrap_or_else(fail_edits))
+        match self.run_in_share(attachment, flush_mount).await {
+            Ok(flushed) => Ok(flushed),
+            Err(error) => {
+                let paths = self.vault().list_share_edits(id, Some(self)).boxed().await?.into_iter();
+                Ok(paths.map(|path| FlushedEdit { path, result: Err(error.clone()) }).collect())
+            }
+        }
     }
 }
 

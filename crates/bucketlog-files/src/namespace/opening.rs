@@ -86,7 +86,7 @@ impl Namespace {
         }
     }
 
-    pub(super) fn list_open_shares(&self) -> Vec<Mount> {
+    pub(crate) fn list_open_shares(&self) -> Vec<Mount> {
         self.0.slots.lock().values().filter_map(|slot| slot.mount.lock().clone()).collect()
     }
 
@@ -117,7 +117,7 @@ impl Namespace {
     }
 
     /// Returns the bucket of `attachment` if its files can be listed without a request.
-    pub(super) async fn open_cached_share(&self, attachment: &Attachment) -> Option<Mount> {
+    pub(crate) async fn open_cached_share(&self, attachment: &Attachment) -> Option<Mount> {
         let mount = timeout(LEDGER_TIMEOUT, self.open_share(attachment)).await.ok()?.ok()?;
         mount.vault.load_cache().await.ok()?;
         mount.vault.0.has_catalog.load(Ordering::Relaxed).then_some(mount)
@@ -201,7 +201,7 @@ impl Namespace {
         let Share { access, file_keys } = &attachment.share;
         let file_keys = Some(file_keys.clone()).filter(|keys| !keys.is_empty());
         let options = VaultOptions { file_keys, allows_replaced_bucket: false, ..self.vault().0.options.clone() };
-        let queue = self.vault().0.queue.as_ref().map(|queue| queue.select_subtree(&attachment.path));
+        let queue = self.vault().0.queue.as_ref().map(|queue| queue.select_share(self.vault(), attachment));
         let (vault, bucket) = match &self.0.source {
             ShareSource::Host(host) => {
                 let log =

@@ -142,6 +142,7 @@ impl Namespace {
         } else if tree.is_empty() {
             return Err(FileError::NotFound { path: source.clone() });
         }
+        let source_location = &from.get_location(&from.to_inner_path(source));
         let copy_tree = |mount: Mount| async move {
             let root = mount.to_inner_path(destination);
             if options.replaces_destination() {
@@ -164,7 +165,11 @@ impl Namespace {
                     error => error,
                 },
             )?;
-            copy_into_mount(&mount, &root, &current, from, tree).await.map(Some)
+            let report = copy_into_mount(&mount, &root, &current, from, tree).await?;
+            if options.is_rename {
+                mount.vault.record_move(source_location.clone(), mount.get_location(&root)).await?;
+            }
+            Ok(Some(report))
         };
         let result = self.route(&destination.parent().unwrap_or_default(), None, copy_tree).await;
         let Some(mut report) = result.map_err(|error| from.convert_replacement(error))? else { return Ok(None) };

@@ -1,6 +1,6 @@
 //! Moves the edits that releases 0.2 and 0.3 queued as files into the store.
 //!
-//! Version 3 has the file `queue/OWNER/PATH-EDITOR-INDEX-DEPTH.edit` per edit, with the ciphertext of today's value.
+//! Version 3 has the file `queue/OWNER/PATH-EDITOR-INDEX-DEPTH.edit` per edit, with the ciphertext of a value of version 4.
 //! Version 2 has `queue/PATH-EDITOR-INDEX.edit`. A file is removed only after its edit is durable in the store, so a
 //! crash at most repeats a step.
 
@@ -14,7 +14,7 @@ use bucketlog_runtime::run_blocking;
 use itertools::Itertools;
 use tokio::sync::OnceCell;
 
-use super::{FORMAT_VERSION, Header, Queue, decrypt_edit};
+use super::{EARLIER_FORMAT_VERSION, Header, Queue, decrypt_edit};
 use crate::VaultOptions;
 use crate::cache::get_version_2_name;
 use crate::error::{FileError, IoContext, Result};
@@ -43,7 +43,7 @@ struct Directories {
 }
 
 impl Migration {
-    /// Returns `None` if `options` have no directory. `prefix` is that of the queue's keys.
+    /// Returns `None` if `options` have no directory. `prefix` is that of the keys of version 4.
     pub fn new(options: &VaultOptions, access: &BucketAccess, prefix: &str) -> Option<Self> {
         let root = options.get_queue_directory()?;
         let (version_3, version_2) = (root.join(prefix.trim_end_matches('/')), root.join("queue"));
@@ -63,7 +63,7 @@ impl Migration {
             let mut editors = BTreeMap::<String, Vec<(PathBuf, Header)>>::new();
             for path in run_blocking(list_files).await? {
                 let (name, header) = parse_file_name(&path)?;
-                editors.entry(format!("{}{name}", queue.prefix)).or_default().push((path, header));
+                editors.entry(format!("{}{name}", queue.earlier_prefix)).or_default().push((path, header));
             }
             for (key, files) in editors {
                 move_last_edit(queue, &key, files).await?;
@@ -96,7 +96,9 @@ impl Directories {
             return Ok(());
         }
         create_private_directory(&self.version_3)?;
-        let is_readable = |path: &PathBuf| fs::read(path).is_ok_and(|bytes| decrypt_edit(cipher, &bytes).is_some());
+        let is_readable = |path: &PathBuf| {
+            fs::read(path).is_ok_and(|bytes| decrypt_edit(cipher, EARLIER_FORMAT_VERSION, &bytes).is_some())
+        };
         for path in paths.into_iter().filter(is_readable) {
             for path in [path.with_extension(ATTEMPT_EXTENSION), path] {
                 let name = path.file_name().expect("the path is of a directory entry");
@@ -150,7 +152,8 @@ fn parse_file_name(path: &Path) -> Result<(String, Header)> {
     let parse_name = || {
         let words = path.file_stem()?.to_str()?.split('-').map(|word| u64::from_str_radix(word, 16).ok());
         let [path_hash, editor, index, depth] = words.pad_using(4, |_| Some(0)).collect_array()?;
-        let header = Header { version: FORMAT_VERSION, index: index?, depth: depth?, has_version_2_attempt: false };
+        let header =
+            Header { version: EARLIER_FORMAT_VERSION, index: index?, depth: depth?, has_version_2_attempt: false };
         Some((format!("{:016x}-{:016x}", path_hash?, editor?), header))
     };
     parse_name().ok_or_else(|| {

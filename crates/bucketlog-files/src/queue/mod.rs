@@ -1,12 +1,14 @@
 //! The queued edits. They belong to one owner's buckets on one network, so they survive an import.
 //!
 //! The store has one value per editor, with its latest edit, until that is saved. Replay ignores a repeated edit, so
-//! processes flush the queue without a lock.
+//! processes flush the queue without a lock. Values of version 4 have no [`EditorState`], and a prefix of their own.
 
+mod editors;
 #[cfg(not(target_family = "wasm"))]
 mod migration;
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::encoding::hash_tagged;
@@ -14,34 +16,55 @@ use bucketlog_proof::{BucketId, NetworkId, decode, encode};
 use bucketlog_runtime::run_blocking;
 use bucketlog_state::{Durability, ReadResult, StateError, StateStore};
 use bytes::Bytes;
+use tokio::sync::watch;
 
+pub(super) use self::editors::{EditorState, Move};
 use super::contents::compute_content_id;
 use super::error::{FileError, Result};
 use super::record::hash_chunk;
-use super::{ContentId, EditId, Timestamp, VaultOptions, VaultPath};
+use super::vault::Shared;
+use super::{Attachment, ContentId, EditId, Timestamp, Vault, VaultOptions, VaultPath};
 use crate::{BlobCipher, BucketAccess, ENVELOPE_OVERHEAD_BYTES, Keys, MAX_PLAINTEXT_BYTES};
 
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
+const EARLIER_FORMAT_VERSION: u8 = 4;
 /// Exceeds every [`QueuedEdit::depth`] of version 2.
 const FIRST_DEPTH: u64 = 1 << 32;
 
+#[derive(Clone)]
 pub(super) struct Queue {
     store: Arc<dyn StateStore>,
+    /// The part of each key that identifies the owner and the network.
+    name: String,
     prefix: String,
-    /// This handle has only the edits below this path, and their paths are relative to it.
-    root: VaultPath,
+    earlier_prefix: String,
+    /// `None` if this handle saves the edits of the user's vault.
+    pub scope: Option<ShareScope>,
+    /// Changes whenever a flush of this process has assigned an edit to another bucket.
+    pub reassignments: watch::Sender<()>,
+    has_removed_expired: Arc<AtomicBool>,
     cipher: Arc<BlobCipher>,
     #[cfg(not(target_family = "wasm"))]
-    migration: Option<migration::Migration>,
+    migration: Option<Arc<migration::Migration>>,
+}
+
+/// The shared folder whose edits a handle saves.
+#[derive(Clone)]
+pub(super) struct ShareScope {
+    pub id: BucketId,
+    pub path: VaultPath,
+    /// The vault that has the attachment.
+    pub parent: Weak<Shared>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct QueuedEdit {
     pub id: EditId,
+    /// The path in the namespace at which the editor opened the file. `state` says where that is now.
     pub path: VaultPath,
     /// The contents that the editor opened. Unlike a version number, they have the same meaning after an import.
     pub base: Option<ContentId>,
-    /// Exceeds that of each other editor's edit of `path` that was in the queue when this one was added.
+    /// Exceeds that of the edit whose contents the editor opened, and of each queued one with the same `path`.
     pub depth: u64,
     pub modified: Timestamp,
     /// `None` if the file is missing or removed.
@@ -53,6 +76,12 @@ pub(super) struct QueuedEdit {
     /// A copy of [`Header::has_version_2_attempt`].
     #[borsh(skip)]
     pub has_version_2_attempt: bool,
+    /// True if the value is of version 4.
+    #[borsh(skip)]
+    pub has_earlier_format: bool,
+    /// `None` in version 4, and if the editor's process had no catalog. It follows the other fields in a value.
+    #[borsh(skip)]
+    pub state: Option<EditorState>,
 }
 
 /// The start of a value. The encrypted [`QueuedEdit`] follows it.
@@ -76,55 +105,59 @@ impl Queue {
             true => hash_tagged("bucketlog/guest-queue/4", &(network, access.owner, key)),
             false => hash_tagged("bucketlog/queue/3", &(network, access.owner)),
         };
-        let prefix = format!("queue/{name:.32}/");
+        let name = format!("{name:.32}");
+        let earlier_prefix = format!("queue/{name}/");
         Some(Self {
             store: options.get_queue_store()?,
             cipher: Arc::new(keys.create_local_cipher()),
             #[cfg(not(target_family = "wasm"))]
-            migration: migration::Migration::new(options, access, &prefix),
-            prefix,
-            root: VaultPath::default(),
+            migration: migration::Migration::new(options, access, &earlier_prefix).map(Arc::new),
+            prefix: format!("queue/{name}-{FORMAT_VERSION}/"),
+            earlier_prefix,
+            name,
+            scope: None,
+            reassignments: watch::Sender::default(),
+            has_removed_expired: Arc::default(),
         })
     }
 
-    /// Returns the queue of the shared folder `root`, which is a part of this one.
-    pub fn select_subtree(&self, root: &VaultPath) -> Self {
-        Self {
-            store: self.store.clone(),
-            prefix: self.prefix.clone(),
-            root: root.clone(),
-            cipher: self.cipher.clone(),
-            #[cfg(not(target_family = "wasm"))]
-            migration: None,
-        }
+    /// Returns the handle with which the shared folder `attachment` of `parent` uses this queue.
+    pub fn select_share(&self, parent: &Vault, attachment: &Attachment) -> Self {
+        let (id, path, parent) = (attachment.share.get_id(), attachment.path.clone(), Arc::downgrade(&parent.0));
+        Self { scope: Some(ShareScope { id, path, parent }), ..self.clone() }
     }
 
     /// Adds `edit` durably after all queued edits of its path, in place of the earlier one of its editor.
     pub async fn store_edit(&self, mut edit: QueuedEdit) -> Result<QueuedEdit> {
         let key = self.get_key(&edit);
-        edit.depth = FIRST_DEPTH;
+        // The time orders the editors that opened one file under different paths.
+        let time_ms = edit.modified.seconds.saturating_mul(1000) + i64::from(edit.modified.nanoseconds / 1_000_000);
+        edit.depth = edit.depth.max(FIRST_DEPTH).max(time_ms.try_into().unwrap_or(0));
         for other_key in self.list_keys(Some(&edit.path)).await?.into_iter().filter(|other_key| *other_key != key) {
             let header = self.read_header(&other_key).await?;
             edit.depth = header.map_or(0, |header| header.depth.saturating_add(1)).max(edit.depth);
         }
-        let cipher = self.cipher.clone();
-        let stored = QueuedEdit { path: edit.path.add_prefix(&self.root), ..edit.clone() };
+        let (cipher, stored) = (self.cipher.clone(), edit.clone());
         let value = run_blocking(move || encrypt_edit(&cipher, &stored)).await?;
         self.insert_value(&key, edit.id.index, value).await.map(|()| edit)
     }
 
-    /// Returns the edit of each editor of `path`, or of all paths. Those of one path are in the order of queueing.
-    pub async fn load_edits(&self, path: Option<&VaultPath>) -> Result<Vec<Result<QueuedEdit>>> {
+    /// Returns the key and the edit of each editor, with its latest state, in the order of queueing.
+    pub async fn load_edits(&self) -> Result<Vec<(String, Result<QueuedEdit>)>> {
         self.migrate_edits().await?;
-        let values = self.store.read_values(&self.get_prefix(path)).await?;
-        if values.is_empty() {
-            return Ok(Vec::new());
+        let (earlier, mut values) =
+            tokio::try_join!(self.store.read_values(&self.earlier_prefix), self.store.read_values(&self.prefix))?;
+        values.extend(earlier);
+        self.decode_edits(values).await
+    }
+
+    /// Like [`Self::load_edits`], for the editors of `edits`.
+    pub async fn reload_edits(&self, edits: &[QueuedEdit]) -> Result<Vec<QueuedEdit>> {
+        let mut values = Vec::new();
+        for key in edits.iter().map(|edit| self.get_key(edit)) {
+            values.extend(self.store.read_value(&key).await.transpose().map(|value| (key, value)));
         }
-        let (cipher, root) = (self.cipher.clone(), self.root.clone());
-        let decode_value = move |value| decode_edit(&cipher, &root, value).transpose();
-        let mut edits = run_blocking(move || Vec::from_iter(values.into_iter().filter_map(decode_value))).await;
-        edits.sort_by_key(|edit| edit.as_ref().ok().map(|edit| (edit.depth, edit.modified)));
-        Ok(edits)
+        self.decode_edits(values).await?.into_iter().map(|(_, edit)| edit).collect()
     }
 
     pub async fn contains_edit(&self, edit: &QueuedEdit) -> Result<bool> {
@@ -138,18 +171,28 @@ impl Queue {
         self.store.update_value(&self.get_key(edit), Durability::Strict, keep_later).await.map(drop)
     }
 
-    /// Durably removes all edits of `path`, also damaged ones.
-    pub async fn remove_edits(&self, path: &VaultPath) -> Result<()> {
-        for key in self.list_keys(Some(path)).await? {
-            self.store.update_value(&key, Durability::Strict, |_| Ok::<_, FileError>(None)).await?;
-        }
-        Ok(())
+    /// Durably removes the value of `key`, also if it is damaged.
+    pub async fn remove_value(&self, key: &str) -> Result<()> {
+        self.store.update_value(key, Durability::Strict, |_| Ok::<_, FileError>(None)).await.map(drop)
+    }
+
+    /// Returns true if `key` is of an editor that opened its file at `path`.
+    pub fn is_key_of_path(&self, key: &str, path: &VaultPath) -> bool {
+        self.get_prefixes(Some(path)).iter().any(|prefix| key.starts_with(prefix))
+    }
+
+    /// Lists the keys of the editors that opened their file at `path`, or of all.
+    pub async fn list_keys(&self, path: Option<&VaultPath>) -> Result<Vec<String>> {
+        self.migrate_edits().await?;
+        let [prefix, earlier_prefix] = self.get_prefixes(path);
+        let (keys, earlier) = tokio::try_join!(self.store.list_keys(&prefix), self.store.list_keys(&earlier_prefix))?;
+        Ok([keys, earlier].concat())
     }
 
     /// Fails if an earlier release has queued an edit that cannot be adopted.
     pub async fn check_earlier_edits(&self) -> Result<()> {
         #[cfg(not(target_family = "wasm"))]
-        if let Some(migration) = &self.migration {
+        if let Some(migration) = self.migration.as_ref().filter(|_| self.scope.is_none()) {
             return migration.check_version_2_edits().await;
         }
         Ok(())
@@ -172,9 +215,18 @@ impl Queue {
         Ok(())
     }
 
-    async fn list_keys(&self, path: Option<&VaultPath>) -> Result<Vec<String>> {
-        self.migrate_edits().await?;
-        Ok(self.store.list_keys(&self.get_prefix(path)).await?)
+    async fn decode_edits(&self, values: Vec<ReadResult>) -> Result<Vec<(String, Result<QueuedEdit>)>> {
+        if values.is_empty() {
+            return Ok(Vec::new());
+        }
+        let cipher = self.cipher.clone();
+        let decode_value = move |value: ReadResult| (value.0.clone(), decode_edit(&cipher, value));
+        let mut edits = run_blocking(move || Vec::from_iter(values.into_iter().map(decode_value))).await;
+        edits.sort_by_key(|(_, edit)| edit.as_ref().ok().map(|edit| (edit.depth, edit.modified)));
+        for edit in edits.iter_mut().filter_map(|(_, edit)| edit.as_mut().ok()) {
+            self.update_state(edit).await?;
+        }
+        Ok(edits)
     }
 
     /// Returns `None` if the value is missing or damaged.
@@ -185,14 +237,15 @@ impl Queue {
         }
     }
 
-    fn get_prefix(&self, path: Option<&VaultPath>) -> String {
-        path.map_or(self.prefix.clone(), |path| {
-            format!("{}{:.16}-", self.prefix, hash_chunk(path.add_prefix(&self.root).as_bytes()))
-        })
+    /// Returns the current prefix, and that of version 4.
+    fn get_prefixes(&self, path: Option<&VaultPath>) -> [String; 2] {
+        let suffix = path.map(|path| format!("{:.16}-", hash_chunk(path.as_bytes()))).unwrap_or_default();
+        [&self.prefix, &self.earlier_prefix].map(|prefix| format!("{prefix}{suffix}"))
     }
 
     fn get_key(&self, edit: &QueuedEdit) -> String {
-        format!("{}{:016x}", self.get_prefix(Some(&edit.path)), edit.id.editor)
+        let prefix = &self.get_prefixes(Some(&edit.path))[usize::from(edit.has_earlier_format)];
+        format!("{prefix}{:016x}", edit.id.editor)
     }
 }
 
@@ -200,39 +253,44 @@ impl QueuedEdit {
     pub fn get_content_id(&self) -> Option<ContentId> {
         self.contents.as_ref().map(compute_content_id)
     }
+
+    /// Returns the shared folder whose handle saves the edit, or `None` for the user's vault.
+    pub fn get_share(&self) -> Option<BucketId> {
+        self.state.as_ref()?.location.share
+    }
 }
 
 fn encrypt_edit(cipher: &BlobCipher, edit: &QueuedEdit) -> Result<Bytes> {
     let (index, depth) = (edit.id.index, edit.depth);
     let mut value = encode(&Header { version: FORMAT_VERSION, index, depth, has_version_2_attempt: false });
-    for piece in encode(edit).chunks(MAX_PLAINTEXT_BYTES) {
+    for piece in encode(&(edit, &edit.state)).chunks(MAX_PLAINTEXT_BYTES) {
         value.extend(cipher.encrypt_blob(piece)?);
     }
     Ok(value.into())
 }
 
-/// Returns `None` unless the edit is in the tree `root`, to which its path is then relative.
-fn decode_edit(cipher: &BlobCipher, root: &VaultPath, (key, value): ReadResult) -> Result<Option<QueuedEdit>> {
-    let edit = split_value(&value?).and_then(|(Header { has_version_2_attempt, .. }, ciphertext)| {
-        decrypt_edit(cipher, ciphertext).map(|edit| QueuedEdit { has_version_2_attempt, ..edit })
+fn decode_edit(cipher: &BlobCipher, (key, value): ReadResult) -> Result<QueuedEdit> {
+    let edit = split_value(&value?).and_then(|(Header { version, has_version_2_attempt, .. }, ciphertext)| {
+        decrypt_edit(cipher, version, ciphertext).map(|edit| QueuedEdit { has_version_2_attempt, ..edit })
     });
-    match edit {
-        Some(edit) if edit.path.is_within(root) => Ok(Some(QueuedEdit { path: edit.path.strip_prefix(root), ..edit })),
-        None if root.is_root() => Err(StateError::Damaged { location: key }.into()),
-        _ => Ok(None),
-    }
+    edit.ok_or_else(|| StateError::Damaged { location: key }.into())
 }
 
 /// Returns the header and the ciphertext.
 fn split_value(mut value: &[u8]) -> Option<(Header, &[u8])> {
-    Header::deserialize(&mut value).ok().filter(|header| header.version == FORMAT_VERSION).map(|header| (header, value))
+    let header = Header::deserialize(&mut value).ok()?;
+    [EARLIER_FORMAT_VERSION, FORMAT_VERSION].contains(&header.version).then_some((header, value))
 }
 
-fn decrypt_edit(cipher: &BlobCipher, ciphertext: &[u8]) -> Option<QueuedEdit> {
+fn decrypt_edit(cipher: &BlobCipher, version: u8, ciphertext: &[u8]) -> Option<QueuedEdit> {
     let mut bytes = Vec::new();
     for blob in ciphertext.chunks(MAX_PLAINTEXT_BYTES + ENVELOPE_OVERHEAD_BYTES) {
         bytes.extend(cipher.decrypt_blob(blob).ok()?);
     }
+    if version == FORMAT_VERSION {
+        return decode(&bytes).ok().map(|(edit, state)| QueuedEdit { state, ..edit });
+    }
     // Version 2 ends before `origin` and `removed`, whose `None` is the byte 0.
-    decode(&bytes).or_else(|_| decode(&[&bytes[..], &[0, 0]].concat())).ok()
+    let edit = decode(&bytes).or_else(|_| decode(&[&bytes[..], &[0, 0]].concat())).ok()?;
+    Some(QueuedEdit { has_earlier_format: true, ..edit })
 }

@@ -39,6 +39,11 @@ impl Catalog {
     /// had the file. The caller then continues in that folder's catalog. Any other result is in this bucket, and cannot be
     /// written if its path [is attached](Self::is_attached).
     pub fn follow_path(&self, location: &Location, is_own: impl Fn(&Share) -> bool) -> Location {
+        self.follow_path_until(location, u64::MAX, is_own)
+    }
+
+    /// Like [`Self::follow_path`], but ignores the records after the sequence number `end`.
+    pub fn follow_path_until(&self, location: &Location, end: u64, is_own: impl Fn(&Share) -> bool) -> Location {
         let mut location = location.clone();
         let origins = if location.share.is_none() { self.list_share_origins(is_own) } else { Vec::new() };
         loop {
@@ -51,12 +56,13 @@ impl Catalog {
                 Presence::Stored => path.clone(),
                 _ => path.list_ancestors().skip(1).find(is_present).unwrap_or_default(),
             };
-            let mut transitions = self.list_transitions(&anchor).into_iter();
+            let mut transitions = self.list_transitions(&anchor).into_iter().filter(|(number, _)| *number <= end);
             let removal = transitions.find(|(number, exists)| number > version && !exists).map(|(number, _)| number);
             let entries = origins.iter().filter(|origin| {
                 *presence != Presence::Removed
                     && anchor.is_within(origin.path)
                     && origin.number > *version
+                    && origin.number <= end
                     && removal.is_none_or(|removal| origin.number <= removal)
             });
             if let Some(origin) = entries.min_by_key(|origin| origin.number) {

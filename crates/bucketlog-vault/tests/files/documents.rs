@@ -1,5 +1,8 @@
 //! Autosave, cached reads and the offline queue.
 
+mod identity;
+mod model;
+
 use std::time::Duration;
 
 use bucketlog_vault::files::{Document, FileError, VaultPath};

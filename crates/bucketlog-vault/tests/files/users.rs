@@ -9,7 +9,7 @@ use bucketlog_vault::files::internal::ShareHost;
 use bucketlog_vault::files::{
     Attachment, Author, EntryLog, FileError, FileVersion, Mount, MoveReport, Namespace, Share, StoredEntry,
 };
-use bucketlog_vault::{BucketAccess, Keys, RecoveryPhrase};
+use bucketlog_vault::{BucketAccess, DeviceCredential, Keys, RecoveryPhrase};
 use futures::future::{BoxFuture, FutureExt};
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -54,6 +54,11 @@ impl TestNetwork {
         User { bucket: TestBucket::new(), network: self.clone() }
     }
 
+    /// Adds the bucket of a shared folder without members.
+    pub fn insert_bucket(&self, id: BucketId, entries: Vec<StoredEntry>) {
+        self.0.lock().insert(id, ShareBucket { entries: Arc::new(entries.into()), ..ShareBucket::default() });
+    }
+
     fn update_policy(&self, share: &Share, update: impl FnOnce(&mut Policy)) {
         let mut buckets = self.0.lock();
         let bucket = buckets.get_mut(&share.get_id()).unwrap();
@@ -72,6 +77,18 @@ impl User {
         let (device, keys) = (self.bucket.open_device_with(phrase, home).await, Keys::derive(phrase));
         let (network, log) = (self.network.clone(), device.log.clone());
         let host = Host { network, identity: keys.owner_key(), log, separate_logs: Arc::default() };
+        UserDevice { namespace: Namespace::with_host(device.vault.clone(), host.clone(), keys), device, host }
+    }
+
+    /// Opens the profile in `home` after a new enrollment, so that the process signs the vault's records with a new key.
+    pub async fn enroll_device(&self, home: TempDir) -> UserDevice {
+        let UserDevice { device, host, .. } = self.open_device_with(&self.bucket.phrase, home).await;
+        let keys = Keys::derive(&self.bucket.phrase);
+        let secrets = keys.derive_device_secrets(self.bucket.network, 0, Vec::new(), keys.generate_group(None));
+        let device_keys = DeviceCredential { seed: rand::random(), secrets }.to_keys();
+        let (access, options) = (self.bucket.get_access(), device.vault.0.options.clone());
+        let vault = bucketlog_vault::files::Vault::open(device.log.clone(), &device_keys, &access, options).await;
+        let device = Device { vault: vault.unwrap(), ..device };
         UserDevice { namespace: Namespace::with_host(device.vault.clone(), host.clone(), keys), device, host }
     }
 }

@@ -1,0 +1,195 @@
+//! Lists the saved files and the queued edits from the cache, with each edit at the current path of its file.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bucketlog_proof::BucketId;
+
+use super::SaveState;
+use crate::error::{FileError, Result};
+use crate::queue::{Move, QueuedEdit};
+use crate::{Content, ContentId, Location, Namespace, Vault, VaultPath, Version};
+
+/// The content ID and the state of each path. A queued removal has no content ID.
+type DocumentStates = BTreeMap<VaultPath, (Option<ContentId>, SaveState)>;
+
+#[derive(Default)]
+pub(super) struct LocatedEdits {
+    /// In the order of queueing.
+    pub edits: Vec<LocatedEdit>,
+    /// The keys of the unreadable edits, and the causes.
+    pub damaged: Vec<(String, FileError)>,
+}
+
+pub(super) struct LocatedEdit {
+    key: String,
+    pub edit: QueuedEdit,
+    /// The file's path in the listing of the handle.
+    pub path: VaultPath,
+    /// True if the handle's next flush resolves the edit.
+    pub is_assigned: bool,
+    is_acknowledged: bool,
+}
+
+/// The shared folders that one listing has opened.
+struct OpenShares<'a> {
+    namespace: Option<&'a Namespace>,
+    vaults: BTreeMap<BucketId, Option<Vault>>,
+}
+
+impl Vault {
+    /// Lists the regular files in the tree `root` as of the last [`Self::refresh`] and the queued edits.
+    ///
+    /// It sends a request only if the cache is new or damaged.
+    pub async fn list_documents(&self, root: &VaultPath) -> Result<BTreeMap<VaultPath, ContentId>> {
+        let states = self.list_document_states(root).await?;
+        Ok(states.into_iter().filter_map(|(path, (content_id, _))| Some((path, content_id?))).collect())
+    }
+
+    /// Like [`Self::list_documents`], and adds the state of each path. A queued removal has no content ID.
+    pub async fn list_document_states(&self, root: &VaultPath) -> Result<DocumentStates> {
+        // An edit leaves the queue after it has reached the cache, so this order misses none.
+        let queued = self.list_queued_states(root, None).await?;
+        let mut documents = self.list_saved_states(root).await?;
+        documents.extend(queued);
+        Ok(documents)
+    }
+
+    /// Drops the queued edits of `path`, such as one that can never be saved because `path` has become a directory.
+    /// For the root, it drops the damaged edits.
+    ///
+    /// An edit that a flush has already begun to send may still be saved.
+    pub async fn discard_queued_edits(&self, path: &VaultPath) -> Result<()> {
+        self.discard_edits(path, None).await
+    }
+
+    pub(crate) async fn discard_edits(&self, path: &VaultPath, namespace: Option<&Namespace>) -> Result<()> {
+        let (queue, outer_path) = (self.0.get_queue()?, self.0.to_outer_path(path));
+        let LocatedEdits { edits, damaged } = self.locate_edits(namespace).await?;
+        let is_discarded = |(key, error): &(String, FileError)| {
+            let is_damaged = matches!(error, FileError::Store(bucketlog_state::StateError::Damaged { .. }));
+            is_damaged && outer_path.is_root() || queue.is_key_of_path(key, &outer_path)
+        };
+        let keys = edits.into_iter().filter(|located| located.path == *path).map(|located| located.key);
+        for key in Vec::from_iter(keys.chain(damaged.into_iter().filter(is_discarded).map(|(key, _)| key))) {
+            queue.remove_value(&key).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn list_queued_paths(&self) -> Result<BTreeSet<VaultPath>> {
+        Ok(self.locate_edits(None).await?.edits.into_iter().map(|located| located.path).collect())
+    }
+
+    /// Lists the paths of the edits that the handle of the shared folder `id` saves.
+    pub(crate) async fn list_share_edits(&self, id: BucketId, namespace: Option<&Namespace>) -> Result<BTreeSet<VaultPath>> {
+        let edits = self.locate_edits(namespace).await?.edits.into_iter();
+        let edits = edits.filter(|located| !located.is_assigned && located.edit.get_share() == Some(id));
+        Ok(edits.map(|located| located.path).collect())
+    }
+
+    pub(crate) async fn list_saved_states(&self, root: &VaultPath) -> Result<DocumentStates> {
+        self.update_catalog().await?;
+        let mut documents = BTreeMap::new();
+        for (path, versions) in self.0.state.read().catalog.walk_tree(root) {
+            let node =
+                versions.last().and_then(Version::node).filter(|node| matches!(node.content, Content::File { .. }));
+            documents.extend(node.map(|node| (path.clone(), (Some(node.content.compute_id()), SaveState::Saved))));
+        }
+        Ok(documents)
+    }
+
+    pub(crate) async fn list_queued_states(
+        &self,
+        root: &VaultPath,
+        namespace: Option<&Namespace>,
+    ) -> Result<DocumentStates> {
+        let LocatedEdits { edits, damaged } = self.locate_edits(namespace).await?;
+        if let Some((_, error)) = damaged.into_iter().next().filter(|_| self.0.get_share().is_none()) {
+            return Err(error);
+        }
+        let describe_edit = |located: LocatedEdit| {
+            let state = if located.is_acknowledged { SaveState::Acknowledged } else { SaveState::Unsaved };
+            (located.path, (located.edit.get_content_id(), state))
+        };
+        Ok(edits.into_iter().filter(|located| located.path.is_within(root)).map(describe_edit).collect())
+    }
+
+    /// Resolves each edit as far as the cached catalogs allow. Only with `namespace` does that include other buckets.
+    pub(super) async fn locate_edits(&self, namespace: Option<&Namespace>) -> Result<LocatedEdits> {
+        let Some(queue) = &self.0.queue else { return Ok(LocatedEdits::default()) };
+        // A receipt is forgotten after its edit has left the queue.
+        let mounts = namespace.map(Namespace::list_open_shares).unwrap_or_default();
+        let mut acknowledged = BTreeSet::new();
+        for vault in mounts.iter().map(|mount| &mount.vault).chain([self]) {
+            acknowledged.extend(vault.0.flushed_edits.borrow().iter().filter(|item| *item.1).map(|item| *item.0));
+        }
+        let (queued, mut located) = (queue.load_edits().await?, LocatedEdits::default());
+        if queued.is_empty() {
+            return Ok(located);
+        }
+        // The callers that need the catalog report its errors.
+        self.load_cache().await.ok();
+        let (moves, mut shares) = (queue.load_moves().await?, OpenShares::new(namespace));
+        for (key, result) in queued {
+            match result {
+                Ok(edit) => {
+                    let (is_assigned, is_acknowledged) = (self.0.is_assigned(&edit), acknowledged.contains(&edit.id));
+                    if let Some(path) = self.locate_edit(&edit, &moves, &mut shares).await {
+                        located.edits.push(LocatedEdit { key, edit, path, is_assigned, is_acknowledged });
+                    }
+                }
+                Err(error) => located.damaged.push((key, error)),
+            }
+        }
+        Ok(located)
+    }
+
+    /// Returns the location from which a new editor continues `edit`, or `None` if the catalog does not show it.
+    pub(super) async fn locate_successor(
+        &self,
+        edit: &QueuedEdit,
+        namespace: Option<&Namespace>,
+    ) -> Result<Option<Location>> {
+        let (moves, mut shares) = (self.0.get_queue()?.load_moves().await?, OpenShares::new(namespace));
+        Ok(match self.open_assigned_vault(edit, &mut shares).await {
+            Some(vault) => vault.0.locate_last_commit(edit, &moves),
+            None => edit.state.as_ref().map(|state| state.location.clone()),
+        })
+    }
+
+    async fn open_assigned_vault(&self, edit: &QueuedEdit, shares: &mut OpenShares<'_>) -> Option<Vault> {
+        if self.0.is_assigned(edit) { Some(self.clone()) } else { shares.open_share(edit.get_share()?).await }
+    }
+
+    /// Returns the listed path of `edit`.
+    async fn locate_edit(&self, edit: &QueuedEdit, moves: &[Move], shares: &mut OpenShares<'_>) -> Option<VaultPath> {
+        let mut estimate = edit.clone();
+        // A file changes buckets by a move, or once after each by `share` or by the end of a folder.
+        for _ in 0..=2 * moves.len() + 2 {
+            let Some(vault) = self.open_assigned_vault(&estimate, shares).await else { break };
+            let state = vault.0.resolve_editor(&estimate, moves).state;
+            let has_left = state.location.share != vault.0.get_share();
+            estimate.state = Some(state);
+            if !has_left {
+                break;
+            }
+        }
+        self.0.get_listed_path(edit, &estimate.state?.location)
+    }
+}
+
+impl<'a> OpenShares<'a> {
+    fn new(namespace: Option<&'a Namespace>) -> Self {
+        Self { namespace, vaults: BTreeMap::new() }
+    }
+
+    async fn open_share(&mut self, id: BucketId) -> Option<Vault> {
+        let namespace = self.namespace?;
+        if !self.vaults.contains_key(&id) {
+            let attachment = namespace.vault().0.state.read().catalog.attachments.get_share(&id)?.clone();
+            let mount = namespace.open_cached_share(&attachment).await;
+            self.vaults.insert(id, mount.map(|mount| mount.vault));
+        }
+        self.vaults[&id].clone()
+    }
+}

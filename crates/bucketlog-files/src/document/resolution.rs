@@ -1,0 +1,390 @@
+//! Finds an editor's file, and its last commit, in the catalog of one bucket. It performs no I/O.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering;
+
+use bucketlog_proof::BucketId;
+use bucketlog_proof::bucket_index::get_first_index;
+
+use crate::catalog::{AppliedEdit, Catalog};
+use crate::queue::{EditorState, Move, QueuedEdit};
+use crate::replica::Replica;
+use crate::vault::Shared;
+use crate::{Attachment, ContentId, Location, Presence, VaultPath, Version, VersionState, VersionSummary};
+
+/// The [`Location::version`] of a new file in a shared folder whose catalog the editor's process lacks.
+const UNKNOWN_VERSION: u64 = u64::MAX;
+/// An attachment may lack this many imports of its folder.
+const MAX_UNRECORDED_IMPORTS: u32 = 16;
+
+pub(super) struct Resolution {
+    /// If its location is in another bucket, that one's catalog continues the resolution.
+    pub state: EditorState,
+    /// False if a fresh catalog with the history may give another result.
+    pub is_exact: bool,
+}
+
+/// One resolution of one edit.
+struct Resolver<'a> {
+    shared: &'a Shared,
+    replica: &'a Replica,
+    edit: &'a QueuedEdit,
+    /// The editor's last commit, if this bucket's edit table has one.
+    commit: Option<AppliedEdit>,
+}
+
+impl Shared {
+    pub(super) fn create_editor_state(&self, location: Location, base: Option<ContentId>) -> EditorState {
+        let signers = vec![self.signing_key.public_key()];
+        EditorState { revision: 0, location, base, is_base_pending: false, is_inferred: false, saved_index: 0, signers }
+    }
+
+    /// Returns `None` if the vault has no catalog yet, so that the bucket of `path` is unknown.
+    pub(super) fn locate_new_file(&self, path: &VaultPath) -> Option<Location> {
+        let (replica, share, presence) = (self.state.read(), self.get_share(), Presence::New);
+        let version = self.has_verified_catalog().then(|| replica.log_size.saturating_sub(1));
+        match replica.catalog.attachments.find_enclosing(path).filter(|_| share.is_none()) {
+            Some(attachment) => Some(locate_in_share(attachment, path, UNKNOWN_VERSION)),
+            None => {
+                let version = version.or(share.map(|_| UNKNOWN_VERSION))?;
+                Some(Location { share, path: path.clone(), version, presence })
+            }
+        }
+    }
+
+    /// Returns true if this handle resolves `edit`. That of the vault also resolves the edits of detached folders.
+    pub(super) fn is_assigned(&self, edit: &QueuedEdit) -> bool {
+        match (self.get_share(), edit.get_share()) {
+            (None, Some(id)) => find_attachment(&self.state.read().catalog, id).is_none(),
+            (own, share) => own == share,
+        }
+    }
+
+    /// Returns the path of `location` in this handle's listing, which for the vault includes the shared folders.
+    pub(super) fn get_listed_path(&self, edit: &QueuedEdit, location: &Location) -> Option<VaultPath> {
+        match (self.get_share(), location.share) {
+            (None, Some(id)) => Some(to_vault_path(&self.state.read().catalog, id, edit, location)),
+            (own, share) => (own == share).then(|| location.path.clone()),
+        }
+    }
+
+    /// Follows the file of an `edit` that [is assigned](Self::is_assigned), up to the last replay.
+    pub(super) fn resolve_editor(&self, edit: &QueuedEdit, moves: &[Move]) -> Resolution {
+        self.resolve_state(edit, moves, false)
+    }
+
+    /// Like [`Self::resolve_editor`], after [`crate::Vault::refresh_history`].
+    pub(super) fn resolve_fresh_editor(&self, edit: &QueuedEdit, moves: &[Move]) -> EditorState {
+        self.resolve_state(edit, moves, true).state
+    }
+
+    /// Returns the location of the file of `edit` at its editor's last commit. An editor that starts there follows the same
+    /// events in the same flushes, so it never overtakes `edit`.
+    pub(super) fn locate_last_commit(&self, edit: &QueuedEdit, moves: &[Move]) -> Option<Location> {
+        let Some(state) = &edit.state else {
+            let resolution = self.resolve_editor(edit, moves);
+            return resolution.is_exact.then_some(resolution.state.location);
+        };
+        let (replica, location) = (self.state.read(), state.location.clone());
+        let commit = Resolver::new(self, &replica, edit, state).commit;
+        let Some(commit) = commit.filter(|commit| commit.index > state.saved_index) else { return Some(location) };
+        let mut summaries = replica.catalog.list_summaries(&location.path).into_iter();
+        let presence = match summaries.rfind(|summary| summary.number == commit.sequence) {
+            Some(summary) if summary.node.is_none() => Presence::New,
+            None if replica.has_history => return Some(location),
+            _ => Presence::Stored,
+        };
+        Some(Location { version: commit.sequence, presence, ..location })
+    }
+
+    /// Returns the current version's number, if it has the contents that the editor opened, saved last or is removing.
+    pub(super) fn find_base(&self, edit: &QueuedEdit, state: &EditorState) -> Option<u64> {
+        let (path, replica) = (&state.location.path, self.state.read());
+        let (version, node) = replica.catalog.get_current(path)?;
+        let (content_id, resolver) = (Some(node.content.compute_id()), Resolver::new(self, &replica, edit, state));
+        let is_base = content_id == state.base && !resolver.may_have_untracked_edit(state);
+        (is_base || content_id == edit.removed || is_earlier_edit(version, edit)).then_some(version.number)
+    }
+
+    /// Returns the number of the current version of `path`, if it is an earlier edit of the editor.
+    pub(super) fn find_earlier_edit(&self, edit: &QueuedEdit, path: &VaultPath) -> Option<u64> {
+        let replica = self.state.read();
+        let (version, _) = replica.catalog.get_current(path)?;
+        is_earlier_edit(version, edit).then_some(version.number)
+    }
+
+    fn has_verified_catalog(&self) -> bool {
+        self.has_catalog.load(Ordering::Relaxed) && !self.is_unverified.load(Ordering::Relaxed)
+    }
+
+    fn resolve_state(&self, edit: &QueuedEdit, moves: &[Move], is_fresh: bool) -> Resolution {
+        let replica = &*self.state.read();
+        let (catalog, last_number) = (&replica.catalog, replica.log_size.saturating_sub(1));
+        let has_history = self.has_verified_catalog() && replica.has_history;
+        let mut state = edit.state.clone().unwrap_or_else(|| self.infer_state(replica, edit));
+        let moves = Vec::from_iter(moves.iter().filter(|item| item.source.share == state.location.share));
+        if let Some(id) = state.location.share.filter(|_| self.get_share().is_none()) {
+            if find_attachment(catalog, id).is_some() {
+                return Resolution { state, is_exact: has_history };
+            }
+            // The edit of a folder that the user has left or deleted stays private, wherever its path leads later.
+            let path = to_vault_path(catalog, id, edit, &state.location);
+            let moved = moves.iter().find_map(|item| apply_move(item, &state.location));
+            state.location =
+                moved.unwrap_or(Location { share: None, path, version: last_number, presence: Presence::Removed });
+            return Resolution { state, is_exact: is_fresh };
+        }
+        let resolver = Resolver::new(self, replica, edit, &state);
+        if let Some(state) = resolver.resolve_unmoved(&state, &moves).filter(|_| self.has_verified_catalog()) {
+            return Resolution { state, is_exact: true };
+        }
+        // Another process has seen more entries, or an import has rolled them back.
+        let is_exact = has_history && (is_fresh || state.location.version <= last_number);
+        state.location.version = state.location.version.min(last_number);
+        Resolution { state: resolver.resolve_moved(state, &moves), is_exact }
+    }
+
+    /// Derives the state of an edit without one from its path, at the time of the editor's first edit.
+    fn infer_state(&self, replica: &Replica, edit: &QueuedEdit) -> EditorState {
+        let (catalog, attachments) = (&replica.catalog, &replica.catalog.attachments);
+        let log_size = edit.origin.map_or(0, |(_, size)| if size == 0 { replica.log_size } else { size });
+        let version = log_size.saturating_sub(1);
+        let is_origin = |attachment: &&Attachment| {
+            let access = &attachment.share.access;
+            let mut indexes =
+                get_first_index(access.bucket_index)..access.bucket_index.saturating_add(MAX_UNRECORDED_IMPORTS);
+            edit.path.is_within(&attachment.path)
+                && indexes.any(|index| edit.origin.is_some_and(|(id, _)| id == BucketId::derive(&access.owner, index)))
+        };
+        // A document that was created, rather than opened, has the vault as its origin.
+        let was_attached = |attachment: &&Attachment| {
+            edit.base.is_none()
+                && attachment.number.is_some_and(|number| number < log_size)
+                && catalog.get_current(&attachment.path).is_some_and(|(directory, _)| directory.number < log_size)
+        };
+        let opened = attachments.list_shares().chain(attachments.list_former().rev()).find(is_origin);
+        let location = match (opened, attachments.find_enclosing(&edit.path).filter(was_attached)) {
+            (Some(attachment), _) => locate_in_share(attachment, &edit.path, version),
+            (None, Some(attachment)) => locate_in_share(attachment, &edit.path, UNKNOWN_VERSION),
+            (None, None) => Location { share: None, path: edit.path.clone(), version, presence: Presence::New },
+        };
+        let state = self.create_editor_state(location, edit.base);
+        EditorState { is_base_pending: edit.base.is_some(), is_inferred: true, ..state }
+    }
+}
+
+impl<'a> Resolver<'a> {
+    fn new(shared: &'a Shared, replica: &'a Replica, edit: &'a QueuedEdit, state: &EditorState) -> Self {
+        let own_key = shared.signing_key.public_key();
+        let find_commit = |signer| replica.catalog.edits.get_last_edit(edit.id.bind_signer(signer).editor);
+        let commit = state.signers.iter().chain([&own_key]).filter_map(find_commit).max_by_key(|commit| commit.index);
+        Self { shared, replica, edit, commit }
+    }
+
+    /// Returns the result if the current files determine it.
+    fn resolve_unmoved(&self, state: &EditorState, moves: &[&Move]) -> Option<EditorState> {
+        let (catalog, mut state) = (&self.replica.catalog, state.clone());
+        let stored = Location { presence: Presence::Stored, ..state.location.clone() };
+        if moves.iter().any(|item| apply_move(item, &stored).is_some()) {
+            return None;
+        }
+        let current = catalog.get_current(&state.location.path);
+        if let Some(commit) = self.commit.filter(|commit| commit.index > state.saved_index) {
+            let (version, node) = current.filter(|(version, _)| version.write_number == commit.sequence)?;
+            adopt_commit(
+                &mut state,
+                AppliedEdit { sequence: version.number, ..commit },
+                Some(node.content.compute_id()),
+            );
+            return Some(state);
+        }
+        let Location { version, presence, .. } = state.location;
+        let is_last = version.saturating_add(1) == self.replica.log_size.max(1)
+            && (presence != Presence::Stored || current.is_some());
+        let is_unmoved = is_last || version < self.replica.log_size && catalog.is_unmoved(&state.location);
+        let needs_history = state.is_inferred || !self.select_untracked_range().is_empty();
+        let may_have_base = state.is_base_pending && presence != Presence::Stored && !is_last;
+        (is_unmoved && !may_have_base && (self.commit.is_some() || !needs_history)).then_some(state)
+    }
+
+    /// Follows the logged events, or else the first of this device's `moves` that has removed the file.
+    fn resolve_moved(&self, state: EditorState, moves: &[&Move]) -> EditorState {
+        let follow_move = |item: &&Move| {
+            let (source, mut state) = (&item.source, state.clone());
+            self.follow_events(&mut state, source.version);
+            let destination = apply_move(item, &state.location)?;
+            let removed = if state.location.presence == Presence::Stored { &state.location.path } else { &source.path };
+            let next = self.list_summaries(removed).into_iter().find(|summary| summary.number > source.version)?;
+            next.node.is_none().then_some(EditorState { location: destination, ..state })
+        };
+        let mut later_moves = moves.iter().filter(|item| item.source.version >= state.location.version);
+        let mut state = later_moves.find_map(follow_move).unwrap_or_else(|| {
+            let mut state = state.clone();
+            self.follow_events(&mut state, u64::MAX);
+            state
+        });
+        // The commit has cancelled an edit, or was saved at the previous path just after a rename.
+        if let Some(commit) = self.commit.filter(|commit| commit.index > state.saved_index) {
+            (state.saved_index, state.base, state.is_base_pending) = (commit.index, None, false);
+        }
+        state
+    }
+
+    /// Applies the editor's commits and the events of its file, up to the sequence number `end`.
+    fn follow_events(&self, state: &mut EditorState, end: u64) {
+        let is_own = |share: &crate::Share| self.shared.initial_keyring.is_owner(&share.access.owner);
+        let own_share = state.location.share;
+        while state.location.share == own_share {
+            let mut summaries = self.list_summaries(&state.location.path);
+            summaries.retain(|summary| summary.number <= end);
+            let Location { version, presence, .. } = state.location;
+            let previous = summaries.iter().rfind(|summary| summary.number <= version);
+            // An import has rolled the version back, or the catalog lacks the history. In a folder, 0 is before any version.
+            if presence == Presence::Stored && version > 0 && previous.is_none_or(|summary| summary.node.is_none()) {
+                state.location.presence = Presence::Removed;
+            }
+            adopt_pending_base(state, &summaries);
+            let commit = match self.commit {
+                Some(commit) if commit.sequence > end => self.find_earlier_commit(&state.location.path, end),
+                commit => commit.or_else(|| self.find_untracked_commit(state, &summaries)),
+            };
+            if let Some(commit) = commit.filter(|commit| commit.index > state.saved_index)
+                && let Some(summary) = summaries.iter().rfind(|summary| summary.number == commit.sequence)
+            {
+                adopt_commit(state, commit, summary.node.map(|node| node.content_id));
+            }
+            let location = self.replica.catalog.follow_path_until(&state.location, end, is_own);
+            if std::mem::replace(&mut state.location, location) == state.location {
+                break;
+            }
+        }
+    }
+
+    fn list_summaries(&self, path: &VaultPath) -> Vec<VersionSummary> {
+        self.replica.catalog.list_summaries(path)
+    }
+
+    /// Returns the editor's last write of `path` up to the sequence number `end`. The edit table has only its last commit.
+    fn find_earlier_commit(&self, path: &VaultPath, end: u64) -> Option<AppliedEdit> {
+        let mut versions = self.replica.catalog.get_versions(path).iter();
+        let version = versions.rfind(|version| version.number <= end && is_earlier_edit(version, self.edit))?;
+        Some(AppliedEdit { index: version.edit?.index, sequence: version.number })
+    }
+
+    /// Looks for the editor's last commit among the `summaries` of its path that the edit table does not cover.
+    fn find_untracked_commit(&self, state: &EditorState, summaries: &[VersionSummary]) -> Option<AppliedEdit> {
+        let (edit, numbers) = (self.edit, self.select_untracked_range());
+        if numbers.is_empty() && !state.is_inferred {
+            return None;
+        }
+        let content_id = edit.get_content_id();
+        let get_commit = |version: &Version| {
+            let index = match version.edit {
+                Some(id) => (id.editor == edit.id.editor).then_some(id.index),
+                None => {
+                    let is_own_removal = version.state == VersionState::Removed && version.device == self.shared.device;
+                    (content_id.is_none() && is_own_removal && version.time >= edit.modified).then_some(edit.id.index)
+                }
+            };
+            Some(AppliedEdit { index: index?, sequence: version.number })
+        };
+        let is_edit = |summary: &&VersionSummary| {
+            summary.node.is_some_and(|node| (Some(node.content_id), node.modified) == (content_id, edit.modified))
+        };
+        let saved = summaries.iter().find(is_edit).map(|summary| summary.number);
+        let versions = self.replica.catalog.get_versions(&state.location.path).iter();
+        let commits = versions.filter(|version| numbers.contains(&version.number)).filter_map(get_commit);
+        commits
+            .chain(saved.map(|sequence| AppliedEdit { index: edit.id.index, sequence }))
+            .max_by_key(|item| item.index)
+    }
+
+    /// Returns the sequence numbers at which the editor may have a commit although the edit table does not show it.
+    fn select_untracked_range(&self) -> Range<u64> {
+        let (edit, table_start) = (self.edit, self.replica.catalog.edits.start());
+        match edit.origin {
+            _ if self.commit.is_some() => 0..0,
+            Some((bucket, log_size)) if bucket == self.shared.bucket => log_size..table_start,
+            None if edit.contents.is_some() || edit.has_version_2_attempt => 0..u64::MAX,
+            _ => 0..table_start,
+        }
+    }
+
+    /// Returns true if a version that the edit table does not cover, and that follows the base, may be the editor's.
+    fn may_have_untracked_edit(&self, state: &EditorState) -> bool {
+        let (edit, catalog, path) = (self.edit, &self.replica.catalog, &state.location.path);
+        let numbers = self.select_untracked_range();
+        if edit.origin.is_none() || edit.id.index <= state.saved_index.saturating_add(1) || numbers.is_empty() {
+            return false;
+        }
+        let versions = catalog.get_versions(path);
+        let is_own_version = |version: &Version| match version.edit {
+            Some(id) => id.editor == edit.id.editor,
+            None => version.state == VersionState::Removed && version.device == self.shared.device,
+        };
+        // An edit follows its base, and one that equals its base has replaced nothing.
+        let differs_from_base = |summary: &VersionSummary| summary.node.map(|node| node.content_id) != state.base;
+        let later_summaries = self.list_summaries(path).into_iter().skip_while(differs_from_base);
+        // A compaction drops the writers of discarded versions.
+        later_summaries
+            .filter(differs_from_base)
+            .map(|summary| summary.number)
+            .filter(|number| numbers.contains(number))
+            .any(|number| versions.iter().find(|version| version.number == number).is_none_or(is_own_version))
+    }
+}
+
+/// `commit` has written the contents `content_id` at the editor's path, or removed the file.
+fn adopt_commit(state: &mut EditorState, commit: AppliedEdit, content_id: Option<ContentId>) {
+    (state.saved_index, state.base, state.is_base_pending) = (commit.index, content_id, false);
+    state.location.version = commit.sequence;
+    state.location.presence = if content_id.is_some() { Presence::Stored } else { Presence::New };
+}
+
+/// Continues at the version among the `summaries` of the editor's path that has the contents that it opened.
+fn adopt_pending_base(state: &mut EditorState, summaries: &[VersionSummary]) {
+    if !state.is_base_pending || state.location.presence == Presence::Stored {
+        return;
+    }
+    let bases = summaries.iter().filter(|summary| summary.node.map(|node| node.content_id) == state.base);
+    let (numbers, version) = (bases.map(|summary| summary.number), state.location.version);
+    let earlier = numbers.clone().rfind(|number| state.is_inferred && *number <= version);
+    if let Some(version) = earlier.or_else(|| numbers.clone().find(|number| *number >= version)) {
+        (state.location.version, state.location.presence, state.is_base_pending) = (version, Presence::Stored, false);
+    }
+}
+
+/// Returns where `item` has copied the file of `location`, if that was in its tree.
+fn apply_move(Move { source, destination }: &Move, location: &Location) -> Option<Location> {
+    let is_included = match location.presence {
+        Presence::Stored => true,
+        Presence::New => location.path != source.path,
+        Presence::Removed => false,
+    };
+    let precedes_move = location.share == source.share && location.version <= source.version;
+    if !is_included || !precedes_move || !location.path.is_within(&source.path) {
+        return None;
+    }
+    let path = location.path.rebase(&source.path, &destination.path).ok()?;
+    Some(Location { path, presence: location.presence, ..destination.clone() })
+}
+
+fn is_earlier_edit(version: &Version, edit: &QueuedEdit) -> bool {
+    version.edit.is_some_and(|id| id.editor == edit.id.editor && id.index < edit.id.index)
+}
+
+fn locate_in_share(attachment: &Attachment, path: &VaultPath, version: u64) -> Location {
+    let share = Some(attachment.share.get_id());
+    Location { share, path: path.strip_prefix(&attachment.path), version, presence: Presence::New }
+}
+
+fn find_attachment(catalog: &Catalog, id: BucketId) -> Option<&Attachment> {
+    catalog.attachments.get_share(&id).filter(|attachment| attachment.number.is_some())
+}
+
+/// Returns the path of a `location` in the folder `id` below that folder's latest path.
+fn to_vault_path(catalog: &Catalog, id: BucketId, edit: &QueuedEdit, location: &Location) -> VaultPath {
+    let find_former = || catalog.attachments.list_former().rfind(|former| former.share.get_id() == id);
+    let attachment = find_attachment(catalog, id).or_else(find_former);
+    attachment.map_or_else(|| edit.path.clone(), |attachment| location.path.add_prefix(&attachment.path))
+}

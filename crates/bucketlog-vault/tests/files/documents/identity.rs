@@ -1,0 +1,290 @@
+//! An edit applies once, to the file that its editor opened, wherever that is by then.
+//!
+//! The queue of release 0.4 wrote the fixture `documents-4.tar.gz`, which is never regenerated. It has the logs of a vault
+//! and of its shared folders, and a profile with these queued edits:
+//!
+//! - `work/salaries`, which was opened before `work` was renamed to `private` and a new `work` was shared.
+//! - `trip/plan` in a shared folder, which has since been renamed to `journey`.
+//! - The new file `team/new` and the removal of `team/old`, in a shared folder.
+//! - `sent/note`, which is saved, and was replaced before `sent` was shared.
+//! - The removal of `draft`, which has since been renamed to `final`. Another `draft` has the same contents.
+
+use std::path::PathBuf;
+
+use bucketlog_proof::BucketId;
+use bucketlog_vault::files::{Document, GarbageOptions, SaveState, StoredEntry, VaultPath};
+
+use crate::queue::{read_files, restore_files};
+use crate::support::{TestBucket, parse_path};
+use crate::users::{TestNetwork, User, UserDevice};
+
+/// Returns the owner, two of its devices, and another user's device.
+pub async fn create_devices() -> (User, [UserDevice; 2], UserDevice) {
+    let network = TestNetwork::default();
+    let owner = network.create_user();
+    let devices = [owner.open_device().await, owner.open_device().await];
+    (owner, devices, network.create_user().open_device().await)
+}
+
+/// Replays the vault and all shared folders.
+pub async fn refresh_all(device: &UserDevice) {
+    device.list_tree(&VaultPath::default(), None).await.unwrap().into_result().unwrap();
+}
+
+fn read_queue(device: &UserDevice) -> Vec<(PathBuf, Vec<u8>)> {
+    let directory = device.device.get_path("profile/queue");
+    if directory.exists() { read_files(&directory) } else { Vec::new() }
+}
+
+pub async fn flush_all(device: &UserDevice) {
+    refresh_all(device).await;
+    device.flush_queue().await.unwrap().into_iter().for_each(|edit| _ = edit.result.unwrap());
+    assert_eq!(read_queue(device), []);
+}
+
+/// Saves the queued edits and leaves them in the queue, as a process does that ends before the reply.
+pub async fn flush_without_reply(device: &UserDevice) {
+    let backup = read_queue(device);
+    flush_all(device).await;
+    restore_files(&backup);
+}
+
+async fn open_document(device: &UserDevice, path: &str) -> Document {
+    refresh_all(device).await;
+    device.open_document(&parse_path(path)).await.unwrap()
+}
+
+async fn save_text(device: &UserDevice, document: &mut Document, text: &str) {
+    document.queue_contents(text.to_owned()).await.unwrap();
+    flush_all(device).await;
+}
+
+async fn list_unsaved(device: &UserDevice) -> Vec<String> {
+    let states = device.list_document_states(&VaultPath::default()).await.unwrap().into_iter();
+    states.filter(|(_, (_, state))| *state != SaveState::Saved).map(|(path, _)| path.to_string()).collect()
+}
+
+#[tokio::test]
+async fn private_edit_stays_private_after_a_shared_folder_has_taken_its_path() {
+    let (_, [laptop, phone], member) = create_devices().await;
+    laptop.write_text("work/salaries", "first").await;
+    let mut document = open_document(&laptop, "work/salaries").await;
+    phone.rename_path("work", "private").await;
+    phone.create_directory(&parse_path("work")).await.unwrap();
+    phone.share_with("work", &member, "work").await;
+    save_text(&laptop, &mut document, "second").await;
+    assert_eq!(member.read_files().await, [""; 0]);
+    assert_eq!(phone.read_files().await, ["private/salaries=second"]);
+}
+
+#[tokio::test]
+async fn edit_follows_a_move_by_its_device_out_of_a_shared_folder_and_back() {
+    let (owner, [laptop, _], member) = create_devices().await;
+    laptop.write_text("team/review", "public").await;
+    laptop.share_with("team", &member, "team").await;
+    let mut document = open_document(&laptop, "team/review").await;
+    laptop.rename_path("team/review", "review").await;
+    document.queue_contents("private").await.unwrap();
+    assert_eq!(list_unsaved(&laptop).await, ["review"]);
+    let laptop = owner.open_device_with(&owner.bucket.phrase, laptop.device.home).await;
+    flush_all(&laptop).await;
+    assert_eq!(member.read_files().await, [""; 0]);
+    laptop.rename_path("review", "team/final").await;
+    save_text(&laptop, &mut document, "final").await;
+    assert_eq!(laptop.read_files().await, ["team/final=final"]);
+}
+
+#[tokio::test]
+async fn edit_of_a_removed_file_fails_if_a_shared_folder_has_its_path() {
+    let (_, [laptop, phone], member) = create_devices().await;
+    laptop.write_text("work/salaries", "first").await;
+    let (mut document, path) = (open_document(&laptop, "work/salaries").await, parse_path("work/salaries"));
+    phone.remove_tree(&path).await.unwrap();
+    phone.share_with("work", &member, "work").await;
+    document.queue_contents("second").await.unwrap();
+    refresh_all(&laptop).await;
+    let failed = laptop.flush_queue().await.unwrap().remove(0);
+    assert_eq!(member.read_files().await, [""; 0]);
+    assert!(failed.path == path && failed.result.unwrap_err().to_string().contains("outside the shared folder work"));
+    assert_eq!(open_document(&laptop, "work/salaries").await.contents().unwrap(), "second");
+    laptop.vault().discard_queued_edits(&path).await.unwrap();
+    flush_all(&laptop).await;
+}
+
+#[tokio::test]
+async fn edit_follows_a_renamed_shared_folder() {
+    let (_, [laptop, phone], member) = create_devices().await;
+    laptop.write_text("trip/plan", "first").await;
+    laptop.share_with("trip", &member, "trip").await;
+    let mut document = open_document(&laptop, "trip/plan").await;
+    phone.rename_path("trip", "journey").await;
+    save_text(&laptop, &mut document, "second").await;
+    assert_eq!(laptop.read_files().await, ["journey/plan=second"]);
+}
+
+#[tokio::test]
+async fn edit_follows_a_rename_into_a_directory_that_is_then_shared() {
+    let (_, [laptop, _], member) = create_devices().await;
+    laptop.write_text("plan", "first").await;
+    let mut document = open_document(&laptop, "plan").await;
+    laptop.rename_path("plan", "trip/plan").await;
+    laptop.share_with("trip", &member, "trip").await;
+    save_text(&laptop, &mut document, "second").await;
+    assert_eq!(member.read_files().await, ["trip/plan=second"]);
+}
+
+#[tokio::test]
+async fn edit_after_a_rename_replaces_no_other_file_of_that_name() {
+    let (_, [laptop, phone], _) = create_devices().await;
+    laptop.write_text("untitled", "recipe").await;
+    let mut document = open_document(&laptop, "untitled").await;
+    phone.rename_path("untitled", "recipe").await;
+    phone.write_text("untitled", "taxes").await;
+    phone.rename_path("untitled", "taxes").await;
+    phone.write_text("untitled", "third").await;
+    save_text(&laptop, &mut document, "edited").await;
+    assert_eq!(phone.read_files().await, ["recipe=edited", "taxes=taxes", "untitled=third"]);
+}
+
+#[tokio::test]
+async fn edit_and_removal_follow_a_rename_after_a_collection() {
+    let (_, [laptop, phone], _) = create_devices().await;
+    laptop.write_text("draft", "first").await;
+    let mut document = open_document(&laptop, "draft").await;
+    phone.rename_path("draft", "plan").await;
+    save_text(&laptop, &mut document, "second").await;
+    phone.collect_garbage(&GarbageOptions { keep_count: Some(0), ..Default::default() }).await.unwrap();
+    save_text(&laptop, &mut document, "third").await;
+    assert_eq!(phone.read_files().await, ["plan=third"]);
+    phone.rename_path("plan", "final").await;
+    document.queue_removal().await.unwrap();
+    flush_all(&laptop).await;
+    assert_eq!(phone.read_files().await, [""; 0]);
+}
+
+#[tokio::test]
+async fn queued_edit_of_a_renamed_file_is_listed_opened_and_discarded_under_its_new_name() {
+    let (_, [laptop, _], _) = create_devices().await;
+    laptop.write_text("draft", "first").await;
+    let (mut document, path) = (open_document(&laptop, "draft").await, parse_path("plan"));
+    laptop.rename_path("draft", "plan").await;
+    laptop.device.log.set_offline(true);
+    document.queue_contents("second").await.unwrap();
+    assert_eq!(list_unsaved(&laptop).await, ["plan"]);
+    assert_eq!(laptop.open_document(&path).await.unwrap().contents().unwrap(), "second");
+    laptop.vault().discard_queued_edits(&path).await.unwrap();
+    assert_eq!(list_unsaved(&laptop).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn edit_after_share_keeps_an_unseen_revert() {
+    let (_, [laptop, phone], member) = create_devices().await;
+    laptop.write_text("trip/plan", "opened").await;
+    let mut document = open_document(&laptop, "trip/plan").await;
+    save_text(&laptop, &mut document, "first").await;
+    phone.share_with("trip", &member, "trip").await;
+    phone.write_text("trip/plan", "opened").await;
+    save_text(&laptop, &mut document, "second").await;
+    let files = phone.read_files().await;
+    assert!(files.len() == 2 && files[0] == "trip/plan=second" && files[1].ends_with("=opened"), "{files:?}");
+}
+
+#[tokio::test]
+async fn saved_edit_is_not_saved_again_after_share_or_a_key_change() {
+    for changes_key in [false, true] {
+        let (owner, [laptop, phone], member) = create_devices().await;
+        laptop.write_text("trip/plan", "first").await;
+        open_document(&laptop, "trip/plan").await.queue_contents("queued").await.unwrap();
+        flush_without_reply(&laptop).await;
+        phone.write_text("trip/plan", "later").await;
+        if changes_key {
+            flush_all(&owner.enroll_device(laptop.device.home).await).await;
+        } else {
+            phone.share_with("trip", &member, "trip").await;
+            flush_all(&laptop).await;
+        }
+        assert_eq!(phone.read_files().await, ["trip/plan=later"], "changes_key {changes_key}");
+    }
+}
+
+#[tokio::test]
+async fn edit_does_not_overtake_its_base_on_the_way_to_another_bucket() {
+    let (_, [laptop, _], member) = create_devices().await;
+    laptop.write_text("team/plan", "first").await;
+    laptop.share_with("team", &member, "team").await;
+    let mut document = open_document(&laptop, "team/plan").await;
+    laptop.rename_path("team/plan", "plan").await;
+    document.queue_contents("second").await.unwrap();
+    save_text(&laptop, &mut open_document(&laptop, "plan").await, "third").await;
+    assert_eq!(laptop.read_files().await, ["plan=third"]);
+}
+
+#[tokio::test]
+async fn editor_that_has_removed_its_file_twice_creates_it_in_a_later_share() {
+    let (_, [laptop, _], member) = create_devices().await;
+    laptop.write_text("trip/plan", "first").await;
+    let mut document = open_document(&laptop, "trip/plan").await;
+    for _ in 0..2 {
+        document.queue_removal().await.unwrap();
+        flush_all(&laptop).await;
+    }
+    laptop.share_with("trip", &member, "trip").await;
+    save_text(&laptop, &mut document, "second").await;
+    assert_eq!(member.read_files().await, ["trip/plan=second"]);
+}
+
+#[tokio::test]
+async fn removal_of_a_tree_covers_the_edit_of_a_document_from_before_share() {
+    let (_, [laptop, _], member) = create_devices().await;
+    laptop.write_text("trip/plan", "first").await;
+    let mut document = open_document(&laptop, "trip/plan").await;
+    laptop.share_with("trip", &member, "trip").await;
+    document.queue_contents("second").await.unwrap();
+    laptop.remove_tree(&parse_path("trip/plan")).await.unwrap();
+    flush_all(&laptop).await;
+    assert_eq!(laptop.read_files().await, [""; 0]);
+}
+
+#[tokio::test]
+async fn listing_of_a_new_device_has_the_shared_files_or_fails() {
+    let (_, [laptop, phone], member) = create_devices().await;
+    laptop.write_text("trip/plan", "first").await;
+    let log = phone.separate_share_log(&laptop.share_with("trip", &member, "trip").await);
+    log.set_offline(true);
+    phone.list_document_states(&VaultPath::default()).await.unwrap_err();
+    log.resume();
+    assert!(phone.list_document_states(&VaultPath::default()).await.unwrap().keys().eq([&parse_path("trip/plan")]));
+}
+
+#[tokio::test]
+async fn discard_of_the_root_drops_only_the_damaged_edits() {
+    let (_, [laptop, _], _) = create_devices().await;
+    open_document(&laptop, "damaged").await.queue_contents("text").await.unwrap();
+    laptop.device.run_script("truncate -s -1 profile/queue/*/*.[01]");
+    open_document(&laptop, "intact").await.queue_contents("text").await.unwrap();
+    laptop.vault().discard_queued_edits(&VaultPath::default()).await.unwrap();
+    assert_eq!(list_unsaved(&laptop).await, ["intact"]);
+}
+
+#[tokio::test]
+async fn edits_that_release_0_4_has_queued_reach_their_own_files_once() {
+    let bucket = TestBucket { phrase: ("abandon ".repeat(23) + "art").parse().unwrap(), ..TestBucket::new() };
+    let (owner, path) = (User { bucket, network: TestNetwork::default() }, "tests/data/documents-4.tar.gz");
+    let device = owner.open_device().await.device;
+    device.run_script(&format!("rm -r profile; tar --no-same-owner -xzf '{}/{path}'", env!("CARGO_MANIFEST_DIR")));
+    let (entries, shares): (_, Vec<(BucketId, Vec<StoredEntry>)>) =
+        bucketlog_proof::decode(&std::fs::read(device.get_path("entries")).unwrap()).unwrap();
+    *owner.bucket.entries.lock() = entries;
+    shares.into_iter().for_each(|(id, entries)| owner.network.insert_bucket(id, entries));
+    let laptop = owner.open_device_with(&owner.bucket.phrase, device.home).await;
+    laptop.device.log.set_offline(true);
+    let unsaved = ["draft", "sent/note", "team/new", "team/old", "trip/plan", "work/salaries"];
+    assert_eq!(list_unsaved(&laptop).await, unsaved);
+    assert_eq!(laptop.open_document(&parse_path("trip/plan")).await.unwrap().contents().unwrap(), "queued");
+    laptop.device.log.resume();
+    flush_all(&laptop).await;
+    assert_eq!(
+        owner.open_device().await.read_files().await,
+        ["draft=first", "journey/plan=queued", "private/salaries=queued", "sent/note=later", "team/new=queued"]
+    );
+}
