@@ -8,7 +8,7 @@ use bucketlog_api::{
 };
 
 use crate::error::Result;
-use crate::runtime::{RUNTIME, export_calls, run_call};
+use crate::runtime::{RUNTIME, export_calls, run_call, run_ordered_call};
 use crate::streams::{ByteReader, FileWriter, OpenFile};
 
 /// A vault on this device. Until `end_session`, a background task saves its edits and receives those of other devices.
@@ -129,16 +129,16 @@ export_calls!(Session {
 impl Document {
     /// Returns the contents as of this editor's last edit, unless the file does not exist.
     pub async fn get_contents(self: Arc<Self>) -> Option<Vec<u8>> {
-        run_call(async move { self.0.get_contents().await }).await
+        run_ordered_call(async move { self.0.get_contents().await }).await
     }
 
     /// Returns their ID. If the listing has another, the file has changed elsewhere.
     pub async fn get_content_id(self: Arc<Self>) -> Option<String> {
-        run_call(async move { self.0.get_content_id().await }).await
+        run_ordered_call(async move { self.0.get_content_id().await }).await
     }
 }
 
-export_calls!(Document {
+export_calls!(Document, run_ordered_call {
     /// Replaces the contents. On return the edit is durable on this device, and a session will save it.
     fn set_contents(contents: Vec<u8>) -> () = (contents);
     /// Removes the file unless another editor has changed it. Its history stays.

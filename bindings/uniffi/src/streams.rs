@@ -59,7 +59,7 @@ impl ByteReader {
     }
 }
 
-export_calls!(FileWriter {
+export_calls!(FileWriter, run_ordered_call {
     /// Appends `contents`. It waits while the upload is behind.
     fn write_chunk(contents: Vec<u8>) -> () = (contents);
     /// Returns once the file is saved.

@@ -50,7 +50,7 @@ impl Session {
     /// itself, and reports the result in [`crate::Status::evidence`].
     pub async fn list_receipts(&self) -> Result<Vec<String>> {
         let mut files = Vec::new();
-        for bucket in [self.get_bucket()].into_iter().chain(self.get_namespace().open_share_buckets().await) {
+        for bucket in self.get_namespace().open_buckets_with_receipts(&self.get_bucket()).await? {
             for receipt in bucket.list_receipts().await? {
                 files.push(bucket.export_receipt(&receipt).await?.to_json());
             }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bucketlog_client::Bucket;
 use bucketlog_files::devices::{DeviceInfo, get_writer_name};
-use bucketlog_files::{Content, ContentId, Mount, Namespace, Vault, VaultPath, Version, VersionState, WriteReport};
+use bucketlog_files::{
+    Content, ContentId, FileError, Mount, Namespace, Vault, VaultPath, Version, VersionState, WriteReport,
+};
 use bucketlog_runtime::spawn;
 
 use crate::account::Account;
@@ -75,7 +77,7 @@ impl Session {
         Ok(Document::new(self.get_namespace().create_document(&path.parse()?), self.synchronizer.clone()))
     }
 
-    /// Drops the queued edits of `path`, such as one of [`Status::failed_edits`].
+    /// Drops the queued edits of `path`, such as one of [`Status::failed_edits`]. For `/`, it drops the damaged ones.
     pub async fn discard_edits(&self, path: &str) -> Result<()> {
         self.get_namespace().discard_queued_edits(&path.parse()?).await?;
         self.synchronizer.report_queue_change();
@@ -128,8 +130,29 @@ impl Session {
         Ok(history.iter().filter_map(|(path, version)| describe_version(path, version, &devices)).collect())
     }
 
-    /// Returns the proof file that the entry of the vault's version `number` is saved.
+    /// Returns the proof file that the entry of the vault's version `number` is saved. It fails if a shared folder has a
+    /// version with that number, because only [`Self::prove_file_version`] can tell the two apart.
     pub async fn prove_version(&self, number: u64) -> Result<String> {
+        let has_version = |mount: Mount| async move {
+            if mount.to_inner_number(number) == 0 {
+                return Ok(false);
+            }
+            let history = mount.vault.list_history(&VaultPath::default()).await?;
+            Ok(history.iter().any(|(_, version)| mount.to_outer_number(version.number) == number))
+        };
+        let namespace = self.get_namespace();
+        namespace.vault().update_catalog().await?;
+        for attachment in namespace.list_attachments(&VaultPath::default()) {
+            match Box::pin(namespace.run_in_share(&attachment, has_version)).await {
+                Ok(false) | Err(FileError::ShareEnded { .. }) => {}
+                Ok(true) => {
+                    let cause =
+                        format!("the shared folder {} has a version {number}; name the file's path", attachment.path);
+                    return Err(Error::from_argument("number", cause));
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
         Ok(self.get_bucket().prove(number).await?.to_json())
     }
 

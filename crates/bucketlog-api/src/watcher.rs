@@ -7,7 +7,7 @@ use bucketlog_files::VaultPath;
 use tokio::sync::Mutex;
 
 use crate::synchronizer::Synchronizer;
-use crate::{DocumentChanges, DocumentInfo, Error, ErrorKind, Result, SaveState, Session};
+use crate::{DocumentChanges, DocumentInfo, Error, ErrorKind, Result, Session};
 
 /// Follows [`Session::list_documents`] of one tree. A slow reader gets several changes at once, and misses none.
 pub struct DocumentWatcher {
@@ -29,18 +29,18 @@ impl Session {
     /// cause than an outage. The edits then stay in the queue.
     pub async fn wait_until_saved(&self, root: &str) -> Result<()> {
         let (root, mut receiver) = (root.parse()?, self.synchronizer.status.subscribe());
+        // The cause of an earlier failure may have ended.
+        let request_count = self.synchronizer.request_flush();
         loop {
-            let status = receiver.borrow_and_update().clone();
-            let mut unsaved = self.synchronizer.list_documents(&root).await?;
-            unsaved.retain(|document| document.state != SaveState::Saved);
-            let failed =
-                status.failed_edits.into_iter().filter(|edit| unsaved.iter().any(|item| item.path == edit.path));
-            let mut errors = failed.map(|edit| edit.error).chain(status.error);
+            let is_closed = receiver.borrow_and_update().is_closed;
+            let unsaved = self.get_namespace().list_queued_documents(&root).await?;
+            let paths = Vec::from_iter(unsaved.keys().map(ToString::to_string));
+            let mut errors = self.synchronizer.list_errors(request_count, &paths).into_iter();
             if unsaved.is_empty() {
                 return Ok(());
             } else if let Some(error) = errors.find(|error| error.kind != ErrorKind::Unavailable) {
                 return Err(error);
-            } else if status.is_closed {
+            } else if is_closed {
                 return Err(Error::new(ErrorKind::Unavailable, "the session has ended with unsaved edits"));
             }
             receiver.changed().await.expect("the synchronizer has the sender");

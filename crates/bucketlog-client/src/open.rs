@@ -17,17 +17,14 @@ use crate::{Bucket, Client, Error, InputError};
 /// The number of bucket creation transactions in flight.
 const CREATION_PIPELINE_DEPTH: usize = 4;
 
-/// The number of an owner's bucket indexes that are searched for receipts.
-const MAX_SEARCHED_BUCKET_COUNT: u32 = 1024;
-
 impl Bucket {
     /// Returns this bucket and the owner's others of which the store has receipts, such as those that it has replaced.
     ///
     /// The client resumes watching their receipts. It needs no network.
     pub async fn open_buckets_with_receipts(&self) -> Result<Vec<Bucket>, Error> {
         let (owner, mut buckets) = (self.record().owner, vec![self.clone()]);
-        for id in (0..MAX_SEARCHED_BUCKET_COUNT).map(|index| BucketId::derive(&owner, index)) {
-            if id != self.id() && self.client.has_receipts(id).await? {
+        for id in self.client.shared().persistence.list_buckets().await? {
+            if id != self.id() && self.client.has_receipts(id, &owner).await? {
                 buckets.push(self.client.open_bucket(id, &self.key).await?);
             }
         }
@@ -119,9 +116,12 @@ impl Client {
         Ok(bucket)
     }
 
-    /// Returns true if the store has receipts of `bucket`. It sends no request.
-    async fn has_receipts(&self, bucket: BucketId) -> Result<bool, Error> {
-        Ok(self.shared().persistence.load_bucket(bucket).await?.is_some_and(|stored| !stored.receipts.is_empty()))
+    /// Returns true if the store has receipts of `bucket`, and that belongs to `owner`. It sends no request.
+    async fn has_receipts(&self, bucket: BucketId, owner: &bucketlog_proof::PublicKey) -> Result<bool, Error> {
+        let is_match = |stored: StoredBucket| {
+            !stored.receipts.is_empty() && stored.epochs.values().any(|(record, _)| record.owner == *owner)
+        };
+        Ok(self.shared().persistence.load_bucket(bucket).await?.is_some_and(is_match))
     }
 
     /// Builds a handle from trusted state, without I/O. It never uses the store, and leaves nothing in the client.

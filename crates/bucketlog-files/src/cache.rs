@@ -11,7 +11,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::{BucketId, NetworkId, decode, encode};
-use bucketlog_state::{Durability, Source, StateError, StateStore};
+use bucketlog_state::{CacheItem, Durability, Source, StateError, StateStore};
 use bytes::Bytes;
 
 use super::StoredEntry;
@@ -19,7 +19,7 @@ use super::envelope::Link;
 use super::error::Result;
 
 /// The size to which an eviction reduces the entries that are not needed for a start.
-const MAX_CACHE_BYTES: u64 = 256 << 20;
+pub(super) const MAX_CACHE_BYTES: u64 = 256 << 20;
 /// The most entries of one read of the store, which bounds the memory of a check.
 const READ_BATCH_LENGTH: usize = 64;
 const INDEX_NAME: &str = "replay-index";
@@ -155,9 +155,25 @@ impl Cache {
 
     /// Removes the obsolete entries, and the oldest optional ones beyond [`MAX_CACHE_BYTES`].
     pub(crate) async fn evict_entries(&self, get_retention: impl Fn(u64) -> Retention) {
-        let Some(store) = &self.store else { return };
+        self.evict_beyond(|_| MAX_CACHE_BYTES, get_retention).await;
+    }
+
+    /// Removes half of the optional entries' bytes. Returns true if the cache has shrunk.
+    pub(crate) async fn halve_entries(&self, get_retention: impl Fn(u64) -> Retention) -> bool {
+        let item_count = self.list_items().await.len();
+        self.evict_beyond(|byte_count| byte_count / 2, get_retention).await;
+        self.list_items().await.len() < item_count
+    }
+
+    async fn list_items(&self) -> Vec<CacheItem> {
+        let Some(store) = &self.store else { return Vec::new() };
+        store.list_cache(&self.prefix).await.unwrap_or_default()
+    }
+
+    /// `get_limit` receives the size of the optional entries.
+    async fn evict_beyond(&self, get_limit: impl FnOnce(u64) -> u64, get_retention: impl Fn(u64) -> Retention) {
         let (mut evicted_keys, mut optional_items) = (Vec::new(), Vec::new());
-        for item in store.list_cache(&self.prefix).await.unwrap_or_default() {
+        for item in self.list_items().await {
             match item.key[self.prefix.len()..].parse().ok().map(&get_retention) {
                 Some(Retention::Obsolete) => evicted_keys.push(item.key),
                 Some(Retention::Optional { is_current }) => {
@@ -167,10 +183,10 @@ impl Cache {
             }
         }
         optional_items.sort_unstable();
-        let mut byte_count = 0;
+        let (mut byte_count, max_bytes) = (0, get_limit(optional_items.iter().map(|item| item.1).sum()));
         for (_, length, key) in optional_items.into_iter().rev() {
             byte_count += length;
-            evicted_keys.extend((byte_count > MAX_CACHE_BYTES).then_some(key));
+            evicted_keys.extend((byte_count > max_bytes).then_some(key));
         }
         self.write_items(evicted_keys.into_iter().map(|key| (key, None)).collect()).await;
     }

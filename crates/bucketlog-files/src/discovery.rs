@@ -70,7 +70,8 @@ impl Search<'_> {
         let mut large_packs = RangeSet::new();
         let sequences: Vec<u64> =
             self.skipped_entries.gaps(&self.range).flatten().take(MAX_SHORT_TAIL_ENTRIES + 1).collect();
-        if self.follows_version_2 && sequences.len() <= MAX_SHORT_TAIL_ENTRIES {
+        // Offline, the index's link lists the metadata, and the packs are not cached.
+        if self.follows_version_2 && !source.is_offline && sequences.len() <= MAX_SHORT_TAIL_ENTRIES {
             self.skipped_entries.extend(source.load_except_packs(sequences).await?);
         }
         while end > self.get_start() {

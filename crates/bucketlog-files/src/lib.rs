@@ -51,6 +51,8 @@ pub use catalog::{Attachment, Conflict, ContentId, Item, NodeSummary, Share, Ver
 #[doc(hidden)]
 pub use catalog::{Location, Presence};
 pub use contents::{FileVersion, WriteReport};
+#[doc(hidden)]
+pub use document::Prefetcher;
 pub use document::{Document, FlushedEdit, SaveState};
 pub use envelope::is_file_entry;
 pub use error::FileError;

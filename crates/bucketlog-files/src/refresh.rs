@@ -326,7 +326,7 @@ impl Shared {
     }
 
     /// Returns the retention of each entry, as of now.
-    fn build_retention_policy(&self) -> impl Fn(u64) -> Retention + use<> {
+    pub(crate) fn build_retention_policy(&self) -> impl Fn(u64) -> Retention + use<> {
         let state = self.state.read();
         let (deleted, required) = (state.catalog.chunks.deleted.clone(), list_required_entries(&state));
         let current_packs = state.catalog.list_small_file_packs(&VaultPath::default());

@@ -239,7 +239,9 @@ impl Vault {
                 sleep_until(check_time).await;
                 let head = log.fetch_head().await;
                 *self.0.successor_check_time.lock() = Instant::now() + SUCCESSOR_CHECK_INTERVAL;
-                if head.is_ok_and(|head| head.successor_index.is_some()) {
+                // Without a majority of the primaries, the successor is reported as an error.
+                let successor_index = head.map(|head| head.successor_index).map_err(FileError::from);
+                if matches!(successor_index, Ok(Some(_)) | Err(FileError::BucketReplaced { .. })) {
                     return None;
                 }
             }

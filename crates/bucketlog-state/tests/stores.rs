@@ -157,6 +157,26 @@ async fn full_disk_is_reported_and_keeps_the_value() {
     assert_eq!(fixture.read_length().await, Ok(Some(2)));
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn write_without_space_for_its_second_copy_keeps_the_value() {
+    let fixture = Fixture::new();
+    fixture.append_byte(Durability::Strict).await.unwrap();
+    fs::remove_file(fixture.get_path(1)).unwrap();
+    std::os::unix::fs::symlink("/dev/full", fixture.get_path("temporary-1")).unwrap();
+    assert!(matches!(fixture.append_byte(Durability::Strict).await, Err(StateError::Full { .. })));
+    assert_eq!(fixture.read_length().await, Ok(Some(1)));
+}
+
+#[tokio::test]
+async fn strict_write_completes_an_interrupted_sync_of_the_directory() {
+    let fixture = Fixture::new();
+    fixture.append_byte(Durability::Strict).await.unwrap();
+    fs::write(fixture.get_path("unsynced"), "").unwrap();
+    fixture.store.update_value("key", Durability::Strict, |value| value).await.unwrap();
+    assert!(!fixture.get_path("unsynced").exists());
+}
+
 #[tokio::test]
 async fn removal_leaves_no_file() {
     let fixture = Fixture::new();

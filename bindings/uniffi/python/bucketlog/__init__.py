@@ -1,5 +1,6 @@
 """Save and verify encrypted notes and files on a Bucketlog network."""
 
+import atexit
 import typing
 
 if typing.TYPE_CHECKING:
@@ -18,3 +19,6 @@ if typing.TYPE_CHECKING:
 
 
 from ._generated import *  # noqa: F403
+from ._generated import wait_for_callbacks
+
+atexit.register(wait_for_callbacks)

@@ -1,16 +1,21 @@
 //! The background task of a session. It saves queued edits, receives changes, and follows an import.
+//!
+//! The stored state determines its work, and notifications only reduce the latency.
 
+mod polling;
 mod shares;
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bucketlog_files::{ContentId, FileError, FlushedEdit, Vault, VaultPath};
+use bucketlog_files::{ContentId, FileError, FlushedEdit, Prefetcher, Vault, VaultPath};
+use bucketlog_proof::BucketId;
 use bucketlog_proof::file::EvidenceFile;
 use bucketlog_protocol::backoff::Backoff;
 use bucketlog_runtime::time::{sleep, timeout};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, future};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -21,6 +26,8 @@ use crate::{DocumentInfo, Error, ErrorKind, FailedEdit, Result, SaveState, Statu
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(15));
 /// Two tabs that save one edit add only one version, but upload it twice.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(3);
+/// The shortest interval between two searches for files to cache.
+const PREFETCH_INTERVAL: Duration = Duration::from_secs(1);
 const UPLOAD_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// The evidence of further lapsed receipts stays in the store with them.
 const MAX_EVIDENCE_COUNT: usize = 1024;
@@ -28,13 +35,26 @@ const MAX_EVIDENCE_COUNT: usize = 1024;
 /// What a session shares with its task and its documents.
 pub(crate) struct Synchronizer {
     pub account: Account,
-    current: Mutex<OpenBucket>,
+    current: watch::Sender<OpenBucket>,
     pub status: watch::Sender<Status>,
-    flush_request: Notify,
-    share_flush_request: watch::Sender<()>,
+    /// The number of requests for a flush. Each ends the delays after failures.
+    flush_requests: watch::Sender<u64>,
+    /// Changes when the queue has an edit that no process seems to be saving. It ends no delay.
+    takeovers: watch::Sender<()>,
+    /// The last flush of each shared folder, and of the vault.
+    attempts: Mutex<BTreeMap<Option<BucketId>, Attempt>>,
     /// Each running upload holds a receiver.
     uploads: watch::Sender<()>,
     upload_start: Notify,
+}
+
+/// The failures of one exchange with one bucket.
+#[derive(Default)]
+struct Attempt {
+    /// The number of requests for a flush that preceded its start.
+    request_count: u64,
+    error: Option<Error>,
+    failed_edits: Vec<FailedEdit>,
 }
 
 impl Synchronizer {
@@ -51,20 +71,13 @@ impl Synchronizer {
                 account.select_bucket(bucket_index.ok_or_else(report_absence)?).await?
             }
         };
-        let (flush_request, share_flush_request, uploads, upload_start) = Default::default();
-        Ok(Self {
-            account,
-            current: Mutex::new(current),
-            status,
-            flush_request,
-            share_flush_request,
-            uploads,
-            upload_start,
-        })
+        let (flush_requests, takeovers, attempts, uploads, upload_start) = Default::default();
+        let current = watch::Sender::new(current);
+        Ok(Self { account, current, status, flush_requests, takeovers, attempts, uploads, upload_start })
     }
 
     pub fn get_current(&self) -> OpenBucket {
-        self.current.lock().clone()
+        self.current.borrow().clone()
     }
 
     pub async fn list_documents(&self, root: &VaultPath) -> Result<Vec<DocumentInfo>> {
@@ -86,9 +99,23 @@ impl Synchronizer {
         self.report_listing_change();
     }
 
-    pub fn request_flush(&self) {
-        self.flush_request.notify_one();
-        self.share_flush_request.send_replace(());
+    /// Returns the number of requests so far.
+    pub fn request_flush(&self) -> u64 {
+        self.flush_requests.send_modify(|count| *count += 1);
+        *self.flush_requests.borrow()
+    }
+
+    /// Returns the errors of the bucket and of the edits of `paths`, from the attempts that began after `request_count` requests.
+    pub fn list_errors(&self, request_count: u64, paths: &[String]) -> Vec<Error> {
+        let (attempts, mut errors) = (self.attempts.lock(), Vec::new());
+        for attempt in attempts.values() {
+            let failed_edits = attempt.failed_edits.iter().filter(|edit| paths.contains(&edit.path));
+            // An error of the bucket keeps the failed edits of an earlier attempt.
+            let failed_edits = failed_edits.filter(|_| attempt.error.is_none()).map(|edit| &edit.error);
+            errors
+                .extend(failed_edits.chain(&attempt.error).filter(|_| attempt.request_count >= request_count).cloned());
+        }
+        errors
     }
 
     /// Until the result is dropped, the task polls for changes, because a subscription would download the upload again.
@@ -109,10 +136,47 @@ impl Synchronizer {
             biased;
             _ = status.wait_for(|status| status.is_closed).map(drop) => {}
             never = self.follow_other_tabs() => match never {},
-            never = self.follow_reassignments() => match never {},
-            never = self.follow_shares() => match never {},
-            never = self.exchange_changes() => match never {},
+            never = self.poll_store() => match never {},
+            never = self.follow_buckets() => match never {},
         }
+    }
+
+    /// Starts again whenever an import has replaced the bucket.
+    async fn follow_buckets(&self) -> Infallible {
+        let mut current = self.current.subscribe();
+        loop {
+            let OpenBucket { vault, namespace, bucket, .. } = current.borrow_and_update().clone();
+            let resume_disputes = async {
+                if let Err(error) = namespace.open_buckets_with_receipts(&bucket).await {
+                    tracing::warn!(%error, "cannot resume the disputes of all buckets");
+                }
+            };
+            // One bucket's flush may assign an edit to another.
+            let reassignments = vault.watch_reassignments().for_each(async |()| _ = self.request_flush());
+            let other_tasks = future::join(resume_disputes, reassignments).then(|_| future::pending());
+            tokio::select! {
+                biased;
+                _ = current.changed() => update_status(&self.status, |_| {}),
+                never = other_tasks.boxed() => return never,
+                never = self.follow_shares(&namespace).boxed() => match never {},
+                never = self.exchange_changes(&vault).boxed() => match never {},
+                never = self.prefetch_documents(&vault).boxed() => match never {},
+            }
+        }
+    }
+
+    /// Updates the last attempt of the folder `share` or of the vault, and the status.
+    fn record_attempt(&self, share: Option<BucketId>, update: impl FnOnce(&mut Attempt)) {
+        self.update_attempts(|attempts| update(attempts.entry(share).or_default()));
+    }
+
+    fn update_attempts(&self, update: impl FnOnce(&mut BTreeMap<Option<BucketId>, Attempt>)) {
+        let mut attempts = self.attempts.lock();
+        update(&mut attempts);
+        update_status(&self.status, |status| {
+            status.error = attempts.get(&None).and_then(|attempt| attempt.error.clone());
+            status.failed_edits = attempts.values().flat_map(|attempt| attempt.failed_edits.clone()).collect();
+        });
     }
 
     fn report_listing_change(&self) {
@@ -127,6 +191,7 @@ impl Synchronizer {
             let mut next_count = Ok(store.wait_for_announcement(count).await);
             while let Ok(announced_count) = next_count {
                 count = announced_count;
+                self.follow_stored_bucket().await;
                 update_status(&self.status, |_| {});
                 next_count = timeout(TAKEOVER_DELAY, store.wait_for_announcement(count)).await;
             }
@@ -134,37 +199,29 @@ impl Synchronizer {
         }
     }
 
-    /// Starts the flush of the bucket to which another flush has assigned an edit.
-    async fn follow_reassignments(&self) -> Infallible {
-        let mut status = self.status.subscribe();
+    async fn exchange_changes(&self, vault: &Vault) -> Infallible {
+        let (mut backoff, mut needs_refresh, mut needs_flush) = (RETRY_BACKOFF, true, true);
+        let (mut requests, mut takeovers) = (self.flush_requests.subscribe(), self.takeovers.subscribe());
         loop {
-            let OpenBucket { vault, bucket_index, .. } = self.get_current();
-            tokio::select! {
-                () = vault.watch_reassignments().for_each(async |()| self.request_flush()) => {}
-                () = status.wait_for(|_| self.get_current().bucket_index != bucket_index).map(drop) => self.request_flush(),
-            }
-        }
-    }
-
-    async fn exchange_changes(&self) -> Infallible {
-        let (mut backoff, mut needs_refresh, mut needs_caching, mut needs_flush) = (RETRY_BACKOFF, true, true, true);
-        loop {
-            let vault = self.get_current().vault;
+            needs_flush |= requests.has_changed().unwrap_or(false);
+            let request_count = *requests.borrow_and_update();
             let mut run_round = async || {
                 if needs_refresh {
                     vault.refresh().await?;
-                    (needs_refresh, needs_caching) = (false, true);
+                    needs_refresh = false;
                     update_status(&self.status, |_| {});
                 }
-                let has_failed_edit = needs_flush && self.flush_queue(&vault).await?;
+                let has_failed_edit = needs_flush && self.flush_queue(vault, request_count).await?;
                 if !has_failed_edit {
                     backoff = RETRY_BACKOFF;
                 }
+                takeovers.mark_unchanged();
                 needs_flush = tokio::select! {
                     biased;
-                    () = self.flush_request.notified() => true,
+                    _ = requests.changed() => true,
+                    _ = takeovers.changed(), if !has_failed_edit => true,
                     () = sleep(if has_failed_edit { backoff.take_delay() } else { Duration::ZERO }), if has_failed_edit => true,
-                    result = self.wait_for_change(&vault, &mut needs_caching) => {
+                    result = self.wait_for_change(vault) => {
                         needs_refresh = true;
                         result.map(|()| has_failed_edit)?
                     }
@@ -176,8 +233,8 @@ impl Synchronizer {
             if let FileError::BucketReplaced { bucket_index } = error {
                 match self.account.select_bucket(bucket_index).await {
                     Ok(successor) => {
-                        *self.current.lock() = successor;
-                        continue;
+                        self.current.send_replace(successor);
+                        return future::pending().await;
                     }
                     Err(cause) => error = cause,
                 }
@@ -185,13 +242,15 @@ impl Synchronizer {
             if error.is_refusal() && Box::pin(self.account.is_revoked()).await {
                 error = FileError::DeviceRevoked;
             }
-            update_status(&self.status, |status| status.error = Some(error.into()));
-            timeout(backoff.take_delay(), self.flush_request.notified()).await.ok();
+            self.record_attempt(None, |attempt| {
+                (attempt.request_count, attempt.error) = (request_count, Some(error.into()))
+            });
+            timeout(backoff.take_delay(), requests.changed()).await.ok();
         }
     }
 
     /// Returns true if an edit failed.
-    async fn flush_queue(&self, vault: &Vault) -> std::result::Result<bool, FileError> {
+    async fn flush_queue(&self, vault: &Vault, request_count: u64) -> std::result::Result<bool, FileError> {
         let mut failed_edits = Vec::new();
         let report_states = vault.watch_save_states().for_each(async |()| self.report_listing_change());
         let flushed_edits = tokio::select! {
@@ -207,25 +266,33 @@ impl Synchronizer {
             }
         }
         let has_failed_edit = !failed_edits.is_empty();
-        let shares = self.get_current().namespace.list_attachments(&VaultPath::default());
-        update_status(&self.status, |status| {
-            status.error = None;
-            status.failed_edits.retain(|edit| shares.iter().any(|share| shares::is_within(edit, &share.path)));
-            status.failed_edits.extend(failed_edits);
-        });
+        self.record_attempt(None, |attempt| *attempt = Attempt { request_count, error: None, failed_edits });
         Ok(has_failed_edit)
     }
 
-    /// Meanwhile it downloads the small files, so that they open offline.
-    async fn wait_for_change(&self, vault: &Vault, needs_caching: &mut bool) -> std::result::Result<(), FileError> {
-        if *needs_caching {
-            if let Err(error) = vault.cache_documents(&VaultPath::default()).await {
-                tracing::warn!(%error, "cannot cache every document");
+    /// Downloads the small files whenever any call has replayed new entries, so that they open offline.
+    async fn prefetch_documents(&self, vault: &Vault) -> Infallible {
+        let (mut prefetcher, mut backoff) = (Prefetcher::new(vault.clone()), RETRY_BACKOFF);
+        let mut status = self.status.subscribe();
+        loop {
+            status.mark_unchanged();
+            match prefetcher.cache_new_documents().await {
+                Ok(false) => _ = timeout(PREFETCH_INTERVAL, status.changed()).await,
+                Ok(true) => {
+                    backoff = RETRY_BACKOFF;
+                    // The wait for a change skips the entries that other calls have replayed.
+                    update_status(&self.status, |_| {});
+                    sleep(PREFETCH_INTERVAL).await;
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot cache every document");
+                    sleep(backoff.take_delay()).await;
+                }
             }
-            *needs_caching = false;
-            // The wait skips the changes that other calls have replayed during the download.
-            update_status(&self.status, |_| {});
         }
+    }
+
+    async fn wait_for_change(&self, vault: &Vault) -> std::result::Result<(), FileError> {
         let upload_start = self.upload_start.notified();
         if self.uploads.is_closed() {
             tokio::select! {

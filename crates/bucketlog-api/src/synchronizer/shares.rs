@@ -8,47 +8,55 @@ use bucketlog_runtime::time::{sleep, timeout};
 use futures::future::{self, join_all};
 use futures::{FutureExt, StreamExt};
 
-use super::{RETRY_BACKOFF, Synchronizer, update_status};
+use super::{Attempt, RETRY_BACKOFF, Synchronizer, update_status};
 use crate::FailedEdit;
 
 /// The owner may invite the user again.
 const ENDED_SHARE_DELAY: Duration = Duration::from_secs(30);
 
 impl Synchronizer {
-    /// Starts again whenever the vault's bucket or its attachments have changed.
-    pub(super) async fn follow_shares(&self) -> Infallible {
-        let list_attachments = || {
-            let current = self.get_current();
-            (current.bucket_index, current.namespace.list_attachments(&VaultPath::default()))
-        };
+    /// Starts again whenever the vault's attachments have changed.
+    pub(super) async fn follow_shares(&self, namespace: &Namespace) -> Infallible {
+        let list_attachments = || namespace.list_attachments(&VaultPath::default());
         let mut status = self.status.subscribe();
         loop {
-            let (namespace, followed) = (self.get_current().namespace, list_attachments());
+            let followed = list_attachments();
+            self.update_attempts(|attempts| attempts.retain(|share, _| share.is_none()));
             let follow_share = |attachment| {
-                future::join(self.receive_changes(&namespace, attachment), self.save_edits(&namespace, attachment))
+                future::join(self.receive_changes(namespace, attachment), self.save_edits(namespace, attachment))
             };
             tokio::select! {
                 () = status.wait_for(|_| list_attachments() != followed).map(drop) => {}
-                never = join_all(followed.1.iter().map(follow_share)).then(|_| future::pending()) => return never,
+                never = join_all(followed.iter().map(follow_share)).then(|_| future::pending()) => return never,
             }
             self.request_flush();
         }
     }
 
     async fn receive_changes(&self, namespace: &Namespace, attachment: &Attachment) -> Infallible {
-        let receive_change = |Mount { vault, .. }| async move {
-            vault.refresh().await?;
-            update_status(&self.status, |_| {});
+        let receive_changes = |Mount { vault, .. }| async move {
             let report_states = vault.watch_save_states().for_each(async |()| self.report_listing_change());
-            let mut needs_caching = true;
+            let refresh = async || vault.refresh().await.map(|_| update_status(&self.status, |_| {}));
+            let receive_change = async || {
+                self.wait_for_change(&vault).await?;
+                refresh().await
+            };
+            refresh().await?;
+            let receive_until_error = async {
+                receive_change().await?;
+                // An error after a success starts with the shortest delay.
+                while receive_change().await.is_ok() {}
+                Ok(())
+            };
             tokio::select! {
-                result = self.wait_for_change(&vault, &mut needs_caching) => result,
+                result = receive_until_error => result,
+                never = self.prefetch_documents(&vault) => match never {},
                 () = report_states => unreachable!("the stream lasts as long as the vault"),
             }
         };
         let mut backoff = RETRY_BACKOFF;
         loop {
-            match namespace.run_in_share(attachment, receive_change).await {
+            match namespace.run_in_share(attachment, receive_changes).await {
                 Ok(()) => backoff = RETRY_BACKOFF,
                 Err(FileError::ShareEnded { .. }) => sleep(ENDED_SHARE_DELAY).await,
                 Err(_) => sleep(backoff.take_delay()).await,
@@ -57,8 +65,10 @@ impl Synchronizer {
     }
 
     async fn save_edits(&self, namespace: &Namespace, attachment: &Attachment) -> Infallible {
-        let (mut requests, mut backoff) = (self.share_flush_request.subscribe(), RETRY_BACKOFF);
+        let (mut requests, mut backoff) = (self.flush_requests.subscribe(), RETRY_BACKOFF);
+        let mut takeovers = self.takeovers.subscribe();
         loop {
+            let request_count = *requests.borrow_and_update();
             let to_failure = |error| vec![FlushedEdit { path: attachment.path.clone(), result: Err(error) }];
             let flushed_edits = namespace.flush_share(attachment).await.unwrap_or_else(to_failure);
             let is_saved = flushed_edits.iter().any(|edit| edit.result.is_ok());
@@ -66,10 +76,8 @@ impl Synchronizer {
                 |FlushedEdit { path, result }| Some(FailedEdit { path: path.to_string(), error: result.err()?.into() });
             let failed_edits = Vec::from_iter(flushed_edits.into_iter().filter_map(to_failed_edit));
             let has_failed_edit = !failed_edits.is_empty();
-            update_status(&self.status, |status| {
-                status.failed_edits.retain(|edit| !is_within(edit, &attachment.path));
-                status.failed_edits.extend(failed_edits);
-            });
+            let share = Some(attachment.share.get_id());
+            self.record_attempt(share, |attempt| *attempt = Attempt { request_count, error: None, failed_edits });
             if is_saved {
                 self.account.store.announce_change();
             }
@@ -77,12 +85,9 @@ impl Synchronizer {
                 timeout(backoff.take_delay(), requests.changed()).await.ok();
             } else {
                 backoff = RETRY_BACKOFF;
-                requests.changed().await.expect("the synchronizer has the sender");
+                takeovers.mark_unchanged();
+                future::select(requests.changed().boxed(), takeovers.changed().boxed()).await;
             }
         }
     }
-}
-
-pub(super) fn is_within(edit: &FailedEdit, root: &VaultPath) -> bool {
-    edit.path.parse::<VaultPath>().is_ok_and(|path| path.is_within(root))
 }

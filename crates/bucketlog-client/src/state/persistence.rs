@@ -40,6 +40,12 @@ impl Persistence {
         self.load_value(&self.get_bucket_key(&bucket)).await
     }
 
+    pub async fn list_buckets(&self) -> Result<Vec<BucketId>, Error> {
+        let prefix = self.get_bucket_prefix();
+        let keys = self.store.list_keys(&prefix).await?;
+        Ok(keys.iter().filter_map(|key| key.strip_prefix(&prefix)?.parse().ok()).collect())
+    }
+
     pub async fn load_addresses(&self) -> Result<Addresses, Error> {
         Ok(self.load_value(&self.get_addresses_key()).await?.unwrap_or_default())
     }
@@ -186,7 +192,11 @@ impl Persistence {
     }
 
     fn get_bucket_key(&self, bucket: &BucketId) -> String {
-        format!("{:.16}-bucket-{bucket}", self.network)
+        format!("{}{bucket}", self.get_bucket_prefix())
+    }
+
+    fn get_bucket_prefix(&self) -> String {
+        format!("{:.16}-bucket-", self.network)
     }
 
     fn get_writer_key_name(&self, writer: &SigningKey, provider: &ProviderId) -> String {

@@ -62,6 +62,12 @@ impl Vault {
         self.discard_edits(path, None).await
     }
 
+    /// Returns one opaque key for each editor with a queued edit, in any bucket. It reads no edit.
+    #[doc(hidden)]
+    pub async fn list_queue_keys(&self) -> Result<BTreeSet<String>> {
+        Ok(self.0.get_queue()?.list_keys(None).await?.into_iter().collect())
+    }
+
     pub(crate) async fn discard_edits(&self, path: &VaultPath, namespace: Option<&Namespace>) -> Result<()> {
         let (queue, outer_path) = (self.0.get_queue()?, self.0.to_outer_path(path));
         let LocatedEdits { edits, damaged } = self.locate_edits(namespace).await?;
@@ -81,7 +87,11 @@ impl Vault {
     }
 
     /// Lists the paths of the edits that the handle of the shared folder `id` saves.
-    pub(crate) async fn list_share_edits(&self, id: BucketId, namespace: Option<&Namespace>) -> Result<BTreeSet<VaultPath>> {
+    pub(crate) async fn list_share_edits(
+        &self,
+        id: BucketId,
+        namespace: Option<&Namespace>,
+    ) -> Result<BTreeSet<VaultPath>> {
         let edits = self.locate_edits(namespace).await?.edits.into_iter();
         let edits = edits.filter(|located| !located.is_assigned && located.edit.get_share() == Some(id));
         Ok(edits.map(|located| located.path).collect())

@@ -5,16 +5,16 @@
 
 mod flush;
 mod listing;
+mod prefetch;
 mod resolution;
 
 use bucketlog_proof::random::generate_u64;
 use bytes::Bytes;
-use futures::StreamExt;
 
+pub use self::prefetch::Prefetcher;
 use super::error::{FileError, Result, retry_after_collection};
 use super::queue::{EditorState, Queue, QueuedEdit};
 use super::vault::Shared;
-use super::window::run_transfers;
 use super::{Conflict, ContentId, EditId, Location, Namespace, Presence, Timestamp, Vault, VaultPath};
 
 /// A file in one editor. It keeps the base of its edits, so reading the file elsewhere never hides a conflict.
@@ -104,30 +104,6 @@ impl Vault {
             state: self.0.locate_new_file(path).map(|location| self.0.create_editor_state(location, None)),
         };
         Document { vault: self.clone(), edit }
-    }
-
-    /// Downloads the files of one chunk in the tree `root` that are not cached, so that they open offline.
-    pub async fn cache_documents(&self, root: &VaultPath) -> Result<()> {
-        if self.0.is_unverified.load(std::sync::atomic::Ordering::Relaxed) {
-            self.refresh().await?;
-        }
-        retry_after_collection(|| self.cache_small_files(root)).await
-    }
-
-    async fn cache_small_files(&self, root: &VaultPath) -> Result<()> {
-        self.update_catalog().await?;
-        self.cache_metadata().await?;
-        let packs = self.0.state.read().catalog.list_small_file_packs(root);
-        let missing = self.0.cache.select_missing_entries(packs.into_iter().collect()).await;
-        let cache_pack = |sequence| {
-            let vault = self.clone();
-            async move {
-                vault.load_pack(sequence, true, |_, _| Ok(())).await?;
-                vault.0.cache.check_entries(vec![sequence]).await
-            }
-        };
-        let results: Vec<_> = run_transfers(missing.into_iter().map(cache_pack)).collect().await;
-        results.into_iter().collect()
     }
 
     /// Continues the last queued edit of the file `path`, if it has one.

@@ -71,6 +71,16 @@ impl Namespace {
         self.vault().discard_edits(path, Some(self)).boxed().await
     }
 
+    /// Evicts half of the cached contents of the open buckets. Returns false if that has freed nothing.
+    #[doc(hidden)]
+    pub async fn shrink_caches(&self) -> bool {
+        let mut has_shrunk = false;
+        for mount in Vec::from_iter(self.list_open_shares().into_iter().chain([self.get_root_mount()])) {
+            has_shrunk |= mount.vault.shrink_cache().await;
+        }
+        has_shrunk
+    }
+
     /// Like [`crate::Vault::flush_queue`]. The edits of a shared folder that cannot be reached fail alone.
     pub async fn flush_queue(&self) -> Result<Vec<FlushedEdit>> {
         let mut flushed = Vec::new();

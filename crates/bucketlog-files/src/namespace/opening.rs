@@ -1,5 +1,6 @@
 //! Opens the bucket of a shared folder, and opens it again after an import or a change of the user's key.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use bucketlog_proof::{BucketId, Policy, PublicKey};
 use bucketlog_runtime::time::{sleep, timeout};
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::{LEDGER_TIMEOUT, Mount, Namespace, ShareHost};
@@ -75,6 +77,17 @@ impl Namespace {
         let mounts =
             join_all(attachments.iter().map(|attachment| timeout(LEDGER_TIMEOUT, self.open_share(attachment)))).await;
         mounts.into_iter().flatten().flatten().filter_map(|mount| mount.bucket).collect()
+    }
+
+    /// Returns the vault's `bucket`, the shared folders that can be opened, and their owners' other buckets that have receipts.
+    pub async fn open_buckets_with_receipts(&self, bucket: &Bucket) -> Result<Vec<Bucket>> {
+        let mut buckets = bucket.open_buckets_with_receipts().await?;
+        let mut owners = BTreeSet::from([bucket.record().owner]);
+        for share in self.open_share_buckets().await {
+            let is_new_owner = owners.insert(share.record().owner);
+            buckets.extend(if is_new_owner { share.open_buckets_with_receipts().await? } else { vec![share] });
+        }
+        Ok(buckets.into_iter().unique_by(Bucket::id).collect())
     }
 
     pub(super) fn get_client(&self) -> Result<&Client> {

@@ -3,12 +3,14 @@
 //! `KEY.0` and `KEY.1` each hold `generation: u64 || length: u32 || value || BLAKE3 hash of all that`, and the valid one
 //! with the higher generation counts. A strict write overwrites and syncs `KEY.0`, and then `KEY.1`. A crash can
 //! therefore tear only one of them, and the loss of either file loses no committed value. A relaxed write overwrites
-//! only `KEY.0`.
+//! only `KEY.0`. Both copies get their space first, so a write that fails on a full disk changes neither.
+//!
+//! The empty file `KEY.unsynced` exists while the names of new copies may not be durable.
 //!
 //! Release 0.1 kept the plain value in the file `KEY`, which counts while neither copy exists.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use bucketlog_fs::sync_directory;
@@ -19,6 +21,8 @@ use super::{allow_missing, create_file, get_directory, to_error};
 use crate::{Condition, Durability, StateError, Transaction};
 
 const COPY_EXTENSIONS: [&str; 2] = ["0", "1"];
+const TEMPORARY_EXTENSIONS: [&str; 2] = ["temporary", "temporary-1"];
+const MARKER_EXTENSION: &str = "unsynced";
 
 /// The path of the value's files without their extensions.
 pub(super) struct ValueFiles(pub PathBuf);
@@ -84,7 +88,11 @@ impl ValueFiles {
 
     fn write_value(&self, copies: &Copies, value: Bytes, durability: Durability) -> io::Result<()> {
         let ([first, second], latest) = (copies, copies.iter().flatten().max());
-        let is_strict = durability == Durability::Strict;
+        let (is_strict, marker_path) = (durability == Durability::Strict, self.0.with_extension(MARKER_EXTENSION));
+        if is_strict && marker_path.exists() {
+            sync_directory(get_directory(&self.0))?;
+            fs::remove_file(&marker_path)?;
+        }
         if latest.is_some_and(|latest| latest.value == value) && (first == second || !is_strict) {
             return Ok(());
         }
@@ -92,13 +100,24 @@ impl ValueFiles {
             Version { generation: latest.map_or(0, |latest| latest.generation.saturating_add(1)), value }.encode();
         let paths = &self.get_copy_paths()[..if is_strict { 2 } else { 1 }];
         if first.is_some() && first >= second && (second.is_some() || !is_strict) {
-            return paths.iter().try_for_each(|path| overwrite_file(path, &bytes, durability));
+            let files: Vec<_> = paths.iter().map(|path| extend_file(path, bytes.len())).collect::<io::Result<_>>()?;
+            return files.into_iter().try_for_each(|file| write_file(file, &bytes, durability));
         }
         // A rename tears nothing, and leaves a bad sector behind.
-        paths.iter().try_for_each(|path| replace_file(path, &bytes, durability))?;
+        let temporary_paths = &TEMPORARY_EXTENSIONS.map(|extension| self.0.with_extension(extension))[..paths.len()];
+        let replace_copies = || {
+            for path in temporary_paths {
+                write_file(create_file(path, File::options().write(true).truncate(true))?, &bytes, durability)?;
+            }
+            if is_strict {
+                create_file(&marker_path, File::options().write(true))?;
+            }
+            temporary_paths.iter().zip(paths).try_for_each(|(source, path)| fs::rename(source, path))
+        };
+        replace_copies().inspect_err(|_| temporary_paths.iter().for_each(|path| drop(fs::remove_file(path))))?;
         if is_strict {
             sync_directory(get_directory(&self.0))?;
-            fs::remove_file(&self.0).ok();
+            [&marker_path, &self.0].into_iter().for_each(|path| drop(fs::remove_file(path)));
         }
         Ok(())
     }
@@ -111,6 +130,7 @@ impl ValueFiles {
         }
         let plain_path = self.0.is_file().then_some(&self.0);
         plain_path.into_iter().chain(&paths).try_for_each(|path| allow_missing(fs::remove_file(path)).map(drop))?;
+        fs::remove_file(self.0.with_extension(MARKER_EXTENSION)).ok();
         if durability == Durability::Strict { sync_directory(get_directory(&self.0)) } else { Ok(()) }
     }
 }
@@ -143,17 +163,13 @@ fn read_file(path: &Path) -> Result<Option<Bytes>, StateError> {
     Ok(allow_missing(fs::read(path)).map_err(|error| to_error("read", path, error))?.map(Bytes::from))
 }
 
-/// Writes `bytes` at the start of `path`. The file never shrinks, so its sync rarely has metadata to write.
-fn overwrite_file(path: &Path, bytes: &[u8], durability: Durability) -> io::Result<()> {
-    write_file(File::options().write(true).open(path)?, bytes, durability)
-}
-
-fn replace_file(path: &Path, bytes: &[u8], durability: Durability) -> io::Result<()> {
-    let temporary_path = path.with_extension("temporary");
-    create_file(&temporary_path, File::options().write(true).truncate(true))
-        .and_then(|file| write_file(file, bytes, durability))
-        .and_then(|()| fs::rename(&temporary_path, path))
-        .inspect_err(|_| drop(fs::remove_file(&temporary_path)))
+/// Opens `path` at its start, after appending zeros up to `byte_count`. The file never shrinks, so its sync rarely has
+/// metadata to write.
+fn extend_file(path: &Path, byte_count: usize) -> io::Result<File> {
+    let mut file = File::options().write(true).open(path)?;
+    let length = file.seek(SeekFrom::End(0))?;
+    file.write_all(&vec![0; (byte_count as u64).saturating_sub(length) as usize])?;
+    file.rewind().map(|()| file)
 }
 
 fn write_file(mut file: File, bytes: &[u8], durability: Durability) -> io::Result<()> {

@@ -1,6 +1,6 @@
 //! Autosave, cached reads and the offline queue.
 
-mod identity;
+pub mod identity;
 mod model;
 
 use std::time::Duration;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use bucketlog_proof::{NetworkId, Policy, encode};
 use bucketlog_vault::Keys;
-use bucketlog_vault::files::{EntryLog, GarbageOptions, Timestamp, Vault, VaultOptions, VaultPath};
+use bucketlog_vault::files::{EntryLog, GarbageOptions, Prefetcher, Timestamp, Vault, VaultOptions, VaultPath};
 use bucketlog_vault_core::envelope::{BodyKind, Link, compress_bytes};
 use bucketlog_vault_core::keyring::Keyring;
 use bucketlog_vault_core::record::{Operation, Record};
@@ -235,6 +235,34 @@ async fn document_has_the_edit_that_another_process_has_flushed() {
     flush_queue(&open_process(&bucket, &bucket, &editor, false).await).await;
     editor.log.set_offline(true);
     assert_eq!(open_note(&editor).await.contents().unwrap(), "latest");
+}
+
+#[tokio::test]
+async fn listing_works_offline_after_another_process_has_stored_a_large_file() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    save_note(&device, "text").await;
+    let process = open_process(&bucket, &bucket, &device, false).await;
+    process.vault.write_file(&parse_path("video"), generate_bytes(2 * MIB), None).await.unwrap();
+    device.log.set_offline(true);
+    assert_eq!(device.vault.list_documents(&VaultPath::default()).await.unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn prefetcher_caches_a_saved_edit_and_does_not_undo_an_eviction() {
+    let (owner, [laptop, _], _) = crate::documents::identity::create_devices().await;
+    let mut prefetcher = Prefetcher::new(laptop.vault().clone());
+    for (is_evicted, text) in [(false, "first".repeat(20_000)), (true, "second".repeat(20_000))] {
+        save_note(&laptop.device, &text).await;
+        assert!(prefetcher.cache_new_documents().await.unwrap());
+        while is_evicted && laptop.shrink_caches().await {}
+        laptop.write_text("other", "text").await;
+        assert!(prefetcher.cache_new_documents().await.unwrap());
+        let process = open_process(&owner.bucket, &owner.bucket, &laptop.device, false).await;
+        process.log.set_offline(true);
+        assert_eq!(process.vault.list_documents(&VaultPath::default()).await.unwrap().len(), 2);
+        assert_eq!(process.vault.open_document(&parse_path("note")).await.is_err(), is_evicted);
+    }
 }
 
 #[tokio::test]

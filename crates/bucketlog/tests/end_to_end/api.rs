@@ -159,6 +159,38 @@ fn failed_edit_is_reported_until_it_is_discarded() {
 }
 
 #[test]
+fn wait_ignores_the_error_of_an_earlier_attempt() {
+    let (cluster, phrase) = (TestCluster::start_minimal(), generate_phrase());
+    block_on(async {
+        let session = create_device(&cluster).sign_up(&phrase).await.unwrap();
+        session.write_file("directory/file", "text".into(), None).await.unwrap();
+        session.create_document("directory").unwrap().set_contents("text".into()).await.unwrap();
+        assert_eq!(session.wait_until_saved("/").await.unwrap_err().kind, ErrorKind::InvalidInput);
+        // The session's own removal would first attempt the edit.
+        create_device(&cluster).sign_in(&phrase).await.unwrap().remove_tree("directory").await.unwrap();
+        session.read_file("directory/file", None).await.unwrap_err();
+        session.wait_until_saved("/").await.unwrap();
+    });
+}
+
+#[test]
+fn session_saves_a_cancelled_edit_and_that_of_another_process() {
+    let (cluster, phrase) = (TestCluster::start_minimal(), generate_phrase());
+    block_on(async {
+        let network = create_device(&cluster);
+        let session = network.sign_up(&phrase).await.unwrap();
+        let document = session.open_document("cancelled").await.unwrap();
+        _ = futures::FutureExt::now_or_never(document.set_contents("text".into()));
+        assert_eq!(document.get_contents().await.unwrap(), b"text");
+        wait_until_saved(&session, "cancelled", "text").await;
+        let closed = network.sign_in(&phrase).await.unwrap();
+        closed.close();
+        set_text(&closed, "abandoned", "text").await;
+        wait_until_saved(&session, "abandoned", "text").await;
+    });
+}
+
+#[test]
 fn open_document_continues_after_an_import() {
     let cluster = TestCluster::start_minimal();
     let owner = cluster.create_owner();

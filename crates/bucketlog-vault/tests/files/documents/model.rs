@@ -196,7 +196,8 @@ impl Model {
 
     /// Only the editor's own device moves a file to another bucket.
     async fn rename_file(&mut self, device: usize) -> Option<()> {
-        let is_movable = |file: &File| file.saved_text.is_some() && !file.editor.as_ref().is_some_and(|editor| editor.is_new);
+        let is_movable =
+            |file: &File| file.saved_text.is_some() && !file.editor.as_ref().is_some_and(|editor| editor.is_new);
         let (target, index) = (self.generate_file()?, self.select_file(is_movable)?);
         let file = &self.files[index];
         let is_across = self.get_share(file.directory) != self.get_share(target.directory);

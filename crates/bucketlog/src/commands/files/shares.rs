@@ -142,9 +142,7 @@ pub async fn find_own_share(session: &Session, path: &VaultPath) -> Result<Bucke
 
 /// Returns the session's buckets that may have receipts, its current one first.
 pub async fn open_buckets_with_receipts(session: &Session) -> Result<Vec<Bucket>> {
-    let mut buckets = session.bucket.open_buckets_with_receipts().await?;
-    buckets.extend(open_namespace(session).await?.open_share_buckets().await);
-    Ok(buckets)
+    Ok(open_namespace(session).await?.open_buckets_with_receipts(&session.bucket).await?)
 }
 
 /// Returns the JSON keys that identify `share`, and its name for a message.

@@ -64,6 +64,8 @@ fn documents_and_queued_edits_follow_a_folder_into_its_share_and_out() {
             let proof = laptop.prove_file_version("trip/plan.md", version.number).await.unwrap();
             phone_network.verify_file(proof.as_bytes()).unwrap();
         }
+        let number = laptop.read_file("trip/plan.md", None).await.unwrap().version.number;
+        assert_eq!(laptop.prove_version(number).await.unwrap_err().kind, ErrorKind::InvalidInput);
         assert_eq!(laptop.audit_providers(false).await.unwrap()[3].folder.as_deref(), Some("trip"));
         let reader = cluster.create_user();
         export_archive(&laptop, &reader.get_path("archive")).await;
