@@ -102,7 +102,7 @@ impl Vault {
         flushed
     }
 
-    /// Returns `None` if the edit is reassigned, or was saved or discarded meanwhile.
+    /// Returns `None` if the edit is reassigned, waits for the one that it is based on, or was saved or discarded meanwhile.
     async fn flush_first_edit(&self, edits: &mut Vec<QueuedEdit>) -> Result<Option<Vec<Conflict>>> {
         let queue = self.0.get_queue()?;
         if !queue.contains_edit(&edits[0]).await? {
@@ -136,6 +136,9 @@ impl Vault {
     /// Makes one attempt to apply `edit`, unless it or a later edit of its editor is applied.
     async fn apply_edit(&self, edit: &QueuedEdit) -> Result<Option<Vec<Conflict>>> {
         let Some(state) = self.relocate_editor(edit).await? else { return Ok(None) };
+        if self.0.get_queue()?.has_predecessor(edit, &state).await? {
+            return Ok(None);
+        }
         let Some(contents) = &edit.contents else { return self.apply_removal(edit, state).await };
         let path = &state.location.path;
         if state.saved_index >= edit.id.index {

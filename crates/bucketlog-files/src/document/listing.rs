@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketlog_proof::BucketId;
 
 use super::SaveState;
+use super::resolution::Resolution;
 use crate::error::{FileError, Result};
 use crate::queue::{Move, QueuedEdit};
 use crate::{Content, ContentId, Location, Namespace, Vault, VaultPath, Version};
@@ -21,10 +22,12 @@ pub(super) struct LocatedEdits {
 }
 
 pub(super) struct LocatedEdit {
-    key: String,
+    pub key: String,
     pub edit: QueuedEdit,
     /// The file's path in the listing of the handle.
     pub path: VaultPath,
+    /// Where an editor that opens this edit starts, if that is known.
+    pub location: Option<Location>,
     /// True if the handle's next flush resolves the edit.
     pub is_assigned: bool,
     is_acknowledged: bool,
@@ -144,8 +147,8 @@ impl Vault {
             match result {
                 Ok(edit) => {
                     let (is_assigned, is_acknowledged) = (self.0.is_assigned(&edit), acknowledged.contains(&edit.id));
-                    if let Some(path) = self.locate_edit(&edit, &moves, &mut shares).await {
-                        located.edits.push(LocatedEdit { key, edit, path, is_assigned, is_acknowledged });
+                    if let Some((path, location)) = self.locate_edit(&edit, &moves, &mut shares).await {
+                        located.edits.push(LocatedEdit { key, edit, path, location, is_assigned, is_acknowledged });
                     }
                 }
                 Err(error) => located.damaged.push((key, error)),
@@ -154,37 +157,34 @@ impl Vault {
         Ok(located)
     }
 
-    /// Returns the location from which a new editor continues `edit`, or `None` if the catalog does not show it.
-    pub(super) async fn locate_successor(
-        &self,
-        edit: &QueuedEdit,
-        namespace: Option<&Namespace>,
-    ) -> Result<Option<Location>> {
-        let (moves, mut shares) = (self.0.get_queue()?.load_moves().await?, OpenShares::new(namespace));
-        Ok(match self.open_assigned_vault(edit, &mut shares).await {
-            Some(vault) => vault.0.locate_last_commit(edit, &moves),
-            None => edit.state.as_ref().map(|state| state.location.clone()),
-        })
-    }
-
     async fn open_assigned_vault(&self, edit: &QueuedEdit, shares: &mut OpenShares<'_>) -> Option<Vault> {
         if self.0.is_assigned(edit) { Some(self.clone()) } else { shares.open_share(edit.get_share()?).await }
     }
 
-    /// Returns the listed path of `edit`.
-    async fn locate_edit(&self, edit: &QueuedEdit, moves: &[Move], shares: &mut OpenShares<'_>) -> Option<VaultPath> {
-        let mut estimate = edit.clone();
+    /// Returns [`LocatedEdit::path`] and [`LocatedEdit::location`].
+    async fn locate_edit(
+        &self,
+        edit: &QueuedEdit,
+        moves: &[Move],
+        shares: &mut OpenShares<'_>,
+    ) -> Option<(VaultPath, Option<Location>)> {
+        let (mut estimate, mut location) = (edit.clone(), edit.state.as_ref().map(|state| state.location.clone()));
         // A file changes buckets by a move, or once after each by `share` or by the end of a folder.
         for _ in 0..=2 * moves.len() + 2 {
             let Some(vault) = self.open_assigned_vault(&estimate, shares).await else { break };
-            let state = vault.0.resolve_editor(&estimate, moves).state;
+            let Resolution { state, is_exact } = vault.0.resolve_editor(&estimate, moves);
+            // Without the history, a file that was renamed long ago seems to be removed.
+            let has_moved = |old: &Location| (old.share, &old.path) != (state.location.share, &state.location.path);
+            if is_exact || location.as_ref().is_some_and(has_moved) {
+                location = Some(state.location.clone());
+            }
             let has_left = state.location.share != vault.0.get_share();
             estimate.state = Some(state);
             if !has_left {
                 break;
             }
         }
-        self.0.get_listed_path(edit, &estimate.state?.location)
+        Some((self.0.get_listed_path(edit, &estimate.state?.location)?, location))
     }
 }
 

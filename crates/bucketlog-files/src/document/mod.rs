@@ -121,12 +121,16 @@ impl Vault {
         }
         let Some(last) = queued.edits.into_iter().rfind(|located| located.path == *path) else { return Ok(None) };
         let (base, mut document) = (last.edit.get_content_id(), self.create_document(path));
-        let state = self.locate_successor(&last.edit, namespace).await?.map(|location| {
+        let state = last.location.map(|location| {
             // The editor of a removed file starts a new one.
             let is_new = base.is_none() && location.presence == Presence::Stored;
             let presence = if is_new { Presence::New } else { location.presence };
             let location = Location { presence, ..location };
-            EditorState { is_base_pending: base.is_some(), ..self.0.create_editor_state(location, base) }
+            EditorState {
+                is_base_pending: base.is_some(),
+                predecessor: Some(last.key),
+                ..self.0.create_editor_state(location, base)
+            }
         });
         let QueuedEdit { contents, origin, depth, .. } = last.edit;
         document.edit = QueuedEdit { base, contents, origin, depth: depth.saturating_add(1), state, ..document.edit };

@@ -35,8 +35,17 @@ struct Resolver<'a> {
 
 impl Shared {
     pub(super) fn create_editor_state(&self, location: Location, base: Option<ContentId>) -> EditorState {
-        let signers = vec![self.signing_key.public_key()];
-        EditorState { revision: 0, location, base, is_base_pending: false, is_inferred: false, saved_index: 0, signers }
+        let (signers, predecessor) = (vec![self.signing_key.public_key()], None);
+        EditorState {
+            revision: 0,
+            location,
+            base,
+            is_base_pending: false,
+            is_inferred: false,
+            saved_index: 0,
+            signers,
+            predecessor,
+        }
     }
 
     /// Returns `None` if the vault has no catalog yet, so that the bucket of `path` is unknown.
@@ -76,25 +85,6 @@ impl Shared {
     /// Like [`Self::resolve_editor`], after [`crate::Vault::refresh_history`].
     pub(super) fn resolve_fresh_editor(&self, edit: &QueuedEdit, moves: &[Move]) -> EditorState {
         self.resolve_state(edit, moves, true).state
-    }
-
-    /// Returns the location of the file of `edit` at its editor's last commit. An editor that starts there follows the same
-    /// events in the same flushes, so it never overtakes `edit`.
-    pub(super) fn locate_last_commit(&self, edit: &QueuedEdit, moves: &[Move]) -> Option<Location> {
-        let Some(state) = &edit.state else {
-            let resolution = self.resolve_editor(edit, moves);
-            return resolution.is_exact.then_some(resolution.state.location);
-        };
-        let (replica, location) = (self.state.read(), state.location.clone());
-        let commit = Resolver::new(self, &replica, edit, state).commit;
-        let Some(commit) = commit.filter(|commit| commit.index > state.saved_index) else { return Some(location) };
-        let mut summaries = replica.catalog.list_summaries(&location.path).into_iter();
-        let presence = match summaries.rfind(|summary| summary.number == commit.sequence) {
-            Some(summary) if summary.node.is_none() => Presence::New,
-            None if replica.has_history => return Some(location),
-            _ => Presence::Stored,
-        };
-        Some(Location { version: commit.sequence, presence, ..location })
     }
 
     /// Returns the current version's number, if it has the contents that the editor opened, saved last or is removing.

@@ -180,7 +180,11 @@ impl Namespace {
                 result => result?,
             };
             match policy.get_access(&key) {
-                None => Err(FileError::ShareEnded { path }),
+                // An import may have ended since the first request to the ledger.
+                None => match bucket.client().get_agreement(bucket.id()).await?.successor_index {
+                    Some(successor) if successor != index => self.follow_import(attachment, index).await,
+                    _ => Err(FileError::ShareEnded { path }),
+                },
                 Some(KeyAccess::Read) if error.is_unauthorized() && key == previous_key => {
                     Err(FileError::ReadOnlyShare { path })
                 }
@@ -213,7 +217,8 @@ impl Namespace {
     async fn reopen_share(&self, attachment: &Attachment, mut bucket_index: u32) -> Result<Mount> {
         let Share { access, file_keys } = &attachment.share;
         let file_keys = Some(file_keys.clone()).filter(|keys| !keys.is_empty());
-        let options = VaultOptions { file_keys, allows_replaced_bucket: false, ..self.vault().0.options.clone() };
+        let allows_replaced_bucket = self.vault().0.options.allows_replaced_bucket && self.is_own(attachment);
+        let options = VaultOptions { file_keys, allows_replaced_bucket, ..self.vault().0.options.clone() };
         let queue = self.vault().0.queue.as_ref().map(|queue| queue.select_share(self.vault(), attachment));
         let (vault, bucket) = match &self.0.source {
             ShareSource::Host(host) => {

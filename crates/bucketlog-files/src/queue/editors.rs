@@ -33,6 +33,8 @@ pub(crate) struct EditorState {
     pub saved_index: u64,
     /// The keys with which a flush may have signed a commit of the editor.
     pub signers: Vec<PublicKey>,
+    /// The key of the queued edit that the editor opened. That one may still be assigned to another bucket.
+    pub predecessor: Option<String>,
 }
 
 /// This device's rename of a tree into another bucket, which no log links. It counts once the source is removed.
@@ -67,6 +69,12 @@ impl Queue {
         };
         let stored = self.store.update_value(&self.get_state_key(editor), Durability::Strict, select_first).await?;
         Ok(stored == Some(value))
+    }
+
+    /// Returns true if the edit that the editor of `edit` opened is still queued before it.
+    pub async fn has_predecessor(&self, edit: &QueuedEdit, state: &EditorState) -> Result<bool> {
+        let Some(key) = state.predecessor.as_ref().filter(|_| state.saved_index == 0) else { return Ok(false) };
+        Ok(self.read_header(key).await?.is_some_and(|header| header.depth < edit.depth))
     }
 
     pub async fn store_move(&self, item: &Move) -> Result<()> {
