@@ -76,6 +76,16 @@ async def check_cancellation(session: Session) -> None:
     await assert_error(session.read_file("python/cancelled"), BucketlogError.NotFound, "python/cancelled")
 
 
+async def check_order(session: Session) -> None:
+    """Overlapping edits apply in the order of their tasks. The last one is a removal, so no file remains."""
+    document = await session.open_document("python/ordered")
+    for _ in range(25):
+        await asyncio.gather(*(document.set_contents(text) for text in (b"a", b"ab", b"abc")))
+        assert await document.get_contents() == b"abc"
+    await document.remove_file()
+    await session.wait_until_saved("/")
+
+
 async def check_offline_edit() -> None:
     network = Network(genesis, f"{state_directory}/offline", timeout_ms=120_000)
     (await network.sign_in(phrase)).end_session()
@@ -134,6 +144,7 @@ async def main() -> None:
     assert [result.failure for result in await session.audit_providers()] == [None] * 3
     await check_streams(session)
     await check_cancellation(session)
+    await check_order(session)
     await check_devices(network)
     await check_sharing(session)
     await check_offline_edit()

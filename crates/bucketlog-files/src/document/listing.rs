@@ -1,5 +1,6 @@
 //! Lists the saved files and the queued edits from the cache, with each edit at the current path of its file.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bucketlog_proof::BucketId;
@@ -195,10 +196,10 @@ impl<'a> OpenShares<'a> {
 
     async fn open_share(&mut self, id: BucketId) -> Option<Vault> {
         let namespace = self.namespace?;
-        if !self.vaults.contains_key(&id) {
+        if let Entry::Vacant(entry) = self.vaults.entry(id) {
             let attachment = namespace.vault().0.state.read().catalog.attachments.get_share(&id)?.clone();
             let mount = namespace.open_cached_share(&attachment).await;
-            self.vaults.insert(id, mount.map(|mount| mount.vault));
+            entry.insert(mount.map(|mount| mount.vault));
         }
         self.vaults[&id].clone()
     }

@@ -181,8 +181,10 @@ impl Namespace {
             };
             match policy.get_access(&key) {
                 // An import may have ended since the first request to the ledger.
-                None => match bucket.client().get_agreement(bucket.id()).await?.successor_index {
-                    Some(successor) if successor != index => self.follow_import(attachment, index).await,
+                None => match timeout(LEDGER_TIMEOUT, bucket.client().get_agreement(bucket.id())).await {
+                    Ok(Ok(Agreement { successor_index: Some(successor), .. })) if successor != index => {
+                        self.follow_import(attachment, index).await
+                    }
                     _ => Err(FileError::ShareEnded { path }),
                 },
                 Some(KeyAccess::Read) if error.is_unauthorized() && key == previous_key => {

@@ -248,6 +248,14 @@ async fn listing_works_offline_after_another_process_has_stored_a_large_file() {
     assert_eq!(device.vault.list_documents(&VaultPath::default()).await.unwrap().len(), 2);
 }
 
+#[tokio::test(start_paused = true)]
+async fn wait_ends_when_a_failed_head_names_a_successor() {
+    let device = TestBucket::new().open_device().await;
+    device.log.control.send_modify(|control| control.salvaged_index = Some(1));
+    tokio::time::advance(std::time::Duration::from_secs(301)).await;
+    assert!(matches!(futures::FutureExt::now_or_never(device.vault.wait_for_change()), Some(Ok(()))));
+}
+
 #[tokio::test]
 async fn prefetcher_caches_a_saved_edit_and_does_not_undo_an_eviction() {
     let (owner, [laptop, _], _) = crate::documents::identity::create_devices().await;

@@ -64,6 +64,8 @@ pub struct Control {
     pub has_paused_append: bool,
     /// The bucket that replaces this one at the first append beyond `allowed_append_count`, which is refused.
     pub successor_index: Option<u32>,
+    /// The successor that a request for the head reports as its error, as it does without a majority.
+    pub salvaged_index: Option<u32>,
     /// True if a saved append waits before it returns.
     pub delays_replies: bool,
     pub quota_bytes: Option<usize>,
@@ -242,6 +244,9 @@ impl EntryLog for MemoryLog {
     }
 
     fn fetch_head(&self) -> BoxFuture<'_, Result<LogHead, Error>> {
+        if let Some(bucket_index) = self.control.borrow().salvaged_index {
+            return future::err(bucketlog_client::InputError::BucketReplaced { bucket_index }.into()).boxed();
+        }
         let head = self.admit_request().map(|()| {
             let (reports_policy_hash, entries) = ({ self.control.borrow().reports_policy_hash }, self.entries.lock());
             let policy_hash = reports_policy_hash.then(|| {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bucketlog::cluster::{ClusterOptions, Role, Signal};
 use bucketlog_api::*;
 use bucketlog_state::faults::FaultyStore;
+use futures::future::BoxFuture;
 
 use crate::harness::{LONG_TIMEOUT, TestCluster, block_on, generate_bytes};
 
@@ -210,6 +211,33 @@ fn open_document_continues_after_an_import() {
         assert_eq!(session.list_documents("/").await.unwrap().len(), 1);
     });
     assert_eq!(owner.user.get_stdout(&["get", "note", "-"], b""), b"after");
+}
+
+/// Its connections never open.
+#[derive(Debug)]
+struct StalledConnector;
+
+impl bucketlog_client::Connector for StalledConnector {
+    fn open_stream<'a>(&'a self, _address: &'a str) -> BoxFuture<'a, std::io::Result<bucketlog_client::Stream>> {
+        Box::pin(std::future::pending())
+    }
+}
+
+#[test]
+fn closed_connection_does_not_hide_an_import_that_another_process_has_followed() {
+    let cluster = TestCluster::start_minimal();
+    let (owner, store) = (cluster.create_owner(), Arc::new(MemoryStore::default()));
+    block_on(async {
+        let session = open_network(&cluster, store.clone()).sign_in(&owner.phrase).await.unwrap();
+        let genesis = std::fs::read_to_string(cluster.cluster.network_file()).unwrap();
+        let config = ClientConfig { connector: Arc::new(StalledConnector), ..ClientConfig::default() };
+        let idle = Network::new(&genesis, config, store).unwrap().sign_in(&owner.phrase).await.unwrap();
+        ["export", "import"].into_iter().for_each(|command| _ = owner.user.get_json(&[command, "archive"]));
+        set_text(&session, "note", "text").await;
+        session.wait_until_saved("/").await.unwrap();
+        wait_for_state(&idle, async |_| idle.get_bucket_id() == session.get_bucket_id()).await;
+        assert_eq!(idle.open_document("note").await.unwrap().get_contents().await.unwrap(), b"text");
+    });
 }
 
 #[test]

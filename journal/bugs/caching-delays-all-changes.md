@@ -1,0 +1,9 @@
+# Caching delayed all changes
+
+An independent model-run test found this. A new browser reported no change until it had downloaded every small file.
+
+**Cause.** The session awaited the download before it subscribed.
+
+**Fix.** The two run concurrently. See [session-polling.md](../session-polling.md).
+
+**Test.** No test of `cargo test` shows it.

@@ -1,0 +1,9 @@
+# After a key change, a saved edit was saved again
+
+An independent model-run test found this. It reverted a later edit.
+
+**Cause.** The edit table was asked only under the current key.
+
+**Fix.** Each key is stored before it signs a commit. See [edit-identity.md](../edit-identity.md).
+
+**Test.** `documents::identity::saved_edit_is_not_saved_again_after_share_or_a_key_change`.

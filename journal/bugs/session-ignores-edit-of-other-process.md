@@ -1,0 +1,9 @@
+# A session never saved another process's edit
+
+An independent model-run test found this. `wait_until_saved` hung.
+
+**Cause.** A directory sends no notifications.
+
+**Fix.** The session polls the queue. See [session-polling.md](../session-polling.md).
+
+**Test.** `api::session_saves_a_cancelled_edit_and_that_of_another_process`.

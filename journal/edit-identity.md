@@ -1,0 +1,49 @@
+# An edit belongs to a file, not to a path
+
+## Problem
+
+A queued edit had only the path at which its editor had opened the file. The flush gave it to whichever bucket held that
+path, and followed the renames of the path's last version. Ten reports came from this, the worst of them a private edit
+that members could read.
+
+## Design
+
+Each editor has a state (`queue/editors.rs`): a `Location`, the contents that it last had, the index of its last known
+commit, and the keys that may have signed its commits. The edit's value has a copy. A flush that changes the path, the
+bucket or the keys stores the state under `editors/` **before** it writes. So every later commit is at the stored path,
+and in the edit table under a stored key. `document/resolution.rs` takes that commit from the table, and then follows the
+logged events. An ordinary autosave therefore writes nothing more than before.
+
+A move between buckets has no link in any log, and adding an operation would change how 0.4 replays. The moving device
+stores the move under `moves/`, between the copy and the removal. It counts only if the removal follows.
+
+Values have version 5 and a new prefix, so a running 0.4 neither saves them by path nor reports them as damaged. Values of
+version 4 stay where they are until they are saved. Their state is inferred from `origin` and from the opened contents.
+
+## Options that failed or were rejected
+
+- **Storing the state after each save** adds a synced write to every autosave, and the edit table is still needed for a lost
+  reply. It was not built.
+- **An editor that opens a queued edit starts at that edit's current location.** The model (seed 222) showed it overtaking
+  its base, which was still assigned to the previous bucket.
+- **It starts at that edit's last commit instead,** so that both take the same route. That failed in 10 of about 390 seeds:
+  it then depends on links that `gc` may drop, and an editor that opens a queued removal creates its file under the old
+  name. It now starts at the current location, and waits until its predecessor has left the queue.
+- A cancelled removal replaces the editor's last commit in the table, so the editor's own earlier removal looked like another
+  device's (seed 233). The state is now stored before a cancellation.
+
+## Costs
+
+None of these was measured.
+
+- If the file or a new file's parent has changed elsewhere, the flush loads the bucket's history, once per process.
+- `open_document` reads the whole queue instead of one path's edits. Each read of the queue lists two prefixes, and reads one
+  state per edit.
+
+## Not fixed
+
+- Another device's move between buckets leaves the edit in the old bucket, where that folder's members read it. A link needs
+  a new operation, and guessing it from equal contents would move edits between buckets without a logged event.
+- An edit that is sent while its file is being renamed lands under the old name.
+- A link that `gc` drops before the editor's next flush is lost, and the edit creates the old name in the same bucket.
+- Offline, a process without the history lists an edit under its old path if the rename precedes the latest snapshot.
