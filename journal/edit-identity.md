@@ -31,6 +31,14 @@ version 4 stay where they are until they are saved. Their state is inferred from
   name. It now starts at the current location, and waits until its predecessor has left the queue.
 - A cancelled removal replaces the editor's last commit in the table, so the editor's own earlier removal looked like another
   device's (seed 233). The state is now stored before a cancellation.
+- A new file followed only the ancestors that existed when it was opened, so it failed if its directory was created and shared
+  elsewhere meanwhile (`devices::model`). It now follows an ancestor from its creation on. It still enters no accepted folder.
+
+## The model
+
+`documents::model` in bucketlog-vault runs random edits of two devices. With the queue of 0.4, 5 of 40 seeds failed with an edit
+that was listed under a file's old name or its folder's old name. Of the others, 34 stopped at a mistake in the test, and the
+run was not repeated. So only the directed tests in `documents::identity` have shown the other reports without the fix.
 
 ## Costs
 

@@ -243,11 +243,29 @@ impl<'a> Resolver<'a> {
             {
                 adopt_commit(state, commit, summary.node.map(|node| node.content_id));
             }
-            let location = self.replica.catalog.follow_path_until(&state.location, end, is_own);
+            // A new file follows a missing ancestor from its creation on, unless it has moved before.
+            let creation = self.find_ancestor_creation(&state.location).filter(|number| *number <= end);
+            let mut location = self.replica.catalog.follow_path_until(&state.location, creation.unwrap_or(end), is_own);
+            if let Some(number) = creation.filter(|_| location == state.location) {
+                location.version = number;
+            }
             if std::mem::replace(&mut state.location, location) == state.location {
                 break;
             }
         }
+    }
+
+    /// Returns the first sequence number after that of a new file's `location` that created one of its missing ancestors.
+    fn find_ancestor_creation(&self, location: &Location) -> Option<u64> {
+        let find_creation = |ancestor: VaultPath| {
+            let summaries = self.list_summaries(&ancestor);
+            let (earlier, later) =
+                summaries.split_at(summaries.partition_point(|item| item.number <= location.version));
+            let is_missing = earlier.last().is_none_or(|summary| summary.node.is_none());
+            later.first().filter(|summary| is_missing && summary.node.is_some()).map(|summary| summary.number)
+        };
+        let ancestors = location.path.list_ancestors().skip(1).filter(|_| location.presence == Presence::New);
+        ancestors.filter_map(find_creation).min()
     }
 
     fn list_summaries(&self, path: &VaultPath) -> Vec<VersionSummary> {

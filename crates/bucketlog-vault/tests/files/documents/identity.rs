@@ -234,6 +234,24 @@ async fn editor_that_has_removed_its_file_twice_creates_it_in_a_later_share() {
 }
 
 #[tokio::test]
+async fn new_file_enters_its_later_directory_if_the_user_shares_that_but_no_accepted_folder() {
+    let (_, [laptop, phone], member) = create_devices().await;
+    for path in ["own/note", "accepted/note"] {
+        open_document(&laptop, path).await.queue_contents("queued").await.unwrap();
+    }
+    phone.create_directory(&parse_path("own")).await.unwrap();
+    phone.share_with("own", &member, "own").await;
+    member.create_directory(&parse_path("other")).await.unwrap();
+    member.share_with("other", &phone, "accepted").await;
+    refresh_all(&laptop).await;
+    let flushed = laptop.flush_queue().await.unwrap();
+    assert!(
+        flushed.iter().filter(|edit| edit.result.is_err()).map(|edit| &edit.path).eq([&parse_path("accepted/note")])
+    );
+    assert_eq!(member.read_files().await, ["own/note=queued"]);
+}
+
+#[tokio::test]
 async fn removal_of_a_tree_covers_the_edit_of_a_document_from_before_share() {
     let (_, [laptop, _], member) = create_devices().await;
     laptop.write_text("trip/plan", "first").await;

@@ -252,7 +252,12 @@ impl Model {
         let device = &mut self.devices[0];
         eprintln!("step {}: {} edits {path}", self.step_number, device.name);
         block_on(async {
-            let mut document = device.open_vault().await.unwrap().create_document(&path.parse().unwrap());
+            let vault = device.open_vault().await.unwrap();
+            // A note is for another user's folder only if its device knows that folder.
+            if directory == "peer/" {
+                vault.refresh().await.unwrap();
+            }
+            let mut document = vault.create_document(&path.parse().unwrap());
             document.queue_contents(contents.clone()).await.unwrap();
         });
         device.queued_files.insert(path, contents);

@@ -1,0 +1,7 @@
+# Test changes for queued edits
+
+`devices::model::saved_files_stay_and_revoked_devices_regain_nothing` created notes under `peer/` on devices whose cache did not
+have that accepted folder, and expected the other user to receive them. That is the disclosure by path that
+[edit-identity.md](../edit-identity.md) removes. The device now refreshes its vault before it creates such a note. The seeds and
+the assertions are unchanged. `new_file_enters_its_later_directory_if_the_user_shares_that_but_no_accepted_folder` covers the
+device that does not know the folder.
