@@ -1,7 +1,7 @@
 // The generated types have `Symbol.dispose`.
 /// <reference lib="esnext.disposable" preserve="true" />
 
-import initialize, { createNetwork, type InitInput, type Network } from "./bucketlog_wasm.js";
+import initialize, { createNetwork, type InitInput, type Network, Session, VaultDocument } from "./bucketlog_wasm.js";
 
 export { BucketlogError } from "./support.js";
 export type {
@@ -43,6 +43,23 @@ export interface NetworkOptions {
   /** Where `bucketlog/module.wasm` is, if the bundler does not copy it next to this script. */
   wasmModule?: InitInput;
 }
+
+/**
+ * Makes the method `name` copy its `Uint8Array` arguments before it returns. The module's asynchronous functions read
+ * their arguments later, when the caller may have reused the buffer.
+ */
+function copyByteArguments<T extends object>(prototype: T, name: keyof T): void {
+  const method = prototype[name] as (...parameters: unknown[]) => Promise<unknown>;
+  const copyBytes = (value: unknown): unknown => (value instanceof Uint8Array ? new Uint8Array(value) : value);
+  Object.defineProperty(prototype, name, {
+    async value(this: T, ...parameters: unknown[]): Promise<unknown> {
+      return method.apply(this, parameters.map(copyBytes));
+    },
+  });
+}
+
+copyByteArguments(VaultDocument.prototype, "setContents");
+copyByteArguments(Session.prototype, "writeFile");
 
 let initialization: Promise<unknown> | undefined;
 

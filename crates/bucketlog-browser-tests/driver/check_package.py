@@ -139,6 +139,21 @@ def check_upload_keeps_its_source(browser: Browser, cluster: Cluster) -> None:
     assert [cluster.read_file(path) for path in ("array", "stream", "blob")] == [contents, contents, contents * 3]
 
 
+def check_reused_buffer(browser: Browser, cluster: Cluster) -> None:
+    """A call stores the bytes that its buffer has at the time of the call."""
+    script = """
+      const note = await session.openDocument("queued");
+      const buffer = new TextEncoder().encode("first text");
+      const calls = [note.setContents(buffer), session.writeFile("written", buffer)];
+      buffer.fill(0x78);
+      await Promise.all(calls);
+      await waitForState("queued", "saved");
+    """
+    cluster.open_session(browser).run_script(script)
+    actual = [cluster.read_file(path) for path in ("queued", "written")]
+    assert actual == [b"first text"] * 2, actual
+
+
 def check_autosave_transaction_count(browser: Browser, cluster: Cluster) -> None:
     script = """
       const note = await session.openDocument("note");
