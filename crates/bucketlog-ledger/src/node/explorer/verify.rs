@@ -1,6 +1,6 @@
 //! The form that checks a proof, receipt, evidence file or archive with the verifiers of `bucketlog verify`.
 
-use std::io::{self, Read};
+use std::io::{self, Cursor, Read};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,9 +8,10 @@ use axum::extract::multipart::{Field, MultipartError, MultipartRejection};
 use axum::extract::{Multipart, State};
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
-use bucketlog_proof::file::archive::{is_archive, verify_archive};
+use bucketlog_proof::error::check_field;
+use bucketlog_proof::file::archive::{ArchiveSummary, PartTable, is_archive, verify_archive};
 use bucketlog_proof::limits::MAX_FILE_BYTES;
-use bucketlog_proof::{Genesis, verify_file};
+use bucketlog_proof::{BucketId, Genesis, verify_file};
 use bytes::{Buf, Bytes};
 use maud::{Markup, html};
 use tokio::runtime::Handle;
@@ -21,7 +22,7 @@ use super::components::render_notice;
 use super::layout::{Section, render_page};
 use crate::node::Node;
 
-/// An archive is verified as it arrives, so this limits time and not memory.
+/// It also limits the memory of an upload: an archive is buffered, because the table of its parts is at its end.
 pub const MAX_FORM_BYTES: usize = 64 << 20;
 /// The most uploads in progress. Further ones are refused, so that visitors cannot exhaust a ledger node.
 static UPLOADS: Semaphore = Semaphore::const_new(4);
@@ -98,11 +99,31 @@ fn verify_input(mut input: impl Read, genesis: &Genesis) -> Option<Result<String
     let mut bytes = Vec::new();
     input.by_ref().take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes).ok()?;
     if is_archive(&bytes) {
-        let result = verify_archive(Read::chain(bytes.as_slice(), input), genesis);
-        return Some(result.map(|summary| summary.to_string()).map_err(|error| error.to_string()));
+        input.read_to_end(&mut bytes).ok()?;
+        return Some(verify_archive_parts(&bytes, genesis));
     }
     let verify = || verify_file(&bytes, genesis).map(|summary| summary.to_string()).map_err(|error| error.to_string());
     (!bytes.trim_ascii().is_empty()).then(verify)
+}
+
+/// Verifies the archive of a vault, and those of its shared folders. Returns their summaries or the first error.
+fn verify_archive_parts(bytes: &[u8], genesis: &Genesis) -> Result<String, String> {
+    let mut summaries: Vec<ArchiveSummary> = Vec::new();
+    let table = PartTable::read(Cursor::new(bytes), false).map_err(|error| error.to_string())?;
+    for (bucket_index, range) in table.list_parts() {
+        // `PartTable::read` has checked that the parts end within `bytes`.
+        let result = verify_archive(&bytes[range.start as usize..range.end as usize], genesis);
+        let Some(vault) = summaries.first() else {
+            summaries.push(result.map_err(|error| error.to_string())?);
+            continue;
+        };
+        let summary = result.map_err(|error| format!("the shared folder at offset {}: {error}", range.start))?;
+        let expected_bucket = BucketId::derive(&vault.owner, bucket_index);
+        check_field("bucket of a shared folder", expected_bucket, summary.checkpoint.bucket)
+            .map_err(|error| error.to_string())?;
+        summaries.push(summary);
+    }
+    Ok(Vec::from_iter(summaries.iter().map(ToString::to_string)).join("\nShared folder: "))
 }
 
 impl Read for FieldReader<'_> {
