@@ -156,7 +156,7 @@ run_interface_tests() {
 
 run_web_tests() {
   local script
-  for script in check_installed_package check_package check_notes_app; do
+  for script in check_installed_package check_package check_notes_app check_notes_interactions; do
     run_step python "crates/bucketlog-browser-tests/driver/$script.py" "$CARGO_TARGET_DIR/debug/bucketlog"
   done
 }

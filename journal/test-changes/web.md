@@ -20,6 +20,10 @@ The notes web app replaces the terminal example `notes.rs`, which repeated the l
 | `test_notes_start_offline_and_keep_an_edit_through_a_kill` | `check_offline_restart`, and `offline_edit_is_unsaved_until_the_network_returns` |
 | The script `large-file-hides-offline-notes` | `check_offline_large_file`. The script was overlooked at first. It kept passing where an old build of the example remained in `target`, and failed in a fresh checkout. |
 
+The app now makes the notes of an ended share read-only. `check_sharing` therefore sets the removed member's late text by script, as a keystroke that precedes the
+app's poll, instead of with Playwright's `fill`. An import of a vault that a company pays for now needs that company's payment first, so `check_import` sends the result of
+`import --request` to the app's server. The assertions of both are unchanged. The check below predates these changes.
+
 ## Independent check
 
 A model that wrote none of these changes compared each with its predecessor by reading. It ran no mutations.

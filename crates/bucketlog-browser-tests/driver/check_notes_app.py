@@ -349,7 +349,9 @@ def check_sharing(browser: Browser) -> None:
 
         click_button(owner, "Stop sharing")
         expect(owner.locator("#shares li")).to_have_count(1)
-        member.locator("#text").fill("too late")
+        # A keystroke can precede the poll that makes the editor read-only.
+        type_text = "(element) => { element.value = 'too late'; element.dispatchEvent(new Event('input')); }"
+        member.locator("#text").evaluate(type_text)
         expect(member.locator("#alerts")).to_contain_text("no longer accessible")
         expect(owner.locator("#text")).to_have_value("from the member")
 
@@ -388,8 +390,12 @@ def check_import(app: App, pages: list[Page]) -> None:
     """Notes that were opened before an import are edited and removed after it, without a conflict copy."""
     text_area = app.expect_text(pages[0], "Plan")
     app.expect_text(pages[1], "Tab 1")
-    for command in ("export", "import"):
-        app.cluster.get_json(command, "archive")
+    app.cluster.get_json("export", "archive")
+    # The company pays for the vault, and so for its import.
+    request = app.cluster.run_command("import", "archive", "--request").decode()
+    post_request = "async (body) => (await fetch('/sign-up', { method: 'POST', body })).status"
+    assert pages[0].evaluate(post_request, request) == 200
+    app.cluster.get_json("import", "archive")
     text_area.fill("typed after the import")
     click_button(pages[1], "Remove note")
     expect(find_note(pages[0], "Tab 1")).to_be_hidden()

@@ -5,10 +5,30 @@ import { bindButton, bindForm, getElement, getValue, showError } from "./dom.js"
 
 const DEVICE_KEY = "device-key";
 
+const signOutHandlers: (() => unknown)[] = [];
+let isSignedOut = false;
+
+/** Runs `handler` when this tab or another one signs out. The page reloads once its result has settled. */
+export function addSignOutHandler(handler: () => unknown): void {
+  signOutHandlers.push(handler);
+  if (isSignedOut) {
+    handler();
+  }
+}
+
+/** Ends this tab's access before it navigates, because a navigation can be slow or be cancelled. */
+async function closeSession(): Promise<void> {
+  isSignedOut = true;
+  document.body.hidden = true;
+  document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
+  await Promise.allSettled(signOutHandlers.map((handler) => Promise.resolve().then(handler)));
+  location.replace("/");
+}
+
 /** Unsaved edits stay in the database, encrypted, until the same account signs in again. */
 export function signOut(): void {
   localStorage.removeItem(DEVICE_KEY);
-  location.replace("/");
+  void closeSession();
 }
 
 export function showScreen(id: "welcome" | "new-account" | "workspace"): void {
@@ -31,9 +51,13 @@ function getRecoveryKeyPath(userName: string): string {
 
 /** Returns the session of the stored device key, or else the one that the user creates or signs in to. */
 export async function openSession(network: Network, manager: string): Promise<Session> {
-  // Another tab has signed in or out.
-  addEventListener("storage", ({ key }) => key === DEVICE_KEY && location.reload());
-  const storedKey = localStorage.getItem(DEVICE_KEY);
+  let storedKey = localStorage.getItem(DEVICE_KEY);
+  // Another tab has signed in or out. A page in the back/forward cache misses the `storage` event.
+  for (const type of ["storage", "pageshow"]) {
+    addEventListener(type, () => localStorage.getItem(DEVICE_KEY) !== storedKey && void closeSession());
+  }
+  // It precedes the listeners that ask the user whether to stay.
+  addEventListener("beforeunload", (event) => isSignedOut && event.stopImmediatePropagation());
   const storedSession = storedKey === null ? undefined : await network.signIn(storedKey).catch(showError);
   if (storedSession) {
     return storedSession;
@@ -42,6 +66,7 @@ export async function openSession(network: Network, manager: string): Promise<Se
   return new Promise((resolve) => {
     const signIn = async (deviceKey: string): Promise<void> => {
       localStorage.setItem(DEVICE_KEY, deviceKey);
+      storedKey = deviceKey;
       const session = await network.signIn(deviceKey);
       document.querySelectorAll<HTMLFormElement>("#welcome form, #new-account form").forEach((form) => form.reset());
       getElement("new-phrase", HTMLElement).textContent = "";
@@ -69,13 +94,17 @@ export async function openSession(network: Network, manager: string): Promise<Se
       getElement("confirm-phrase", HTMLElement).focus();
       bindForm("create-account", async () => {
         const [userName, password] = [getValue("new-user-name"), getValue("new-password")];
+        let recoveryKey: string | undefined;
         if (userName !== "" || password !== "") {
-          const recoveryKey = recoveryKeys.get(password) ?? (await network.createRecoveryKey(phrase, password));
+          recoveryKey = recoveryKeys.get(password) ?? (await network.createRecoveryKey(phrase, password));
           recoveryKeys.set(password, recoveryKey);
-          await callServer(getRecoveryKeyPath(userName), recoveryKey);
         }
         request ??= await network.createSignUpRequest(phrase, manager);
         await callServer("/sign-up", request);
+        // A user name is taken for good, so it follows the bucket.
+        if (recoveryKey !== undefined) {
+          await callServer(getRecoveryKeyPath(userName), recoveryKey);
+        }
         await enrollDevice(phrase);
       });
     });

@@ -1,6 +1,7 @@
 // A note's attachments. They are streamed, so they need a connection, and are listed once they are saved.
 
 import type { DocumentInfo, Session } from "bucketlog";
+import { addSignOutHandler } from "./account.js";
 import { bindButton, createButton, createRow, describeError, getElement, showError, updateChildren } from "./dom.js";
 import { downloadFile } from "./downloads.js";
 import { watchListing } from "./listing.js";
@@ -19,6 +20,7 @@ function createAttachmentRow(session: Session, path: string, name: string): HTML
 /** A file that has the name of an earlier attachment is kept beside it. */
 async function uploadFile(session: Session, prefix: string, file: File): Promise<void> {
   const controller = new AbortController();
+  addSignOutHandler(() => controller.abort());
   const row = createRow(
     `Uploading ${file.name}`,
     createButton("Cancel", () => controller.abort()),

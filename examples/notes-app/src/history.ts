@@ -3,6 +3,7 @@
 import { BucketlogError, type Session, type VersionInfo } from "bucketlog";
 import { bindButton, createButton, createRow, getElement } from "./dom.js";
 import { downloadFile } from "./downloads.js";
+import type { Editor } from "./editor.js";
 
 const PAGE_LENGTH = 50;
 
@@ -14,11 +15,9 @@ async function readText(session: Session, { path, number }: VersionInfo): Promis
   return pieces.join("");
 }
 
-export async function showHistory(
-  session: Session,
-  path: string,
-  restoreText: (text: string) => Promise<void>,
-): Promise<void> {
+/** Shows nothing if `isSelected` returns false once the versions are listed. */
+export async function showHistory(session: Session, editor: Editor, isSelected: () => boolean): Promise<void> {
+  const { path } = editor;
   const dialog = getElement("history", HTMLDialogElement);
   const list = getElement("versions", HTMLElement);
   const history = await session.listHistory(path).catch((error: unknown) => {
@@ -27,6 +26,9 @@ export async function showHistory(
     }
     throw error;
   });
+  if (!isSelected()) {
+    return;
+  }
   const versions = history.filter((version) => version.path === path && version.kind === "file").reverse();
 
   const createVersionRow = (version: VersionInfo): HTMLElement => {
@@ -37,7 +39,7 @@ export async function showHistory(
       // The user may have closed the dialog, and opened another note.
       if (dialog.open && row.isConnected) {
         dialog.close();
-        await restoreText(text);
+        await editor.restoreText(text);
       }
     };
     const description = `${new Date(version.timeMs).toLocaleString()} · ${version.deviceName} · ${version.byteCount.toLocaleString()} bytes`;

@@ -1,5 +1,5 @@
 import { openNetwork } from "bucketlog";
-import { openSession, showScreen } from "./account.js";
+import { addSignOutHandler, openSession, showScreen } from "./account.js";
 import { showStatus } from "./alerts.js";
 import { bindDeviceDialog } from "./devices.js";
 import { showError } from "./dom.js";
@@ -18,6 +18,7 @@ interface Config {
 async function runApp(): Promise<void> {
   const { genesis, relays, manager } = (await (await fetch("/config.json")).json()) as Config;
   const session = await openSession(await openNetwork({ genesis, relays, wasmModule: "/module.wasm" }), manager);
+  addSignOutHandler(() => session.close());
   showScreen("workspace");
   bindNotes(session);
   bindStorageDialog(session);

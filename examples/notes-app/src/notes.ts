@@ -1,18 +1,29 @@
 // The list of notes, and the selection of the open one, which is in the URL's fragment.
 
 import type { DocumentInfo, SaveState, Session } from "bucketlog";
-import { showStorageError } from "./alerts.js";
+import { addSignOutHandler } from "./account.js";
 import { bindAttachments } from "./attachments.js";
 import { bindButton, bindForm, createElement, getElement, showError, updateChildren } from "./dom.js";
 import { Editor } from "./editor.js";
 import { showHistory } from "./history.js";
 import { watchListing } from "./listing.js";
-import { getSelectedPath, getTitle, isNotePath, NOTES_ROOT, toFragment, toNotePath } from "./paths.js";
+import { showConflictNotice, showEndedNotice, watchEndedShares } from "./notices.js";
+import {
+  checkNewNotePath,
+  getSelectedPath,
+  getTitle,
+  isInNotebook,
+  isNotePath,
+  NOTES_ROOT,
+  toFragment,
+  toNotePath,
+} from "./paths.js";
 
-const STATE_LABELS: Record<SaveState, [string, string]> = {
+const STATE_LABELS: Record<SaveState | "ended", [string, string]> = {
   unsaved: ["Unsaved", "The last edit is only in this browser."],
   acknowledged: ["Acknowledged", "A provider has signed a promise to save the last edit within 30 seconds."],
   saved: ["Saved", "A majority of the providers have signed for this text."],
+  ended: ["Not shared", "The notebook is no longer shared with you, so this text may be outdated."],
 };
 
 interface NoteRow {
@@ -21,7 +32,8 @@ interface NoteRow {
   badge: HTMLElement;
 }
 
-function showState(badge: HTMLElement, state: SaveState): void {
+function showState(badge: HTMLElement, saveState: SaveState, isEnded: boolean): void {
+  const state = isEnded && saveState === "saved" ? "ended" : saveState;
   // A screen reader announces each assignment.
   if (badge.dataset.state !== state) {
     badge.dataset.state = state;
@@ -29,88 +41,145 @@ function showState(badge: HTMLElement, state: SaveState): void {
   }
 }
 
-function createNoteRow(path: string): NoteRow {
+function createNoteRow(path: string, selectNote: () => void): NoteRow {
   const name = Object.assign(createElement("span", getTitle(path)), { className: "name" });
   const badge = Object.assign(createElement("span"), { className: "state" });
   const link = Object.assign(createElement("a", name, badge), { href: toFragment(path) });
+  // A keystroke can overtake the `hashchange` event.
+  link.onclick = (event) => {
+    if (!(event.ctrlKey || event.metaKey || event.shiftKey || event.altKey)) {
+      event.preventDefault();
+      selectNote();
+    }
+  };
   return { item: createElement("li", link), link, badge };
 }
 
 export function bindNotes(session: Session): void {
-  const textArea = getElement("text", HTMLTextAreaElement);
   const titleInput = getElement("new-title", HTMLInputElement);
   const showAttachments = bindAttachments(session);
   let notes: DocumentInfo[] = [];
+  let endedPaths: string[] = [];
   let rows = new Map<string, NoteRow>();
   let editor: Editor | undefined;
+  /** It also has the previous editors, until their text is stored. */
+  const editors = new Set<Editor>();
+  let lastSwitch = Promise.resolve();
+
+  const isEnded = (notePath: string): boolean => endedPaths.some((path) => notePath.startsWith(`${path}/`));
 
   const showNotes = (): void => {
     const previousRows = rows;
     rows = new Map();
     for (const { path, contentId, state } of notes) {
-      const row = previousRows.get(path) ?? createNoteRow(path);
+      const row = previousRows.get(path) ?? createNoteRow(path, () => selectNote(path));
       row.link.ariaCurrent = path === editor?.path ? "page" : null;
       row.link.style.textDecoration = contentId === undefined ? "line-through" : "";
-      showState(row.badge, path === editor?.path && editor.hasUnstoredText ? "unsaved" : state);
+      showState(row.badge, path === editor?.path && editor.hasUnstoredText ? "unsaved" : state, isEnded(path));
       rows.set(path, row);
     }
     updateChildren(
       getElement("notes", HTMLElement),
       [...rows.values()].map((row) => row.item),
     );
+    showConflictNotice(editor?.path, listPaths());
   };
+  const listPaths = (): string[] => notes.filter(({ contentId }) => contentId !== undefined).map(({ path }) => path);
 
   const showEditorState = (): void => {
     if (editor?.state !== undefined) {
-      showState(getElement("state", HTMLElement), editor.state);
-      showNotes();
-    } else if (editor?.path === getSelectedPath()) {
+      editor.setLocked(isEnded(editor.path));
+      showState(getElement("state", HTMLElement), editor.state, isEnded(editor.path));
+    } else if (editor !== undefined && editor.path === getSelectedPath()) {
       location.replace("#");
     }
-  };
-
-  const openSelectedNote = async (): Promise<void> => {
-    const previous = editor;
-    if (previous?.path === getSelectedPath()) {
-      return;
-    }
-    textArea.readOnly = true;
-    await previous?.storeText();
-    if (editor !== previous) {
-      return openSelectedNote();
-    } else if (previous?.hasUnstoredText && !confirm("The last edit is not stored. Discard it?")) {
-      location.replace(toFragment(previous.path));
-    }
-    const path = getSelectedPath();
-    if (previous?.path === path) {
-      textArea.readOnly = false;
-      return;
-    }
-    previous?.close();
-    editor = path === undefined ? undefined : new Editor(session, path, textArea, showEditorState);
-    textArea.value = "";
-    getElement("editor", HTMLElement).hidden = editor === undefined;
-    getElement("title", HTMLElement).textContent = getTitle(path ?? "");
-    showState(getElement("state", HTMLElement), "unsaved");
-    showAttachments(path);
     showNotes();
-    (editor ? textArea : (rows.get(previous?.path ?? "")?.link ?? titleInput)).focus();
-    await editor?.refreshNote();
   };
 
-  textArea.oninput = () => editor?.recordEdit();
-  textArea.onblur = () => editor?.storeText();
-  document.addEventListener("visibilitychange", () => void editor?.storeText());
-  addEventListener("beforeunload", (event) => editor?.hasUnstoredText && event.preventDefault());
-  addEventListener("hashchange", () => void openSelectedNote().catch(showError));
-  bindForm("new-note", async () => {
-    const path = toNotePath(titleInput.value.trim());
-    const note = await session.openDocument(path);
-    if ((await note.getContentId()) === undefined) {
-      await note.setContents("");
+  const pollShares = watchEndedShares(
+    session,
+    () => editor !== undefined && isInNotebook(editor.path),
+    (paths) => {
+      endedPaths = paths;
+      showEndedNotice(paths);
+      showEditorState();
+    },
+  );
+
+  const showEditor = (): void => {
+    getElement("history", HTMLDialogElement).close();
+    getElement("text", HTMLElement).replaceWith(
+      editor?.textArea ?? Object.assign(createElement("textarea"), { id: "text" }),
+    );
+    getElement("editor", HTMLElement).hidden = editor === undefined;
+    getElement("title", HTMLElement).textContent = getTitle(editor?.path ?? "");
+    showAttachments(editor?.path);
+    showEditorState();
+    editor?.textArea.focus();
+    pollShares();
+  };
+
+  const closeEditor = (closed: Editor | undefined): void => {
+    if (closed !== undefined) {
+      closed.close();
+      editors.delete(closed);
     }
-    titleInput.value = "";
+  };
+
+  /** `next` reads its note only after `previous` is stored, because a later switch may return to that path. */
+  const finishSwitch = async (previous: Editor | undefined, next: Editor | undefined): Promise<void> => {
+    await previous?.storeText();
+    if (previous?.hasUnstoredText && !confirm("The last edit is not stored. Discard it?")) {
+      closeEditor(editor);
+      editor = previous;
+      location.replace(toFragment(previous.path));
+      return showEditor();
+    }
+    closeEditor(previous);
+    next?.open();
+    if (editor === undefined) {
+      showEditor();
+      (rows.get(previous?.path ?? "")?.link ?? titleInput).focus();
+    }
+  };
+
+  /** The new text area has the focus on return, so that no keystroke is lost. */
+  const openSelectedNote = (createsNote = false): void => {
+    const [previous, path] = [editor, getSelectedPath()];
+    if (previous?.path === path) {
+      return;
+    }
+    const next = path === undefined ? undefined : new Editor(session, path, createsNote, showEditorState);
+    editor = next;
+    previous?.setLocked(true);
+    if (next !== undefined) {
+      editors.add(next);
+      showEditor();
+    }
+    lastSwitch = lastSwitch.then(() => finishSwitch(previous, next)).catch(showError);
+  };
+
+  const selectNote = (path: string, createsNote = false): void => {
     location.hash = toFragment(path);
+    openSelectedNote(createsNote);
+  };
+
+  const storeTexts = (): Promise<unknown> => Promise.all([...editors].map((open) => open.storeText()));
+  addSignOutHandler(storeTexts);
+  document.addEventListener("visibilitychange", () => void storeTexts());
+  addEventListener(
+    "beforeunload",
+    (event) => [...editors].some((open) => open.hasUnstoredText) && event.preventDefault(),
+  );
+  addEventListener("hashchange", () => openSelectedNote());
+  bindForm("new-note", () => {
+    const path = toNotePath(titleInput.value.trim());
+    checkNewNotePath(path, listPaths());
+    // It throws if the SDK refuses the path, and stores nothing.
+    session.createDocument(path).free();
+    titleInput.value = "";
+    selectNote(path, true);
+    editor?.textArea.focus();
   });
   bindButton("remove-note", async () => {
     if (editor && confirm(`Remove ${getTitle(editor.path)}? Its history and attachments stay.`)) {
@@ -119,17 +188,12 @@ export function bindNotes(session: Session): void {
   });
   bindButton("open-history", async () => {
     const current = editor;
-    const restoreText = async (text: string): Promise<void> => {
-      textArea.value = text;
-      current?.recordEdit();
-      await current?.storeText();
-    };
-    await (current && showHistory(session, current.path, restoreText));
+    await (current && showHistory(session, current, () => editor === current));
   });
   void watchListing(session, NOTES_ROOT, (documents) => {
     notes = documents.filter(({ path }) => isNotePath(path));
     showNotes();
-    editor?.refreshNote().catch((error: unknown) => showStorageError("editor", error));
+    void editor?.refreshNote();
   });
-  openSelectedNote().catch(showError);
+  openSelectedNote();
 }

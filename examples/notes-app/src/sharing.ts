@@ -3,7 +3,7 @@
 import { type Access, BucketlogError, type Grant, type Session, type ShareInfo } from "bucketlog";
 import { callServer } from "./account.js";
 import { bindButton, bindForm, createButton, createElement, createRow, getElement, getValue } from "./dom.js";
-import { NOTES_ROOT } from "./paths.js";
+import { checkNotebookPath, NOTES_ROOT } from "./paths.js";
 
 const ACCESS_LABELS: Record<Access, string> = {
   audit: "can audit",
@@ -12,8 +12,18 @@ const ACCESS_LABELS: Record<Access, string> = {
   delete: "can edit and delete",
 };
 
+/** The SDK creates a missing directory, so a mistyped name would become a new, empty notebook. */
+async function checkNotebookExists(session: Session, path: string): Promise<void> {
+  const hasNote = (await session.listDocuments(path)).some((document) => document.path.startsWith(`${path}/`));
+  if (!hasNote && !(await session.listShares()).some((share) => share.path === path)) {
+    const name = path.slice(NOTES_ROOT.length + 1);
+    throw new Error(`No notebook has the name “${name}”. To create it, add a note titled “${name}/…”.`);
+  }
+}
+
 /** The company pays for the notebook's bucket as it does for the account's. */
 async function shareNotebook(session: Session, path: string, identity: string, access: Access): Promise<string> {
+  await checkNotebookExists(session, path);
   try {
     return await session.shareFolder(path, identity, access);
   } catch (error) {
@@ -28,7 +38,11 @@ async function shareNotebook(session: Session, path: string, identity: string, a
 export function bindSharingDialog(session: Session): void {
   const result = getElement("sharing-result", HTMLElement);
   const invitation = getElement("new-invitation", HTMLTextAreaElement);
-  const getPath = (id: string): string => `${NOTES_ROOT}/${getValue(id).trim()}`;
+  const getPath = (id: string): string => {
+    const path = `${NOTES_ROOT}/${getValue(id).trim()}`;
+    checkNotebookPath(path);
+    return path;
+  };
 
   const createShareRows = ({ path, owner, state, members }: ShareInfo): HTMLElement[] => {
     const isOwn = owner === session.getIdentity();

@@ -1,9 +1,13 @@
 // The dialog for providers, audits, evidence, the export and the account.
 
-import type { AuditResult, ProviderInfo, Session } from "bucketlog";
+import { type AuditResult, BucketlogError, type ProviderInfo, type Session } from "bucketlog";
 import { signOut } from "./account.js";
-import { bindButton, createElement, createRow, getElement } from "./dom.js";
+import { setAlert } from "./alerts.js";
+import { bindButton, createButton, createElement, createRow, getElement } from "./dom.js";
 import { createDownloadButton, downloadFile } from "./downloads.js";
+
+const UNFINISHED_MOVE =
+  "The move to other providers is unfinished, so some notes or notebooks may still be with the old ones.";
 
 function shortenId(id: string): string {
   return id.slice(0, 12);
@@ -42,6 +46,58 @@ export function bindStorageDialog(session: Session): void {
   const showProviders = async (): Promise<void> =>
     providerList.replaceChildren(...(await session.listProviders()).map(createProviderRow));
 
+  // The page moves the vault and then each notebook, so the providers' IDs stay under this key until the last has moved.
+  const moveKey = `unfinished-move-${session.getIdentity()}`;
+  const moveResult = getElement("move-result", HTMLElement);
+  let isMoving = false;
+
+  const showUnfinishedMove = (): void => {
+    const isUnfinished = !isMoving && localStorage.getItem(moveKey) !== null;
+    setAlert("move", isUnfinished ? UNFINISHED_MOVE : undefined, createContinueButton())?.classList.add("notice");
+    getElement("unfinished-move", HTMLElement).replaceChildren(
+      ...(isUnfinished ? [`${UNFINISHED_MOVE} `, createContinueButton()] : []),
+    );
+  };
+  const moveNotes = async (ids: string[]): Promise<void> => {
+    const previousIds = localStorage.getItem(moveKey);
+    localStorage.setItem(moveKey, ids.join());
+    isMoving = true;
+    showUnfinishedMove();
+    moveResult.replaceChildren("Moving your notes. Keep this page open.");
+    try {
+      const proof = await session.migrateBucket(ids);
+      if (localStorage.getItem(moveKey) === ids.join()) {
+        localStorage.removeItem(moveKey);
+      }
+      await showProviders();
+      const button = proof === undefined ? "" : createDownloadButton("Proof of the move", "continuity.json", proof);
+      moveResult.replaceChildren("Your notes are with the selected providers. ", button);
+    } catch (error) {
+      moveResult.replaceChildren();
+      // The SDK has refused `ids`, so this move has not started.
+      if (error instanceof BucketlogError && error.kind === "invalid_input") {
+        if (previousIds === null) {
+          localStorage.removeItem(moveKey);
+        } else {
+          localStorage.setItem(moveKey, previousIds);
+        }
+      }
+      throw error;
+    } finally {
+      isMoving = false;
+      showUnfinishedMove();
+    }
+  };
+  // The user decides, because another device may have moved the notes elsewhere since.
+  const createContinueButton = (): HTMLElement =>
+    createButton("Finish the move", async () => {
+      const ids = localStorage.getItem(moveKey)?.split(",");
+      getElement("storage", HTMLDialogElement).showModal();
+      await (ids && moveNotes(ids));
+    });
+  showUnfinishedMove();
+  addEventListener("storage", ({ key }) => key === moveKey && showUnfinishedMove());
+
   bindButton("open-storage", async () => {
     getElement("storage", HTMLDialogElement).showModal();
     await showProviders();
@@ -53,16 +109,15 @@ export function bindStorageDialog(session: Session): void {
     });
   }
   bindButton("move", async () => {
-    const result = getElement("move-result", HTMLElement);
     const ids = listCheckboxes().flatMap(({ checked, value }) => (checked ? [value] : []));
-    result.replaceChildren();
+    if (isMoving) {
+      throw new Error("Another move is in progress.");
+    }
+    moveResult.replaceChildren();
     if (ids.length !== 3) {
       throw new Error(`Select 3 providers, not ${ids.length}.`);
     }
-    const proof = await session.migrateBucket(ids);
-    await showProviders();
-    const button = proof === undefined ? "" : createDownloadButton("Proof of the move", "continuity.json", proof);
-    result.replaceChildren("Your notes are with the selected providers. ", button);
+    await moveNotes(ids);
   });
   bindButton("audit", async () => {
     const list = getElement("audit-results", HTMLElement);
@@ -75,7 +130,9 @@ export function bindStorageDialog(session: Session): void {
     const warning =
       unsavedCount > 0 ? `${unsavedCount} unsaved notes stay in this browser until you sign in again. ` : "";
     if (
-      confirm(`${warning}To sign in again, you need another device, your password or the recovery phrase. Sign out?`)
+      confirm(
+        `${warning}Uploads in progress are cancelled. To sign in again, you need another device, your password or the recovery phrase. Sign out?`,
+      )
     ) {
       signOut();
     }

@@ -1,0 +1,15 @@
+# An interrupted move looked complete
+
+Status: fixed. Rank 2.
+
+**Found by** an independent model-run test, which used the app in Chromium as a new user would.
+
+**Symptom.** After a reload during Move, Storage listed the new providers while the notebooks stayed with the old ones.
+
+**Cause.** The page moves the vault and then each notebook, and `listProviders` describes only the vault.
+
+**Fix.** The browser records the selected providers before the move, and removes the record after it. While it exists, the app says that the move is unfinished, and offers to finish it. It does not resume by itself, which could undo a later move by another device.
+
+**Still open.** Other devices do not have the record, so they list only the providers of the vault. Audit names those of each notebook.
+
+**Test.** `check_interrupted_move` in `check_notes_interactions.py`.
