@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bucketlog_proof::error::check_field;
 use bucketlog_proof::file::archive::{
     ArchiveError, ArchiveScanner, ArchiveSummary, ArchivedLog, FrameReader, LogFrame, PartTable, RunFrame,
+    has_intact_end,
 };
 use bucketlog_proof::{BucketId, Checkpoint, Entry, EntryKind, Policy, RangeEntry};
 use bucketlog_protocol::api::{MAX_RANGE_BYTES, MAX_RANGE_ENTRIES};
@@ -49,6 +50,8 @@ struct Index {
     /// The bucket index and the offsets of each shared folder's archive in the same file.
     shares: Vec<(u32, Range<u64>)>,
     summary: ArchiveSummary,
+    /// The offset after the trailer.
+    trailer_end: u64,
     log: ArchivedLog,
     checkpoint: Checkpoint,
     offsets: Vec<(u64, u64)>,
@@ -75,6 +78,11 @@ impl Archive {
         self.index.shares.iter().map(|(bucket_index, _)| *bucket_index).collect()
     }
 
+    /// Returns false if the file is truncated or damaged at its end, so that [`Self::list_share_indexes`] may lack folders.
+    pub fn has_intact_end(&self) -> bool {
+        has_intact_end(self.index.file.create_reader(0), self.index.trailer_end)
+    }
+
     /// Like [`Self::open`], for one of [`Self::list_share_indexes`]. It is of this archive's owner and network, and
     /// [`Self::allow_damage`] carries over.
     pub fn open_share(&self, bucket_index: u32) -> Result<Self, Error> {
@@ -98,12 +106,13 @@ impl Archive {
                 offsets.push((scanner.log().size(), scanner.offset()));
                 for _ in 0..INDEX_INTERVAL {
                     if let Some(summary) = scanner.skip_next()? {
-                        return Ok((summary, scanner.log().clone()));
+                        return Ok((summary, scanner.log().clone(), scanner.offset()));
                     }
                 }
             }
         };
-        let (summary, log): (ArchiveSummary, ArchivedLog) = scan().map_err(|error| to_archive_error(path, error))?;
+        let (summary, log, trailer_end): (ArchiveSummary, ArchivedLog, u64) =
+            scan().map_err(|error| to_archive_error(path, error))?;
         let mut checkpoint = summary.checkpoint;
         if summary.unconfirmed_count > 0 {
             checkpoint = Checkpoint {
@@ -117,7 +126,8 @@ impl Archive {
                 ..checkpoint
             };
         }
-        let index = Arc::new(Index { path: path.to_owned(), file, shares, summary, log, checkpoint, offsets });
+        let index =
+            Arc::new(Index { path: path.to_owned(), file, shares, summary, trailer_end, log, checkpoint, offsets });
         Ok(Self { index, skipped_entries: None, lost_ranges: None, confirmed_summary: None })
     }
 

@@ -34,6 +34,7 @@ pub use self::keys::derive_bucket_access;
 pub use self::mount::Mount;
 use self::opening::{ShareSlot, ShareSource};
 pub use self::sharing::{Member, OwnShare, ShareRevocation, ShareStatus};
+use crate::catalog::RENUMBERING_STEP;
 use crate::error::{FileError, Result};
 use crate::{Attachment, Keys, Progress, Vault, VaultPath};
 
@@ -114,6 +115,9 @@ impl Namespace {
         } else if let Some(attachment) = self.find_attachment(path) {
             // Without the folder, the version is that of the file that had the path before `share`.
             self.load_share_changes(&attachment).await.ok();
+            if self.is_renumbered_version(&attachment, path, version).await {
+                return self.run_in_share(&attachment, operation).await;
+            }
         }
         match (operation(self.get_root_mount()).await, find_attachment()) {
             (Err(_), Some(attachment)) => self.run_in_share(&attachment, operation).await,
@@ -183,6 +187,18 @@ impl Namespace {
     /// Returns false for a version that the vault had at the folder's path, or that a file had before it was shared.
     fn is_share_version(&self, attachment: &Attachment, version: Option<u64>) -> bool {
         version.is_none_or(|version| version >= self.get_version_offset(attachment))
+    }
+
+    /// Returns true if `version` is a number that the folder had before a move renumbered it, and that names no state of
+    /// `path` in the vault.
+    async fn is_renumbered_version(&self, attachment: &Attachment, path: &VaultPath, version: Option<u64>) -> bool {
+        let earlier_offset = self.get_version_offset(attachment).checked_sub(RENUMBERING_STEP);
+        if earlier_offset.is_none() || version < earlier_offset {
+            return false;
+        }
+        // Since its last move, the vault has only the folder's empty directory.
+        self.vault().get_item(&attachment.path).is_some_and(|directory| Some(directory.version) <= version)
+            || matches!(Box::pin(self.vault().list_tree(path, version)).await, Err(FileError::NotFound { .. }))
     }
 
     fn get_version_offset(&self, attachment: &Attachment) -> u64 {

@@ -4,6 +4,7 @@ use bucketlog_client::Bucket;
 use bucketlog_proof::policy::KeyAccess;
 use futures::{StreamExt, TryStreamExt};
 
+use crate::catalog::RENUMBERING_STEP;
 use crate::error::FileError;
 use crate::{Attachment, Conflict, FileStream, FileVersion, Item, Vault, VaultPath, Version, WriteReport};
 
@@ -40,9 +41,11 @@ impl Mount {
         path.add_prefix(&self.get_root())
     }
 
-    /// A number from before the folder was shared becomes 0, at which the bucket is empty.
+    /// A number from before the folder was shared becomes 0, at which the bucket is empty. One from before a move has
+    /// renumbered the folder keeps its meaning.
     pub fn to_inner_number(&self, number: u64) -> u64 {
-        number.saturating_sub(self.version_offset)
+        let earlier_offset = self.version_offset % RENUMBERING_STEP;
+        number.checked_sub(self.version_offset).unwrap_or(number.saturating_sub(earlier_offset))
     }
 
     /// Reverses [`Self::to_inner_number`].

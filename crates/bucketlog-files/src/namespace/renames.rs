@@ -107,9 +107,11 @@ impl Namespace {
         }
         let transfer_tree = |mount: Mount| async move {
             let [source, destination] = [source, destination].map(|path| mount.to_inner_path(path));
+            // A number below the offset may be that of a removed file of the vault, so it matches no version.
+            let to_condition = |number: u64| number.saturating_sub(mount.version_offset);
             let conditions = options.conditions.map(|conditions| MoveConditions {
-                source_version: mount.to_inner_number(conditions.source_version),
-                destination_version: conditions.destination_version.map(|number| mount.to_inner_number(number)),
+                source_version: to_condition(conditions.source_version),
+                destination_version: conditions.destination_version.map(to_condition),
             });
             let report =
                 mount.vault.transfer_tree(&source, &destination, MoveOptions { conditions, ..options }).await?;

@@ -14,6 +14,10 @@ use crate::{BucketAccess, Content, Node, VaultPath};
 /// The most shares of one vault, and the most former attachments that it keeps.
 pub const MAX_SHARE_COUNT: usize = 256;
 
+/// What a move adds to the version numbers of a share that it renumbers. It exceeds the length of a log of files, so no
+/// number from before the move names another version of the share afterwards, and no later move renumbers it.
+pub const RENUMBERING_STEP: u64 = 1_000_000_000;
+
 /// The bucket of a shared folder. It belongs to the user who shares it, and has the folder as its root.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Share {
@@ -53,7 +57,8 @@ pub struct Attachments {
     /// The latest ones that were removed or moved, oldest first, and the first one of each share. An offline device may
     /// still have edits for them.
     former: VecDeque<Attachment>,
-    /// The last record that has attached each share at a path whose own versions would have collided with the share's.
+    /// The shares at paths whose own versions would have collided with theirs. A value is the sum of the
+    /// [`Attachment::number`], if that record has renumbered the share, and [`RENUMBERING_STEP`], if a move has.
     renumberings: BTreeMap<BucketId, u64>,
 }
 
@@ -104,14 +109,18 @@ impl Attachments {
 
     /// Returns the number that is added to the versions of `attachment`. The vault has the versions below it.
     pub fn get_version_offset(&self, attachment: &Attachment, is_own: bool) -> u64 {
-        let renumbering = self.renumberings.get(&attachment.share.get_id()).copied();
-        renumbering.or(attachment.number.filter(|_| is_own)).unwrap_or(0)
+        let renumbering = self.renumberings.get(&attachment.share.get_id()).copied().unwrap_or(0);
+        match attachment.number.filter(|_| is_own && renumbering.is_multiple_of(RENUMBERING_STEP)) {
+            Some(number) => renumbering.saturating_add(number),
+            None => renumbering,
+        }
     }
 
+    /// Applies the renumbering in the record `number`.
     pub(super) fn renumber_share(&mut self, id: BucketId, number: u64) {
-        if self.get_share(&id).is_some_and(|attachment| attachment.number.is_some()) {
-            self.renumberings.insert(id, number);
-        }
+        let Some(first_number) = self.get_share(&id).and_then(|attachment| attachment.number) else { return };
+        let renumbering = self.renumberings.entry(id).or_default();
+        *renumbering = if number == first_number { number } else { *renumbering % RENUMBERING_STEP + RENUMBERING_STEP };
     }
 
     /// Returns each renumbered share's ID and its offset.
@@ -122,7 +131,10 @@ impl Attachments {
     /// Reverses [`Self::encode_renumberings`].
     pub(super) fn decode_renumberings(&mut self, words: &[u64]) {
         for &[id @ .., number] in words.as_chunks::<5>().0 {
-            self.renumber_share(decode_bucket_id(id), number);
+            let id = decode_bucket_id(id);
+            if self.get_share(&id).is_some_and(|attachment| attachment.number.is_some()) {
+                self.renumberings.insert(id, number);
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketlog_proof::BucketId;
 
 use super::attachments::ShareOrigin;
-use super::{Catalog, Item, Share, Version, VersionState};
+use super::{Catalog, ContentId, Item, Share, Version, VersionState};
 use crate::VaultPath;
 use crate::error::{Result, VaultError};
 use crate::record::Operation;
@@ -26,6 +26,8 @@ pub struct ShareChanges {
     paths: BTreeMap<VaultPath, [VaultPath; 2]>,
     /// The number of old versions with contents that the folder has of each file, by its latest path.
     old_counts: BTreeMap<VaultPath, usize>,
+    /// The contents of the oldest version that the folder stores of each file, by its latest path.
+    first_contents: BTreeMap<VaultPath, ContentId>,
 }
 
 /// A shared folder that was created from a directory of the vault, and is attached at `path`.
@@ -68,9 +70,15 @@ impl Catalog {
             index + 1 < versions.len() && versions[*index].node().is_some_and(|node| !node.chunks().is_empty())
         };
         for (path, keys) in self.get_history(|_| false, &BTreeMap::new()).group_versions(&VaultPath::default(), true) {
-            changes.old_counts.entry(path).and_modify(|count| *count = keys.iter().filter(is_old).count());
+            let Some(count) = changes.old_counts.get_mut(&path) else { continue };
+            *count = keys.iter().filter(is_old).count();
+            changes.first_contents.extend(keys.iter().find_map(|key| self.get_content_id(key)).map(|id| (path, id)));
         }
         changes
+    }
+
+    fn get_content_id(&self, (path, index): &VersionKey<'_>) -> Option<ContentId> {
+        self.get_versions(path)[*index].node().map(|node| node.content.compute_id())
     }
 }
 
@@ -181,8 +189,9 @@ impl<'a> History<'a, '_> {
             }))
         };
         let select_old = |(path, keys): (VaultPath, Vec<_>)| {
-            let skipped_count = (keep_count as usize).saturating_sub(self.count_shared_versions(&path));
-            keys.into_iter().rev().filter(|key| is_discardable(key, keep_count)).skip(skipped_count)
+            let keys = Vec::from_iter(keys.into_iter().rev().filter(|key| is_discardable(key, keep_count)));
+            let kept_count = self.count_kept_versions(&path, &keys, keep_count);
+            keys.into_iter().skip(kept_count)
         };
         let selected: BTreeSet<_> = self.group_versions(root, true).into_iter().flat_map(select_old).collect();
         let get_number = |(path, index): &VersionKey<'_>| catalog.get_versions(path)[*index].number;
@@ -242,10 +251,18 @@ impl<'a> History<'a, '_> {
         }
     }
 
-    /// Returns the number of old versions that the file `path` has in its shared folder.
-    fn count_shared_versions(&self, path: &VaultPath) -> usize {
+    /// Returns how many of the vault's versions `keys` of the file `path`, newest first, stay besides the old versions in
+    /// its shared folder. The version that `share` has copied and its copy count as one.
+    fn count_kept_versions(&self, path: &VaultPath, keys: &[VersionKey<'_>], keep_count: u32) -> usize {
         let share = self.shares.iter().find(|share| path.is_within(share.path));
-        share.and_then(|share| share.changes?.old_counts.get(&path.strip_prefix(share.path)).copied()).unwrap_or(0)
+        let Some((changes, path)) = share.and_then(|share| Some((share.changes?, path.strip_prefix(share.path))))
+        else {
+            return keep_count as usize;
+        };
+        let count = (keep_count as usize).saturating_sub(changes.old_counts.get(&path).copied().unwrap_or(0));
+        let has_original =
+            |id: &ContentId| keys.iter().take(count).any(|key| self.catalog.get_content_id(key) == Some(*id));
+        count.saturating_add(changes.first_contents.get(&path).is_some_and(has_original).into())
     }
 
     /// Returns `root`, and the paths from which files have entered its shared folders.

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::Digest;
 
-pub use self::attachments::{Attachment, AttachmentChange, Attachments, MAX_SHARE_COUNT, Share};
+pub use self::attachments::{Attachment, AttachmentChange, Attachments, MAX_SHARE_COUNT, RENUMBERING_STEP, Share};
 pub use self::chunks::{ChunkIndex, ChunkLocation, PackUsage};
 pub use self::edits::{AppliedEdit, EditTable};
 pub use self::history::{History, ShareChanges};

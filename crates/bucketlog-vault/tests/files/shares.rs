@@ -405,6 +405,56 @@ async fn versions_from_before_share_follow_the_file_and_the_folder() {
 }
 
 #[tokio::test]
+async fn collection_counts_the_copy_of_share_and_its_original_as_one_version() {
+    for (later_count, keep_count) in [(0, 0), (0, 1), (0, 2), (1, 1), (1, 2), (1, 3), (2, 1), (2, 2), (2, 3)] {
+        let (_, owner, member) = create_users().await;
+        let texts = Vec::from_iter((0..4 + later_count).map(|index: usize| index.to_string()));
+        for (index, text) in texts.iter().enumerate() {
+            owner.write_text("trip/plan", text).await;
+            if index == 3 {
+                owner.share_with("trip", &member, "trip").await;
+            }
+        }
+        let options = GarbageOptions { keep_count: Some(keep_count as u32), ..GarbageOptions::default() };
+        for _ in 0..2 {
+            owner.collect_garbage(&options).await.unwrap();
+            assert_eq!(restore_versions(&owner, "trip/plan").await, texts[texts.len() - keep_count - 1..]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn numbers_from_before_a_renumbering_restore_the_same_versions() {
+    for (is_owner, has_private_versions) in [(true, false), (false, false), (false, true)] {
+        let (_, owner, member) = create_users().await;
+        owner.write_text("draft/plan", "first").await;
+        if has_private_versions {
+            member.write_text("draft/private", "private").await;
+            member.remove_tree(&parse_path("draft")).await.unwrap();
+        }
+        owner.share_with("draft", &member, "draft").await;
+        let (device, mut versions) = (if is_owner { &owner } else { &member }, Vec::new());
+        for text in (0..30).map(|index| index.to_string()) {
+            versions.push((device.write_text("draft/plan", &text).await, text));
+        }
+        for (source, destination) in [("draft", "trip"), ("trip", "journey")] {
+            device.write_text(&format!("{destination}/other"), "other").await;
+            device.remove_tree(&parse_path(destination)).await.unwrap();
+            device.rename_path(source, destination).await;
+            device.vault().collect_garbage(&GarbageOptions::default()).await.unwrap();
+            let path = format!("{destination}/plan");
+            versions.push((device.write_text(&path, destination).await, destination.into()));
+            for (number, text) in &versions {
+                assert_eq!(device.read_text(&path, Some(*number)).await.unwrap(), *text);
+            }
+            let ((number, text), local) = (&versions[29], device.device.get_path(destination));
+            device.run_get(&parse_path(destination), &local, Some(*number)).await.unwrap().into_result().unwrap();
+            assert_eq!(std::fs::read_to_string(local.join("plan")).unwrap(), *text);
+        }
+    }
+}
+
+#[tokio::test]
 async fn folder_is_renumbered_only_at_a_path_with_earlier_versions() {
     let (user, owner, member) = create_users().await;
     owner.write_text("draft/plan", "shared 0").await;

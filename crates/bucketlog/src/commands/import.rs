@@ -197,7 +197,8 @@ async fn import_shares(
     check_completeness().map(|()| (values.into(), text))
 }
 
-/// Lists the own folders that the vault in `archive` has attached, and that the file lacks.
+/// Lists the own folders that the vault in `archive` has attached, and that the file lacks although they may have existed
+/// at its export. It warns of the other ones that it lacks, unless the ledger's state explains them.
 async fn list_missing_shares(session: &Session, archive: &Archive, is_rollback: bool) -> Result<Vec<String>> {
     let (client, owner, mut paths) = (session.bucket.client(), &session.access.owner, Vec::new());
     let indexes = Vec::from_iter(archive.list_share_indexes().into_iter().map(get_first_index));
@@ -207,10 +208,18 @@ async fn list_missing_shares(session: &Session, archive: &Archive, is_rollback: 
             continue;
         }
         // An export omits a folder whose bucket is deleted.
-        let is_deleted = !is_rollback
-            && client.ledger().get_bucket(BucketId::derive(owner, first_index)).await?.is_some()
-            && !client.list_share_indexes(owner).await?.into_iter().any(|index| get_first_index(index) == first_index);
-        paths.extend((!is_deleted).then(|| path.to_string()));
+        let is_open =
+            client.list_share_indexes(owner).await?.into_iter().any(|index| get_first_index(index) == first_index);
+        if !is_open && !is_rollback && client.ledger().get_bucket(BucketId::derive(owner, first_index)).await?.is_some()
+        {
+            continue;
+        } else if is_open || !archive.has_intact_end() {
+            paths.push(path.to_string());
+        } else {
+            print_diagnostic(&format!(
+                "warning: the archive lacks the shared folder {path}, which was deleted or unavailable at the export"
+            ));
+        }
     }
     Ok(paths)
 }

@@ -67,6 +67,21 @@ fn import_of_a_truncated_archive_names_the_missing_folder() {
 }
 
 #[test]
+fn import_accepts_an_archive_without_a_folder_that_was_deleted_before_the_export() {
+    let cluster = TestCluster::start_minimal();
+    let (Owner { user, .. }, _) = create_users(&cluster);
+    user.get_json(&["export", "truncated"]);
+    let bytes = fs::read(user.get_path("truncated")).unwrap();
+    // Only the table of the parts is missing.
+    fs::write(user.get_path("truncated"), &bytes[..bytes.len() - 16_384]).unwrap();
+    let shares = user.get_json(&["shares"]);
+    user.get_json(&["delete-bucket", shares["shares"][0]["bucket"].as_str().unwrap(), "--current"]);
+    user.get_json(&["export", "archive"]);
+    user.get_json(&["import", "archive", "--roll-back"]);
+    user.assert_failure(&["import", "truncated", "--roll-back"], b"", 3, "lacks the shared folders Trip");
+}
+
+#[test]
 fn switch_undoes_and_redoes_the_roll_back_of_a_folder() {
     let cluster = TestCluster::start_minimal();
     let (Owner { user, phrase, .. }, member) = create_users(&cluster);

@@ -3,6 +3,7 @@
 //! The root needs every frame, and many files can need one key entry, so damage to either would affect other entries.
 
 use std::io::{self, BufRead, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -109,11 +110,22 @@ fn remove_intact_blob(bytes: &[u8]) -> &[u8] {
     split_frame().unwrap_or(bytes)
 }
 
+/// Returns true if `archive`, whose trailer ends at `trailer_end`, ends there or with the last frame of its own copies.
+pub fn has_intact_end(mut archive: impl Read + Seek, trailer_end: u64) -> bool {
+    archive.seek(SeekFrom::End(0)).is_ok_and(|length| length == trailer_end)
+        || find_copies(archive).is_some_and(|copies| copies.start == trailer_end)
+}
+
+/// Returns the offsets of the copies, if `archive` ends with an intact [`Frame::End`].
+fn find_copies(mut archive: impl Read + Seek) -> Option<Range<u64>> {
+    let end_offset = archive.seek(SeekFrom::End(-END_FRAME_BYTES)).ok()?;
+    let Ok(Frame::End { copies_offset }) = FrameReader::new(archive, end_offset, 0).read_frame() else { return None };
+    Some(copies_offset..end_offset)
+}
+
 /// Calls `visit` with each copy that is readable and has its checksum. Only the root authenticates them.
 pub fn visit_copies(mut archive: impl BufRead + Seek, mut visit: impl FnMut(CopiedRange)) {
-    let Ok(end_offset) = archive.seek(SeekFrom::End(-END_FRAME_BYTES)) else { return };
-    let Ok(Frame::End { copies_offset }) = FrameReader::new(&mut archive, end_offset, 0).read_frame() else { return };
-    let mut offset = copies_offset;
+    let Some(Range { start: mut offset, end: end_offset }) = find_copies(&mut archive) else { return };
     while offset < end_offset {
         // After damage, the next copy can start at any byte.
         offset = match read_copy(&mut archive, offset) {

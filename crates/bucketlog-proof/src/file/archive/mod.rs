@@ -11,7 +11,7 @@ mod trailer;
 
 use std::io::{self, Read, Seek, Write};
 
-pub use self::copies::{CopiedRange, SECTOR_BYTES, visit_copies, write_copies};
+pub use self::copies::{CopiedRange, SECTOR_BYTES, has_intact_end, visit_copies, write_copies};
 use self::copies::{RangeHasher, verify_copies};
 use self::frame::{ArchiveHeader, Frame, MAGIC, write_frame};
 pub use self::frame::{EntryFrame, FrameReader, LogFrame, RunFrame};
