@@ -82,6 +82,17 @@ impl Trees {
             _ => BaseOrigin { share: None, version: base.version },
         };
         let mut states = export_states(&self.local, &self.state.tree, find_origin);
+        // An `accept` at an empty directory keeps that directory, so it counts as a new one of the folder.
+        let is_accepted_directory = |base: &Base| {
+            !base.is_moved()
+                && base.origin.as_ref().is_some_and(|origin| origin.share.is_none())
+                && remote.get_current(destination.1).is_some_and(|(version, _)| version.number == base.version)
+        };
+        if states.len() == 1
+            && states.get(destination.1).and_then(|state| state.base.as_ref()).is_some_and(is_accepted_directory)
+        {
+            states.clear();
+        }
         for (path, state) in &mut states {
             let Some(&Intent::RestoredVersion(content_id)) = state.intent.as_deref() else { continue };
             let is_restorable_here = |summary: VersionSummary| {

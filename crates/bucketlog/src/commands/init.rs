@@ -9,7 +9,7 @@ use bucketlog_proof::{BucketId, Primaries, SigningKey};
 use bucketlog_vault::device::{NameRequest, Seed};
 use bucketlog_vault::files::devices::{Enrolled, enroll_device};
 use bucketlog_vault::files::pairing::{Paired, PairingCode, join_pairing};
-use bucketlog_vault::{BucketAccess, DeviceName, Keys, Profile, RecoveryKey, RecoveryPhrase};
+use bucketlog_vault::{BucketAccess, DeviceName, Keys, Profile, ProfileError, RecoveryKey, RecoveryPhrase};
 use clap::Args;
 use serde_json::{Value, json};
 
@@ -55,7 +55,10 @@ pub async fn create_bucket(context: &Context, primaries: Option<Primaries>, opti
         // Fails before a phrase is generated if the network is unavailable.
         None => Some(client.select_primaries().await?),
     };
-    let phrase = profile.load_or_create_phrase()?;
+    let phrase = match profile.load_or_create_phrase() {
+        Err(ProfileError::OtherNetwork { .. }) if context.use_phrase => read_own_phrase(context, &profile)?,
+        result => result?,
+    };
     let recovery_key = password.map(|password| RecoveryKey::create(&phrase, &password)).transpose()?;
     let keys = Keys::derive(&phrase);
     let bucket_index = client.find_current_bucket_index(keys.signing_key()).await?.unwrap_or(0);
@@ -73,10 +76,26 @@ pub async fn create_bucket(context: &Context, primaries: Option<Primaries>, opti
     let storage = if options.keep_phrase { "" } else { " This device does not store it." };
     let advice = format!("Write the phrase down and keep it secret.{storage} It alone restores the bucket.");
     let output = if context.json { json.to_string() } else { format!("{text}\nRecovery phrase:\n  {words}\n{advice}") };
-    print_once(&output, context.json).with_context(|| {
-        format!("the bucket is created, and its recovery phrase stays in {}", profile.get_phrase_path().display())
+    let is_stored = profile.load_phrase().is_ok_and(|stored| stored.as_ref() == Some(&phrase));
+    print_once(&output, context.json).with_context(|| match is_stored {
+        true => {
+            format!("the bucket is created, and its recovery phrase stays in {}", profile.get_phrase_path().display())
+        }
+        false => "the bucket is created".into(),
     })?;
     remove_phrase(&profile, &phrase, options)
+}
+
+/// Reads the phrase from stdin. It must be that of the user whose device `profile` is on another network.
+fn read_own_phrase(context: &Context, profile: &Profile) -> Result<RecoveryPhrase> {
+    let phrase = context.read_phrase()?.clone();
+    let owner = Keys::derive(&phrase).owner_key();
+    ensure!(
+        profile.list_devices()?.iter().any(|device| device.secrets.owner_key() == owner),
+        "the recovery phrase is not that of the user of profile {}; pass another --profile",
+        profile.directory().display()
+    );
+    Ok(phrase)
 }
 
 /// Stores nothing unless the ledger knows the phrase's bucket. On a profile that stores the phrase, it is the migration.

@@ -63,6 +63,20 @@ fn profile_gets_no_second_user_on_another_network() {
 }
 
 #[test]
+fn init_with_the_phrase_creates_the_users_bucket_on_another_network() {
+    let [cluster, other_cluster] = [(); 2].map(|()| TestCluster::start_minimal());
+    let Owner { mut user, phrase, .. } = cluster.create_owner();
+    let account = user.get_json(&["account"])["account"].take();
+    user.network_file = Some(other_cluster.cluster.network_file());
+    let other_phrase = RecoveryPhrase::generate().expose_words();
+    user.assert_failure(&["init", "--use-phrase"], other_phrase.as_bytes(), 1, "not that of the user");
+    user.get_json_with_stdin(&["init", "--use-phrase"], &phrase);
+    user.put_text("note", "text");
+    assert_eq!(user.get_json(&["account"])["account"], account);
+    assert!(!user.get_path(PHRASE_PATH).exists());
+}
+
+#[test]
 fn first_paired_device_gets_every_key_or_is_not_enrolled() {
     let cluster = TestCluster::start_minimal();
     let (user, friend, phone) = (cluster.create_user(), cluster.create_owner().user, cluster.create_user());

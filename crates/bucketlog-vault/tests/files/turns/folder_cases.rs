@@ -75,6 +75,26 @@ async fn private_changes_stay_out_of_an_accepted_folder() {
 }
 
 #[tokio::test]
+async fn new_file_enters_a_folder_only_if_its_empty_directory_was_accepted() {
+    for is_replaced in [false, true] {
+        let (_, [laptop, desktop, friend]) = create_devices(&["note=note"]).await;
+        laptop.device.run_script("mkdir home/work");
+        laptop.sync_tree("home").await;
+        if is_replaced {
+            desktop.rename_path("home/work", "home/private").await;
+        }
+        friend.write_text("shared/license", "text").await;
+        friend.share_with("shared", &desktop, "home/work").await;
+        laptop.device.write_local("home/work/new", "new");
+        assert_eq!(list_failures(&laptop, "home").await, ["work/new"][..usize::from(is_replaced)]);
+        assert_eq!(
+            friend.read_files().await,
+            ["shared/license=text", "shared/new=new"][..2 - usize::from(is_replaced)]
+        );
+    }
+}
+
+#[tokio::test]
 async fn put_keeps_a_private_source_out_of_an_accepted_folder() {
     let (_, [laptop, desktop, friend]) = create_devices(&["note=note"]).await;
     let put_tree =
