@@ -72,8 +72,7 @@ fn import_accepts_an_archive_without_a_folder_that_was_deleted_before_the_export
     let (Owner { user, .. }, _) = create_users(&cluster);
     user.get_json(&["export", "truncated"]);
     let bytes = fs::read(user.get_path("truncated")).unwrap();
-    // Only the table of the parts is missing.
-    fs::write(user.get_path("truncated"), &bytes[..bytes.len() - 16_384]).unwrap();
+    fs::write(user.get_path("truncated"), &bytes[..bytes.len() - 1]).unwrap();
     let shares = user.get_json(&["shares"]);
     user.get_json(&["delete-bucket", shares["shares"][0]["bucket"].as_str().unwrap(), "--current"]);
     user.get_json(&["export", "archive"]);
