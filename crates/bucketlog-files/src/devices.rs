@@ -231,7 +231,20 @@ async fn add_device(
 
 /// The recovery phrase has no group secret until its first device.
 pub(crate) async fn load_group(client: &Client, keys: &Keys) -> Result<GroupSecrets> {
-    let group = client.get_device_set(keys.owner_key()).await?.and_then(|set| keys.open_group(&set));
+    let owner = keys.owner_key();
+    let mut set = client.get_device_set(owner).await?;
+    // The ledger has replaced an exposed group key with the owner's key.
+    let has_access = |set: &DeviceSet| !keys.is_device() || set.find_device(&keys.device_key()).is_some();
+    if let Some(exposed) = set.take_if(|set| set.group.key == owner && has_access(set)) {
+        let rotation = DeviceOperation::Revoke(keys.build_revocation(&exposed, &[]).into());
+        let result = client.execute_device_operation(keys.signing_key(), rotation).await;
+        set = client.get_device_set(owner).await?;
+        // Another device may have rotated it first.
+        if set.as_ref().is_some_and(|set| set.group.key == owner) {
+            result?;
+        }
+    }
+    let group = set.and_then(|set| keys.open_group(&set));
     group.or_else(|| (!keys.is_device()).then(Default::default)).ok_or(FileError::DeviceRevoked)
 }
 

@@ -89,19 +89,28 @@ impl Keys {
 
     /// Returns `None` unless `set` gives these keys the secret of its group key.
     pub fn open_group(&self, set: &DeviceSet) -> Option<GroupSecrets> {
+        self.unseal_group(set).filter(|group| SigningKey::from_seed(&group.0[0]).public_key() == set.group.key)
+    }
+
+    /// Returns the secrets that `set` gives these keys. The first need not be that of its group key.
+    fn unseal_group(&self, set: &DeviceSet) -> Option<GroupSecrets> {
         let key = self.signing_key().public_key();
         let sealed =
             if key == self.owner_key() { &set.group.sealed_secret } else { &set.find_device(&key)?.sealed_secret };
         let secret = SealingSecret::from_seed(&self.derive_signing_seed()).unseal_key(&decode(sealed).ok()?)?.0;
         let earlier = create_secret_cipher(&secret, b"earlier-secrets").decrypt_blob(&set.group.earlier_secrets).ok();
         let earlier: Vec<Seed> = earlier.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default();
-        let is_valid = SigningKey::from_seed(&secret).public_key() == set.group.key;
-        is_valid.then(|| GroupSecrets::from_secrets([secret].iter().chain(&earlier).chain(&self.group.0)))
+        Some(GroupSecrets::from_secrets([secret].iter().chain(&earlier).chain(&self.group.0)))
     }
 
     /// Returns a new group key, which keeps the earlier secrets that these keys and `set` have.
     pub fn generate_group(&self, set: Option<&DeviceSet>) -> GroupSecrets {
-        let earlier = set.and_then(|set| self.open_group(set)).unwrap_or_else(|| self.group.clone());
+        // The ledger replaces an exposed group key with the owner's key, and keeps the sealed secrets.
+        let open_secrets = |set: &DeviceSet| match set.group.key == self.owner_key() {
+            true => self.unseal_group(set),
+            false => self.open_group(set),
+        };
+        let earlier = set.and_then(open_secrets).unwrap_or_else(|| self.group.clone());
         GroupSecrets::from_secrets([generate_bytes()].iter().chain(&earlier.0))
     }
 

@@ -12,7 +12,7 @@ use std::borrow::Cow;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::devices::{
     Device, DeviceConsent, DeviceKeys, DeviceOperation, DeviceRecord, DeviceSet, Enrollment, FIRST_SHARED_BUCKET_INDEX,
-    MAX_DEVICE_BUCKETS, MAX_DEVICES, MAX_MEMBER_BUCKETS, PAIRING_TIMEOUT_MS, PairingMessage, Revocation,
+    GroupKey, MAX_DEVICE_BUCKETS, MAX_DEVICES, MAX_MEMBER_BUCKETS, PAIRING_TIMEOUT_MS, PairingMessage, Revocation,
     RevocationRecord, SHARED_BUCKET_STRIDE,
 };
 use bucketlog_proof::error::check_field;
@@ -268,7 +268,19 @@ impl<S: Store> Ledger<S> {
         }
         // The buckets' policies have the lost version.
         row.set.version = row.set.version.max(revocation.version.saturating_sub(1));
-        self.apply_revocation(*owner, row, revocation, true)
+        let mut is_exposed = false;
+        for (key, _) in &revocation.sealed_secrets {
+            is_exposed |= DEVICE_OWNERS.get(&self.store, key)? == Some((*owner, false));
+        }
+        if !is_exposed {
+            return self.apply_revocation(*owner, row, revocation, true);
+        }
+        // One revoked device has the restored group key, and another has the current one. The owner's key, which no
+        // device has, is the group key until a client generates one. The sealed secrets stay, to decrypt earlier entries.
+        let kept = row.set.devices.iter().filter(|device| find_sealed_secret(revocation, device).is_some());
+        let sealed_secrets = kept.map(|device| (device.key, device.sealed_secret.clone())).collect();
+        let group = GroupKey { key: *owner, ..row.set.group.clone() };
+        self.apply_revocation(*owner, row, &Revocation { version: revocation.version, group, sealed_secrets }, true)
     }
 
     /// With `outdates_owner_requests`, no revocation that the owner has signed before can follow.

@@ -162,6 +162,32 @@ fn restored_revocation_replaces_the_group_key_of_a_device_whose_enrollment_is_lo
 }
 
 #[test]
+fn late_restoration_publishes_no_group_key_that_a_revoked_device_has() {
+    let (mut original, mut resumed, tablet) = (create_harness(), create_harness(), create_key(1));
+    for (harness, kept_key) in [(&mut original, PHONE), (&mut resumed, tablet)] {
+        harness.enroll_device(LAPTOP, tablet).unwrap();
+        harness.time_ms += u64::from(kept_key == tablet);
+        let revocation = harness.build_revocation(&[LAPTOP, kept_key]);
+        harness.execute_device_operation(LAPTOP, revocation).unwrap();
+    }
+    let records = original.view().list_records(0..original.view().summary.frontier.size()).unwrap();
+    let mut records = records.into_iter().map(|item| item.record);
+    let Some(Record::Revocation(record)) = records.rfind(|record| matches!(record, Record::Revocation(_))) else {
+        panic!()
+    };
+    let command = Command::Migration(MigrationCommand::RestoreRevocation(record));
+    resumed.apply_command(&command).unwrap();
+    assert_eq!((resumed.list_device_keys(), resumed.get_device_set().group.key), (vec![LAPTOP], OWNER));
+    assert_eq!(resumed.list_device_records(0).pop().unwrap().group_key, Some(OWNER));
+    // A repetition does not undo the rotation.
+    let rotation = resumed.build_revocation(&[LAPTOP]);
+    resumed.execute_device_operation(LAPTOP, rotation).unwrap();
+    let expected = resumed.get_device_set();
+    resumed.apply_command(&command).unwrap();
+    assert_eq!(resumed.get_device_set(), expected);
+}
+
+#[test]
 fn only_one_of_two_devices_that_revoke_each_other_succeeds() {
     let mut harness = create_harness();
     let [first, second] = [LAPTOP, PHONE].map(|key| harness.build_revocation(&[key]));

@@ -233,6 +233,9 @@ pub async fn adopt_bucket(session: &Session, is_replacement: bool) -> Result<(Va
     let Session { network, profile, access, bucket, .. } = session;
     profile.save_access(network, access)?;
     profile.save_pin(network, None)?;
+    if is_replacement {
+        Box::pin(shares::leave_reattached_folders(session)).await?;
+    }
     let share_key = async {
         if is_replacement && !bucket.get_policy().await?.has_same_grants(&Policy::default()) {
             open_vault(session).await?.share_file_key().await?;

@@ -113,6 +113,43 @@ impl Namespace {
         if failures.is_empty() { Ok(result) } else { Err(report_failures(&failures, &result)) }
     }
 
+    /// After an import or a switch, leaves and returns each folder of another user that a revocation may have left: no
+    /// current device has accepted it, and a vault that this one replaces lacks it or is unreadable.
+    pub async fn leave_reattached_folders(&self) -> Result<Vec<Attachment>> {
+        let (client, identity) = (self.get_client()?, self.get_identity());
+        let Some(set) = client.get_device_set(identity).await?.filter(|set| set.revocation_version > 0) else {
+            return Ok(Vec::new());
+        };
+        // An import also works for files that this device cannot decrypt.
+        if let Err(error @ FileError::Client(_)) = self.vault().refresh().await {
+            return Err(error);
+        }
+        let revoked_keys = Vec::from_iter(set.revoked_devices.iter().map(|device| device.key));
+        let accepted = client.list_acceptances(identity, &revoked_keys).await?;
+        let mut attachments = self.vault().list_shares();
+        attachments.retain(|item| !self.is_own(item) && !accepted.contains(&item.share.get_id()));
+        if attachments.is_empty() {
+            return Ok(attachments);
+        }
+        let (accesses, mut predecessor_folders) = (self.list_other_vaults().await?, Vec::new());
+        for access in &accesses {
+            let successor_index = client.get_agreement(access.bucket()).await?.successor_index;
+            if successor_index.is_some_and(|index| BucketId::derive(&identity, index) == self.vault().0.bucket) {
+                let vault = timeout(REPLACED_VAULT_TIMEOUT, self.read_other_vault(access)).await;
+                let shares = vault.ok().and_then(|result| result.ok()?).map(|vault| vault.list_shares());
+                predecessor_folders.push(Vec::from_iter(shares.iter().flatten().map(|item| item.share.get_id())));
+            }
+        }
+        if accesses.is_empty() || !predecessor_folders.is_empty() {
+            attachments.retain(|item| predecessor_folders.iter().any(|ids| !ids.contains(&item.share.get_id())));
+        }
+        for attachment in &attachments {
+            let (id, is_attached) = (attachment.share.get_id(), attachment.number.is_some());
+            self.change_attachments([AttachmentChange::Remove { id, is_attached }]).await?;
+        }
+        Ok(attachments)
+    }
+
     /// Returns the last successor of the folder's bucket, unless the network lacks that bucket.
     pub(super) async fn find_current_bucket(&self, attachment: &Attachment) -> Result<Option<BucketId>> {
         let (client, access) = (self.get_client()?, &attachment.share.access);
@@ -157,25 +194,12 @@ impl Namespace {
     /// Lists the folders of the user's other vaults. The ledger does not list the user for a folder of release 0.4, and
     /// an import or a switch can drop its attachment.
     async fn list_replaced_attachments(&self, warnings: &mut Vec<String>) -> Result<Vec<Attachment>> {
-        let (client, keys) = (self.get_client()?, &self.0.keys);
-        let read_attachments = |access: BucketAccess| async move {
-            let (state, agreement) = client.get_replacement_state(access.bucket()).await?;
-            if agreement.is_closed || state.is_unfinished_import {
-                return Ok(Vec::new());
-            }
-            let options = VaultOptions { allows_replaced_bucket: true, ..VaultOptions::default() };
-            let bucket = client.open_bucket(access.bucket(), keys.signing_key()).await?;
-            let vault = Vault::open(bucket, keys, &access, options).await?;
-            vault.refresh().await.map(|_| list_all_attachments(&vault))
-        };
-        let to_access = |bucket_index| BucketAccess { bucket_index, ..keys.derive_owner_access() };
-        let accesses = (0..client.find_unused_bucket_index(&self.get_identity()).await?).map(to_access);
-        let accesses = Vec::from_iter(accesses.filter(|access| access.bucket() != self.vault().0.bucket));
-        let reads = accesses.iter().map(|access| timeout(REPLACED_VAULT_TIMEOUT, read_attachments(access.clone())));
+        let accesses = self.list_other_vaults().await?;
+        let reads = accesses.iter().map(|access| timeout(REPLACED_VAULT_TIMEOUT, self.read_other_vault(access)));
         let mut attachments = Vec::new();
         for (access, result) in accesses.iter().zip(join_all(reads).await) {
             match result {
-                Ok(Ok(listed)) => attachments.extend(listed.into_iter().filter(|item| !self.is_own(item))),
+                Ok(Ok(vault)) => attachments.extend(vault.iter().flat_map(list_all_attachments).filter(|item| !self.is_own(item))),
                 _ => warnings.push(format!(
                     "cannot read the replaced vault {}; if only that has a folder that another user shared with release \
                      0.4, ask that user to repeat `bucketlog share`",
@@ -184,6 +208,26 @@ impl Namespace {
             }
         }
         Ok(attachments)
+    }
+
+    async fn list_other_vaults(&self) -> Result<Vec<BucketAccess>> {
+        let to_access = |bucket_index| BucketAccess { bucket_index, ..self.0.keys.derive_owner_access() };
+        let accesses = (0..self.get_client()?.find_unused_bucket_index(&self.get_identity()).await?).map(to_access);
+        Ok(accesses.filter(|access| access.bucket() != self.vault().0.bucket).collect())
+    }
+
+    /// Returns `None` if the bucket of `access` is deleted, or is an unfinished import.
+    async fn read_other_vault(&self, access: &BucketAccess) -> Result<Option<Vault>> {
+        let (client, keys) = (self.get_client()?, &self.0.keys);
+        let (state, agreement) = client.get_replacement_state(access.bucket()).await?;
+        if agreement.is_closed || state.is_unfinished_import {
+            return Ok(None);
+        }
+        let options = VaultOptions { allows_replaced_bucket: true, ..VaultOptions::default() };
+        let bucket = client.open_bucket(access.bucket(), keys.signing_key()).await?;
+        let vault = Vault::open(bucket, keys, access, options).await?;
+        vault.refresh().await?;
+        Ok(Some(vault))
     }
 }
 

@@ -41,6 +41,21 @@ pub async fn share_folder_keys(session: &Session) {
     }
 }
 
+/// Leaves the folders of other users that a revoked device may have attached to the vault of `session`, and names them.
+pub async fn leave_reattached_folders(session: &Session) -> Result<()> {
+    let result = async { open_namespace(session).await?.leave_reattached_folders().await.map_err(convert_error) }.await;
+    let reason =
+        "the vault is replaced, but may have a shared folder that a revoked device has accepted; repeat the command";
+    for folder in result.context(reason)? {
+        let (path, owner) = (folder.path.to_string(), folder.share.access.owner);
+        print_diagnostic(&format!(
+            "warning: left the shared folder {path:?} of {owner}, which a revoked device may have accepted; if you \
+             expect it, accept its invitation again"
+        ));
+    }
+    Ok(())
+}
+
 /// Lists the path and the recorded index of each own folder whose bucket was replaced, if that of `session` was.
 async fn list_replaced_shares(client: &Client, session: &Session) -> Result<Vec<(String, u32)>> {
     let (Session { keys, access, .. }, mut shares) = (session, Vec::new());

@@ -3,7 +3,7 @@
 use bucketlog::cluster::Role;
 use bucketlog_client::{Error, Refusal};
 use bucketlog_proof::BucketId;
-use bucketlog_proof::devices::{DeviceOperation, MemberKey};
+use bucketlog_proof::devices::{DeviceOperation, GroupKey, MemberKey, Revocation};
 use bucketlog_vault::files::devices::load_member_keys;
 
 use super::*;
@@ -152,6 +152,52 @@ fn revocation_leaves_only_the_folders_that_the_device_has_accepted() {
     laptop.put_text("Notes/secret", "secret");
     thief.assert_failure(&["get", "Notes/secret", "-"], b"", 1, "does not exist");
     assert_eq!(laptop.get_text("Trip/earlier"), "earlier");
+}
+
+#[test]
+fn rollback_and_switch_reattach_no_folder_that_a_revocation_has_left() {
+    let fixture = Fixture::start();
+    let (laptop, thief) = (&fixture.laptop, fixture.cluster.create_owner().user);
+    // The revocation of a device that was not stolen keeps the folder that it has accepted.
+    pair_device(&fixture.cluster, laptop, "tablet").get_json(&["accept", &fixture.invitation, "Trip"]);
+    laptop.get_json(&["devices", "revoke", "tablet"]);
+    thief.put_text("Notes/first", "first");
+    thief.share_folder("Notes", &fixture.phone, "Notes", &[]);
+    laptop.get_json(&["export", "archive"]);
+    laptop.get_json(&["import", "archive"]);
+    laptop.get_json(&["devices", "revoke", "phone", "--with-enrolled"]);
+    for arguments in [["import", "archive", "--roll-back"], ["switch", "--bucket-index", "0"]] {
+        let output = laptop.run_command(&arguments, b"");
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && stderr.contains("left the shared folder \"Notes\""), "{stderr}");
+        laptop.put_text("Notes/secret", "secret");
+        thief.assert_failure(&["get", "Notes/secret", "-"], b"", 1, "does not exist");
+        assert_eq!(laptop.get_text("Trip/earlier"), "earlier");
+    }
+}
+
+#[test]
+fn member_replaces_a_group_key_that_the_ledger_has_withdrawn() {
+    let fixture = Fixture::start();
+    fixture.accept_invitation();
+    fixture.laptop.get_json(&["devices", "revoke", "phone"]);
+    let keys = fixture.laptop.load_keys(&fixture.cluster);
+    block_on(async {
+        let (client, owner) = (create_client(&fixture.cluster), keys.owner_key());
+        let set = client.get_device_set(owner).await.unwrap().unwrap();
+        // This is the state after the late restoration of a revocation.
+        let sealed_secrets = set.devices.iter().map(|device| (device.key, device.sealed_secret.clone())).collect();
+        let group = GroupKey { key: owner, ..set.group.clone() };
+        let operation = DeviceOperation::Revoke(Revocation { version: set.version, group, sealed_secrets }.into());
+        client.execute_device_operation(keys.signing_key(), operation).await.unwrap();
+        let member_keys = load_member_keys(&client, &keys).await.unwrap();
+        let rotated = client.get_device_set(owner).await.unwrap().unwrap();
+        assert_eq!(member_keys.signing_key().public_key(), rotated.group.key);
+        assert!(![owner, set.group.key].contains(&rotated.group.key));
+        assert!(keys.open_group(&rotated).unwrap().list_signing_keys().any(|key| key.public_key() == set.group.key));
+    });
+    assert_eq!(fixture.laptop.get_text("Trip/earlier"), "earlier");
+    fixture.assert_revocation_excludes(&fixture.group_key);
 }
 
 #[test]
