@@ -4,7 +4,7 @@ An independent model-run test found this. After `import --roll-back`, `switch --
 
 **Cause.** Both followed each folder to its last successor.
 
-**Fix.** A replaced vault is frozen, so it records the bucket that each folder had with it. `switch` makes those current, and a pinned profile exports them.
+**Fix.** A replaced vault is frozen, so it records the bucket that each folder had with it. `switch` makes those current, and a pinned profile reads and exports them.
 The order matters, because a device that follows a folder's successor records it in the current vault. With the vault first, that overwrites the indexes that a repeat needs. With the folders first, it overwrites those that a switch back needs.
 `Client::switch_with_shares` therefore switches the folders while both vaults are fenced, and commits the vault last.
 

@@ -193,7 +193,9 @@ impl Bucket {
         let mut allowance =
             if origin == Origin::Client { self.get_allowance(time_ms) } else { self.get_round_allowance(time_ms) };
         if let Err(error) = allowance.add_entry(&entry.entry) {
-            let is_final = !self.is_lagging(context) && self.has_current_ledger_state(context);
+            // A client acts on this refusal in a ledger outage too, such as by deleting.
+            let is_final =
+                !self.is_lagging(context) && (origin == Origin::Client || self.has_current_ledger_state(context));
             return Err(if is_final { error.into() } else { Refusal::CatchingUp });
         }
         let is_silent = |index: usize| self.get_peer(context, index).silent_until_us > context.now_us();

@@ -1,7 +1,7 @@
 //! Decides whether a writer may append an entry, and whether a refusal is final.
 //!
 //! The owner's devices and the paid limits come from the ledger, and a primary may lack its latest records. So only the
-//! log, or an active primary's current feed, justifies a final refusal or a dropped entry.
+//! log, or an active primary's current feed, justifies the final refusal of a key, or a dropped entry.
 
 use bucketlog_proof::{Entry, EntryHeader, Horizon};
 

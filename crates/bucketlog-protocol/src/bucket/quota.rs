@@ -10,7 +10,6 @@ use bucketlog_proof::{Deletion, Entry, EntryKind, SignedEntry};
 
 use super::Bucket;
 use super::persistence::Change;
-use crate::api::Refusal;
 use crate::candidate::EntryList;
 use crate::context::Context;
 use crate::timing::PROPOSAL_GRACE_MS;
@@ -88,8 +87,7 @@ impl Bucket {
             if queued.is_promised && !is_final {
                 self.retention.defer_entry();
             }
-            let refusal = if is_final { error.into() } else { Refusal::CatchingUp };
-            queued.tokens.iter().for_each(|token| context.refuse_append(*token, refusal.clone()));
+            queued.tokens.iter().for_each(|token| context.refuse_append(*token, error.into()));
             false
         });
     }

@@ -97,6 +97,7 @@ fn switch_undoes_and_redoes_the_roll_back_of_a_folder() {
     reader.assert_failure(&recover, phrase.as_bytes(), 1, "is a shared folder's");
     user.assert_failure(&["switch", "--bucket-index", "2147483648"], b"", 1, "is a shared folder's");
     reader.get_json_with_stdin(&["init", "--recover", "--bucket-index", "0"], &phrase);
+    assert_eq!(reader.get_text("Trip/plan"), "before the import");
     reader.get_json(&["export", "replaced"]);
     assert_eq!(reader.get_stdout(&["get", "Trip/plan", "-", "--archive", "replaced"], b""), b"before the import");
 

@@ -109,7 +109,7 @@ fn primary_without_the_latest_devices_or_limits_follows_both_peers_in_a_ledger_o
 }
 
 #[test]
-fn limit_is_a_final_refusal_only_with_a_current_feed() {
+fn client_learns_of_an_exceeded_limit_in_a_ledger_outage() {
     let mut script = Script::start_for_migration();
     let (bucket, limits) =
         (script.bucket, Limits { quota_bytes: 0, write_limit_bytes: 1 << 40, paid_until_ms: u64::MAX });
@@ -118,9 +118,6 @@ fn limit_is_a_final_refusal_only_with_a_current_feed() {
     script.ledger.is_available = false;
     script.run_for(5 * SECOND_US);
     let request_index = script.start_write_at(A, false);
-    script.run_for(10 * SECOND_US);
-    assert_eq!(script.get_outcome(request_index), None);
-    script.ledger.is_available = true;
     assert_eq!(script.wait_for_outcome(request_index), Outcome::OverLimit);
 }
 
