@@ -1,0 +1,19 @@
+# A WebDAV `COPY` of a directory answers 201 and omits its symbolic links
+
+Status: open. Rank 2. Found by an independent model-run test.
+
+**Class** false success.
+
+**Trigger** Plain use: `COPY` of a tree that `put` has stored with a link.
+
+**Got** 201, and the copy lacks the link. The server hides links, so the client cannot notice.
+
+**Expected** A complete copy.
+
+**Cause** `do_copy` of `dav-server` copies what `VaultFileSystem::read_dir` lists, instead of one `copy_tree`.
+
+**Same mistake** None found.
+
+**Repeats** 3 of 3. The control passes.
+
+**Test** `tests/known-bugs/2-webdav/webdav-copy-omits-symbolic-links.py`, an expected failure.

@@ -1,0 +1,19 @@
+# A WebDAV `PUT` with `Content-Range: bytes */10` empties the file
+
+Status: open. Rank 2. Found by an independent model-run test.
+
+**Class** false success.
+
+**Trigger** Unsupported input: a `PUT` with that header and no body, which resumable upload protocols use to ask for the stored length.
+
+**Got** 204, and the file has 0 bytes. Its history stays.
+
+**Expected** An error, as for `bytes 0-2/10`.
+
+**Cause** `handle_put` of `dav-server` treats a header without a range as absent, and `run_request` (commands/files/webdav/mod.rs) does not refuse it.
+
+**Same mistake** `webdav-lowercase-overwrite-replaces-destination`.
+
+**Repeats** 3 of 3. The control passes.
+
+**Test** `tests/known-bugs/2-webdav/webdav-put-with-unparsed-range-replaces-file.py`, an expected failure.

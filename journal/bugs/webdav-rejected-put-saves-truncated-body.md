@@ -1,0 +1,19 @@
+# A WebDAV `PUT` that gets 400 replaces the file with a part of its body
+
+Status: open. Rank 4. Found by an independent model-run test.
+
+**Class** false failure, truncated file.
+
+**Trigger** Bad input. A chunked `PUT` announces 5 bytes in `X-Expected-Entity-Length`, sends chunks of 5 and 3 bytes, and never ends its body.
+
+**Got** Status 400, and the file now has the first 5 bytes.
+
+**Expected** "An incomplete body changes nothing."
+
+**Cause** The library leaves its loop at the first excess chunk without passing it on, flushes, and only then reports the length. `Upload::flush` (webdav/contents.rs) sees exactly the announced count, and commits.
+
+**Same mistake** None found. A short body is handled correctly.
+
+**Repeats** 3 of 3. The control passes.
+
+**Test** `tests/known-bugs/4-webdav/webdav-rejected-put-saves-truncated-body.py`, an expected failure.

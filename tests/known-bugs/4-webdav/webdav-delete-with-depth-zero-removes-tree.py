@@ -1,0 +1,49 @@
+"""A DELETE with `Depth: 0` must not remove the files of a directory. CONTROL=1 sends the invalid `Depth: 1`."""
+
+import base64
+import contextlib
+import http.client
+import re
+import sys
+import traceback
+
+from harness.sdk import IS_CONTROL, Child, Cluster
+
+
+def start_webdav(cluster, profile="owner"):
+    """Returns the server's port."""
+    password_file = cluster.directory / "password"
+    password_file.write_text("secret\n")
+    command = ["bucketlog", "--json", "--profile", cluster.directory / profile, "serve", "webdav"]
+    server = Child(cluster, "webdav", *command, "--listen", "127.0.0.1:0", "--password-file", password_file)
+    return int(re.search(r":(\d+)/", server.wait_for_line("http://"))[1])
+
+
+def send_request(port, method, path, body=None, headers=None):
+    """Returns the status, the headers and the body."""
+    authorization = {"Authorization": "Basic " + base64.b64encode(b"bucketlog:secret").decode()}
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port, timeout=90)) as connection:
+        connection.request(method, path, body, authorization | (headers or {}))
+        response = connection.getresponse()
+        return response.status, response.headers, response.read()
+
+
+def run_scenario(cluster, phrase):
+    port = start_webdav(cluster)
+    assert send_request(port, "MKCOL", "/tree/")[0] == 201
+    assert send_request(port, "PUT", "/tree/file", b"contents")[0] == 201
+    status = send_request(port, "DELETE", "/tree/", None, {"Depth": "1" if IS_CONTROL else "0"})[0]
+    if (file_status := send_request(port, "GET", "/tree/file")[0]) != 200:
+        return f"DELETE with Depth 0 got {status}, and GET /tree/file then got {file_status}"
+
+
+if __name__ == "__main__":
+    try:
+        with Cluster() as cluster:
+            phrase = cluster.run_json("init", profile="owner")["recovery_phrase"]
+            failure = run_scenario(cluster, phrase)
+    except Exception:
+        traceback.print_exc()
+        sys.exit(2)
+    print(f"BUG: {failure}" if failure else "correct")
+    sys.exit(1 if failure else 0)
