@@ -1,6 +1,6 @@
 # A WebDAV `DELETE` with `Depth: 0` removes a whole tree
 
-Status: open. Rank 4. Found by an independent model-run test.
+Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Class** unrequested removal.
 
@@ -16,4 +16,6 @@ Status: open. Rank 4. Found by an independent model-run test.
 
 **Repeats** 3 of 3. The control passes.
 
-**Test** `tests/known-bugs/4-webdav/webdav-delete-with-depth-zero-removes-tree.py`, an expected failure.
+**Fix** That request gets 400 if the directory is not empty.
+
+**Test** `encoded_paths_and_unusual_headers_have_their_standard_meaning` in `tests/end_to_end/webdav.rs`.

@@ -1,6 +1,6 @@
 # `Overwrite: f` replaces the destination of a WebDAV `MOVE` or `COPY`
 
-Status: open. Rank 4. Found by an independent model-run test.
+Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Class** unrequested replacement.
 
@@ -16,4 +16,6 @@ Status: open. Rank 4. Found by an independent model-run test.
 
 **Repeats** 3 of 3. The control passes.
 
-**Test** `tests/known-bugs/4-webdav/webdav-lowercase-overwrite-replaces-destination.py`, an expected failure.
+**Fix** The value is accepted in either case, and any other gets 400.
+
+**Test** `encoded_paths_and_unusual_headers_have_their_standard_meaning` in `tests/end_to_end/webdav.rs`.

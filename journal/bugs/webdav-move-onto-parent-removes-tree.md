@@ -1,6 +1,6 @@
 # A WebDAV `MOVE` onto the source's parent removes the whole tree if the two URLs are encoded differently
 
-Status: open. Rank 2. Found by an independent model-run test.
+Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Class** Files removed by a failed request. They stay in the history.
 
@@ -18,4 +18,6 @@ Status: open. Rank 2. Found by an independent model-run test.
 
 Similar public report: dotCMS/core 22536.
 
-**Test** `tests/known-bugs/2-webdav/webdav-move-onto-parent-removes-tree.py`, an expected failure.
+**Fix** `parse_uri` decodes the path as the library does.
+
+**Test** `encoded_paths_and_unusual_headers_have_their_standard_meaning` in `tests/end_to_end/webdav.rs`.

@@ -1,6 +1,6 @@
 # A WebDAV `PROPFIND` without `Depth` omits its target
 
-Status: open. Rank 4. Found by an independent model-run test.
+Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Class** wrong listing.
 
@@ -16,4 +16,6 @@ Status: open. Rank 4. Found by an independent model-run test.
 
 **Repeats** 3 of 3. The control passes.
 
-**Test** `tests/known-bugs/4-webdav/webdav-propfind-without-depth-omits-target.py`, an expected failure.
+**Fix** A missing `Depth` means 1, which keeps the earlier listing and adds its target.
+
+**Test** `encoded_paths_and_unusual_headers_have_their_standard_meaning` in `tests/end_to_end/webdav.rs`.

@@ -1,6 +1,6 @@
 # A WebDAV `PUT` with `Content-Range: bytes */10` empties the file
 
-Status: open. Rank 2. Found by an independent model-run test.
+Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Class** false success.
 
@@ -16,4 +16,6 @@ Status: open. Rank 2. Found by an independent model-run test.
 
 **Repeats** 3 of 3. The control passes.
 
-**Test** `tests/known-bugs/2-webdav/webdav-put-with-unparsed-range-replaces-file.py`, an expected failure.
+**Fix** A `PUT` with any `Content-Range` gets 501.
+
+**Test** `encoded_paths_and_unusual_headers_have_their_standard_meaning` in `tests/end_to_end/webdav.rs`.

@@ -1,6 +1,6 @@
 # WebDAV serves a shared folder as empty or outdated if its path has a space or a non-ASCII character
 
-Status: open. Rank 2. Found by an independent model-run test.
+Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Class** Wrong answer, which makes clients delete files.
 
@@ -18,4 +18,6 @@ Status: open. Rank 2. Found by an independent model-run test.
 
 Similar public reports: stalwartlabs/stalwart 2036, nextcloud/server 5208.
 
-**Test** `tests/known-bugs/2-webdav/webdav-share-with-encoded-name-is-empty.py`, an expected failure.
+**Fix** `parse_uri` decodes the path as the library does. An unopened folder still lists as empty, so each request must refresh the right one.
+
+**Test** `encoded_paths_and_unusual_headers_have_their_standard_meaning` in `tests/end_to_end/webdav.rs`.

@@ -130,6 +130,30 @@ fn requests_see_other_devices_and_a_failed_one_changes_nothing() {
 }
 
 #[test]
+fn encoded_paths_and_unusual_headers_have_their_standard_meaning() {
+    let cluster = TestCluster::start_minimal();
+    let (user, member) = (cluster.create_owner().user, cluster.create_owner().user);
+    for path in ["Family Trip/plan", "d(1)/first", "d(1)/second"] {
+        user.put_text(path, path);
+    }
+    user.share_folder("Family Trip", &member, "Trip", &[]);
+    let server = Server::start(&user, &[]);
+    let requests = [
+        ("GET /Family%20Trip/plan", "", 200),
+        ("PUT /d(1)/first", "Content-Range: bytes */10\r\n", 501),
+        ("MOVE /d(1)/first", "Destination: /d(1)/second\r\nOverwrite: f\r\n", 412),
+        ("COPY /d(1)/first", "Destination: /d(1)/second\r\nOverwrite: no\r\n", 400),
+        ("DELETE /d(1)", "Depth: 0\r\n", 400),
+        ("MOVE /d%281%29/first", "Destination: /d(1)\r\n", 403),
+    ];
+    let statuses = requests.map(|(request, headers, _)| server.send_request(request, headers, b"").status);
+    assert_eq!(statuses, requests.map(|(.., expected_status)| expected_status));
+    assert_eq!([user.get_text("d(1)/first"), user.get_text("d(1)/second")], ["d(1)/first", "d(1)/second"]);
+    assert!(String::from_utf8_lossy(&server.send_request("PROPFIND /d(1)/first", "", b"").body).contains("/first<"));
+    assert_eq!(server.send_request("DELETE /d(1)/first", "Depth: 0\r\n", b"").status, 204);
+}
+
+#[test]
 fn write_is_confirmed_only_while_it_can_be_saved() {
     let cluster = TestCluster::start_minimal();
     let owner = cluster.create_owner();

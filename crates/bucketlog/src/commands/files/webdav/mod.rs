@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context as _, Result, ensure};
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::header::{CONTENT_SECURITY_POLICY, RANGE, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::header::{CONTENT_RANGE, CONTENT_SECURITY_POLICY, RANGE, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS};
 use axum::http::{HeaderValue, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::serve::ListenerExt;
@@ -117,13 +117,17 @@ async fn handle_request(State(server): State<Arc<Server>>, request: Request) -> 
 
 /// Starts from a fresh checkpoint, so the response reflects every write that any device saw saved.
 async fn run_request(server: &Server, mut request: Request) -> Result<Response, FileError> {
-    // The library's multipart bodies have the wrong line ends, and HTTP allows the whole file in their place.
-    if request.headers().get(RANGE).is_some_and(|ranges| ranges.as_bytes().contains(&b',')) {
-        request.headers_mut().remove(RANGE);
+    if let Err(refusal) = normalize_headers(&mut request) {
+        return Ok(refusal.into_response());
     }
     let destination = parse_destination(&request)?;
     let path = parse_uri(request.uri()).unwrap_or_default();
     server.namespace.refresh_path(&path).await?;
+    let has_depth_zero = request.headers().get("depth").is_some_and(|depth| depth == "0");
+    // The library leaves this check to `remove_dir`, which removes a whole tree here.
+    if request.method() == "DELETE" && has_depth_zero && !server.namespace.list_children(&path).is_empty() {
+        return Ok((StatusCode::BAD_REQUEST, "a directory with files needs Depth: infinity\n").into_response());
+    }
     let is_shallow = request.headers().get("depth").is_some_and(|depth| depth == "0" || depth == "1");
     let is_recursive = !is_shallow && (request.method() == "COPY" || request.method() == "PROPFIND");
     let shares = if is_recursive { server.namespace.list_attachments(&path) } else { Vec::new() };
@@ -142,6 +146,30 @@ async fn run_request(server: &Server, mut request: Request) -> Result<Response, 
     file_system.take_error().map_or(Ok(response.map(Body::new)), Err)
 }
 
+/// Corrects or refuses the headers that the library misreads. It takes one that it cannot parse for absent.
+fn normalize_headers(request: &mut Request) -> Result<(), (StatusCode, &'static str)> {
+    let (method, headers) = (request.method().clone(), request.headers_mut());
+    // The library's multipart bodies have the wrong line ends, and HTTP allows the whole file in their place.
+    if headers.get(RANGE).is_some_and(|ranges| ranges.as_bytes().contains(&b',')) {
+        headers.remove(RANGE);
+    }
+    if method == "PUT" && headers.contains_key(CONTENT_RANGE) {
+        return Err((StatusCode::NOT_IMPLEMENTED, "a PUT with Content-Range is not supported\n"));
+    }
+    if let Some(overwrite) = headers.get_mut("overwrite") {
+        *overwrite = match overwrite.as_bytes() {
+            b"T" | b"t" => HeaderValue::from_static("T"),
+            b"F" | b"f" => HeaderValue::from_static("F"),
+            _ => return Err((StatusCode::BAD_REQUEST, "Overwrite must be T or F\n")),
+        };
+    }
+    if method == "PROPFIND" {
+        // The library's default lists the children without their directory.
+        headers.entry("depth").or_insert(HeaderValue::from_static("1"));
+    }
+    Ok(())
+}
+
 /// Fails if a copy or move is between a tree and a part of it. The library would first remove the destination.
 fn parse_destination(request: &Request) -> Result<Option<VaultPath>, FileError> {
     let Some(destination) = request.headers().get("destination") else { return Ok(None) };
@@ -156,8 +184,9 @@ fn parse_destination(request: &Request) -> Result<Option<VaultPath>, FileError> 
     }
 }
 
+/// Decodes and normalizes the path as the library does. `DavPath::from_uri` does neither.
 fn parse_uri(uri: &Uri) -> Option<VaultPath> {
-    parse_path(&DavPath::from_uri(uri).ok()?).ok()
+    parse_path(&DavPath::new(uri.path()).ok()?).ok()
 }
 
 fn select_status(error: &FileError) -> StatusCode {
