@@ -16,4 +16,4 @@ Status: open. Rank 3. Found by an independent model-run test.
 
 **Repeats** 3 of 3. The control passes.
 
-**Test** `tests/known-bugs/3-limits/migration-never-ends-beside-deletions.py`, an expected failure.
+**Test** None. Its reproduction needs 5,000 writes a second and cores of its own, so it cannot run beside the other tests.

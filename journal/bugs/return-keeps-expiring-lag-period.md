@@ -16,4 +16,4 @@ Status: open. Rank 3. Found by an independent model-run test.
 
 **Repeats** 2 of 2. The control, with the same outage and no earlier lag, passes.
 
-**Test** `tests/known-bugs/3-limits/return-keeps-expiring-lag-period.py`, an expected failure.
+**Test** None. Its reproduction has no reliable trigger yet, and did not show the bug in its latest run.

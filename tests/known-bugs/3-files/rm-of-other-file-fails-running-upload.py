@@ -2,6 +2,7 @@
 
 CONTROL=1 omits the `rm`.
 """
+# Race: the bug needs an order of events that depends on the machine's speed.
 
 import base64
 import contextlib

@@ -2,6 +2,7 @@
 
 CONTROL=1 uses a DiskStore in place of the MemoryStore.
 """
+# Race: the bug needs an order of events that depends on the machine's speed.
 
 import subprocess
 

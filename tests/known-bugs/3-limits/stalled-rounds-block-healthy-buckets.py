@@ -2,6 +2,7 @@
 
 Provider 0 has no free space. The probed buckets are on providers 1, 2 and 3. CONTROL=1 leaves provider 0 its space.
 """
+# Race: the bug needs an order of events that depends on the machine's speed.
 
 import re
 import subprocess

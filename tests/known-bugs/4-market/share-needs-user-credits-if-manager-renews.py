@@ -3,6 +3,8 @@
 The company's manager key has renewed the vault. With CONTROL=1 its payer key has.
 """
 
+import sys
+
 from harness.market import COMPANY, IS_CONTROL, USER, main, sign_up_user
 
 MANAGER, MEMBER = ("--key-file", "manager.key"), ("--profile", "member")
@@ -23,4 +25,4 @@ def run_scenario(network):
     return result.returncode == 0, f"share exited {result.returncode}: {result.stderr.decode().strip()}"
 
 
-main(run_scenario)
+sys.exit(main(run_scenario))
