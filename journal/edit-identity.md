@@ -33,6 +33,8 @@ version 4 stay where they are until they are saved. Their state is inferred from
   device's (seed 233). The state is now stored before a cancellation.
 - A new file followed only the ancestors that existed when it was opened, so it failed if its directory was created and shared
   elsewhere meanwhile (`devices::model`). It now follows an ancestor from its creation on. It still enters no accepted folder.
+  That [disclosed a note](bugs/new-note-follows-unrelated-directory-into-share.md), so it now follows no rename of another
+  device's later directory.
 
 ## The model
 

@@ -7,12 +7,12 @@ use futures::stream::{self, Stream, StreamExt};
 use tokio::sync::watch;
 
 use super::FlushedEdit;
-use super::resolution::Resolution;
+use super::resolution::{Resolution, UNKNOWN_VERSION};
 use crate::commit::{Change, CommitOptions};
 use crate::contents::FileWrite;
 use crate::error::{FileError, Result, retry_after_collection};
 use crate::queue::{EditorState, Move, QueuedEdit};
-use crate::{Conflict, EditId, Location, Vault, VaultPath};
+use crate::{Conflict, EditId, Location, Namespace, Vault, VaultPath};
 
 /// The most files whose edits are saved at once.
 const FLUSH_CONCURRENCY: usize = 8;
@@ -85,6 +85,17 @@ impl Vault {
         let Some(queue) = &self.0.queue else { return Ok(()) };
         self.persist_cache().await?;
         queue.store_move(&Move { source, destination }).await
+    }
+
+    /// Returns true if the file of an edit is in one of the trees `roots`, and has left the shared folder that has the edit.
+    pub(crate) async fn has_moved_edit(&self, roots: &[&VaultPath], namespace: &Namespace) -> Result<bool> {
+        if self.0.queue.is_none() || self.0.get_queue()?.load_moves().await?.is_empty() {
+            return Ok(false);
+        }
+        Ok(self.locate_edits(Some(namespace)).await?.edits.iter().any(|located| {
+            let has_left = located.location.as_ref().is_some_and(|location| location.share != located.edit.get_share());
+            has_left && roots.iter().any(|root| located.path.is_within(root))
+        }))
     }
 
     async fn has_assigned_edit(&self, root: &VaultPath) -> Result<bool> {
@@ -184,8 +195,9 @@ impl Vault {
                 state.signers.push(signer);
             }
             let is_stored = edit.state.as_ref().is_some_and(|stored| {
-                (&stored.location.share, &stored.location.path, &stored.signers)
-                    == (&state.location.share, &state.location.path, &state.signers)
+                stored.location.version != UNKNOWN_VERSION
+                    && (&stored.location.share, &stored.location.path, &stored.signers)
+                        == (&state.location.share, &state.location.path, &state.signers)
             });
             match (is_stored, is_here) {
                 (true, true) => return Ok(Some(state)),

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bucketlog_proof::BucketId;
 
 use super::SaveState;
-use super::resolution::Resolution;
+use super::resolution::{Resolution, UNKNOWN_VERSION};
 use crate::error::{FileError, Result};
 use crate::queue::{Move, QueuedEdit};
 use crate::{Content, ContentId, Location, Namespace, Vault, VaultPath, Version};
@@ -176,7 +176,8 @@ impl Vault {
             let Resolution { state, is_exact } = vault.0.resolve_editor(&estimate, moves);
             // Without the history, a file that was renamed long ago seems to be removed.
             let has_moved = |old: &Location| (old.share, &old.path) != (state.location.share, &state.location.path);
-            if is_exact || location.as_ref().is_some_and(has_moved) {
+            let is_unknown = |old: &Location| old.version == UNKNOWN_VERSION && vault.0.get_verified_size() > 0;
+            if is_exact || location.as_ref().is_some_and(|old| has_moved(old) || is_unknown(old)) {
                 location = Some(state.location.clone());
             }
             let has_left = state.location.share != vault.0.get_share();

@@ -12,6 +12,7 @@ use bucketlog_proof::random::generate_u64;
 use bytes::Bytes;
 
 pub use self::prefetch::Prefetcher;
+use self::resolution::UNKNOWN_VERSION;
 use super::error::{FileError, Result, retry_after_collection};
 use super::queue::{EditorState, Queue, QueuedEdit};
 use super::vault::Shared;
@@ -69,6 +70,13 @@ impl Document {
         self.edit.id.index += 1;
         // The stored state expires, and the document may stay open for longer.
         queue.update_state(&mut self.edit).await?;
+        // Without a version, only the time shows which moves follow the creation of the document.
+        if let Some(EditorState { location, .. }) = &mut self.edit.state
+            && location.version == UNKNOWN_VERSION
+            && let Some(version) = queue.find_move_version(location, self.edit.modified).await?
+        {
+            location.version = version;
+        }
         let origin = self.edit.origin.or(Some((self.vault.0.bucket, self.vault.0.get_verified_size())));
         let removed = contents.is_none().then(|| self.get_content_id().or(self.edit.removed)).flatten();
         let edit = QueuedEdit { contents, modified: Timestamp::now(), origin, removed, ..self.edit.clone() };

@@ -10,10 +10,10 @@ use crate::catalog::{AppliedEdit, Catalog};
 use crate::queue::{EditorState, Move, QueuedEdit};
 use crate::replica::Replica;
 use crate::vault::Shared;
-use crate::{Attachment, ContentId, Location, Presence, VaultPath, Version, VersionState, VersionSummary};
+use crate::{Attachment, ContentId, Location, Presence, Share, VaultPath, Version, VersionState, VersionSummary};
 
 /// The [`Location::version`] of a new file in a shared folder whose catalog the editor's process lacks.
-const UNKNOWN_VERSION: u64 = u64::MAX;
+pub(super) const UNKNOWN_VERSION: u64 = u64::MAX;
 /// An attachment may lack this many imports of its folder.
 const MAX_UNRECORDED_IMPORTS: u32 = 16;
 
@@ -222,7 +222,7 @@ impl<'a> Resolver<'a> {
 
     /// Applies the editor's commits and the events of its file, up to the sequence number `end`.
     fn follow_events(&self, state: &mut EditorState, end: u64) {
-        let is_own = |share: &crate::Share| self.shared.initial_keyring.is_owner(&share.access.owner);
+        let is_own = |share: &Share| self.shared.initial_keyring.is_owner(&share.access.owner);
         let own_share = state.location.share;
         while state.location.share == own_share {
             let mut summaries = self.list_summaries(&state.location.path);
@@ -244,7 +244,7 @@ impl<'a> Resolver<'a> {
                 adopt_commit(state, commit, summary.node.map(|node| node.content_id));
             }
             // A new file follows a missing ancestor from its creation on, unless it has moved before.
-            let creation = self.find_ancestor_creation(&state.location).filter(|number| *number <= end);
+            let creation = self.find_ancestor_creation(&state.location, end, is_own);
             let mut location = self.replica.catalog.follow_path_until(&state.location, creation.unwrap_or(end), is_own);
             if let Some(number) = creation.filter(|_| location == state.location) {
                 location.version = number;
@@ -255,17 +255,31 @@ impl<'a> Resolver<'a> {
         }
     }
 
-    /// Returns the first sequence number after that of a new file's `location` that created one of its missing ancestors.
-    fn find_ancestor_creation(&self, location: &Location) -> Option<u64> {
-        let find_creation = |ancestor: VaultPath| {
-            let summaries = self.list_summaries(&ancestor);
-            let (earlier, later) =
-                summaries.split_at(summaries.partition_point(|item| item.number <= location.version));
-            let is_missing = earlier.last().is_none_or(|summary| summary.node.is_none());
-            later.first().filter(|summary| is_missing && summary.node.is_some()).map(|summary| summary.number)
-        };
+    /// Returns the first sequence number after that of a new file's `location`, up to `end`, that created one of its missing
+    /// ancestors. Another device's directory may be unrelated, so it counts only if the user shares it under the same path.
+    fn find_ancestor_creation(&self, location: &Location, end: u64, is_own: impl Fn(&Share) -> bool) -> Option<u64> {
+        let catalog = &self.replica.catalog;
         let ancestors = location.path.list_ancestors().skip(1).filter(|_| location.presence == Presence::New);
-        ancestors.filter_map(find_creation).min()
+        let histories = Vec::from_iter(ancestors.map(|ancestor| (self.list_summaries(&ancestor), ancestor)));
+        let is_shared_in_place = |version: u64| {
+            let summaries = histories.iter().flat_map(|(summaries, _)| summaries);
+            let removals = summaries.filter(|summary| summary.number > version && summary.node.is_none());
+            let end = removals.map(|summary| summary.number).fold(end, u64::min);
+            catalog.follow_path_until(&Location { version, ..location.clone() }, end, &is_own).share != location.share
+        };
+        let find_creation = |(summaries, ancestor): &(Vec<VersionSummary>, VaultPath)| {
+            let is_own_write = |number: u64| {
+                let mut versions = catalog.get_versions(ancestor).iter();
+                versions.any(|version| version.number == number && version.device == self.shared.device)
+            };
+            let is_creation = |index: &usize| {
+                summaries[*index].node.is_some() && (*index == 0 || summaries[index - 1].node.is_none())
+            };
+            let numbers = (0..summaries.len()).filter(is_creation).map(|index| summaries[index].number);
+            let mut numbers = numbers.filter(|number| *number > location.version && *number <= end);
+            numbers.find(|number| is_own_write(*number) || is_shared_in_place(*number))
+        };
+        histories.iter().filter_map(find_creation).min()
     }
 
     fn list_summaries(&self, path: &VaultPath) -> Vec<VersionSummary> {

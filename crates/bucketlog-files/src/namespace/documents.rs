@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use bucketlog_client::ErrorKind;
 use futures::future::{FutureExt, try_join_all};
 
 use super::{Mount, Namespace};
@@ -96,6 +97,20 @@ impl Namespace {
             // The next round attempts the failed edits again.
             flushed.retain(|edit| edit.result.is_ok());
         }
+    }
+
+    /// Saves the edits whose file has entered the trees `roots` from another bucket, which a handle's own flush misses.
+    ///
+    /// It fails only after an outage, because an edit of a folder that has ended must not block a removal.
+    pub(super) async fn flush_moved_edits(&self, roots: &[&VaultPath]) -> Result<()> {
+        if !self.vault().has_moved_edit(roots, self).boxed().await? {
+            return Ok(());
+        }
+        let is_outage =
+            |error: &FileError| matches!(error, FileError::Client(error) if error.kind() == ErrorKind::Unavailable);
+        let flushed = self.flush_queue().boxed().await?.into_iter();
+        let flushed = flushed.filter(|edit| roots.iter().any(|root| edit.path.is_within(root)));
+        flushed.filter_map(|edit| edit.result.err()).find(is_outage).map_or(Ok(()), Err)
     }
 
     /// Saves the queued edits of one shared folder, which [`crate::Vault::flush_queue`] leaves in the queue.

@@ -30,6 +30,7 @@ impl Namespace {
     pub async fn delete_tree(&self, path: &VaultPath) -> Result<(usize, GarbageReport)> {
         let (vault, mut total) = (self.vault(), None);
         let _token = vault.0.deletion_token.clone();
+        self.flush_moved_edits(&[path]).await?;
         for _ in 0..MAX_ATTEMPTS {
             let log_size = vault.refresh().await?;
             if let Some(attachment) = self.find_parent_attachment(path) {
@@ -89,6 +90,7 @@ impl Namespace {
         let (vault, mut total) = (self.vault(), None);
         let to_result =
             |total: Option<usize>| total.map(Some).ok_or_else(|| FileError::NotFound { path: path.clone() });
+        self.flush_moved_edits(&[path]).await?;
         for _ in 0..MAX_ATTEMPTS {
             let removal = vault.prepare_removal(path, false).await?;
             if let Some(attachment) = self.find_parent_attachment(path) {

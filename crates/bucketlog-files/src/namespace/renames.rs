@@ -69,6 +69,8 @@ impl Namespace {
     ) -> Result<Option<MoveReport>> {
         let options = MoveOptions { is_rename, moves_shares: is_rename && self.check_own_vault().is_ok(), conditions };
         check_disjoint(source, destination, options)?;
+        let removed_roots = [is_rename.then_some(source), options.replaces_destination().then_some(destination)];
+        self.flush_moved_edits(&Vec::from_iter(removed_roots.into_iter().flatten())).await?;
         let list_attachments =
             || [source, destination].map(|path| (self.find_attachment(path), self.list_attachments(path)));
         for _ in 0..MAX_ATTEMPTS {

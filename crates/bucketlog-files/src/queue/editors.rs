@@ -85,12 +85,24 @@ impl Queue {
 
     /// Returns the intact moves. Those of one bucket are in the order of its log, and a repeated one follows its repeat.
     pub async fn load_moves(&self) -> Result<Vec<Move>> {
+        Ok(self.load_timed_moves().await?.into_iter().map(|(_, item)| item).collect())
+    }
+
+    /// Returns the source version of the first move, stored after `start_time`, whose tree has the path of `location`.
+    pub async fn find_move_version(&self, location: &Location, start_time: Timestamp) -> Result<Option<u64>> {
+        let moves = self.load_timed_moves().await?.into_iter().filter(|(time, _)| *time > start_time);
+        let mut sources = moves.map(|(_, item)| item.source);
+        let source = sources.find(|source| source.share == location.share && location.path.is_within(&source.path));
+        Ok(source.map(|source| source.version))
+    }
+
+    async fn load_timed_moves(&self) -> Result<Vec<(Timestamp, Move)>> {
         let mut moves = Vec::new();
         for (_, value) in self.store.read_values(&self.get_move_prefix()).await? {
             moves.extend(self.decrypt_value::<Move>(value.map(Some))?);
         }
         moves.sort_by_key(|(time, item)| (item.source.version, std::cmp::Reverse(*time)));
-        Ok(moves.into_iter().map(|(_, item)| item).collect())
+        Ok(moves)
     }
 
     /// Runs once per process.

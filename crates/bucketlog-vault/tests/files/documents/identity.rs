@@ -306,3 +306,56 @@ async fn edits_that_release_0_4_has_queued_reach_their_own_files_once() {
         ["draft=first", "journey/plan=queued", "private/salaries=queued", "sent/note=later", "team/new=queued"]
     );
 }
+
+#[tokio::test]
+async fn document_created_before_its_shared_folder_is_open_follows_a_move_out_of_it() {
+    let (owner, [laptop, _], member) = create_devices().await;
+    laptop.write_text("trip/drafts/plan", "plan").await;
+    laptop.share_with("trip", &member, "trip").await;
+    refresh_all(&laptop).await;
+    let laptop = owner.open_device_with(&owner.bucket.phrase, laptop.device.home).await;
+    laptop.vault().refresh().await.unwrap();
+    let [mut saved, mut unsaved] =
+        ["trip/note", "trip/drafts/note"].map(|path| laptop.create_document(&parse_path(path)));
+    save_text(&laptop, &mut saved, "public").await;
+    laptop.rename_path("trip/note", "note").await;
+    laptop.rename_path("trip/drafts", "drafts").await;
+    save_text(&laptop, &mut saved, "secret").await;
+    save_text(&laptop, &mut unsaved, "secret").await;
+    assert_eq!(member.read_files().await, [""; 0]);
+    assert_eq!(laptop.read_files().await, ["drafts/note=secret", "drafts/plan=plan", "note=secret"]);
+}
+
+#[tokio::test]
+async fn new_file_follows_no_rename_of_a_directory_that_another_device_has_created_later() {
+    let (_, [laptop, phone], member) = create_devices().await;
+    laptop.write_text("other", "other").await;
+    open_document(&laptop, "untitled/diary").await.queue_contents("secret").await.unwrap();
+    phone.write_text("untitled/list", "list").await;
+    phone.rename_path("untitled", "party").await;
+    phone.share_with("party", &member, "party").await;
+    flush_all(&laptop).await;
+    assert_eq!(member.read_files().await, ["party/list=list"]);
+    assert_eq!(laptop.read_files().await, ["other=other", "party/list=list", "untitled/diary=secret"]);
+}
+
+#[tokio::test]
+async fn removal_and_rename_cover_the_edit_of_a_document_that_has_left_a_shared_folder() {
+    for operation in ["remove", "delete", "rename"] {
+        let (owner, [laptop, _], member) = create_devices().await;
+        laptop.write_text("trip/note", "first").await;
+        laptop.share_with("trip", &member, "trip").await;
+        let (mut document, path) = (open_document(&laptop, "trip/note").await, parse_path("note"));
+        laptop.rename_path("trip/note", "note").await;
+        document.queue_contents("second").await.unwrap();
+        let laptop = owner.open_device_with(&owner.bucket.phrase, laptop.device.home).await;
+        match operation {
+            "remove" => _ = laptop.remove_tree(&path).await.unwrap(),
+            "delete" => _ = laptop.delete_tree(&path).await.unwrap(),
+            _ => _ = laptop.rename_path("note", "final").await,
+        }
+        flush_all(&laptop).await;
+        let expected = Vec::from_iter((operation == "rename").then_some("final=second"));
+        assert_eq!(laptop.read_files().await, expected, "{operation}");
+    }
+}
