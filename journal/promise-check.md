@@ -558,3 +558,12 @@ The first runs with shared folders used a build from before their last commits. 
 - The one equivocation led to no verdict, so it may have had no effect. No clock was wrong.
 - Revoked devices used the unchanged program, and no primary helped them. The browser, the bindings and company payers were not tried.
 - The group commit, the delayed checkpoints and the new TLS and signature code ran only as a part of every write, on one kind of processor.
+
+## After the release of 0.4
+
+Independent model-run tests checked two records of clients' requests against the promises. Neither had a lost, doubled or forked write, or a stale read.
+
+| Commit | Runs | Calls | Faults | Result |
+|---|---|---|---|---|
+| `58456af7` | 13 | 290,163, and 3,421 commands | 357 | [One batch order](bugs/forwarded-batch-is-reordered.md) was wrong. A check of two accounts' balances fired twice by about 0.00002 credits, probably for refunds of repairs; that is not confirmed. |
+| `d742b9d1` | 2 | 17,248 | 97 | No violation |

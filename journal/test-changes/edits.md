@@ -5,3 +5,5 @@ have that accepted folder, and expected the other user to receive them. That is 
 [edit-identity.md](../edit-identity.md) removes. The device now refreshes its vault before it creates such a note. The seeds and
 the assertions are unchanged. `new_file_enters_its_later_directory_if_the_user_shares_that_but_no_accepted_folder` covers the
 device that does not know the folder.
+
+An independent model-run check read this change. It is justified, because the dropped case expected the disclosure. It is slightly less strict: no test has a device without a catalog that creates a note in an accepted folder.

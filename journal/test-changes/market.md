@@ -27,3 +27,5 @@ A model that wrote none of these changes compared each with its predecessor by r
 | `daemon_renews_the_most_urgent_buckets_that_its_budget_pays_for` | Replaced by `daemon_spends_a_short_budget_on_the_buckets_that_end_first`, which checks each bucket's end to the day, and the 503. | It expected one whole term for one bucket and nothing for the other. That order was the bug `expensive-renewal-blocks-all-others`. |
 | Three tests in `replacement/`, and the script `empty-target-blocks-restore` | They stop an import with `--max-cost 10` instead of 0. The assertions are unchanged. | They need the empty bucket of a failed import. The limit now covers the creation too, so 0 creates none. |
 | `lapsed_plan_of_the_owner_falls_back_to_the_payers_with_its_whole_grace_period` | It expects 30 paid days instead of 26. | The payer no longer pays a day of notice for the owner's plan. |
+
+An independent model-run check read these changes, except the replacements for `second-payer-restarts-grace-period`, and found them as strict or stricter.

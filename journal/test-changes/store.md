@@ -35,3 +35,5 @@ restored `data_directory` and expected no loss; `old_data_directory_is_current_i
 - `compaction::superseded_metadata_is_reclaimed` compares all metadata. It now leaves out the one key `store/pending-checks`, which every store writes.
 - `lost_disks::restored_journal_has_every_log_after_a_power_loss_at_any_step` allowed the repeated restore to be refused. It now requires that it succeeds.
 - `provider_repairs_a_damaged_registration_without_consent` destroys every copy of one record, and failed once on an overloaded machine. It now also removes the footers, which a slow start can have written. That cause is inferred. The assertion is unchanged.
+
+An independent model-run check read the first three changes under "Durable checks". They are as strict or stricter, but the third no longer opens a restore that was never interrupted.
