@@ -8,7 +8,7 @@ use bucketlog_api::{
 };
 
 use crate::error::Result;
-use crate::runtime::{RUNTIME, export_calls, run_call, run_ordered_call};
+use crate::runtime::{RUNTIME, export_calls, run_ordered_call};
 use crate::streams::{ByteReader, FileWriter, OpenFile};
 
 /// A vault on this device. Until `end_session`, a background task saves its edits and receives those of other devices.

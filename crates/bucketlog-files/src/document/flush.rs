@@ -18,7 +18,7 @@ use crate::{Conflict, EditId, Location, Namespace, Vault, VaultPath};
 const FLUSH_CONCURRENCY: usize = 8;
 
 impl Vault {
-    /// Yields whenever a [`Self::flush_queue`] of this handle may have changed the [`SaveState`] of an edit.
+    /// Yields whenever a [`Self::flush_queue`] of this handle may have changed the `SaveState` of an edit.
     pub fn watch_save_states(&self) -> impl Stream<Item = ()> + Send + use<> {
         into_change_stream(self.0.flushed_edits.subscribe())
     }
