@@ -33,3 +33,5 @@ A model that wrote none of these changes compared each with its predecessor by r
 | The five former checks | As strict or stricter. `check_full_quota` asserts the error's kind in place of its message. The comparison of the history still detects a lost or repeated offline edit. |
 | Live edits, and the import | As strict. The sign-in after an import has moved to `open_document_continues_after_an_import`. |
 | The offline start | Stricter for queued edits. The former test also read an already saved note after an offline start, which neither named replacement does. |
+
+An independent model-run check read the changes of `check_sharing` and `check_import`. Both keep their assertions, but the second no longer imports without `--request`.
