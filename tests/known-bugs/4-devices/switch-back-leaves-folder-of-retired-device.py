@@ -25,4 +25,4 @@ def run_scenario(root):
 
 
 if __name__ == "__main__":
-    main(run_scenario)
+    raise SystemExit(main(run_scenario))
