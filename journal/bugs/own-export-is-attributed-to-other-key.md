@@ -6,6 +6,6 @@ Status: fixed. Rank 4.
 
 **Cause.** A device signs an archive with the owner's issuer key, and the summary compared the exporter only with the owner's key.
 
-**Fix.** The original reproduction passes on the current code. It already passed before the other fixes to archives, so no change was made for it, and the commit that ended it was not identified.
+**Fix.** Since `58456af7`, the summary calls such a key "a device of the owner, or another user", so it no longer makes a false claim. The original reproduction passes.
 
 **Test.** None was added for this report.
