@@ -9,7 +9,7 @@ use futures::StreamExt;
 use tokio::sync::OwnedMutexGuard;
 
 use super::catalog::{AppliedEdit, Catalog, ChunkLocation};
-use super::error::{FileError, Result, retry_after_collection};
+use super::error::{FileError, MAX_ATTEMPTS, Result, retry_after_collection};
 use super::record::{CommitId, OWN_RECORD, Operation, hash_chunk};
 use super::vault::Shared;
 use super::window::run_transfers;
@@ -126,7 +126,7 @@ impl Vault {
             if is_atomic && batch.len() < change_count {
                 batch.clear();
             }
-            self.commit_batch(std::mem::take(&mut index), batch, id, &mut commit).await?;
+            self.commit_batch(std::mem::take(&mut index), batch, id, None, &mut commit).await?;
             id = id.map(|id| EditId { index: id.index + 1, ..id });
         }
         Ok(commit)
@@ -142,17 +142,54 @@ impl Vault {
             changes.into_iter().map(|change| change.into_operation(catalog, &uploaded, None)).collect()
         };
         if let Some(batch) = batch {
-            self.commit_batch(extra, batch.into_iter().enumerate().collect(), Some(id), &mut commit).await?;
+            self.commit_batch(extra, batch.into_iter().enumerate().collect(), Some(id), None, &mut commit).await?;
         }
         Ok(commit)
     }
 
-    /// Sets the outcomes of `batch`, whose items have an index into them.
+    /// Like [`Self::commit_whole`], if the catalog `is_expected` at the record. Otherwise it returns `None`, and has
+    /// changed nothing.
+    ///
+    /// A record has no effect if another entry precedes it. The last attempt lacks that condition, so that uploads cannot
+    /// block it, and its outcomes show a concurrent change.
+    pub(super) async fn commit_whole_if(
+        &self,
+        extra: Vec<Operation>,
+        changes: Vec<Change>,
+        id: EditId,
+        is_expected: impl Fn(&Catalog) -> bool,
+    ) -> Result<Option<Commit>> {
+        let uploaded = locate_uploaded_chunks(&extra);
+        self.check_reused_packs(&uploaded, &changes).await;
+        let mut commit = Commit { outcomes: vec![Outcome::ContentMissing; changes.len()], ..Commit::default() };
+        for attempt in 1..=MAX_ATTEMPTS {
+            self.confirm_key().await?;
+            let (batch, log_size) = {
+                let state = self.0.state.read();
+                if !is_expected(&state.catalog) {
+                    return Ok(None);
+                }
+                let to_operation = |change: &Change| change.clone().into_operation(&state.catalog, &uploaded, None);
+                (changes.iter().map(to_operation).collect::<Option<Vec<_>>>(), state.log_size)
+            };
+            let Some(batch) = batch else { break };
+            let (batch, log_size) =
+                (batch.into_iter().enumerate().collect(), (attempt < MAX_ATTEMPTS).then_some(log_size));
+            self.commit_batch(extra.clone(), batch, Some(id), log_size, &mut commit).await?;
+            if commit.outcomes.iter().any(|outcome| !matches!(outcome, Outcome::ContentMissing)) {
+                break;
+            }
+        }
+        Ok(Some(commit))
+    }
+
+    /// Sets the outcomes of `batch`, whose items have an index into them. See [`Self::append_record_at`] for `log_size`.
     async fn commit_batch(
         &self,
         index: Vec<Operation>,
         batch: Vec<(usize, Operation)>,
         id: Option<EditId>,
+        log_size: Option<u64>,
         commit: &mut Commit,
     ) -> Result<()> {
         let get_rejection = |operation: &Operation| match operation {
@@ -166,7 +203,8 @@ impl Vault {
         if operations.is_empty() {
             return Ok(());
         }
-        match self.append_record(operations).await {
+        let result = self.append_record_at(operations, log_size).await;
+        match result.and_then(|(version, outcome)| Ok((version, outcome.ok_or(FileError::ConcurrentCollection)?))) {
             Ok((_, outcome)) if outcome.is_rejected => {
                 rejections.iter().for_each(|(index, _)| commit.outcomes[*index] = Outcome::ContentMissing);
             }
@@ -178,7 +216,7 @@ impl Vault {
                 commit.conflicts.extend(outcome.conflicts);
                 commit.has_superseded_edit |= outcome.has_superseded_edit;
             }
-            // The record's parts were collected, so the outcomes stay `ContentMissing`.
+            // The record's parts were collected or it followed `log_size`, so the outcomes stay `ContentMissing`.
             Err(FileError::ConcurrentCollection) if id.is_some_and(|id| self.0.find_applied_edit(id).is_none()) => {}
             Err(error) if error.is_refusal() => {
                 let error = Arc::new(error);

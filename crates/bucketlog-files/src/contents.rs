@@ -21,7 +21,7 @@ use super::{Conflict, Content, ContentId, EditId, Item, Node, Timestamp, Vault, 
 
 /// The largest file that is stored in its record. Every device downloads such a file with the metadata.
 const MAX_INLINE_BYTES: usize = 64 << 10;
-const NEW_FILE_MODE: u32 = 0o644;
+pub(super) const NEW_FILE_MODE: u32 = 0o644;
 
 /// A version as the base of a write. Its number alone may name other contents after an import.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

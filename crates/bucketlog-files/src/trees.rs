@@ -6,6 +6,7 @@ use bucketlog_proof::Digest;
 
 use super::catalog::{Attachment, AttachmentChange, Catalog, ChunkLocation};
 use super::commit::{Change, Outcome};
+use super::contents::NEW_FILE_MODE;
 use super::error::{FileError, Result, retry_after_collection};
 use super::packs::group_chunks;
 use super::record::Operation;
@@ -113,7 +114,7 @@ impl Vault {
             let path_count = self.0.state.read().catalog.list_tree(destination, None).map_or(0, |items| items.len());
             return Ok(Some(MoveReport { version: applied.sequence, path_count, ..MoveReport::default() }));
         }
-        let (items, replaced, closed_chunks, share_moves) = {
+        let (items, replaced, closed_chunks, share_moves, shares) = {
             let state = self.0.state.read();
             let (catalog, options) =
                 (&state.catalog, MoveOptions { moves_shares: options.moves_shares && state.has_history, ..options });
@@ -127,7 +128,14 @@ impl Vault {
             check_destination(catalog, destination, options.replaces_destination())?;
             let replaced = catalog.list_tree(destination, None).unwrap_or_default();
             let closed_chunks = list_closed_chunks(catalog, &items)?;
-            (items, replaced, closed_chunks, self.list_share_moves(catalog, source, destination, options)?)
+            let share_moves = self.list_share_moves(catalog, source, destination, options)?;
+            (
+                items,
+                replaced,
+                closed_chunks,
+                share_moves,
+                Vec::from_iter(catalog.attachments.list_within(source).cloned()),
+            )
         };
         let mut operations = Vec::new();
         if !closed_chunks.is_empty() {
@@ -144,9 +152,24 @@ impl Vault {
             let path = item.path.rebase(source, destination)?;
             let rename = || Operation::Rename { source: item.path.clone(), destination: path.clone() };
             operations.extend(options.is_rename.then(rename));
-            changes.push(Change::Write { path, base: None, node: Node::clone(&item.node) });
+            let replaced_root = replaced.first().filter(|_| item.path == *source);
+            let mode = replaced_root.map_or(item.node.mode, |root| select_replacement_mode(&item.node, &root.node));
+            changes.push(Change::Write { path, base: None, node: Node { mode, ..Node::clone(&item.node) } });
         }
-        let commit = self.commit_whole(operations, changes, id).await?;
+        let is_unchanged = |catalog: &Catalog| {
+            let has_source = || {
+                catalog.list_tree(source, None).is_ok_and(|current| current == items)
+                    && catalog.attachments.list_within(source).eq(&shares)
+            };
+            catalog.list_tree(destination, None).unwrap_or_default() == replaced
+                && check_destination(catalog, destination, true).is_ok()
+                && (!options.is_rename || has_source())
+        };
+        let commit = match options.conditions {
+            Some(_) => self.commit_whole_if(operations, changes, id, is_unchanged).await?,
+            None => Some(self.commit_whole(operations, changes, id).await?),
+        };
+        let Some(commit) = commit else { return Ok(None) };
         let first_write = commit.outcomes[removed.len() + replaced.len()].clone();
         let version = first_write.into_result()?.expect("a write is never outdated");
         // The ancestors of a shared folder are removed after its move, and the paths in a new one are that folder's.
@@ -198,6 +221,18 @@ impl Vault {
 impl MoveOptions {
     pub fn replaces_destination(&self) -> bool {
         self.conditions.is_some_and(|conditions| conditions.destination_version.is_some())
+    }
+}
+
+/// Returns the mode of `source` once it has replaced `replaced`.
+///
+/// A temporary file with the default mode takes that of the file that it saves. Any other file keeps only the permissions
+/// of group and others that both have.
+pub(super) fn select_replacement_mode(source: &Node, replaced: &Node) -> u32 {
+    match (&source.content, &replaced.content) {
+        (Content::File { .. }, Content::File { .. }) if source.mode == NEW_FILE_MODE => replaced.mode,
+        (Content::File { .. }, Content::File { .. }) => source.mode & (replaced.mode | !0o077),
+        _ => source.mode,
     }
 }
 

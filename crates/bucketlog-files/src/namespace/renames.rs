@@ -1,11 +1,13 @@
 //! Renames and copies. Inside one bucket each is one record. Between two, the destination's record comes first.
 
+use std::sync::Arc;
+
 use super::copy::{Tree, has_equal_nodes};
 use super::creation::MAX_ATTEMPTS;
 use super::{Mount, Namespace};
 use crate::commit::{Change, Outcome};
 use crate::error::{FileError, Result, retry_after_collection};
-use crate::trees::{MoveOptions, check_destination, check_disjoint};
+use crate::trees::{MoveOptions, check_destination, check_disjoint, select_replacement_mode};
 use crate::{MoveConditions, MoveReport, VaultPath};
 
 impl Namespace {
@@ -16,7 +18,10 @@ impl Namespace {
     }
 
     /// Like [`Self::rename_tree`], and replaces the destination in the record that writes it. It returns `None`, and changes
-    /// nothing, unless `conditions` hold. A change by another device just before that record is in the report.
+    /// nothing, unless `conditions` hold, or if another device changes one of the trees before that record. A file that
+    /// replaces a file gets no wider mode than that had.
+    ///
+    /// Between two buckets, and in a log that other entries keep extending, the report has such a change instead.
     pub async fn rename_tree_if(
         &self,
         source: &VaultPath,
@@ -169,7 +174,13 @@ impl Namespace {
                     error => error,
                 },
             )?;
-            let report = copy_into_mount(&mount, &root, &current, from, tree).await?;
+            let mut tree = tree.clone();
+            if let Some((item, replaced)) = tree.get_mut(&VaultPath::default()).zip(current.get(&VaultPath::default()))
+            {
+                let mode = select_replacement_mode(&item.node, &replaced.node);
+                Arc::make_mut(&mut item.node).mode = mode;
+            }
+            let report = copy_into_mount(&mount, &root, &current, from, &tree).await?;
             if options.is_rename {
                 mount.vault.record_move(source_location.clone(), mount.get_location(&root)).await?;
             }

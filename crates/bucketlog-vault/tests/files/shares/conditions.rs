@@ -1,6 +1,7 @@
 //! Renames, copies and removals that depend on the versions that their caller has seen.
 
-use bucketlog_vault::files::{FileError, MoveConditions};
+use bucketlog_vault::files::internal::Change;
+use bucketlog_vault::files::{FileError, Item, Mount, MoveConditions};
 
 use super::{create_users, interleave, restore_versions};
 use crate::support::parse_path;
@@ -77,5 +78,74 @@ async fn conditional_removal_keeps_a_newer_version() {
         assert_eq!((result.unwrap(), owner.read_text(name, None).await.unwrap().as_str()), (None, "3"));
         assert_eq!(owner.remove_tree_if(&path, third.unwrap()).await.unwrap(), Some(1));
         assert_eq!(owner.remove_tree_if(&path, third.unwrap()).await.unwrap(), None);
+    }
+}
+
+#[tokio::test]
+async fn conditional_move_has_no_effect_after_another_devices_change() {
+    let changed_names = ["source/file", "source/new", "destination/file", "unrelated"];
+    for (root, changed_name, is_rename) in itertools::iproduct!(["private", "trip"], changed_names, [true, false]) {
+        let (user, owner, member) = create_users().await;
+        owner.create_directory(&parse_path("trip")).await.unwrap();
+        owner.share_with("trip", &member, "trip").await;
+        let source_version = owner.write_text(&format!("{root}/source/file"), "source").await;
+        let destination_version = Some(owner.write_text(&format!("{root}/destination/file"), "replaced").await);
+        let [source, destination] = ["source", "destination"].map(|name| parse_path(&format!("{root}/{name}")));
+        let (phone, conditions) = (user.open_device().await, MoveConditions { source_version, destination_version });
+        let move_tree = async {
+            match is_rename {
+                true => owner.rename_tree_if(&source, &destination, conditions).await,
+                false => owner.copy_tree_if(&source, &destination, conditions).await,
+            }
+        };
+        let change_file = async {
+            phone.write_text(&format!("{root}/{changed_name}"), "phone").await;
+            phone.read_files().await
+        };
+        let (result, files) = interleave(&owner, 0, move_tree, change_file).await;
+        if changed_name == "unrelated" || !is_rename && changed_name.starts_with("source") {
+            assert!(result.unwrap().is_some_and(|report| report.kept.is_empty() && report.conflicts.is_empty()));
+            assert_eq!(phone.read_text(&format!("{destination}/file"), None).await.unwrap(), "source");
+        } else {
+            assert_eq!((result.unwrap(), phone.read_files().await), (None, files.unwrap()), "{root}/{changed_name}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn conditional_rename_copies_the_chunks_that_a_deletion_has_closed() {
+    let (_, owner, _) = create_users().await;
+    owner.write_text("source", "text").await;
+    owner.write_text("deleted", "deleted").await;
+    owner.delete_tree(&parse_path("deleted")).await.unwrap();
+    let [source, destination] = ["source", "destination"].map(parse_path);
+    let conditions =
+        MoveConditions { source_version: owner.get_item(&source).unwrap().version, destination_version: None };
+    assert!(owner.rename_tree_if(&source, &destination, conditions).await.unwrap().is_some());
+    assert_eq!(owner.read_files().await, ["destination=text"]);
+}
+
+#[tokio::test]
+async fn replacing_a_file_widens_the_mode_of_neither_file() {
+    let modes = [(0o644, 0o600, 0o600), (0o644, 0o755, 0o755), (0o600, 0o644, 0o600), (0o755, 0o640, 0o740)];
+    for (destination, (source_mode, replaced_mode, expected_mode)) in itertools::iproduct!(["b", "trip/b"], modes) {
+        let (_, owner, member) = create_users().await;
+        owner.create_directory(&parse_path("trip")).await.unwrap();
+        owner.share_with("trip", &member, "trip").await;
+        let create_file = async |name: &str, mode: u32| {
+            owner.write_text(name, name).await;
+            let path = &parse_path(name);
+            let set_mode = |mount: Mount| async move {
+                let Item { path, version: base, node } = mount.vault.get_item(&mount.to_inner_path(path)).unwrap();
+                let change = Change::SetAttributes { path, base, mode, modified: node.modified };
+                mount.vault.commit_changes(Vec::new(), vec![change], Default::default()).await
+            };
+            owner.route(path, None, set_mode).await.unwrap();
+            owner.get_item(path).unwrap()
+        };
+        let (source, replaced) = (create_file("a", source_mode).await, create_file(destination, replaced_mode).await);
+        let conditions = MoveConditions { source_version: source.version, destination_version: Some(replaced.version) };
+        owner.rename_tree_if(&source.path, &replaced.path, conditions).await.unwrap().unwrap();
+        assert_eq!(owner.get_item(&replaced.path).unwrap().node.mode, expected_mode, "{destination}");
     }
 }
