@@ -15,7 +15,7 @@ In a trial as a new user, restic, rclone and file managers could use the vault o
 ## One file system for each request
 
 The library's interface is that of a local disk, and it looks a path up three or four times in a request. A fresh checkpoint for each lookup would cost as many round trips, and a
-shared cache would serve outdated answers. So each request refreshes once, and gets its own file system object. That object also solves these mismatches, which we found by reading the library:
+shared cache would serve outdated answers. So each request refreshes once, and gets its own file system object. That object also solved these mismatches, which we found by reading the library. The modifying requests have since [left the library](webdav-commits.md).
 
 | The library | Would have caused | So |
 |---|---|---|

@@ -1,7 +1,6 @@
 # A WebDAV `MOVE` onto the source's parent removes the whole tree if `Destination` has a literal backslash
 
-Status: open. Rank 2. Found by an independent model-run test.
-
+Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Symptom.** `MOVE /Photos/import` with `Destination: http://HOST/Photos\` answers 404, and has removed `Photos` with all its files. `http://HOST/x\..\Photos` does the same. The client must send a malformed URL.
 
@@ -9,6 +8,6 @@ Status: open. Rank 2. Found by an independent model-run test.
 
 **Repeats** 3 of 3, and the control passes. 0.4 has it too.
 
-**Workaround.** Restore the files from the history. Clients should use slashes, and send a name's backslash as `%5C`.
+**Fix** Only the server parses `Destination` now, and it answers 400 to a literal backslash or `#`. See [the design](../webdav-commits.md).
 
-**Test** `tests/known-bugs/2-webdav/webdav-backslash-in-destination-removes-tree.py`, an expected failure.
+**Test** `refused_request_changes_no_file` in `tests/end_to_end/webdav.rs`.

@@ -1,6 +1,6 @@
 # A WebDAV `DELETE` with `If-Match` removes a newer, confirmed version
 
-Status: open. Rank 2. Found by an independent model-run test.
+Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Class** lost update; the history keeps the version.
 
@@ -16,4 +16,6 @@ Status: open. Rank 2. Found by an independent model-run test.
 
 **Repeats** 3 of 3 runs, in 36 to 41 of 100 attempts. The control passes.
 
-**Test** `tests/known-bugs/2-webdav/webdav-conditional-delete-removes-newer-version.py`, an expected failure.
+**Fix** `DELETE`, `MOVE` and `COPY` commit on the condition that the versions that they have checked are current, and otherwise repeat their checks. The server orders its own requests for overlapping trees. See [the design](../webdav-commits.md).
+
+**Test** `only_one_of_the_requests_with_the_same_precondition_succeeds` in `tests/end_to_end/webdav.rs`.

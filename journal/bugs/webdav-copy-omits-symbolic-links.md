@@ -1,6 +1,6 @@
 # A WebDAV `COPY` of a directory answers 201 and omits its symbolic links
 
-Status: open. Rank 2. Found by an independent model-run test.
+Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Class** false success.
 
@@ -16,4 +16,6 @@ Status: open. Rank 2. Found by an independent model-run test.
 
 **Repeats** 3 of 3. The control passes.
 
-**Test** `tests/known-bugs/2-webdav/webdav-copy-omits-symbolic-links.py`, an expected failure.
+**Fix** A `COPY` is one call of `Namespace::copy_tree_if`. See [the design](../webdav-commits.md).
+
+**Test** `copy_and_move_replace_their_destination_in_one_record` in `tests/end_to_end/webdav.rs`.

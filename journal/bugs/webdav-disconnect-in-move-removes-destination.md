@@ -1,6 +1,6 @@
 # A client that disconnects during a WebDAV `MOVE` leaves the destination removed
 
-Status: open. Rank 2. Found by an independent model-run test.
+Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Class** partial operation.
 
@@ -16,4 +16,6 @@ Status: open. Rank 2. Found by an independent model-run test.
 
 **Repeats** 3 of 3. The control passes.
 
-**Test** `tests/known-bugs/2-webdav/webdav-disconnect-in-move-removes-destination.py`, an expected failure.
+**Fix** One record removes the destination and writes its replacement, and a disconnect no longer cancels the request. See [the design](../webdav-commits.md).
+
+**Test** `copy_and_move_replace_their_destination_in_one_record` in `tests/end_to_end/webdav.rs`.

@@ -1,6 +1,6 @@
 # An import releases every WebDAV lock, although the server keeps running
 
-Status: open. Rank 4. Found by an independent model-run test.
+Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Class** broken promise.
 
@@ -16,4 +16,6 @@ Status: open. Rank 4. Found by an independent model-run test.
 
 **Repeats** 3 of 3. The control passes.
 
-**Test** `tests/known-bugs/4-webdav/webdav-import-drops-locks.py`, an expected failure.
+**Fix** `WebDavOptions` holds the lock table, as it holds the listener. See [the design](../webdav-commits.md).
+
+**Test** `server_follows_an_import_and_ends_writes_with_a_revocation` in `tests/end_to_end/webdav.rs`.

@@ -1,6 +1,6 @@
 # A WebDAV lock never expires, so one crashed client blocks the file until the server restarts
 
-Status: open. Rank 3. Found by an independent model-run test.
+Status: fixed. Rank 3. Found by an independent model-run test.
 
 **Class** Stall.
 
@@ -18,4 +18,6 @@ Status: open. Rank 3. Found by an independent model-run test.
 
 Similar public reports: owncloud/ocis 7561, photoprism/photoprism 5736.
 
-**Test** `tests/known-bugs/3-webdav/webdav-lock-never-expires.py`, an expected failure.
+**Fix** `LockTable` replaces `MemLs` and ends each lock at its deadline. A lock without a requested timeout gets 10 minutes. See [the design](../webdav-commits.md).
+
+**Test** `lock_binds_running_uploads_and_ends_with_its_token` in `tests/end_to_end/webdav.rs`.

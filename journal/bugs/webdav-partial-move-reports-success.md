@@ -1,6 +1,6 @@
 # A WebDAV `MOVE` answers 201 although a part of the tree stays behind
 
-Status: open. Rank 2. Found by an independent model-run test.
+Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Class** false success.
 
@@ -16,4 +16,6 @@ Status: open. Rank 2. Found by an independent model-run test.
 
 **Repeats** 3 of 3 runs, each of 40 attempts. The control passes.
 
-**Test** `tests/known-bugs/2-webdav/webdav-partial-move-reports-success.py`, an expected failure.
+**Fix** The record of a `MOVE` has no effect if another entry precedes it, so the server starts again and moves the edit too. A path that still stays, between two buckets or in the last attempt, is listed in a 207. See [the design](../webdav-commits.md).
+
+**Test** `conditional_move_has_no_effect_after_another_devices_change` in `tests/files/shares/conditions.rs`.

@@ -1,6 +1,6 @@
 # A WebDAV `PUT` returns the ETag of another device's contents, which the client then overwrites unseen
 
-Status: open. Rank 2. Found by an independent model-run test.
+Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Class** wrong answer, lost update; the history keeps the version.
 
@@ -16,4 +16,6 @@ Status: open. Rank 2. Found by an independent model-run test.
 
 **Repeats** 3 of 3, within 7 attempts. The control passes.
 
-**Test** `tests/known-bugs/2-webdav/webdav-put-returns-etag-of-other-version.py`, an expected failure.
+**Fix** The `ETag` comes from the write's report. `Last-Modified` is omitted if the catalog already has a later version. See [the design](../webdav-commits.md).
+
+**Test** `tests/known-bugs/fixed/webdav-put-returns-etag-of-other-version.py`.

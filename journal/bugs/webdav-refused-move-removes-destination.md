@@ -1,6 +1,6 @@
 # A WebDAV `MOVE` that can never succeed removes its destination, and can empty a shared folder for all members
 
-Status: open. Rank 2. Found by an independent model-run test.
+Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Class** Files removed by a refused request. They stay in the history.
 
@@ -24,4 +24,6 @@ Status: open. Rank 2. Found by an independent model-run test.
 
 Similar public reports: keeweb/keeweb 1305, dotCMS/core 22536.
 
-**Test** `tests/known-bugs/2-webdav/webdav-refused-move-removes-destination.py`, an expected failure.
+**Fix** `Namespace::rename_tree_if` checks access first, and replaces the destination in the record that writes it. A `DELETE` of a tree with one of the user's own shared folders gets 403 and changes nothing. See [the design](../webdav-commits.md).
+
+**Test** `refused_request_changes_no_file` in `tests/end_to_end/webdav.rs`.

@@ -1,6 +1,6 @@
 # A WebDAV `PUT` that gets 400 replaces the file with a part of its body
 
-Status: open. Rank 4. Found by an independent model-run test.
+Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Class** false failure, truncated file.
 
@@ -16,4 +16,6 @@ Status: open. Rank 4. Found by an independent model-run test.
 
 **Repeats** 3 of 3. The control passes.
 
-**Test** `tests/known-bugs/4-webdav/webdav-rejected-put-saves-truncated-body.py`, an expected failure.
+**Fix** The server reads the body itself, and ends the upload with an error at the first excess byte. See [the design](../webdav-commits.md).
+
+**Test** `refused_request_changes_no_file` in `tests/end_to_end/webdav.rs`.

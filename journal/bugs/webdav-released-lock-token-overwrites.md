@@ -1,6 +1,6 @@
 # A WebDAV `PUT` with an ended lock's token overwrites another editor's version
 
-Status: open. Rank 2. Found by an independent model-run test.
+Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Class** lost update.
 
@@ -16,4 +16,6 @@ Status: open. Rank 2. Found by an independent model-run test.
 
 **Repeats** 3 of 3. The control passes.
 
-**Test** `tests/known-bugs/2-webdav/webdav-released-lock-token-overwrites.py`, an expected failure.
+**Fix** The server evaluates `If` itself. A token is true only while its lock exists, and a malformed header gets 400. See [the design](../webdav-commits.md).
+
+**Test** `lock_binds_running_uploads_and_ends_with_its_token` in `tests/end_to_end/webdav.rs`.

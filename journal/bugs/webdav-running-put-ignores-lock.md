@@ -1,6 +1,6 @@
 # A running WebDAV `PUT` replaces a file that another client has locked and saved meanwhile
 
-Status: open. Rank 4. Found by an independent model-run test.
+Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Class** broken promise.
 
@@ -16,4 +16,6 @@ Status: open. Rank 4. Found by an independent model-run test.
 
 **Repeats** 3 of 3. The control passes.
 
-**Test** `tests/known-bugs/4-webdav/webdav-running-put-ignores-lock.py`, an expected failure.
+**Fix** A `PUT` repeats its checks at the body's end, and a `LOCK` of an overlapping tree waits from then until the commit has ended. `MOVE`, `COPY` and `DELETE` exclude such a `LOCK` throughout. See [the design](../webdav-commits.md).
+
+**Test** `lock_binds_running_uploads_and_ends_with_its_token` in `tests/end_to_end/webdav.rs`.

@@ -1,6 +1,6 @@
 # Saving a file by WebDAV `PUT` and `MOVE` changes its mode from 600 to 644
 
-Status: open. Rank 4. Found by an independent model-run test.
+Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Class** wider access.
 
@@ -16,4 +16,6 @@ Status: open. Rank 4. Found by an independent model-run test.
 
 **Repeats** 3 of 3. The control passes.
 
-**Test** `tests/known-bugs/4-webdav/webdav-save-by-move-widens-mode.py`, an expected failure.
+**Fix** A file with the default mode takes the mode of the file that it replaces, and any other keeps only the permissions of group and others that both have. A client that first removes or renames the old file in a request of its own still creates a new file with mode 644. See [the design](../webdav-commits.md).
+
+**Test** `replacing_a_file_widens_the_mode_of_neither_file` in `tests/files/shares/conditions.rs`.

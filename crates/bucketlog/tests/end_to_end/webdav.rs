@@ -1,7 +1,10 @@
 //! `serve webdav`. `tests/webdav/check_clients.py` runs real clients against it.
 
+use std::collections::BTreeSet;
+use std::fs::Permissions;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -177,6 +180,7 @@ fn server_follows_an_import_and_ends_writes_with_a_revocation() {
     let key = guest.join_bucket(&owner, &[]);
     let mut server = Server::start(&guest, &[]);
     assert_eq!(server.send_request("PUT /file", "", b"first").status, 201);
+    let token = server.create_lock("/file", "");
     owner.get_json(&["export", "archive"]);
     owner.get_json(&["import", "archive"]);
     assert_eq!(server.send_request("PUT /file", "", b"refused").status, 503);
@@ -185,9 +189,10 @@ fn server_follows_an_import_and_ends_writes_with_a_revocation() {
         std::thread::sleep(std::time::Duration::from_millis(1));
     }
     assert_eq!(read_address(&mut server.process), server.address);
-    assert_eq!(server.send_request("PUT /file", "", b"second").status, 204);
+    assert_eq!(server.send_request("PUT /file", "", b"refused").status, 423);
+    assert_eq!(server.send_request("PUT /file", &token, b"second").status, 204);
     owner.get_json(&["revoke", &key]);
-    assert_eq!(server.send_request("PUT /file", "", b"refused").status, 403);
+    assert_eq!(server.send_request("PUT /file", &token, b"refused").status, 403);
     assert_eq!(owner.get_stdout(&["get", "file", "-"], b""), b"second");
 }
 
@@ -210,4 +215,166 @@ fn server_reads_writes_and_moves_through_shared_folders() {
     assert_eq!(server.send_request("MOVE /Writable/c.md", "Destination: /private.md\r\n", b"").status, 201);
     assert_eq!(member.get_text("private.md"), "member");
     assert_eq!(server.send_request("GET /Writable/c.md", "", b"").status, 404);
+}
+
+const LOCK_BODY: &[u8] =
+    b"<lockinfo xmlns=\"DAV:\"><lockscope><exclusive/></lockscope><locktype><write/></locktype></lockinfo>";
+
+impl Server {
+    fn get_status(&self, request: &str, headers: &str) -> u16 {
+        self.send_request(request, headers, b"").status
+    }
+
+    /// Returns the `If` header that submits the new lock's token.
+    fn create_lock(&self, path: &str, headers: &str) -> String {
+        let response = self.send_request(&format!("LOCK {path}"), headers, LOCK_BODY);
+        format!("If: <{path}> ({})\r\n", response.get_header("lock-token"))
+    }
+
+    /// Starts a `PUT` of 4 bytes, and returns once the server has checked its headers and waits for the body.
+    fn start_upload(&self, path: &str, headers: &str) -> TcpStream {
+        let mut stream = TcpStream::connect(&self.address).unwrap();
+        let headers =
+            format!("Host: localhost\r\n{AUTHORIZATION}Content-Length: 4\r\nExpect: 100-continue\r\n{headers}");
+        stream.write_all(format!("PUT {path} HTTP/1.1\r\n{headers}\r\n").as_bytes()).unwrap();
+        let mut line = [0; 25];
+        stream.read_exact(&mut line).unwrap();
+        assert_eq!(&line, b"HTTP/1.1 100 Continue\r\n\r\n");
+        stream
+    }
+}
+
+impl Response {
+    fn get_header(&self, name: &str) -> &str {
+        self.head.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": ")).expect(&self.head)
+    }
+}
+
+/// Sends the body of [`Server::start_upload`], and returns the status.
+fn finish_upload(mut stream: TcpStream) -> u16 {
+    stream.write_all(b"late").unwrap();
+    let mut line = String::new();
+    BufReader::new(stream).read_line(&mut line).unwrap();
+    line[9..12].parse().unwrap()
+}
+
+#[test]
+fn refused_request_changes_no_file() {
+    let cluster = TestCluster::start_minimal();
+    let (user, other) = (cluster.create_owner().user, cluster.create_owner().user);
+    for path in ["parent/own/file", "private/child/file"] {
+        user.put_text(path, path);
+    }
+    other.put_text("readable/file", "readable");
+    other.share_folder("readable", &user, "readable", &["--read-only"]);
+    user.share_folder("parent/own", &other, "accepted", &[]);
+    let (server, history) = (Server::start(&user, &[]), user.get_json(&["history"]));
+    let requests = [
+        ("MOVE /readable/file", "Destination: /private/child/file\r\n", 403),
+        ("MOVE /private", "Destination: /parent/own\r\n", 403),
+        ("COPY /private", "Destination: /parent\r\n", 403),
+        ("COPY /parent", "Destination: /private\r\nDepth: 0\r\n", 403),
+        ("DELETE /parent/own", "", 403),
+        ("DELETE /parent", "", 403),
+        ("MOVE /private/child", "Destination: http://localhost/private\\\r\n", 400),
+        ("MOVE /private/child", "Destination: http://localhost/copy#1\r\n", 400),
+        ("MOVE /private/child", "Destination: /missing/child\r\n", 409),
+        ("DELETE /private/child/file", "If: (<urn:unterminated\r\n", 400),
+        ("DELETE /private/child/file", "If: </private/child/file> ([\"other\"])\r\n", 412),
+        ("DELETE /private/child/file", "If-Match: \"\r\n", 400),
+        ("DELETE /private/child/file", "If-Unmodified-Since: Thu, 01 Jan 1970 00:00:01 GMT\r\n", 412),
+    ];
+    let statuses = requests.map(|(request, headers, _)| server.get_status(request, headers));
+    let headers = format!("{AUTHORIZATION}Transfer-Encoding: chunked\r\nX-Expected-Entity-Length: 1\r\n");
+    let response = server.send_raw("PUT /private/child/file", &headers, b"1\r\nx\r\n1\r\ny\r\n0\r\n\r\n", false);
+    assert_eq!(user.get_json(&["history"]), history);
+    assert_eq!(statuses, requests.map(|(.., expected_status)| expected_status));
+    assert!(response.starts_with(b"HTTP/1.1 400"));
+}
+
+#[test]
+fn copy_and_move_replace_their_destination_in_one_record() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_owner().user;
+    std::fs::create_dir(user.get_path("tree")).unwrap();
+    std::fs::write(user.get_path("tree/secret"), "old").unwrap();
+    std::fs::set_permissions(user.get_path("tree/secret"), Permissions::from_mode(0o600)).unwrap();
+    std::os::unix::fs::symlink("secret", user.get_path("tree/link")).unwrap();
+    user.get_json(&["put", "tree"]);
+    user.put_text("copy/replaced", "replaced");
+    let server = Server::start(&user, &[]);
+    assert_eq!(server.send_request("PUT /temporary", "", b"new").status, 201);
+    let count_records = || {
+        let history = user.get_json(&["history"]);
+        BTreeSet::from_iter(history["versions"].as_array().unwrap().iter().map(|item| item["version"].as_u64())).len()
+    };
+    let record_count = count_records();
+    assert_eq!(server.get_status("MOVE /temporary", "Destination: /tree/secret\r\n"), 204);
+    assert_eq!(server.get_status("COPY /tree", "Destination: /copy\r\n"), 204);
+    assert_eq!(count_records(), record_count + 2);
+    user.get_json(&["get", "copy", "restored"]);
+    assert_eq!(std::fs::read_dir(user.get_path("restored")).unwrap().count(), 2);
+    assert_eq!(std::fs::read(user.get_path("restored/link")).unwrap(), b"new");
+    assert_eq!(std::fs::metadata(user.get_path("restored/secret")).unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn only_one_of_the_requests_with_the_same_precondition_succeeds() {
+    let cluster = TestCluster::start_minimal();
+    let owner = cluster.create_owner();
+    let (server, other) = (&Server::start(&owner.user, &[]), cluster.recover_user(&owner.phrase));
+    let create_file = || format!("If-Match: {}\r\n", server.send_request("PUT /file", "", b"old").get_header("etag"));
+    for _ in 0..10 {
+        let condition = &create_file();
+        let requests = [("PUT", "", "new"), ("DELETE", "", ""), ("MOVE", "Destination: /moved\r\n", "")];
+        let statuses = std::thread::scope(|scope| {
+            let threads = requests.map(|(method, headers, body)| {
+                let (request, headers) = (format!("{method} /file"), format!("{condition}{headers}"));
+                scope.spawn(move || server.send_request(&request, &headers, body.as_bytes()).status)
+            });
+            threads.map(|thread| thread.join().unwrap())
+        });
+        assert_eq!(statuses.iter().filter(|status| **status < 300).count(), 1, "{statuses:?}");
+        assert!(statuses.iter().all(|status| [201, 204, 404, 412].contains(status)), "{statuses:?}");
+    }
+
+    let uploads = [server.start_upload("/file", &create_file()), server.start_upload("/file", "")];
+    other.put_text("file", "other device");
+    assert_eq!(uploads.map(finish_upload), [412, 204]);
+    let listing = other.get_json(&["ls"]);
+    let paths = listing["files"].as_array().unwrap().iter().map(|item| item["path"].as_str().unwrap());
+    let copies = paths.filter(|path| path.contains("conflict")).map(|path| other.get_text(path));
+    assert_eq!((other.get_text("file"), Vec::from_iter(copies)), ("late".into(), vec!["other device".to_owned()]));
+}
+
+#[test]
+fn lock_binds_running_uploads_and_ends_with_its_token() {
+    let cluster = TestCluster::start_minimal();
+    let user = cluster.create_owner().user;
+    user.put_text("d/file", "old");
+    let server = Server::start(&user, &[]);
+    let upload = server.start_upload("/d/file", "");
+    let token = server.create_lock("/d/file", "");
+    assert_eq!(finish_upload(upload), 423);
+    assert_eq!(user.get_text("d/file"), "old");
+
+    // A save through a temporary file keeps the lock.
+    assert_eq!(server.send_request("PUT /d/temporary", "", b"new").status, 201);
+    assert_eq!(server.get_status("MOVE /d/temporary", "Destination: /d/file\r\n"), 423);
+    assert_eq!(server.get_status("MOVE /d/temporary", &format!("Destination: /d/file\r\n{token}")), 204);
+    assert_eq!(server.get_status("DELETE /d", ""), 423);
+
+    let upload = server.start_upload("/d/file", &token);
+    assert_eq!(server.get_status("LOCK /d/file", &format!("{token}Timeout: Second-1\r\n")), 200);
+    wait_until("the lock has expired", || {
+        (server.send_request("PUT /d/file", "", b"next").status == 204).then_some(())
+    });
+    assert_eq!([finish_upload(upload), server.get_status("PUT /d/file", &token)], [412; 2]);
+    assert_eq!(user.get_text("d/file"), "next");
+
+    // A lock of only a directory protects its list of names.
+    let token = server.create_lock("/d", "Depth: 0\r\n");
+    let requests = ["PUT /d/new", "MKCOL /d/new", "DELETE /d/file", "PUT /d/file"];
+    assert_eq!(requests.map(|request| server.get_status(request, "")), [423, 423, 423, 204]);
+    assert_eq!([server.get_status("DELETE /d", &token), server.get_status("MKCOL /d", "")], [204, 201]);
 }

@@ -6,6 +6,7 @@ Usage: check_clients.py BUCKETLOG_EXECUTABLE
 import json
 import os
 import random
+import re
 import subprocess
 import sys
 import tempfile
@@ -32,7 +33,7 @@ class Machine:
             "RCLONE_LOW_LEVEL_RETRIES": "1",
             "RESTIC_REPOSITORY": "rclone:vault:backup",
             "RESTIC_PASSWORD": "restic",
-            "TESTS": "basic copymove",
+            "TESTS": "basic copymove locks",
         }
 
     def run_command(self, *command: str) -> str:
@@ -56,9 +57,16 @@ def create_tree(root: Path) -> None:
 
 
 def check_litmus(machine: Machine, url: str) -> None:
-    output = machine.run_command("litmus", url, "bucketlog", PASSWORD)
+    output = machine.run_command("litmus", "--keep-going", url, "bucketlog", PASSWORD)
     print(*(line for line in output.splitlines() if "summary" in line or "WARNING" in line), sep="\n")
-    assert output.count(" 0 failed. 100.0%") == 2, output
+    # That test of `locks` sets a custom property, which the server does not support.
+    failures = re.findall(r"(\w+)\.* FAIL \((\w+)[^\n]*?(501)?[^\d\n]*\)", output)
+    assert failures == [("owner_modify", "PROPPATCH", "501")] * 3, output
+    assert re.findall(r"(\d+) tests run: \d+ passed, (\d+) failed", output) == [
+        ("16", "0"),
+        ("13", "0"),
+        ("41", "3"),
+    ], output
 
 
 def check_rclone(machine: Machine) -> None:

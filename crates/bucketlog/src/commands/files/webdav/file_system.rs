@@ -6,8 +6,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use axum::http::Method;
-use bucketlog_vault::files::{Content, FileError, FileVersion, Item, Namespace, Node, Timestamp, VaultPath};
+use axum::http::Uri;
+use bucketlog_vault::files::{Content, FileError, Item, Namespace, Node, Timestamp, VaultPath};
 use dav_server::davpath::DavPath;
 use dav_server::fs::{
     DavDirEntry, DavFile, DavFileSystem, DavMetaData, FsError, FsFuture, FsResult, FsStream, OpenOptions, ReadDirMeta,
@@ -15,7 +15,7 @@ use dav_server::fs::{
 use futures::{FutureExt, StreamExt, future, stream};
 use parking_lot::Mutex;
 
-use super::contents::{Download, Upload};
+use super::contents::Download;
 
 /// The end of the year 9999, which is the last time that HTTP can express.
 const MAX_SECONDS: i64 = 253_402_300_799;
@@ -24,9 +24,6 @@ const MAX_SECONDS: i64 = 253_402_300_799;
 #[derive(Clone)]
 pub struct VaultFileSystem {
     pub namespace: Namespace,
-    method: Method,
-    /// The time that the client has sent for the file that it uploads.
-    pub modified: Option<Timestamp>,
     /// The first lookup of each path. A write is based on the version that its preconditions have tested.
     items: Arc<Mutex<HashMap<VaultPath, Option<Item>>>>,
     /// The library's errors have no message, and none for an outage.
@@ -41,9 +38,14 @@ pub fn parse_path(path: &DavPath) -> Result<VaultPath, FileError> {
     Ok(VaultPath::parse(OsStr::from_bytes(path.as_bytes()))?)
 }
 
+/// Decodes and normalizes the path as the library does. `DavPath::from_uri` does neither.
+pub fn parse_uri(uri: &Uri) -> Result<VaultPath, FileError> {
+    parse_path(&DavPath::new(uri.path()).map_err(|_| FileError::InvalidInput(format!("{uri} has no valid path")))?)
+}
+
 impl VaultFileSystem {
-    pub fn new(namespace: Namespace, method: Method, modified: Option<Timestamp>) -> Self {
-        Self { namespace, method, modified, items: Arc::default(), error: Arc::default() }
+    pub fn new(namespace: Namespace) -> Self {
+        Self { namespace, items: Arc::default(), error: Arc::default() }
     }
 
     /// Returns the first error of the vault.
@@ -51,22 +53,16 @@ impl VaultFileSystem {
         self.error.lock().take()
     }
 
-    pub fn record_error(&self, error: FileError) -> FsError {
+    fn record_error(&self, error: FileError) -> FsError {
         self.error.lock().get_or_insert(error);
         FsError::GeneralFailure
-    }
-
-    /// Makes later lookups reflect the change that has `result`.
-    pub fn finish_change<T>(&self, result: Result<T, FileError>) -> FsResult<()> {
-        self.items.lock().clear();
-        result.map(drop).map_err(|error| self.record_error(error))
     }
 
     fn parse_path(&self, path: &DavPath) -> FsResult<VaultPath> {
         parse_path(path).map_err(|error| self.record_error(error))
     }
 
-    fn find_item(&self, path: &VaultPath) -> Option<Item> {
+    pub fn find_item(&self, path: &VaultPath) -> Option<Item> {
         if path.is_root() {
             let node = Node { content: Content::Directory, mode: 0, modified: Timestamp::default() };
             return Some(Item { path: path.clone(), version: 0, node: node.into() });
@@ -74,40 +70,17 @@ impl VaultFileSystem {
         self.items.lock().entry(path.clone()).or_insert_with(|| self.namespace.get_item(path)).clone()
     }
 
-    /// WebDAV creates no ancestors.
-    fn check_parent(&self, path: &VaultPath) -> FsResult<()> {
-        let parent = self.find_item(&path.parent().unwrap_or_default());
-        parent.filter(|parent| parent.node.is_directory()).map(drop).ok_or(FsError::NotFound)
-    }
-
     async fn open_file(&self, path: &DavPath, options: OpenOptions) -> FsResult<Box<dyn DavFile>> {
         let path = self.parse_path(path)?;
-        let item = self.find_item(&path);
-        if !options.write {
-            return Ok(Box::new(Download::new(self.clone(), item.ok_or(FsError::NotFound)?)));
+        let mut item = self.find_item(&path);
+        // A lock of a missing path creates an empty file.
+        if options.create && item.is_none() {
+            let result = self.namespace.write_file(&path, Vec::new(), None).await;
+            let version = result.map_err(|error| self.record_error(error))?.version.number;
+            let content = Content::File { size: 0, chunks: Vec::new() };
+            item = Some(Item { path, version, node: Node { content, mode: 0, modified: Timestamp::now() }.into() });
         }
-        self.check_parent(&path)?;
-        match &item {
-            None if !options.create => return Err(FsError::NotFound),
-            Some(_) if options.create_new => return Err(FsError::Exists),
-            Some(item) if item.node.is_directory() => return Err(FsError::Forbidden),
-            // A write of a range.
-            Some(_) if !options.truncate => return Err(FsError::NotImplemented),
-            _ => {}
-        }
-        let mut upload = Upload::start(self.clone(), path, item.as_ref().map(FileVersion::from), options.size);
-        // A lock of a missing path creates an empty file, which the library does not flush.
-        if self.method == "LOCK" {
-            upload.flush().await?;
-        }
-        Ok(Box::new(upload))
-    }
-
-    /// Fails if another device's change keeps `path`.
-    async fn remove_tree(&self, path: &DavPath) -> FsResult<()> {
-        let path = self.parse_path(path)?;
-        self.finish_change(self.namespace.remove_tree(&path).await)?;
-        self.find_item(&path).map_or(Ok(()), |_| Err(FsError::Exists))
+        Ok(Box::new(Download::new(self.clone(), item.ok_or(FsError::NotFound)?)))
     }
 }
 
@@ -117,10 +90,8 @@ impl DavFileSystem for VaultFileSystem {
     }
 
     fn read_dir<'a>(&'a self, path: &'a DavPath, _: ReadDirMeta) -> FsFuture<'a, FsStream<Box<dyn DavDirEntry>>> {
-        // These methods list a directory only to remove its children, which `remove_dir` does in one record.
-        let is_removal = self.method == Method::DELETE || self.method == "MOVE";
         let list_entries = |path| {
-            let items = if is_removal { Vec::new() } else { self.namespace.list_children(&path) };
+            let items = self.namespace.list_children(&path);
             let entries = items.into_iter().map(Entry).filter(|entry| !DavMetaData::is_symlink(entry));
             stream::iter(entries.map(|entry| Ok(Box::new(entry) as Box<dyn DavDirEntry>))).boxed()
         };
@@ -134,51 +105,6 @@ impl DavFileSystem for VaultFileSystem {
 
     fn symlink_metadata<'a>(&'a self, path: &'a DavPath) -> FsFuture<'a, Box<dyn DavMetaData>> {
         self.metadata(path)
-    }
-
-    fn create_dir<'a>(&'a self, path: &'a DavPath) -> FsFuture<'a, ()> {
-        Box::pin(async {
-            let path = self.parse_path(path)?;
-            self.check_parent(&path)?;
-            if self.find_item(&path).is_some() {
-                return Err(FsError::Exists);
-            }
-            match self.namespace.create_directory(&path).await {
-                // A parallel request has created it.
-                Err(FileError::InvalidInput(_)) if self.namespace.get_item(&path).is_some() => Err(FsError::Exists),
-                result => self.finish_change(result),
-            }
-        })
-    }
-
-    fn remove_dir<'a>(&'a self, path: &'a DavPath) -> FsFuture<'a, ()> {
-        self.remove_tree(path).boxed()
-    }
-
-    fn remove_file<'a>(&'a self, path: &'a DavPath) -> FsFuture<'a, ()> {
-        self.remove_tree(path).boxed()
-    }
-
-    fn rename<'a>(&'a self, source: &'a DavPath, destination: &'a DavPath) -> FsFuture<'a, ()> {
-        Box::pin(async {
-            self.finish_change(
-                self.namespace.rename_tree(&self.parse_path(source)?, &self.parse_path(destination)?).await,
-            )
-        })
-    }
-
-    fn copy<'a>(&'a self, source: &'a DavPath, destination: &'a DavPath) -> FsFuture<'a, ()> {
-        Box::pin(async {
-            self.finish_change(
-                self.namespace.copy_tree(&self.parse_path(source)?, &self.parse_path(destination)?).await,
-            )
-        })
-    }
-
-    /// An upload has already stored its time, and no other request can set one.
-    fn set_modified<'a>(&'a self, _: &'a DavPath, _: SystemTime) -> FsFuture<'a, ()> {
-        let is_stored = self.method == Method::PUT && self.modified.is_some();
-        future::ready(is_stored.then_some(()).ok_or(FsError::NotImplemented)).boxed()
     }
 }
 

@@ -1,7 +1,15 @@
-//! `serve webdav`. The library `dav-server` implements the protocol, on a [`VaultFileSystem`] for each request.
+//! `serve webdav`. The library `dav-server` answers the reads and formats the locks, on a [`VaultFileSystem`] for each
+//! request. It would split a change into several commits, so this module's own handlers run the other requests.
 
+mod commit_queue;
 mod contents;
+mod error;
 mod file_system;
+mod locks;
+mod preconditions;
+mod request;
+mod trees;
+mod upload;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -10,29 +18,35 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context as _, Result, ensure};
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::header::{CONTENT_RANGE, CONTENT_SECURITY_POLICY, RANGE, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS};
-use axum::http::{HeaderValue, StatusCode, Uri};
+use axum::http::header::{CONTENT_SECURITY_POLICY, RANGE, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::serve::ListenerExt;
 use bucketlog::files::read_text_file;
-use bucketlog_client::{Error as ClientError, ErrorKind, Refusal};
-use bucketlog_vault::files::{FileError, Namespace, Timestamp, VaultPath};
+use bucketlog_vault::files::{FileError, Namespace};
+use bytes::Bytes;
 use clap::Args;
 use dav_server::DavHandler;
-use dav_server::davpath::DavPath;
-use dav_server::memls::MemLs;
+use futures::FutureExt;
 use headers::authorization::Basic;
 use headers::{Authorization, HeaderMapExt};
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
-use self::file_system::{VaultFileSystem, parse_path};
+use self::commit_queue::CommitQueue;
+use self::error::{RequestError, refuse_request, select_status};
+use self::file_system::VaultFileSystem;
+use self::locks::LockTable;
+use self::request::VaultRequest;
 use super::convert_error;
 use crate::context::Context;
 use crate::output::print_diagnostic;
 
 const USER_NAME: &str = "bucketlog";
+/// The limit on the body of a request other than `PUT`.
+const MAX_XML_BYTES: usize = 64 << 10;
 
 #[derive(Args, Clone)]
 pub struct WebDavOptions {
@@ -45,13 +59,19 @@ pub struct WebDavOptions {
     /// The server starts again after an import. Connections wait here meanwhile.
     #[arg(skip)]
     listener: Arc<OnceLock<std::net::TcpListener>>,
+    /// The locks and the running requests also outlast that.
+    #[arg(skip)]
+    locks: LockTable,
+    #[arg(skip)]
+    commit_queue: CommitQueue,
 }
 
 struct Server {
     namespace: Namespace,
     /// Comparing hashes takes constant time.
     password_hash: blake3::Hash,
-    locks: Box<MemLs>,
+    locks: LockTable,
+    commit_queue: CommitQueue,
     /// Ends the server, so that the command starts it again on the bucket that an import has created.
     replacement: mpsc::Sender<FileError>,
 }
@@ -73,7 +93,8 @@ pub async fn serve_webdav(context: &Context, namespace: &Namespace, options: Web
     let text = format!("Serving the files at {url} for the user {USER_NAME}. Ctrl-C stops the server.");
     context.print_result(json!({ "url": url }), &text)?;
     let (replacement, mut replacements) = mpsc::channel(1);
-    let server = Arc::new(Server { namespace: namespace.clone(), password_hash, locks: MemLs::new(), replacement });
+    let WebDavOptions { locks, commit_queue, .. } = options;
+    let server = Arc::new(Server { namespace: namespace.clone(), password_hash, locks, commit_queue, replacement });
     let router = axum::Router::new().fallback(handle_request).with_state(server);
     // Dropping the sender also closes the idle connections.
     let (_stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
@@ -99,114 +120,112 @@ async fn handle_request(State(server): State<Arc<Server>>, request: Request) -> 
         let challenge = [(WWW_AUTHENTICATE, r#"Basic realm="bucketlog", charset="UTF-8""#)];
         return (StatusCode::UNAUTHORIZED, challenge).into_response();
     }
-    let description = format!("{} {}", request.method(), request.uri());
-    let mut response = run_request(&server, request).await.unwrap_or_else(|error| {
-        let status = select_status(&error);
-        if matches!(error, FileError::BucketReplaced { .. }) {
-            server.replacement.try_send(error.clone()).ok();
-        }
-        let message = format!("{:#}", anyhow::Error::from(error));
-        print_diagnostic(&format!("warning: {description} failed: {message}"));
-        (status, message + "\n").into_response()
-    });
+    // A disconnect drops this future, which must not end a request between its commit and the update of the locks.
+    let task = tokio::spawn(answer_request(server, request));
+    let mut response = task.await.unwrap_or_else(|_| StatusCode::INTERNAL_SERVER_ERROR.into_response());
     // A browser would otherwise run a stored page with the user's password.
     response.headers_mut().insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static("sandbox"));
     response.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     response
 }
 
-/// Starts from a fresh checkpoint, so the response reflects every write that any device saw saved.
-async fn run_request(server: &Server, mut request: Request) -> Result<Response, FileError> {
-    if let Err(refusal) = normalize_headers(&mut request) {
-        return Ok(refusal.into_response());
-    }
-    let destination = parse_destination(&request)?;
-    let path = parse_uri(request.uri()).unwrap_or_default();
-    server.namespace.refresh_path(&path).await?;
-    let has_depth_zero = request.headers().get("depth").is_some_and(|depth| depth == "0");
-    // The library leaves this check to `remove_dir`, which removes a whole tree here.
-    if request.method() == "DELETE" && has_depth_zero && !server.namespace.list_children(&path).is_empty() {
-        return Ok((StatusCode::BAD_REQUEST, "a directory with files needs Depth: infinity\n").into_response());
-    }
-    let is_shallow = request.headers().get("depth").is_some_and(|depth| depth == "0" || depth == "1");
-    let is_recursive = !is_shallow && (request.method() == "COPY" || request.method() == "PROPFIND");
-    let shares = if is_recursive { server.namespace.list_attachments(&path) } else { Vec::new() };
-    for path in shares.into_iter().map(|attachment| attachment.path).chain(destination) {
-        if server.namespace.find_attachment(&path).is_some() {
-            server.namespace.refresh_path(&path).await?;
+async fn answer_request(server: Arc<Server>, request: Request) -> Response {
+    let description = format!("{} {}", request.method(), request.uri());
+    match run_request(&server, request).await {
+        Ok(response) => response,
+        Err(RequestError::Refused { status, message }) => (status, message + "\n").into_response(),
+        Err(RequestError::Vault(error)) => {
+            let status = select_status(&error);
+            if matches!(error, FileError::BucketReplaced { .. }) {
+                server.replacement.try_send(error.clone()).ok();
+            }
+            let message = format!("{:#}", anyhow::Error::from(error));
+            print_diagnostic(&format!("warning: {description} failed: {message}"));
+            (status, message + "\n").into_response()
         }
     }
-    let seconds = request.headers().get("x-oc-mtime").and_then(|value| value.to_str().ok()?.parse().ok());
-    let modified = seconds.map(|seconds| Timestamp { seconds, nanoseconds: 0 });
-    let file_system = VaultFileSystem::new(server.namespace.clone(), request.method().clone(), modified);
-    let config = DavHandler::builder().filesystem(Box::new(file_system.clone())).locksystem(server.locks.clone());
-    // Without a limit, the library asks for each range whole, and so shows where the download should end.
-    let handler = config.read_buf_size(usize::MAX).hide_symlinks(true).autoindex(false).build_handler();
-    let response = handler.handle(request).await;
-    file_system.take_error().map_or(Ok(response.map(Body::new)), Err)
 }
 
-/// Corrects or refuses the headers that the library misreads. It takes one that it cannot parse for absent.
-fn normalize_headers(request: &mut Request) -> Result<(), (StatusCode, &'static str)> {
-    let (method, headers) = (request.method().clone(), request.headers_mut());
+async fn run_request(server: &Server, request: Request) -> Result<Response, RequestError> {
+    let (head, body) = request.into_parts();
+    let (locks, commit_queue) = (server.locks.clone(), server.commit_queue.clone());
+    let request = VaultRequest::parse_head(server.namespace.clone(), locks, commit_queue, &head)?;
+    match head.method.as_str() {
+        "PUT" => return request.write_file(&head.headers, body).boxed().await,
+        "PATCH" => return refuse_request(StatusCode::NOT_IMPLEMENTED, "partial writes are not supported"),
+        _ => {}
+    }
+    let Ok(body) = axum::body::to_bytes(body, MAX_XML_BYTES).await else {
+        let message = format!("the body is incomplete or has over {MAX_XML_BYTES} bytes");
+        return refuse_request(StatusCode::PAYLOAD_TOO_LARGE, message);
+    };
+    match (head.method.as_str(), &request.destination) {
+        (method @ ("MKCOL" | "DELETE" | "COPY" | "MOVE"), _) if !body.is_empty() => {
+            refuse_request(StatusCode::UNSUPPORTED_MEDIA_TYPE, format!("{method} takes no body"))
+        }
+        ("MKCOL", _) => request.create_directory().boxed().await,
+        ("DELETE", _) => request.remove_tree(&head.headers).boxed().await,
+        (method, Some(destination)) => {
+            request.transfer_tree(&head.headers, destination, method == "MOVE").boxed().await
+        }
+        ("LOCK", _) => lock_path(&request, head, body).boxed().await,
+        _ => read_path(&request, head, body).boxed().await,
+    }
+}
+
+/// Creates a lock, or without a `body` refreshes one.
+async fn lock_path(request: &VaultRequest, mut head: Parts, body: Bytes) -> Result<Response, RequestError> {
+    let (path, is_refresh) = (&request.path, body.is_empty());
+    let _guard = if is_refresh { None } else { Some(request.commit_queue.acquire_trees(&[path]).await) };
+    let files = request.refresh_paths().await?;
+    request.check_preconditions(&files)?;
+    head.headers.remove("if");
+    if is_refresh {
+        let token =
+            request.preconditions.list_tokens().into_iter().find(|token| request.locks.covers_path(token, path));
+        let Some(value) = token.and_then(|token| HeaderValue::try_from(format!("(<{token}>)")).ok()) else {
+            return refuse_request(StatusCode::PRECONDITION_FAILED, format!("If names no lock of {path}"));
+        };
+        head.headers.insert("if", value);
+    } else {
+        request.locks.check_capacity()?;
+        if files.find_item(path).is_none() {
+            request.check_target(&files, path)?;
+        }
+    }
+    run_library(request, files, head, body).await
+}
+
+/// Runs a request that changes no file and creates no lock.
+async fn read_path(request: &VaultRequest, mut head: Parts, body: Bytes) -> Result<Response, RequestError> {
+    let (files, headers) = (request.refresh_paths().await?, &mut head.headers);
+    request.check_if_header(&files)?;
+    headers.remove("if");
     // The library's multipart bodies have the wrong line ends, and HTTP allows the whole file in their place.
     if headers.get(RANGE).is_some_and(|ranges| ranges.as_bytes().contains(&b',')) {
         headers.remove(RANGE);
     }
-    if method == "PUT" && headers.contains_key(CONTENT_RANGE) {
-        return Err((StatusCode::NOT_IMPLEMENTED, "a PUT with Content-Range is not supported\n"));
-    }
-    if let Some(overwrite) = headers.get_mut("overwrite") {
-        *overwrite = match overwrite.as_bytes() {
-            b"T" | b"t" => HeaderValue::from_static("T"),
-            b"F" | b"f" => HeaderValue::from_static("F"),
-            _ => return Err((StatusCode::BAD_REQUEST, "Overwrite must be T or F\n")),
-        };
-    }
-    if method == "PROPFIND" {
+    if head.method == "PROPFIND" {
         // The library's default lists the children without their directory.
-        headers.entry("depth").or_insert(HeaderValue::from_static("1"));
-    }
-    Ok(())
-}
-
-/// Fails if a copy or move is between a tree and a part of it. The library would first remove the destination.
-fn parse_destination(request: &Request) -> Result<Option<VaultPath>, FileError> {
-    let Some(destination) = request.headers().get("destination") else { return Ok(None) };
-    let destination = Uri::try_from(destination.as_bytes()).ok();
-    match parse_uri(request.uri()).zip(destination.as_ref().and_then(parse_uri)) {
-        Some((source, destination)) if !source.is_within(&destination) && !destination.is_within(&source) => {
-            Ok(Some(destination))
-        }
-        _ => {
-            Err(FileError::InvalidInput("Destination must be a valid path outside the source and not above it".into()))
+        let depth = headers.entry("depth").or_insert(HeaderValue::from_static("1"));
+        if *depth != "0" && *depth != "1" {
+            for attachment in request.namespace.list_attachments(&request.path) {
+                request.namespace.refresh_path(&attachment.path).await?;
+            }
         }
     }
+    run_library(request, files, head, body).await
 }
 
-/// Decodes and normalizes the path as the library does. `DavPath::from_uri` does neither.
-fn parse_uri(uri: &Uri) -> Option<VaultPath> {
-    parse_path(&DavPath::new(uri.path()).ok()?).ok()
-}
-
-fn select_status(error: &FileError) -> StatusCode {
-    match error {
-        FileError::NotFound { .. } => StatusCode::NOT_FOUND,
-        FileError::ContentDeleted { .. } => StatusCode::GONE,
-        FileError::ExceedsFreeSpace { .. }
-        | FileError::Client(ClientError::Refused { refusal: Refusal::Limit(_), .. }) => {
-            StatusCode::INSUFFICIENT_STORAGE
-        }
-        FileError::InvalidInput(_)
-        | FileError::MissingKey { .. }
-        | FileError::ShareEnded { .. }
-        | FileError::ReadOnlyShare { .. }
-        | FileError::Client(ClientError::Refused { .. }) => StatusCode::FORBIDDEN,
-        FileError::BucketReplaced { .. }
-        | FileError::ConcurrentCollection
-        | FileError::Attached { .. }
-        | FileError::ShareReplaced { .. } => StatusCode::SERVICE_UNAVAILABLE,
-        FileError::Client(error) if error.kind() == ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
-        _ => StatusCode::INTERNAL_SERVER_ERROR,
-    }
+async fn run_library(
+    request: &VaultRequest,
+    files: VaultFileSystem,
+    head: Parts,
+    body: Bytes,
+) -> Result<Response, RequestError> {
+    let config = DavHandler::builder().filesystem(Box::new(files.clone())).locksystem(Box::new(request.locks.clone()));
+    // Without a limit, the library asks for each range whole, and so shows where the download should end.
+    let handler = config.read_buf_size(usize::MAX).hide_symlinks(true).autoindex(false).build_handler();
+    let response = handler.handle(Request::from_parts(head, Body::from(body))).await;
+    files.take_error().map_or(Ok(response.map(Body::new)), |error| Err(error.into()))
 }

@@ -1,0 +1,29 @@
+# One conditional commit for each WebDAV request
+
+## Problem
+
+Independent model-run tests found 13 bugs in the modifying requests. `dav-server` treats the vault as a local disk: it checks preconditions and locks once, and then makes several calls, such as a removal and a rename.
+Each call was a commit that knew nothing of those checks. Reading the library showed more: it takes a malformed `If` header for absent, panics at an unterminated one, and applies a resource tag only to its first list.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Collect the library's calls in the file system object, and commit them after its response | Not built. The response is then already decided, a `PUT` cannot repeat the library's private checks after its body, and the `If` header stays wrong. |
+| Own handlers for `PUT`, `MKCOL`, `DELETE`, `COPY` and `MOVE`, an own `If` parser and an own lock table | Chosen. The library keeps the reads and the XML of `LOCK` and `PROPFIND`. |
+| One mutex for all commits | Not built. A long copy between buckets, or one unavailable shared folder, would block all writes. `CommitQueue` orders only overlapping trees, and no `PUT` holds it while its body arrives. |
+
+## Changes by other devices
+
+Replay has no rule that rejects a whole record for one outdated base, and a new rule would make 0.4 replay differently. So `Vault::commit_whole_if` uses the existing limit on a record's sequence number:
+the record of a `MOVE` or `COPY` has no effect if any other entry precedes it. If that entry has changed one of the trees, the request repeats its checks, up to five times, and then gets 503.
+If it is unrelated, the record is appended again. The fifth record has no limit, so that uploads cannot block a rename.
+
+## Costs, and what remains
+
+- While other entries are appended, a `MOVE` or `COPY` can take five records and round trips in place of one, and the ineffective records use quota until the next `gc`.
+- A `PUT` with a precondition fetches a second checkpoint.
+- A lock that its client does not refresh now ends, and a `DELETE` of the user's own shared folder is refused.
+- Another device's write that precedes the fifth record of a `MOVE`, or the record of a directory's `DELETE`, keeps its path. The response is a 207 that lists it.
+- Another device's write between the last check of a `PUT` and its record becomes a conflict copy, also under `If-Match`.
+- Two buckets have no common commit. A `MOVE` between them that fails after its first record leaves the tree at both paths.
