@@ -153,7 +153,14 @@ fn get_fault_setup(node: &Node, name: NodeName, faults: &[Fault]) -> FaultSetup 
     let has_action =
         |is_match: fn(Action) -> bool| faults.iter().any(|fault| fault.may_affect(name) && is_match(fault.action));
     let is_tracked = has_action(|action| {
-        matches!(action, Action::PowerLoss { .. } | Action::FillDisk | Action::FailSync | Action::SkipSync)
+        matches!(
+            action,
+            Action::PowerLoss { .. }
+                | Action::FillDisk
+                | Action::FailSync
+                | Action::SkipSync
+                | Action::DelaySync { .. }
+        )
     });
     let is_relayed = has_action(|action| matches!(action, Action::Isolate(_) | Action::Delay { .. }));
     FaultSetup {

@@ -261,6 +261,7 @@ impl<'a> Injector<'a> {
                 state.is_outbound_blocked = isolation != Isolation::Inbound;
             }
             Action::Delay { delay_ms } => state.delay_ms = delay_ms,
+            Action::DelaySync { delay_ms } => state.sync_delay_ms = delay_ms,
             Action::Heal => {
                 *state = FaultState {
                     behavior: state.behavior,

@@ -65,7 +65,11 @@ pub enum Action {
     Delay {
         delay_ms: u64,
     },
-    /// Ends `Isolate`, `Delay`, `FillDisk`, `FailSync` and `SkipSync`.
+    /// Makes every sync take this much longer.
+    DelaySync {
+        delay_ms: u64,
+    },
+    /// Ends `Isolate`, `Delay`, `DelaySync`, `FillDisk`, `FailSync` and `SkipSync`.
     Heal,
     ClockOffset {
         offset_ms: i64,
@@ -196,10 +200,10 @@ pub(super) fn parse_action(row: &Row) -> Result<Action> {
             "outbound" => Isolation::Outbound,
             _ => bail!("invalid argument {argument:?} of isolate: expected nothing, both, inbound or outbound"),
         }),
-        "delay" => {
+        "delay" | "delay_sync" => {
             let delay_ms = row.parse_field("argument")?;
             ensure!(delay_ms <= MAX_DELAY_MS, "delay {delay_ms} ms exceeds the limit of {MAX_DELAY_MS} ms");
-            Action::Delay { delay_ms }
+            if name == "delay" { Action::Delay { delay_ms } } else { Action::DelaySync { delay_ms } }
         }
         "heal" => Action::Heal,
         "clock_offset" => {
@@ -222,7 +226,7 @@ pub(super) fn parse_action(row: &Row) -> Result<Action> {
         "skip_cosigning" => Action::SkipCosigning,
         _ => bail!(
             "unknown action {name:?}: expected kill, start, pause, pause_at, resume, power_loss, wipe_disk, \
-             snapshot_disk, restore_disk, flip_bits, fill_disk, fail_sync, skip_sync, isolate, delay, heal, \
+             snapshot_disk, restore_disk, flip_bits, fill_disk, fail_sync, skip_sync, isolate, delay, delay_sync, heal, \
              clock_offset, withhold, equivocate, corrupt, corrupt_copies, drop_blobs, drop_old_blobs, outsource, \
              skip_cosigning or behave"
         ),

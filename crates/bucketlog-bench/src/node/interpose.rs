@@ -210,6 +210,7 @@ fn change_file(fd: c_int, get_range: impl FnOnce(u64) -> Range<u64>, call: impl 
 fn sync_file(fd: c_int, call: impl FnOnce() -> c_long) -> c_int {
     let Some((logs, path)) = find_tracked_file(fd) else { return call() as c_int };
     let state = get_active_state();
+    std::thread::sleep(std::time::Duration::from_millis(state.sync_delay_ms));
     let mut result = if state.is_sync_failing { Err(libc::EIO) } else { Ok(0) };
     if !state.is_sync_failing && !state.is_sync_skipped {
         let sync = || {

@@ -35,6 +35,8 @@ pub struct FaultState {
     pub is_outsourcing: bool,
     pub clock_offset_ms: i64,
     pub delay_ms: u64,
+    #[serde(default)]
+    pub sync_delay_ms: u64,
     pub is_inbound_blocked: bool,
     pub is_outbound_blocked: bool,
     pub is_disk_full: bool,
@@ -51,6 +53,7 @@ impl FaultState {
         is_outsourcing: false,
         clock_offset_ms: 0,
         delay_ms: 0,
+        sync_delay_ms: 0,
         is_inbound_blocked: false,
         is_outbound_blocked: false,
         is_disk_full: false,
