@@ -23,6 +23,7 @@ use crate::receipt_clock::ReceiptClock;
 use crate::round::Round;
 use crate::send_window::{SendWindows, Transmission, TransmissionStatus};
 use crate::storage::JournalSequence;
+use crate::stragglers::{SUMMARY_INTERVAL_US, StragglerDetector, StragglerSummary};
 use crate::timing::{OUT_OF_SPACE_US, Timeouts};
 use crate::{
     Identity, Message, Now, Output, Pending, RequestToken, ShardConfig, ShardStatistics, Storage, StorageError,
@@ -75,6 +76,9 @@ pub(crate) struct Context<S> {
     /// Some of the valid statement signatures, indexed by their first byte. A hit takes no lock of `verifier`.
     recent_signatures: RefCell<Box<[Option<SignedDigest>; RECENT_SIGNATURE_COUNT]>>,
     pub peers: PeerTable,
+    pub stragglers: StragglerDetector,
+    pub straggler_summary: Arc<StragglerSummary>,
+    summary_expiry_us: u64,
     pub is_ledger_connected: bool,
     pub is_ledger_late: bool,
     pub is_feed_behind: bool,
@@ -118,6 +122,7 @@ impl<S: Storage> Context<S> {
         storage: S,
         verifier: Arc<CachingVerifier>,
         windows: SendWindows,
+        stragglers: StragglerDetector,
     ) -> Self {
         Self {
             timeouts: Timeouts::new(&config),
@@ -129,6 +134,9 @@ impl<S: Storage> Context<S> {
             storage,
             verifier,
             peers: PeerTable::new(windows),
+            stragglers,
+            straggler_summary: Arc::default(),
+            summary_expiry_us: 0,
             is_ledger_connected: false,
             is_ledger_late: false,
             is_feed_behind: false,
@@ -160,6 +168,12 @@ impl<S: Storage> Context<S> {
         }
         self.now = now;
         self.timeouts.expire_samples(now.monotonic_us);
+        if now.monotonic_us >= self.summary_expiry_us {
+            self.peers.set_straggler_flags(&self.straggler_summary, false);
+            self.straggler_summary = self.stragglers.lock().get_summary(now.monotonic_us);
+            self.peers.set_straggler_flags(&self.straggler_summary, true);
+            self.summary_expiry_us = now.monotonic_us + SUMMARY_INTERVAL_US;
+        }
     }
 
     /// Returns a value that this shard has not returned before.

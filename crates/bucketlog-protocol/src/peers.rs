@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use crate::fetch_progress::FetchProgress;
 use crate::fetch_queue::FetchKey;
 use crate::send_window::{SendWindow, SendWindows};
+use crate::stragglers::StragglerSummary;
 use crate::timing::{PeerDelay, Timeouts};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,6 +30,9 @@ pub(crate) struct Peer {
     /// Rounds do not wait for a slow peer.
     is_slow: bool,
     timely_vote_us: u64,
+    /// These two are copied from the [`StragglerSummary`].
+    pub is_straggler: bool,
+    pub is_deferring: bool,
     pub delay: PeerDelay,
     /// One proposal whose round did not wait for the peer, and when it was sent. Its vote still measures `delay`.
     probe: Option<(Digest, u64)>,
@@ -72,8 +76,17 @@ impl Peer {
         }
     }
 
-    pub fn is_responsive(&self) -> bool {
+    /// Returns true if a round waits for the peer's vote, unless it is hedged.
+    pub fn is_awaited(&self) -> bool {
         self.is_connected && !self.is_slow
+    }
+
+    pub fn can_lead(&self) -> bool {
+        self.is_connected && self.is_active && !self.is_deferring
+    }
+
+    pub fn is_responsive(&self) -> bool {
+        self.is_awaited() && !self.is_straggler
     }
 }
 
@@ -123,6 +136,16 @@ impl PeerTable {
         peer.is_active = record.status.is_serving();
         peer.is_deprioritized = record.status == ProviderStatus::Deprioritized;
         peer.is_unreachable = record.status == ProviderStatus::Unreachable;
+    }
+
+    /// Sets the flags of the providers that `summary` names to `value`.
+    pub fn set_straggler_flags(&mut self, summary: &StragglerSummary, value: bool) {
+        summary.stragglers.iter().for_each(|provider| self.get_mut(*provider).is_straggler = value);
+        summary.deferring_providers.iter().for_each(|provider| self.get_mut(*provider).is_deferring = value);
+    }
+
+    pub fn list_providers(&self, predicate: fn(&Peer) -> bool) -> impl Iterator<Item = ProviderId> {
+        self.peers.iter().filter(move |(_, (peer, _))| predicate(peer)).map(|(provider, _)| *provider)
     }
 
     pub fn get_key(&mut self, provider: ProviderId) -> PeerKey {

@@ -16,6 +16,8 @@ pub(crate) const MIN_RETRY_INTERVAL_US: u64 = 400_000;
 /// The vote timeout is this multiple of the first vote's delay, up to `MAX_VOTE_TIMEOUT_US`.
 const LOAD_FACTOR: u64 = 4;
 const MAX_VOTE_TIMEOUT_US: u64 = 2_000_000;
+/// A proposer waits at least this long for the last vote of a peer that is no straggler, before it hedges.
+const MIN_HEDGE_TIMEOUT_US: u64 = 20_000;
 /// The retry interval is at least this many vote timeouts.
 const RETRY_FACTOR: u64 = 3;
 /// The most that a peer's own delay extends a wait for it, since a Byzantine peer chooses its delay.
@@ -113,6 +115,14 @@ pub(crate) struct PeerDelay {
 }
 
 impl PeerDelay {
+    pub fn get_measured_us(&self) -> Option<u64> {
+        self.delay_us
+    }
+
+    pub fn get_delay_us(&self) -> u64 {
+        self.delay_us.unwrap_or(INITIAL_PEER_DELAY_US)
+    }
+
     pub fn record_sample(&mut self, sample_us: u64) {
         let sample_us = sample_us.min(MAX_PEER_DELAY_US);
         self.delay_us = Some(sample_us.min((7 * self.delay_us.unwrap_or(sample_us) + sample_us) / 8));
@@ -164,6 +174,16 @@ impl Timeouts {
         (LOAD_FACTOR * self.first_vote_us).min(MAX_VOTE_TIMEOUT_US).max(self.min_vote_us)
     }
 
+    /// Like [`Self::get_vote_us`], for the wait before a hedge. It has a lower minimum, because hedges have a budget.
+    pub fn get_hedge_us(&self) -> u64 {
+        (LOAD_FACTOR * self.first_vote_us).clamp(MIN_HEDGE_TIMEOUT_US, MAX_VOTE_TIMEOUT_US)
+    }
+
+    /// Returns the time after a proposal within which most last votes arrive from peers at an equal distance.
+    pub fn get_typical_vote_us(&self) -> u64 {
+        2 * self.first_vote_us
+    }
+
     /// Returns the time for a peer's answer that the vote timeout assumes.
     pub fn get_round_trip_us(&self) -> u64 {
         self.get_vote_us() / LOAD_FACTOR
@@ -171,7 +191,7 @@ impl Timeouts {
 
     /// Returns the time after a proposal within which a peer with `delay` is expected to vote.
     pub fn get_peer_us(&self, delay: &PeerDelay) -> u64 {
-        self.get_vote_us().max(delay.delay_us.unwrap_or(INITIAL_PEER_DELAY_US) + MIN_VOTE_TIMEOUT_US)
+        self.get_vote_us().max(delay.get_delay_us() + MIN_VOTE_TIMEOUT_US)
     }
 
     pub fn get_retry_us(&self) -> u64 {

@@ -189,6 +189,8 @@ impl<'a, S: Storage> CheckBatch<'a, S> {
             | Message::Request(_)
             | Message::Relay(_)
             | Message::Resolved { .. }
+            | Message::ReportStraggler { .. }
+            | Message::Defer { .. }
             | Message::Ready { .. }
             | Message::Reserve { .. }
             | Message::Grant { .. } => {}

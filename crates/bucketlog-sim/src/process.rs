@@ -10,7 +10,7 @@ use bucketlog_protocol::feed::{FeedStep, plan_steps};
 use bucketlog_protocol::relay::{RelayInput, RelayOutput};
 use bucketlog_protocol::storage::JournalSequence;
 use bucketlog_protocol::{
-    Identity, Input, Now, Output, RequestToken, SendWindows, Shard, ShardConfig, ShardGroup, Storage,
+    Identity, Input, Now, Output, RequestToken, SendWindows, Shard, ShardConfig, ShardGroup, Storage, StragglerDetector,
 };
 
 use crate::disk::{JournalRecord, SharedDisk};
@@ -85,7 +85,7 @@ impl Process {
         let provider_inputs = image.providers.values().cloned().map(Input::Provider);
         // Providers differ in their shard counts, and a restart changes them.
         let shard_count = 1 + (index + boot_id as usize) % env.topology.max_shard_count;
-        let windows = SendWindows::default();
+        let (windows, stragglers) = (SendWindows::default(), StragglerDetector::default());
         let create_shard = |_| {
             Shard::with_shared_state(
                 config.clone(),
@@ -93,6 +93,7 @@ impl Process {
                 disk.clone(),
                 env.verifier.clone(),
                 windows.clone(),
+                stragglers.clone(),
             )
         };
         Self {

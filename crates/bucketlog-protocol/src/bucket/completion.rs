@@ -31,6 +31,7 @@ impl Bucket {
             round.retry_count = round.retry_count.saturating_add(1);
             self.repeat_messages(context);
         }
+        self.advance_hedge(context);
         self.submit_round(context);
     }
 
@@ -57,7 +58,8 @@ impl Bucket {
     pub(super) fn get_round_deadline_us(&self, context: &Context<impl Storage>) -> Option<u64> {
         let round = self.phase.round().filter(|_| self.can_join_round(context))?;
         let vote_deadline_us = self.get_vote_deadline(context, round).map_or(u64::MAX, |(_, time_us)| time_us);
-        Some(vote_deadline_us.min(self.get_retry_deadline_us(context, round)))
+        let hedge_time_us = self.get_hedge_time_us(context, round).unwrap_or(u64::MAX);
+        Some(vote_deadline_us.min(hedge_time_us).min(self.get_retry_deadline_us(context, round)))
     }
 
     /// Returns the follower whose vote this proposer still awaits, and the time at which it stops waiting.
@@ -70,7 +72,7 @@ impl Bucket {
         let deadline_us = expected_us.max(vote_us + context.get_vote_timeout_us());
         let is_takeover =
             round.proposal_sent_us.is_some_and(|sent_us| self.has_forward_timed_out(context, peer_index, sent_us));
-        Some((peer_index, if peer.is_responsive() && !is_takeover { deadline_us } else { vote_us }))
+        Some((peer_index, if peer.is_awaited() && !is_takeover { deadline_us } else { vote_us }))
     }
 
     fn get_retry_deadline_us(&self, context: &Context<impl Storage>, round: &Round) -> u64 {

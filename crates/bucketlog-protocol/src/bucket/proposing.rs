@@ -248,11 +248,12 @@ impl Bucket {
         }
     }
 
-    /// Returns true if the ledger has deprioritized this primary, and a peer can lead. Clients with stored state do not read
-    /// the ledger, so only a refusal makes them stop waiting for this primary's steps. See `journal/slow-leaders.md`.
+    /// Returns true if its peers or the ledger have found this primary slow, and a peer can lead. Clients do not know that,
+    /// so only a refusal makes them stop waiting for this primary's steps. See `journal/slow-leaders.md`.
     fn is_deferring_to_peers(&self, context: &Context<impl Storage>) -> bool {
-        let can_lead = |index| self.get_peer(context, index).is_connected && self.get_peer(context, index).is_active;
-        self.get_peer(context, self.own_index).is_deprioritized && self.list_peer_indexes().into_iter().any(can_lead)
+        let own = self.get_peer(context, self.own_index);
+        (own.is_deprioritized || own.is_deferring)
+            && self.list_peer_indexes().into_iter().any(|index| self.get_peer(context, index).can_lead())
     }
 
     fn select_leader(&self, context: &Context<impl Storage>) -> usize {
@@ -264,8 +265,8 @@ impl Bucket {
             let peer = self.get_peer(context, *index);
             match is_deferring {
                 // Every peer's votes seem late to a slow primary.
-                true => peer.is_connected && peer.is_active,
-                false => *index == self.own_index || (peer.is_responsive() && peer.is_active),
+                true => peer.can_lead(),
+                false => *index == self.own_index || (peer.is_responsive() && peer.can_lead()),
             }
         };
         let contest_winner = get_recent_index(self.leadership.last_contest, context);

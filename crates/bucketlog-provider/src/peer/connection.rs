@@ -9,7 +9,7 @@ use bucketlog_proof::BatchPosition;
 use bucketlog_protocol::Input;
 use bucketlog_protocol::link_frames::{LinkDecoder, LinkEvent};
 use bucketlog_protocol::link_liveness::{LinkLiveness, TICK_INTERVAL, TickAction};
-use bucketlog_rpc::TlsSocket;
+use bucketlog_rpc::LinkStream;
 use tokio::time::Instant;
 
 use super::audits::{self, AUDIT_FRAME_TAG};
@@ -35,18 +35,20 @@ pub(super) struct LinkConnection {
 }
 
 impl LinkConnection {
-    pub fn new(session: Arc<Session>, peer: Arc<Peer>, socket: TlsSocket) -> Self {
+    pub fn new(session: Arc<Session>, peer: Arc<Peer>, stream: LinkStream) -> io::Result<Self> {
+        let socket = stream.stream.get_ref().0.get_socket().as_raw_fd();
+        let outbox = Arc::new(Outbox::new(stream)?);
         session.peers.connection_count.fetch_add(1, Ordering::Relaxed);
-        Self {
+        Ok(Self {
             tick_time: find_tick_time(&session, Instant::now()),
             session,
             peer,
-            socket: socket.get_socket().as_raw_fd(),
-            outbox: Arc::new(Outbox::new(socket)),
+            socket,
+            outbox,
             decoder: LinkDecoder::default(),
             liveness: LinkLiveness::default(),
             announced_position: None,
-        }
+        })
     }
 
     fn handle_notice(&mut self, notice: &[u8]) -> io::Result<()> {

@@ -118,7 +118,7 @@ async fn start_link(
     *peer.announced_position.lock() = Some(hello.position);
     peer.has_confirmed_disk.store(true, Ordering::Release);
     let secret = stream.shared_secret;
-    let connection = Box::new(LinkConnection::new(session.clone(), peer.clone(), stream.into_socket()?));
+    let connection = Box::new(LinkConnection::new(session.clone(), peer.clone(), stream)?);
     let mut result = Ok(());
     peer.link.send_if_modified(|current| {
         if let Some(link) = current {

@@ -9,7 +9,7 @@ use std::task::Waker;
 
 use bucketlog_protocol::link_frames::{FrameBatch, LinkEncoder};
 use bucketlog_protocol::{Message, Transmission};
-use bucketlog_rpc::TlsSocket;
+use bucketlog_rpc::{LinkStream, TlsSocket};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -26,6 +26,8 @@ pub(crate) struct Outbox {
     /// Tells the thread that has `socket` to write after releasing it.
     needs_write: AtomicBool,
     is_closed: AtomicBool,
+    /// See [`bucketlog_rpc::LinkStream::has_previous_version`].
+    has_previous_version: bool,
     /// That of the link's connection.
     waker: OnceLock<Waker>,
     clock_origin: Instant,
@@ -49,15 +51,17 @@ struct Socket {
 }
 
 impl Outbox {
-    pub fn new(tls: TlsSocket) -> Self {
-        Self {
+    pub fn new(stream: LinkStream) -> io::Result<Self> {
+        let (has_previous_version, tls) = (stream.has_previous_version(), stream.into_socket()?);
+        Ok(Self {
+            has_previous_version,
             queue: Mutex::default(),
             socket: Mutex::new(Some(Socket { tls, batch: FrameBatch::default(), write_bytes: MIN_WRITE_BYTES })),
             needs_write: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
             waker: OnceLock::new(),
             clock_origin: Instant::now(),
-        }
+        })
     }
 
     /// Queues `messages` for the next flush, and returns how many were dropped.
@@ -66,7 +70,10 @@ impl Outbox {
         let is_open = !self.is_closed();
         queue.has_message = true;
         let push = |(message, transmission)| is_open && queue.encoder.push_message(message, transmission, now_us);
-        messages.map(push).filter(|is_queued| !is_queued).count()
+        let is_supported = |(message, _): &(&Message, _)| {
+            !self.has_previous_version || !matches!(message, Message::ReportStraggler { .. } | Message::Defer { .. })
+        };
+        messages.filter(is_supported).map(push).filter(|is_queued| !is_queued).count()
     }
 
     /// Sends `notice`, which has at most 64 KiB, ahead of all entries. It is dropped if the link's queue is full.
@@ -241,7 +248,7 @@ mod tests {
         let connect =
             async { tokio::join!(LinkStream::connect(&identity, &address, identity.public_key()), receiver.recv()) };
         tokio::select! {
-            (dialed, accepted) = connect => [dialed.ok(), accepted].map(|link| Outbox::new(link.unwrap().into_socket().unwrap())),
+            (dialed, accepted) = connect => [dialed.ok(), accepted].map(|link| Outbox::new(link.unwrap()).unwrap()),
             never = serve_callers(&listener, &identity, Routes::default(), admission, handler) => match never {},
         }
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use bucketlog_protocol::Shard;
+use bucketlog_protocol::{Shard, StragglerDetector};
 use bucketlog_store::Store;
 
 use super::connection_table::ConnectionTable;
@@ -31,7 +31,7 @@ pub(super) type MovedPartition = Box<(Partition, Shard<Store>)>;
 
 pub(super) fn create_partitions(session: &Session) -> io::Result<Vec<MovedPartition>> {
     let (node, inboxes) = (&session.node, &session.shards.inboxes);
-    let verifier = &session.shards.verifier;
+    let (verifier, stragglers) = (&session.shards.verifier, StragglerDetector::default());
     let (config, windows) = (node.config.to_shard_config(node.genesis.window), &session.shards.windows);
     let create_partition = |(index, inbox): (usize, &Arc<Inbox>)| {
         let partition = Partition {
@@ -43,7 +43,14 @@ pub(super) fn create_partitions(session: &Session) -> io::Result<Vec<MovedPartit
             delivery: Delivery::default(),
         };
         let (identity, store) = (session.identity.clone(), session.store.clone());
-        let shard = Shard::with_shared_state(config.clone(), identity, store, verifier.clone(), windows.clone());
+        let shard = Shard::with_shared_state(
+            config.clone(),
+            identity,
+            store,
+            verifier.clone(),
+            windows.clone(),
+            stragglers.clone(),
+        );
         Ok(Box::new((partition, shard)))
     };
     inboxes.iter().enumerate().map(create_partition).collect()

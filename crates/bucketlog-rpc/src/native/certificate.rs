@@ -14,7 +14,7 @@ use rustls::sign::CertifiedKey;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{TlsAcceptor, server};
 
-use super::link::LINK_PROTOCOL;
+use super::link::{LINK_PROTOCOL, PREVIOUS_LINK_PROTOCOL};
 use super::outdated::OUTDATED_DEVICE_PROTOCOL;
 use super::tunnel::TUNNEL_PROTOCOL;
 use crate::tls::{CRYPTO, DEVICE_PROTOCOL, EXTENSION_HEADER, HTTP2_PROTOCOL, SERVER_NAME, hash_binding};
@@ -41,7 +41,8 @@ impl TlsIdentity {
     /// Returns the configuration for HTTP/2, links and tunnels, which asks for a client certificate.
     pub(crate) fn build_server_config(&self) -> ServerConfig {
         let mut config = self.start_server_config(self.build_verifier(None));
-        config.alpn_protocols = vec![HTTP2_PROTOCOL.to_vec(), LINK_PROTOCOL.to_vec(), TUNNEL_PROTOCOL.to_vec()];
+        config.alpn_protocols =
+            [HTTP2_PROTOCOL, LINK_PROTOCOL, PREVIOUS_LINK_PROTOCOL, TUNNEL_PROTOCOL].map(Vec::from).into();
         config.send_tls13_tickets = 0;
         config
     }

@@ -17,7 +17,7 @@ use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 use crate::connection::HANDSHAKE_TIMEOUT;
 use crate::native::admission::Resource;
 use crate::native::channel::{Socket, buffer_socket};
-use crate::native::link::LINK_PROTOCOL;
+use crate::native::link::{LINK_PROTOCOL, PREVIOUS_LINK_PROTOCOL};
 use crate::native::outdated::OUTDATED_DEVICE_PROTOCOL;
 use crate::native::proxy_header::read_client_budget;
 use crate::native::tunnel::TUNNEL_PROTOCOL;
@@ -115,7 +115,7 @@ impl<H: ConnectionHandler> Acceptor<H> {
         budget: &ConnectionBudget,
     ) -> HandshakeResult {
         start.io.set_nodelay(true)?;
-        if offers_protocol(&start, LINK_PROTOCOL) {
+        if offers_protocol(&start, LINK_PROTOCOL) || offers_protocol(&start, PREVIOUS_LINK_PROTOCOL) {
             let start = StartHandshake::from_parts(start.accepted, Stream::from(start.io));
             let stream = start.into_stream(self.default_config.clone()).await?;
             let peer = self.get_caller(stream.get_ref().1)?.ok_or("a link needs a client certificate")?;

@@ -13,7 +13,9 @@ use crate::tls::TlsIdentity;
 use crate::{Stream, SystemConnector, TlsSocket};
 
 /// The ALPN name that selects a link instead of HTTP/2.
-pub(crate) const LINK_PROTOCOL: &[u8] = b"bucketlog-link/2";
+pub(crate) const LINK_PROTOCOL: &[u8] = b"bucketlog-link/3";
+/// The version of release 0.4, which ends a link at a message about a straggler. Operators upgrade at different times.
+pub(crate) const PREVIOUS_LINK_PROTOCOL: &[u8] = b"bucketlog-link/2";
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-bucketlog-link/1";
 const MAX_GREETING_BYTES: usize = 1024;
 /// A send window measures a link by its writes, and a vote can overtake only the bytes that are not yet in the kernel.
@@ -31,7 +33,8 @@ pub struct LinkStream {
 impl LinkStream {
     /// Opens a link to the provider at `address` (`host:port`), which must prove the identity `peer`.
     pub async fn connect(identity: &TlsIdentity, address: &str, peer: PublicKey) -> io::Result<Self> {
-        let config = identity.build_client_config(peer, LINK_PROTOCOL);
+        let mut config = identity.build_client_config(peer, LINK_PROTOCOL);
+        config.alpn_protocols.push(PREVIOUS_LINK_PROTOCOL.to_vec());
         Self::new(open_tls_stream(&SystemConnector, config.into(), address, |socket| socket).await?.into(), peer)
     }
 
@@ -43,6 +46,11 @@ impl LinkStream {
             TlsStream::Server(stream) => stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None),
         };
         Ok(Self { peer, shared_secret: shared_secret.map_err(io::Error::other)?, stream: stream.into() })
+    }
+
+    /// Returns true if the peer has negotiated the version of release 0.4.
+    pub fn has_previous_version(&self) -> bool {
+        self.stream.get_ref().1.alpn_protocol() == Some(PREVIOUS_LINK_PROTOCOL)
     }
 
     /// Sends `greeting` after its length.

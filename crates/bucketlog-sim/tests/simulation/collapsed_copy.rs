@@ -153,8 +153,14 @@ impl Source {
         let (key, network) = (self.topology.provider_keys[0].clone(), self.topology.network);
         let identity = Identity { key, network, incarnation: 0, boot_id: 0, losses: Default::default() };
         let (config, verifier) = (ShardConfig::default(), self.verifier.clone());
-        let mut shard =
-            ShardGroup::from(Shard::with_shared_state(config, identity, disk.clone(), verifier, Default::default()));
+        let mut shard = ShardGroup::from(Shard::with_shared_state(
+            config,
+            identity,
+            disk.clone(),
+            verifier,
+            Default::default(),
+            Default::default(),
+        ));
         inputs.splice(0..0, [Input::LedgerLink { is_connected: true }, Input::Bucket(self.record)]);
         shard.step(&mut inputs, Now { monotonic_us: 0, unix_ms: UNIX_MS }).unwrap();
     }

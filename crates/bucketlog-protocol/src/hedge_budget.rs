@@ -1,0 +1,54 @@
+//! Limits a provider's **hedges**: submissions of rounds whose last vote may still arrive. See `journal/stragglers.md`.
+
+use std::collections::VecDeque;
+
+use bucketlog_proof::RoundValue;
+
+/// The hedges of all providers together. The rest of the ledger's 20,000 decisions a second is kept for failed primaries.
+const NETWORK_HEDGES_PER_SECOND: u64 = 12_000;
+/// A provider may use its share of this much time at once.
+const BURST_US: u64 = 250_000;
+/// A slower ledger is overloaded or distant, and a hedge would gain nothing over the vote timeout.
+const MAX_DECISION_DELAY_US: u64 = crate::timing::MIN_VOTE_TIMEOUT_US;
+/// The interval of the hedges that measure such a ledger.
+const PROBE_INTERVAL_US: u64 = 500_000;
+const MAX_PENDING_COUNT: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct HedgeBudget {
+    /// The time up to which the provider has used its share.
+    spent_until_us: u64,
+    last_hedge_us: u64,
+    /// Some undecided hedges and their times, oldest first.
+    pending_hedges: VecDeque<(RoundValue, u64)>,
+    is_ledger_slow: bool,
+}
+
+impl HedgeBudget {
+    /// Returns true if one of `provider_count` providers may submit `value` now.
+    pub fn take_hedge(&mut self, value: RoundValue, provider_count: usize, now_us: u64) -> bool {
+        while self.pending_hedges.pop_front_if(|(_, time_us)| *time_us + MAX_DECISION_DELAY_US < now_us).is_some() {
+            self.is_ledger_slow = true;
+        }
+        if self.spent_until_us > now_us + BURST_US
+            || (self.is_ledger_slow && now_us < self.last_hedge_us + PROBE_INTERVAL_US)
+        {
+            return false;
+        }
+        let cost_us = provider_count as u64 * 1_000_000 / NETWORK_HEDGES_PER_SECOND;
+        (self.spent_until_us, self.last_hedge_us) = (self.spent_until_us.max(now_us) + cost_us, now_us);
+        if self.pending_hedges.len() < MAX_PENDING_COUNT {
+            self.pending_hedges.push_back((value, now_us));
+        }
+        true
+    }
+
+    /// Records any decision of the ledger. An earlier hedge that is still pending has been lost or refused.
+    pub fn record_decision(&mut self, value: &RoundValue, now_us: u64) {
+        let is_same_round = |(other, _): &(RoundValue, u64)| (other.bucket, other.round) == (value.bucket, value.round);
+        if let Some(index) = self.pending_hedges.iter().position(is_same_round) {
+            self.is_ledger_slow = self.pending_hedges[index].1 + MAX_DECISION_DELAY_US < now_us;
+            self.pending_hedges.drain(..=index);
+        }
+    }
+}
