@@ -20,7 +20,7 @@ pub struct GroupSpacing {
 
 impl GroupSpacing {
     pub const DEFAULT: Self =
-        Self { interval_per_transaction: Duration::from_micros(80), max_interval: Duration::from_millis(20) };
+        Self { interval_per_transaction: Duration::from_micros(20), max_interval: Duration::from_millis(5) };
     /// Each provider posts an anchor every second, and only the first after its start delays writes. See `journal/full-size-cost.md`.
     pub const ANCHORS: Self =
         Self { interval_per_transaction: Duration::from_millis(8), max_interval: Duration::from_millis(100) };

@@ -16,8 +16,10 @@ use super::submit_operation;
 use crate::error::SessionError;
 use crate::session::Session;
 
-/// The shortest interval between two transactions, of which one is in flight at a time.
+/// The shortest average interval between two transactions, of which one is in flight at a time.
 const TRANSACTION_INTERVAL: Duration = Duration::from_millis(20);
+/// This much unused time is saved up, so that a provider with few submissions does not wait for that interval.
+const BURST_DURATION: Duration = Duration::from_millis(100);
 const MAX_QUEUED_SUBMISSIONS: usize = 8 * MAX_SUBMISSIONS_PER_TRANSACTION;
 
 pub(crate) struct SubmissionQueue(mpsc::Sender<Submission>);
@@ -39,7 +41,7 @@ pub(crate) async fn post_submissions(
     receiver: mpsc::Receiver<Submission>,
 ) -> Result<(), SessionError> {
     let mut batcher = Batcher::new(receiver, MAX_SUBMISSIONS_PER_TRANSACTION);
-    let mut latest_decisions = Vec::new();
+    let (mut latest_decisions, mut spent_until) = (Vec::new(), Instant::now());
     while let Some(submissions) = batcher.receive_batch().await {
         let start_time = Instant::now();
         // Shards repeat a submission while a slow transaction decides it. Among the rest, a repeat may have newer
@@ -60,7 +62,10 @@ pub(crate) async fn post_submissions(
             Err(error) => tracing::warn!(%error, "cannot submit rounds"),
         }
         batcher.record_duration(start_time.elapsed());
-        sleep_until(start_time + TRANSACTION_INTERVAL).await;
+        spent_until = spent_until.max(start_time) + TRANSACTION_INTERVAL;
+        if spent_until > Instant::now() + BURST_DURATION {
+            sleep_until(spent_until - BURST_DURATION).await;
+        }
     }
     Ok(())
 }
