@@ -52,3 +52,26 @@ impl HedgeBudget {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bucketlog_proof::{BucketId, Digest};
+
+    use super::*;
+
+    #[test]
+    fn all_providers_together_stay_within_the_limit_of_the_network() {
+        for provider_count in [12, 60, 600] {
+            let mut budget = HedgeBudget::default();
+            let take_decided_hedge = |round: &u64| {
+                let value =
+                    RoundValue { bucket: BucketId([0; 32]), epoch: 0, round: *round, proposal: Digest([0; 32]) };
+                let is_taken = budget.take_hedge(value, provider_count, 100 * round);
+                budget.record_decision(&value, 100 * round);
+                is_taken
+            };
+            let rate = (0..100_000).filter(take_decided_hedge).count() * provider_count / 10;
+            assert!((12_000..12_500).contains(&rate), "{provider_count} providers hedge {rate} rounds a second");
+        }
+    }
+}

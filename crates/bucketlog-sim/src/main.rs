@@ -9,7 +9,8 @@ use std::time::Instant;
 
 use bucketlog_sim::model::{EpochModel, RoundModel};
 use bucketlog_sim::{
-    Summary, run_collapse_seed, run_device_seed, run_migration_seed, run_seed, run_slow_link_seed, with_real_stores,
+    Summary, run_collapse_seed, run_device_seed, run_migration_seed, run_seed, run_slow_link_seed, run_straggler_seed,
+    with_real_stores,
 };
 use clap::Parser;
 
@@ -88,6 +89,9 @@ struct Scenario {
     /// Adds large blobs, limited bandwidth and partitions from the ledger alone.
     #[arg(long, conflicts_with = "collapses")]
     slow_links: bool,
+    /// Delays one provider's packets, and adds buckets and bursts of requests.
+    #[arg(long, conflicts_with_all = ["collapses", "slow_links", "devices"])]
+    straggler: bool,
     /// Enroll and revoke devices of the owner, which write too
     #[arg(long)]
     devices: bool,
@@ -102,6 +106,7 @@ impl Scenario {
             Self { real_stores: true, .. } => {
                 with_real_stores(seed, || Self { real_stores: false, ..self }.run_seed(seed, is_tracing))
             }
+            Self { straggler: true, migrations, .. } => run_straggler_seed(seed, migrations, is_tracing),
             Self { devices: true, migrations, .. } => run_device_seed(seed, migrations, is_tracing),
             Self { slow_links: true, migrations, .. } => run_slow_link_seed(seed, migrations, is_tracing),
             Self { collapses: true, migrations, .. } => run_collapse_seed(seed, migrations, is_tracing),

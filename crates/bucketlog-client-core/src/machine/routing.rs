@@ -111,7 +111,8 @@ impl ClientCore {
             self.open_connection(leader, false);
         }
         // A device that has moved to another primary has no use for the avoided one, so it does not reconnect to it.
-        for &index in candidates.iter().take_while(|index| **index != leader) {
+        // The leader is avoided too after an outage of all three.
+        for &index in candidates.iter().take_while(|index| **index != leader).chain([&leader]) {
             let provider = &self.providers[index];
             let is_avoided = provider.health.get_preference(now) == Preference::Avoided;
             if is_avoided && (is_leader_needed || has_many_buckets || provider.connection.is_some()) {

@@ -2,7 +2,7 @@
 
 use bucketlog_sim::{
     FIRST_WRITER_ATTACK_SEED, Summary, run_collapse_seed, run_device_seed, run_migration_seed, run_seed,
-    run_slow_link_seed,
+    run_slow_link_seed, run_straggler_seed,
 };
 
 #[test]
@@ -57,6 +57,17 @@ fn first_slow_link_seeds_pass() {
     }
     assert!(total.saved_write_count > 2000 && total.activated_epoch_count > 100, "{total:?}");
     assert!(total.byzantine_run_count > 50 && total.disk_loss_run_count > 25, "{total:?}");
+}
+
+#[test]
+fn first_straggler_seeds_pass() {
+    let mut total = Summary::default();
+    for seed in 0..40 {
+        println!("seed {seed}");
+        total += run_straggler_seed(seed, seed % 4 == 3, false);
+    }
+    assert!(total.deferral_run_count > 10, "{total:?}");
+    assert!(total.byzantine_run_count > 10 && total.disk_loss_run_count > 5, "{total:?}");
 }
 
 #[test]
