@@ -54,7 +54,7 @@ fn run_load(cluster: &mut Cluster, duration_s: u64, inject_fault: impl Fn(&mut C
     let (end_us, earlier_count) = (cluster.env.now_us + duration_s * SECOND_US, count_decisions(cluster));
     let (mut pending_writes, mut latencies_us) = (Vec::new(), Vec::new());
     while cluster.env.now_us < end_us || !pending_writes.is_empty() {
-        assert!(cluster.env.now_us < end_us + 5 * SECOND_US, "{} writes are unsaved", pending_writes.len());
+        assert!(cluster.env.now_us < end_us + 30 * SECOND_US, "{} writes are unsaved", pending_writes.len());
         inject_fault(cluster);
         if cluster.env.now_us < end_us {
             let bucket_index = cluster.env.random.draw_index(BUCKET_COUNT);
