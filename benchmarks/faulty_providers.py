@@ -36,7 +36,10 @@ CASES = {
     "delay-300": (["0,delay,provider-0,300"], STEADY_OPTIONS),
     "slow-disk": (["0,delay_sync,provider-0,50"], STEADY_OPTIONS),
     "starved": (list_stalls("provider-0"), STEADY_OPTIONS),
-    "four-starved": ([row for index in range(4) for row in list_stalls(f"provider-{index}", 25 * index)], STEADY_OPTIONS),
+    "four-starved": (
+        [row for index in range(4) for row in list_stalls(f"provider-{index}", 25 * index)],
+        STEADY_OPTIONS,
+    ),
     "slow-ledger": (["0,delay,provider-0,80", *(f"0,delay,ledger-{index},100" for index in range(5))], STEADY_OPTIONS),
 }
 
