@@ -16,14 +16,14 @@ Each call was a commit that knew nothing of those checks. Reading the library sh
 ## Changes by other devices
 
 Replay has no rule that rejects a whole record for one outdated base, and a new rule would make 0.4 replay differently. So `Vault::commit_whole_if` uses the existing limit on a record's sequence number:
-the record of a `MOVE` or `COPY` has no effect if any other entry precedes it. If that entry has changed one of the trees, the request repeats its checks, up to five times, and then gets 503.
+the record of a `MOVE`, a `COPY` or a `PUT` with expected contents has no effect if any other entry precedes it. If that entry has changed the file, the `PUT` gets 412.
+If it has changed one of the trees, the other requests repeat their checks, up to five times, and then get 503.
 If it is unrelated, the record is appended again. The fifth record has no limit, so that uploads cannot block a rename.
 
 ## Costs, and what remains
 
-- While other entries are appended, a `MOVE` or `COPY` can take five records and round trips in place of one, and the ineffective records use quota until the next `gc`.
-- A `PUT` with a precondition fetches a second checkpoint.
+- While other entries are appended, such a request can take five records and round trips in place of one, and the ineffective records use quota until the next `gc`.
 - A lock that its client does not refresh now ends, and a `DELETE` of the user's own shared folder is refused.
 - Another device's write that precedes the fifth record of a `MOVE`, or the record of a directory's `DELETE`, keeps its path. The response is a 207 that lists it.
-- Another device's write between the last check of a `PUT` and its record becomes a conflict copy, also under `If-Match`.
+- Another device's write that precedes the fifth record of a `PUT` becomes a conflict copy, also under `If-Match`.
 - Two buckets have no common commit. A `MOVE` between them that fails after its first record leaves the tree at both paths.

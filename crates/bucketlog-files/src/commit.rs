@@ -161,6 +161,10 @@ impl Vault {
     ) -> Result<Option<Commit>> {
         let uploaded = locate_uploaded_chunks(&extra);
         self.check_reused_packs(&uploaded, &changes).await;
+        // An appended pack is not replayed, so the log size lacks it.
+        if extra.iter().any(|operation| matches!(operation, Operation::IndexPack { .. })) {
+            self.refresh().await?;
+        }
         let mut commit = Commit { outcomes: vec![Outcome::ContentMissing; changes.len()], ..Commit::default() };
         for attempt in 1..=MAX_ATTEMPTS {
             self.confirm_key().await?;

@@ -10,7 +10,8 @@ use futures::TryStreamExt;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio_util::io::InspectWriter;
 
-use super::commit::{Change, CommitOptions};
+use super::catalog::Catalog;
+use super::commit::{Change, Commit, CommitOptions};
 use super::envelope::{PACK_BYTES, compress_bytes};
 use super::error::{FileError, IoContext, MAX_ATTEMPTS, Result, retry_after_collection};
 use super::packs::{ClaimedChunks, PackBuilder, Upload, add_pack_overhead, fetch_free_bytes};
@@ -84,6 +85,29 @@ impl Vault {
         let base = self.resolve_base(path, base).await?;
         let write = FileWrite { path, base, id: *id, is_document: false, modified };
         let report = retry_after_collection(|| self.write_contents(write, &contents)).await?;
+        self.cache_saved_write().await;
+        Ok(report)
+    }
+
+    /// Like [`Self::write_bytes`], with the condition of [`Self::commit_contents_if`].
+    pub(super) async fn write_bytes_if(
+        &self,
+        path: &VaultPath,
+        contents: Bytes,
+        expected: Option<FileVersion>,
+        modified: Timestamp,
+    ) -> Result<Option<WriteReport>> {
+        let id = self.lock_next_edit(path).await;
+        let base = self.resolve_base(path, expected).await?;
+        let write = FileWrite { path, base, id: *id, is_document: false, modified };
+        let report = retry_after_collection(|| async {
+            if self.0.find_applied_edit(write.id).is_some() {
+                return self.write_contents(write, &contents).await.map(Some);
+            }
+            let (mode, upload) = (self.select_file_mode(path)?, self.upload_contents(&contents).await?);
+            self.commit_contents_if(write, mode, contents.len() as u64, upload, expected).await
+        });
+        let report = report.await?;
         self.cache_saved_write().await;
         Ok(report)
     }
@@ -211,6 +235,31 @@ impl Vault {
                 self.commit_edit(Vec::new(), vec![change], CommitOptions { version_edit: None, ..options }).await?;
         }
         upload.refusal.map_or(Ok(()), |refusal| Err(FileError::clone(&refusal)))?;
+        self.finish_write(commit, content_id)
+    }
+
+    /// Like [`Self::commit_contents`], if the path has the contents of `expected`, or without that does not exist.
+    /// Otherwise it returns `None`, and has changed nothing.
+    pub(super) async fn commit_contents_if(
+        &self,
+        FileWrite { path, base, id, modified, .. }: FileWrite<'_>,
+        mode: u32,
+        size: u64,
+        upload: Upload<Digest>,
+        expected: Option<FileVersion>,
+    ) -> Result<Option<WriteReport>> {
+        upload.refusal.map_or(Ok(()), |refusal| Err(FileError::clone(&refusal)))?;
+        let content = Content::File { size, chunks: upload.outputs };
+        let (content_id, expected_id) = (content.compute_id(), expected.map(|version| version.content_id));
+        let change = Change::Write { path: path.clone(), base, node: Node { content, mode, modified } };
+        let is_expected =
+            |catalog: &Catalog| catalog.get_current(path).map(|(_, node)| node.content.compute_id()) == expected_id;
+        let commit = self.commit_whole_if(upload.operations, vec![change], id, is_expected).await?;
+        commit.map(|commit| self.finish_write(commit, content_id)).transpose()
+    }
+
+    /// Returns the report of the `commit` of one write.
+    fn finish_write(&self, mut commit: Commit, content_id: ContentId) -> Result<WriteReport> {
         let number = commit.outcomes.remove(0).into_result()?.expect("a write is never outdated");
         if self.0.state.read().is_snapshot_due() {
             let vault = self.clone();

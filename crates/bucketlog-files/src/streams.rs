@@ -90,10 +90,28 @@ impl Vault {
         base: Option<FileVersion>,
         modified: Option<Timestamp>,
     ) -> Result<WriteReport> {
+        let report = self.write_pieces(path, pieces, expected_bytes, base, modified, false).await?;
+        Ok(report.expect("there is no condition"))
+    }
+
+    /// Like [`Self::write_dated_stream`]. With `is_conditional`, it returns `None` in place of causing a conflict copy.
+    pub(super) async fn write_pieces(
+        &self,
+        path: &VaultPath,
+        pieces: impl Stream<Item = Result<Bytes>> + Send,
+        expected_bytes: Option<u64>,
+        base: Option<FileVersion>,
+        modified: Option<Timestamp>,
+        is_conditional: bool,
+    ) -> Result<Option<WriteReport>> {
         let mut chunks = cut_chunks(pieces).boxed().fuse();
         let first_chunk = chunks.try_next().await?.unwrap_or_default();
         if first_chunk.len() < PACK_BYTES {
-            return self.write_bytes(path, first_chunk, base, modified.unwrap_or_else(Timestamp::now)).await;
+            let modified = modified.unwrap_or_else(Timestamp::now);
+            return match is_conditional {
+                true => self.write_bytes_if(path, first_chunk, base, modified).await,
+                false => self.write_bytes(path, first_chunk, base, modified).await.map(Some),
+            };
         }
         self.refresh_if_stale().await?;
         self.select_file_mode(path)?;
@@ -110,11 +128,14 @@ impl Vault {
             async move { vault.build_pack(claimed, chunk?).await }
         });
         let upload = self.upload_pack_stream(jobs.boxed(), true).await?;
-        let base = self.resolve_base(path, base).await?;
+        let (expected, base) = (base, self.resolve_base(path, base).await?);
         let (mode, id) = (self.select_file_mode(path)?, self.lock_next_edit(path).await);
         let write =
             FileWrite { path, base, id: *id, is_document: false, modified: modified.unwrap_or_else(Timestamp::now) };
-        let report = self.commit_contents(write, mode, size, upload).await?;
+        let report = match is_conditional {
+            true => self.commit_contents_if(write, mode, size, upload, expected).await?,
+            false => Some(self.commit_contents(write, mode, size, upload).await?),
+        };
         self.cache_saved_write().await;
         Ok(report)
     }

@@ -36,6 +36,34 @@ impl Namespace {
         base: Option<FileVersion>,
         modified: Option<Timestamp>,
     ) -> Result<WriteReport> {
+        let report = self.write_pieces(path, pieces, expected_bytes, base, modified, false).await?;
+        Ok(report.expect("there is no condition"))
+    }
+
+    /// Like [`Self::write_dated_stream`]. It returns `None`, and changes no path, unless `path` still has the contents of
+    /// `base`, or without a `base` does not exist.
+    ///
+    /// In a log that other entries keep extending, a write just before the record still becomes a conflict copy.
+    pub async fn write_stream_if(
+        &self,
+        path: &VaultPath,
+        pieces: impl Stream<Item = Result<Bytes>> + Send,
+        expected_bytes: Option<u64>,
+        base: Option<FileVersion>,
+        modified: Option<Timestamp>,
+    ) -> Result<Option<WriteReport>> {
+        self.write_pieces(path, pieces, expected_bytes, base, modified, true).await
+    }
+
+    async fn write_pieces(
+        &self,
+        path: &VaultPath,
+        pieces: impl Stream<Item = Result<Bytes>> + Send,
+        expected_bytes: Option<u64>,
+        base: Option<FileVersion>,
+        modified: Option<Timestamp>,
+        is_conditional: bool,
+    ) -> Result<Option<WriteReport>> {
         let prepare_mount = |mount: Mount| async move {
             mount.vault.refresh_if_stale().await?;
             mount.vault.check_detached(&mount.to_inner_path(path))?;
@@ -44,7 +72,7 @@ impl Namespace {
         let mount = self.route(path, None, prepare_mount).await?;
         let inner_path = mount.to_inner_path(path);
         let base = mount.to_inner_base(&inner_path, base);
-        match mount.vault.write_dated_stream(&inner_path, pieces, expected_bytes, base, modified).await {
+        match mount.vault.write_pieces(&inner_path, pieces, expected_bytes, base, modified, is_conditional).await {
             // The user's key changes when another of its devices is revoked. Unless the access has ended, a repeat succeeds.
             Err(error) if error.is_unauthorized() && mount.attachment.is_some() => {
                 let check_access =
@@ -56,7 +84,8 @@ impl Namespace {
                 )));
                 Err(Error::Unavailable(UnavailableCause::Application(cause)).into())
             }
-            result => result.map(|report| mount.to_outer_report(report)).map_err(|error| mount.to_outer_error(error)),
+            Err(error) => Err(mount.to_outer_error(error)),
+            Ok(report) => Ok(report.map(|report| mount.to_outer_report(report))),
         }
     }
 

@@ -1,10 +1,10 @@
 //! Renames, copies and removals that depend on the versions that their caller has seen.
 
 use bucketlog_vault::files::internal::Change;
-use bucketlog_vault::files::{FileError, Item, Mount, MoveConditions};
+use bucketlog_vault::files::{FileError, FileVersion, Item, Mount, MoveConditions};
 
 use super::{create_users, interleave, restore_versions};
-use crate::support::parse_path;
+use crate::support::{generate_bytes, parse_path};
 
 #[tokio::test]
 async fn rename_replaces_its_destination_only_if_both_are_unchanged() {
@@ -147,5 +147,26 @@ async fn replacing_a_file_widens_the_mode_of_neither_file() {
         let conditions = MoveConditions { source_version: source.version, destination_version: Some(replaced.version) };
         owner.rename_tree_if(&source.path, &replaced.path, conditions).await.unwrap().unwrap();
         assert_eq!(owner.get_item(&replaced.path).unwrap().node.mode, expected_mode, "{destination}");
+    }
+}
+
+#[tokio::test]
+async fn conditional_write_has_no_effect_after_another_devices_write() {
+    let cases = itertools::iproduct!(["file", "trip/file"], [10, 3 << 20], [true, false], [true, false]);
+    for (name, length, has_base, is_same_path) in cases {
+        let (user, owner, member) = create_users().await;
+        owner.create_directory(&parse_path("trip")).await.unwrap();
+        owner.share_with("trip", &member, "trip").await;
+        let (path, other_name, contents) = (parse_path(name), format!("{name}-other"), generate_bytes(length));
+        owner.write_text(if has_base { name } else { &other_name }, "old").await;
+        let (phone, base) = (user.open_device().await, owner.get_item(&path).as_ref().map(FileVersion::from));
+        let pieces = futures::stream::iter([Ok(contents.clone().into())]);
+        let write_stream = owner.write_stream_if(&path, pieces, None, base, None);
+        // The record follows one pack for each MiB.
+        let write_text = phone.write_text(if is_same_path { name } else { &other_name }, "phone");
+        let (result, _) = interleave(&owner, length >> 20, write_stream, write_text).await;
+        assert_eq!(result.unwrap().map(|report| report.conflicts), (!is_same_path).then(Vec::new));
+        let expected = if is_same_path { b"phone".to_vec() } else { contents };
+        assert!(phone.read_versioned_file(&path, None).await.unwrap().0 == expected);
     }
 }

@@ -73,12 +73,11 @@ impl VaultFileSystem {
     async fn open_file(&self, path: &DavPath, options: OpenOptions) -> FsResult<Box<dyn DavFile>> {
         let path = self.parse_path(path)?;
         let mut item = self.find_item(&path);
-        // A lock of a missing path creates an empty file.
+        // A lock of a missing path creates an empty file, unless another device has just stored one.
         if options.create && item.is_none() {
-            let result = self.namespace.write_file(&path, Vec::new(), None).await;
-            let version = result.map_err(|error| self.record_error(error))?.version.number;
-            let content = Content::File { size: 0, chunks: Vec::new() };
-            item = Some(Item { path, version, node: Node { content, mode: 0, modified: Timestamp::now() }.into() });
+            let result = self.namespace.write_stream_if(&path, stream::empty(), None, None, None).await;
+            result.map_err(|error| self.record_error(error))?;
+            item = self.namespace.get_item(&path);
         }
         Ok(Box::new(Download::new(self.clone(), item.ok_or(FsError::NotFound)?)))
     }

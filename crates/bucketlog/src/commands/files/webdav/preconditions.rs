@@ -53,11 +53,17 @@ impl Preconditions {
         })
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.if_match.is_none()
-            && self.if_none_match.is_none()
-            && self.if_unmodified_since.is_none()
-            && self.lists.is_empty()
+    /// Returns true if the client expects certain contents at `path`, or none.
+    pub fn expects_contents(&self, path: &VaultPath) -> bool {
+        let is_entity_tag =
+            |(condition, expected): &(Condition, bool)| *expected && matches!(condition, Condition::EntityTag(_));
+        let has_entity_tag = |list: &ConditionList| {
+            list.path.as_ref().is_none_or(|tagged| tagged == path) && list.conditions.iter().any(is_entity_tag)
+        };
+        self.if_match.iter().flatten().any(|tag| tag != "*")
+            || self.if_none_match.iter().flatten().any(|tag| tag == "*")
+            || self.if_unmodified_since.is_some()
+            || !self.lists.is_empty() && self.lists.iter().all(has_entity_tag)
     }
 
     /// Lists the tokens that the request submits.

@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_RANGE, ETAG};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use bucketlog_vault::files::{FileError, FileVersion, Item, Timestamp};
+use bucketlog_vault::files::{FileError, FileVersion, Item, Timestamp, WriteReport};
 use dav_server::fs::DavMetaData;
 use futures::{StreamExt, stream};
 use headers::{HeaderMapExt, LastModified};
@@ -56,9 +56,19 @@ impl VaultRequest {
             *stored_check.lock() = Some(result);
             is_accepted.then_some(None).ok_or_else(|| FileError::InvalidInput("the request is refused".into()))
         });
-        let result = self.namespace.write_dated_stream(&self.path, pieces, expected_bytes, base, modified).await;
+        let result = match self.preconditions.expects_contents(&self.path) {
+            true => self.namespace.write_stream_if(&self.path, pieces, expected_bytes, base, modified).await,
+            false => {
+                self.namespace.write_dated_stream(&self.path, pieces, expected_bytes, base, modified).await.map(Some)
+            }
+        };
         let final_check = final_check.into_inner().transpose()?;
-        let version = result?.version;
+        let Some(WriteReport { version, .. }) = result? else {
+            return refuse_request(
+                StatusCode::PRECONDITION_FAILED,
+                format!("{} has changed during the upload", self.path),
+            );
+        };
 
         let status =
             if matches!(final_check, Some((_, Some(_)))) { StatusCode::NO_CONTENT } else { StatusCode::CREATED };
@@ -77,12 +87,8 @@ impl VaultRequest {
     /// Repeats the checks, and excludes this server's other requests from the path. Returns the replaced file.
     async fn prepare_commit(&self) -> Result<(CommitGuard, Option<Item>)> {
         let guard = self.commit_queue.acquire_trees(&[&self.path]).await;
-        // The catalog has this server's commits. Another device's version becomes a conflict copy unless a condition fails.
-        let files = match self.preconditions.is_empty() {
-            true => VaultFileSystem::new(self.namespace.clone()),
-            false => self.refresh_paths().await?,
-        };
-        Ok((guard, self.check_upload(&files)?))
+        // The catalog has this server's commits, and the write itself detects those of other devices.
+        Ok((guard, self.check_upload(&VaultFileSystem::new(self.namespace.clone()))?))
     }
 
     /// Returns the file that the upload replaces.
