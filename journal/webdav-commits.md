@@ -25,5 +25,6 @@ If it is unrelated, the record is appended again. The fifth record has no limit,
 - While other entries are appended, such a request can take five records and round trips in place of one, and the ineffective records use quota until the next `gc`.
 - A lock that its client does not refresh now ends, and a `DELETE` of the user's own shared folder is refused.
 - Another device's write that precedes the fifth record of a `MOVE`, or the record of a directory's `DELETE`, keeps its path. The response is a 207 that lists it.
-- Another device's write that precedes the fifth record of a `PUT` becomes a conflict copy, also under `If-Match`.
+- Another device's write that precedes the fifth record of a `PUT` becomes a conflict copy, also under `If-Match`. Four clients of two servers incremented one file with `If-Match`, for half of the time
+  beside seven other clients, and 513 successes gave 499 increments. Without the fifth record, every conditional `PUT` would fail for as long as a large upload runs.
 - Two buckets have no common commit. A `MOVE` between them that fails after its first record leaves the tree at both paths.
