@@ -1,6 +1,6 @@
 # After `mv` on the same device, `put` stores the old name again
 
-Status: open. Rank 4. Found by an independent model-run test.
+Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Class** undone rename.
 
@@ -16,4 +16,6 @@ Status: open. Rank 4. Found by an independent model-run test.
 
 **Repeats** 3 of 3. The control passes.
 
-**Test** `tests/known-bugs/4-files/put-restores-renamed-file.py`, an expected failure.
+**Fix** A rename keeps the bases, so `put` treats it like one on another device. A `put` whose own root was renamed still stores that again.
+
+**Test** `put_does_not_undo_a_rename_on_the_same_device` in `tests/files/renames.rs`.

@@ -95,10 +95,6 @@ impl Vault {
         let report = retry_after_collection(|| self.commit_tree(source, destination, options, *id)).await?;
         self.cache_saved_write().await;
         self.store_snapshot_if_due().await;
-        drop(id);
-        for (hooks, root) in removed_roots.iter().filter_map(|root| hooks.zip(*root)).filter(|_| report.is_some()) {
-            hooks.finish_removal(self, root).await;
-        }
         Ok(report)
     }
 

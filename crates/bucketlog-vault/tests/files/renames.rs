@@ -348,3 +348,17 @@ async fn version_of_a_renamed_file_is_its_own_although_another_file_had_the_name
         assert_eq!(contents, text.as_bytes(), "{name} as of {version}");
     }
 }
+
+#[tokio::test]
+async fn put_does_not_undo_a_rename_on_the_same_device() {
+    let device = TestBucket::new().open_device().await;
+    device.write_local("source/draft", "draft");
+    device.put_path("source").await;
+    rename_tree(&device, "source/draft", "source/final").await;
+    device.put_path("source").await;
+    assert_eq!(device.list_remote().await, ["source", "source/final"]);
+    // A `put` whose own root is renamed stores that again.
+    rename_tree(&device, "source", "archive").await;
+    device.put_path("source").await;
+    assert_eq!(device.list_remote().await, ["archive", "archive/final", "source", "source/draft"]);
+}
