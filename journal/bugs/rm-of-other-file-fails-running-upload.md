@@ -16,4 +16,6 @@ Status: open. Rank 3. Found by an independent model-run test.
 
 **Repeats** 3 of 3. The control passes.
 
+**Options, from reading** Indexing on a timer would protect only an idle source, because an active one always has unindexed packs. A complete fix keeps each chunk in memory until its pack is indexed, and uploads the closed ones again. That adds up to 64 MiB and the transfer window, which would exceed the browser's target of 100 MB unless streams index more often. Neither was built.
+
 **Test** `tests/known-bugs/3-files/rm-of-other-file-fails-running-upload.py`, an expected failure.
