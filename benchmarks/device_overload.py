@@ -85,7 +85,10 @@ def main() -> None:
         command += ["--trace", trace, "--history", history, "--dir", directory, *options.bench_arguments]
         report = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
         figures = describe_history(history, 3, 3 + options.peak_seconds)
-    print(f"{figures}, {report['retry_count']} retries, violations {report['violations']['counts']}")
+    print(
+        f"{figures}, {report['devices']['connections_per_session']:.1f} connections per session, "
+        f"{report['retry_count']} retries, violations {report['violations']['counts']}"
+    )
 
 
 if __name__ == "__main__":

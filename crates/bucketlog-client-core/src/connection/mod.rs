@@ -11,6 +11,7 @@ use bucketlog_proof::authenticator::SessionBinding;
 use bucketlog_protocol::device::{
     Decoded, FrameDecoder, FrameEncoder, MAX_RESPONSE_BYTES, MAX_WHOLE_MESSAGE_BYTES, Request, Response,
 };
+use foldhash::HashSet;
 
 pub(crate) use self::progress::{Lane, Progress, Wait};
 use self::window::SendWindow;
@@ -54,6 +55,9 @@ pub(crate) struct Connection {
     decoder: FrameDecoder,
     window: SendWindow,
     chains: Vec<Chain>,
+    /// The appends that have unsent chunks in `encoder`, and those in `chains`. Each timer of a backlog looks one up.
+    chunked_ids: HashSet<u64>,
+    chained_ids: HashSet<u64>,
     /// The latest append that [`Self::push_append`] has chunked although it is short.
     last_short_upload_id: Option<u64>,
     next_write_at: Duration,
@@ -94,6 +98,8 @@ impl Connection {
             decoder: FrameDecoder::new(MAX_RESPONSE_BYTES),
             window: SendWindow::default(),
             chains: Vec::new(),
+            chunked_ids: HashSet::default(),
+            chained_ids: HashSet::default(),
             last_short_upload_id: None,
             next_write_at: now,
         }
@@ -128,19 +134,21 @@ impl Connection {
         if is_short_upload {
             self.last_short_upload_id = Some(id);
         }
-        if let Some(predecessor_id) = predecessor_id {
+        if let Some(predecessor_id) = predecessor_id.filter(|id| self.is_uploading(*id)) {
             let is_last = |chain: &&mut Chain| chain.requests.back().is_some_and(|item| item.0 == predecessor_id);
-            if let Some(chain) = self.chains.iter_mut().find(is_last) {
+            if let Some(chain) = self.chains.iter_mut().rev().find(is_last) {
+                self.chained_ids.insert(id);
                 chain.requests.push_back((id, request, is_short_upload));
                 return is_short_upload;
             }
-            if self.encoder.has_chunks(predecessor_id) {
+            if self.chunked_ids.contains(&predecessor_id) {
+                self.chained_ids.insert(id);
                 self.chains
                     .push(Chain { blocking_id: predecessor_id, requests: [(id, request, is_short_upload)].into() });
                 return is_short_upload;
             }
         }
-        encode_request(&mut self.encoder, id, &request, is_short_upload);
+        self.chunked_ids.extend(encode_request(&mut self.encoder, id, &request, is_short_upload).then_some(id));
         is_short_upload
     }
 
@@ -162,8 +170,11 @@ impl Connection {
 
     /// Returns true if a part of request `id` is not yet written.
     pub fn is_uploading(&self, id: u64) -> bool {
-        self.encoder.has_chunks(id)
-            || self.chains.iter().flat_map(|chain| &chain.requests).rev().any(|item| item.0 == id)
+        if !crate::timing::is_enabled("index") {
+            return self.encoder.has_chunks(id)
+                || self.chains.iter().flat_map(|chain| &chain.requests).rev().any(|item| item.0 == id);
+        }
+        self.chunked_ids.contains(&id) || self.chained_ids.contains(&id)
     }
 
     /// Advances the `wait` of request `id`. Chunks that are written after its last one are no progress.
@@ -178,7 +189,9 @@ impl Connection {
     /// Discards what is unsent of request `id`, or else tells the provider to drop it.
     pub fn cancel_request(&mut self, id: u64) {
         let remove = |chain: &mut Chain| chain.requests.remove(chain.requests.iter().position(|item| item.0 == id)?);
-        if self.chains.iter_mut().find_map(remove).is_none() && !self.encoder.cancel_message(id) {
+        let is_discarded = (self.chained_ids.remove(&id) && self.chains.iter_mut().find_map(remove).is_some())
+            || (self.chunked_ids.remove(&id) && self.encoder.cancel_message(id));
+        if !is_discarded {
             self.encoder.push_message(id, &Request::Cancel);
             self.decoder.discard_message(id);
         }
@@ -191,7 +204,9 @@ impl Connection {
             return None;
         }
         let mut bytes = Vec::new();
-        self.encoder.write_frames(&mut bytes, self.window.get_part_length());
+        for id in self.encoder.write_frames(&mut bytes, self.window.get_part_length()) {
+            self.chunked_ids.remove(&id);
+        }
         self.window.record_write(self.encoder.count_sent_chunk_bytes(), now);
         if bytes.is_empty() {
             return None;
@@ -237,10 +252,11 @@ impl Connection {
 
     fn release_chains(&mut self) {
         self.chains.retain_mut(|chain| {
-            while !self.encoder.has_chunks(chain.blocking_id)
+            while !self.chunked_ids.contains(&chain.blocking_id)
                 && let Some((id, request, is_chunked)) = chain.requests.pop_front()
             {
-                encode_request(&mut self.encoder, id, &request, is_chunked);
+                self.chained_ids.remove(&id);
+                self.chunked_ids.extend(encode_request(&mut self.encoder, id, &request, is_chunked).then_some(id));
                 chain.blocking_id = id;
             }
             !chain.requests.is_empty()
@@ -248,6 +264,10 @@ impl Connection {
     }
 }
 
-fn encode_request(encoder: &mut FrameEncoder, id: u64, request: &Request, is_chunked: bool) {
-    if is_chunked { encoder.push_chunked_message(id, request) } else { _ = encoder.push_message(id, request) }
+/// Returns true if `request` is queued in chunks.
+fn encode_request(encoder: &mut FrameEncoder, id: u64, request: &Request, is_chunked: bool) -> bool {
+    if is_chunked {
+        encoder.push_chunked_message(id, request);
+    }
+    is_chunked || encoder.push_message(id, request) > MAX_WHOLE_MESSAGE_BYTES
 }

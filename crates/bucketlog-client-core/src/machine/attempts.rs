@@ -6,18 +6,23 @@ use std::time::Duration;
 
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::backoff::Backoff;
+use bucketlog_protocol::device::OverloadCause;
 
 use super::ClientCore;
 use super::operation::{Attempt, PendingOperation, Phase, Purpose, Retries, to_operation_id};
 use crate::connection::Wait;
 use crate::health::{Fault, Preference, RequestClass};
-use crate::timing::{MAX_ATTEMPT_TIMEOUT, MAX_BACKOFF, MAX_TRANSFER_STALL, SLOW_APPEND_DELAY, get_backoff};
+use crate::timing::{
+    MAX_ATTEMPT_TIMEOUT, MAX_BACKOFF, MAX_TRANSFER_STALL, SLOW_APPEND_DELAY, add_jitter, get_backoff, is_enabled,
+};
 use crate::{Event, Failure, OperationError, Target, Task};
 
 /// Only the transfers of this many attempts postpone an operation's deadline, so that retries cannot do so forever.
 const MAX_POSTPONING_ATTEMPTS: u32 = 6;
 /// The most handshakes in progress for an operation that a caller waits for.
 const MAX_HANDSHAKES: usize = 2;
+/// The pause of a refused operation while its throttle sets the pace. Newer operations overtake it meanwhile.
+const BACKLOG_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), MAX_ATTEMPT_TIMEOUT);
 
 impl ClientCore {
     /// Does whatever is due for `operation`, and returns the time at which it must be called again.
@@ -49,7 +54,8 @@ impl ClientCore {
             // Under lasting overload the oldest operations are about to time out, and their attempts would be wasted.
             let is_expiring = operation.retries.is_throttled
                 && operation.receipts.is_empty()
-                && 8 * (deadline - self.now) < deadline - operation.progress_at;
+                && 8 * (deadline - self.now) < deadline - operation.progress_at
+                && (!is_enabled("expiry") || self.has_backlog(operation));
             if !is_expiring && let Some(provider_index) = self.reserve_attempt(operation) {
                 self.start_attempt(operation, provider_index);
                 retry_at = self.get_retry_time(operation);
@@ -64,7 +70,11 @@ impl ClientCore {
             operation.is_slow = self.now >= slow_at;
             if operation.is_slow { self.push_event(operation.id, Event::Slow, None) } else { wake_at = slow_at }
         }
-        Ok(wake_at.min(retry_at).min(deadline).min(self.check_epoch_at_ledger(operation)))
+        // After an outage, each operation of the backlog would otherwise ask the ledger.
+        if !operation.is_new_to_backlog() || !is_enabled("lookup") {
+            wake_at = wake_at.min(self.check_epoch_at_ledger(operation));
+        }
+        Ok(wake_at.min(retry_at).min(deadline))
     }
 
     /// Starts over at the primaries of the bucket's latest known epoch, unless the operation has them already.
@@ -164,6 +174,7 @@ impl ClientCore {
             tracing::debug!(provider = ?self.providers[late.provider_index].id, phase = ?late.phase, wait = ?late.wait, "request is late");
         }
         operation.retries.attempt_count += 1;
+        operation.retries.backlog_attempt_count = operation.retries.backlog_attempt_count.map(|count| count + 1);
         self.cancel_attempts(operation, |_, attempt| attempt.provider_index == provider_index);
         let (request_id, now) = (operation.allocate_request_id(), self.now);
         let wait = Wait::new(now);
@@ -172,8 +183,8 @@ impl ClientCore {
         let connection = self.open_connection(provider_index, operation.has_overdue_receipt(now));
         connection.request_ids.insert(request_id);
         let is_open = connection.is_open();
-        let attempt =
-            Attempt { provider_index, request_id, phase: Phase::Connecting, wait, timeout, known: Vec::new() };
+        let (phase, elapsed_timeout) = (Phase::Connecting, now.saturating_sub(operation.progress_at));
+        let attempt = Attempt { provider_index, request_id, phase, wait, timeout, elapsed_timeout, known: Vec::new() };
         operation.attempts.reserve_exact(1);
         operation.attempts.push(attempt);
         if is_open {
@@ -263,14 +274,20 @@ impl ClientCore {
         failure: Failure,
     ) -> Result<(), OperationError> {
         let Some(attempt_index) = operation.find_request(request_id) else { return Ok(()) };
-        let Attempt { provider_index, phase, .. } = self.remove_attempt(operation, attempt_index);
+        let Attempt { provider_index, phase, wait, elapsed_timeout, .. } =
+            self.remove_attempt(operation, attempt_index);
+        let is_refused = matches!(failure, Failure::Refused(_) | Failure::Overloaded(_));
+        // The progress of a refused attempt has only suspended the timeout, and does not restart it.
+        if is_refused && phase == Phase::Sent && operation.progress_at == wait.progress_at {
+            operation.progress_at = operation.progress_at.saturating_sub(elapsed_timeout);
+        }
         if phase == Phase::Subscribed {
             (operation.progress_at, operation.retries.attempt_count) = (self.now, 1);
         }
         let provider = self.providers[provider_index].id;
         tracing::debug!(?provider, %failure, "request failed");
         // Only a refusal ends the request at the provider too.
-        if !matches!(failure, Failure::Refused(_) | Failure::Overloaded(_)) {
+        if !is_refused {
             self.edit_connection(provider_index).cancel_request(request_id);
         }
         if matches!(failure, Failure::Invalid(_)) {
@@ -284,8 +301,13 @@ impl ClientCore {
         // A refused connection has its own backoff.
         let overload = if let Failure::Overloaded(overload) = failure { Some(overload) } else { None };
         let overload = overload.filter(|_| phase != Phase::Connecting);
-        if let (Some(_), Some(throttle)) = (overload, self.get_throttle(operation, provider_index)) {
+        let mut is_paced = false;
+        if let (Some(overload), Some(throttle)) = (overload, self.get_throttle(operation, provider_index)) {
             throttle.record_refusal(now);
+            is_paced = throttle.is_pacing() && overload.cause != OverloadCause::Disk && is_enabled("pause");
+        }
+        if matches!(failure, Failure::Unreachable(_) | Failure::Refused(Refusal::NoQuorum | Refusal::CatchingUp)) {
+            self.detect_outage(operation, provider_index);
         }
         self.check_epoch_after_failure(operation, provider_index, &failure);
         if matches!(operation.request.target, Target::Once(_)) {
@@ -294,8 +316,12 @@ impl ClientCore {
         // Each candidate is tried once without a pause, unless one reports overload or a later epoch.
         let candidate_count = operation.list_candidates().len();
         let age = if operation.receipts.is_empty() { self.now - operation.started_at } else { Duration::ZERO };
-        let retries = &mut operation.retries;
+        let (retries, bucket) = (&mut operation.retries, operation.request.bucket.id());
         let mut pause = match overload {
+            Some(_) if is_paced => {
+                retries.paced_count += 1;
+                Some(add_jitter(BACKLOG_BACKOFF.get_delay(retries.paced_count - 1), &bucket))
+            }
             Some(overload) => {
                 // Of two overloaded primaries one is honest. Refusing all devices each second would take its capacity.
                 let is_confirmed = retries.failures.is_another_overloaded(&provider);
@@ -305,8 +331,8 @@ impl ClientCore {
             None => (failure.suggests_migration() || retries.attempt_count as usize >= candidate_count)
                 .then_some(Duration::ZERO),
         };
-        if let Some(pause) = &mut pause {
-            *pause = get_backoff(retries.backoff_count, &operation.request.bucket.id()).max(*pause);
+        if let Some(pause) = pause.as_mut().filter(|_| !is_paced) {
+            *pause = get_backoff(retries.backoff_count, &bucket).max(*pause);
             retries.backoff_count += 1;
         }
         retries.retry_at = self.now + pause.unwrap_or_default();

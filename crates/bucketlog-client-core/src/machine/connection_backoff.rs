@@ -48,6 +48,26 @@ impl ClientCore {
         unused.map(|index| (self.get_connect_time(operation, *index), *index)).min_by_key(|(time, _)| *time)
     }
 
+    /// Returns a candidate whose connection `operation` uses instead of a new one to `preferred_index`, after refusals.
+    ///
+    /// Each waiting operation would otherwise connect to its own next primary when the delay ends.
+    pub(super) fn find_shared_connection(&self, operation: &PendingOperation, preferred_index: usize) -> Option<usize> {
+        let mut candidates = operation.list_candidates().iter().copied();
+        let has_refused = |index: usize| self.providers[index].refused_connections.count_recent(self.now) > 0;
+        if self.providers[preferred_index].connection.is_some()
+            || !candidates.clone().any(has_refused)
+            || !crate::timing::is_enabled("handshake")
+        {
+            return None;
+        }
+        candidates.find(|index| {
+            let provider = &self.providers[*index];
+            let failed_at = operation.retries.failures.get_last_failure_time(&provider.id);
+            operation.find_attempt(*index).is_none()
+                && provider.connection.as_ref().is_some_and(|connection| failed_at < Some(connection.started_at))
+        })
+    }
+
     /// Returns the earliest time at which `operation` may use the provider.
     ///
     /// One primary may only pretend to be overloaded, so its refusals delay no connection to another.

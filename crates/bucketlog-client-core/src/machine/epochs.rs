@@ -124,7 +124,7 @@ impl ClientCore {
         let is_exempt =
             matches!(operation.request.target, Target::Once(_)) || matches!(operation.purpose, Purpose::Lookup);
         let attempt_count = operation.retries.attempt_count as usize;
-        if is_exempt || attempt_count < operation.list_candidates().len() {
+        if is_exempt || (attempt_count < operation.list_candidates().len() && !self.is_waiting_for_outage(operation)) {
             return Duration::MAX;
         }
         // Slow handshakes suggest overload rather than a migration, until two primaries have failed.

@@ -13,6 +13,8 @@ use crate::{KnownCheckpoint, Operation, OperationId, Target, Task};
 
 /// A request ID is its operation's ID followed by the attempt's number.
 const ATTEMPT_BITS: u32 = u16::BITS;
+/// After this many attempts in a backlog, the leader may only pretend to be busy, or the bucket may have moved.
+const MAX_NEW_BACKLOG_ATTEMPTS: u32 = 3;
 
 pub(super) struct PendingOperation {
     pub id: OperationId,
@@ -76,8 +78,12 @@ pub(super) struct Retries {
     /// The transfers that were withdrawn because they stalled.
     pub stall_count: u32,
     pub backoff_count: u32,
+    /// The refusals after which its throttle set the pace. They are not in `backoff_count`.
+    pub paced_count: u32,
     /// True once it has waited for a throttle.
     pub is_throttled: bool,
+    /// The attempts since it first found a backlog at one of its candidates.
+    pub backlog_attempt_count: Option<u32>,
     /// The provider whose throttle it has waited for last.
     pub throttled_index: Option<usize>,
     /// No attempt starts before this time.
@@ -91,6 +97,8 @@ pub(super) struct Attempt {
     pub wait: Wait,
     /// The time without progress after which it is late, apart from what depends on measurements.
     pub timeout: Duration,
+    /// How much of the operation's timeout had elapsed at its start.
+    pub elapsed_timeout: Duration,
     /// The checkpoints that its next response must extend, highest first.
     pub known: Vec<KnownCheckpoint>,
 }
@@ -143,6 +151,11 @@ impl PendingOperation {
     /// Returns the time from which the next attempt may have waited for a throttle.
     pub fn get_ready_time(&self) -> Duration {
         self.started_at.max(self.retries.retry_at)
+    }
+
+    /// Returns true during its first attempts in a backlog. Its earlier failures are then outdated.
+    pub fn is_new_to_backlog(&self) -> bool {
+        self.retries.backlog_attempt_count.is_some_and(|count| count < MAX_NEW_BACKLOG_ATTEMPTS)
     }
 
     pub fn has_overdue_receipt(&self, now: Duration) -> bool {
