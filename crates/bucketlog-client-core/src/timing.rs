@@ -48,21 +48,6 @@ pub(crate) fn add_jitter(delay: Duration, bucket: &BucketId) -> Duration {
     delay / 2 + delay / 2 * u32::from(bucket.0[31]) / 255
 }
 
-/// Returns false if the comma-separated list in `BUCKETLOG_DISABLED` has `name`, or is `all`.
-pub(crate) fn is_enabled(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("BUCKETLOG_DISABLED").unwrap_or_default());
-    !NAMES.split(',').any(|other| other == name || other == "all")
-}
-
-pub(crate) fn get_parameter(index: usize) -> usize {
-    static VALUES: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| {
-        let text = std::env::var("BUCKETLOG_PARAMETERS").unwrap_or("0,0".to_owned());
-        text.split(',').map(|value| value.parse().unwrap()).collect()
-    });
-    VALUES[index]
-}
-
 pub(crate) fn get_transfer_time(byte_count: u64, bytes_per_second: u64) -> Duration {
     Duration::from_micros(byte_count.saturating_mul(1_000_000) / bytes_per_second)
 }

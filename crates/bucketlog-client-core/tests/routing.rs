@@ -23,6 +23,18 @@ const CONFIG: CoreConfig = CoreConfig {
     is_following_leader: false,
 };
 
+struct Load {
+    append_count: u8,
+    blob_length: usize,
+    /// The time between the starts of two appends.
+    interval: Duration,
+    /// The time from the arrival of a request until its response. Chunks are acknowledged after a tenth of it.
+    response_delay: Duration,
+}
+
+const ONE_APPEND: Load =
+    Load { append_count: 1, blob_length: 1, interval: Duration::ZERO, response_delay: Duration::ZERO };
+
 /// Primary `index` drops its first `drop_counts[index]` appends, and refuses the later ones as unauthorized.
 fn run_unauthorized_append(mut drop_counts: [u32; 3]) -> Result<Answer, OperationError> {
     run_appends(1, |index, _| {
@@ -38,12 +50,12 @@ fn run_appends(
     append_count: u8,
     answer_append: impl FnMut(usize, Duration) -> Option<Refusal>,
 ) -> Result<Answer, OperationError> {
-    run_connections(append_count, |_, _| true, answer_append)
+    run_connections(Load { append_count, ..ONE_APPEND }, |_, _| true, answer_append)
 }
 
 /// Like [`run_appends`]. A primary refuses a handshake if `accept_connection` returns false.
 fn run_connections(
-    append_count: u8,
+    load: Load,
     mut accept_connection: impl FnMut(usize, Duration) -> bool,
     mut answer_append: impl FnMut(usize, Duration) -> Option<Refusal>,
 ) -> Result<Answer, OperationError> {
@@ -55,17 +67,29 @@ fn run_connections(
         BucketState::new(record, KnownCheckpoints::new(Checkpoint::initial(record.bucket)), None, false).into();
     let mut core = ClientCore::new(genesis.into(), CONFIG, Arc::new(CachingVerifier::new(16)), || ReadNonce([0; 16]));
     let (mut now, mut connections) = (Now::default(), BTreeMap::new());
-    for id in 1..=append_count {
-        let entry = Entry::new(record.bucket, EntryKind::Blob, WriteId([id; 16]), owner, vec![0].into()).unwrap();
-        let task =
-            Task::Append { entry: SignedEntry::sign_entries(vec![entry], &key, &network).remove(0), predecessor: None };
-        let (bucket, key) = (Arc::clone(&bucket), key.clone());
-        let operation = Operation { bucket, key, target: Target::Primaries, task, is_uncached: false };
-        core.start_operation(OperationId(id.into()), operation, now);
-    }
+    let mut delayed_responses = Vec::<(Duration, ConnectionId, u64, Response)>::new();
+    let mut ids = (1..=load.append_count).peekable();
     loop {
+        while let Some(id) = ids.next_if(|id| now.elapsed >= load.interval * u32::from(id - 1)) {
+            let entry =
+                Entry::new(record.bucket, EntryKind::Blob, WriteId([id; 16]), owner, vec![0; load.blob_length].into())
+                    .unwrap();
+            let task = Task::Append {
+                entry: SignedEntry::sign_entries(vec![entry], &key, &network).remove(0),
+                predecessor: None,
+            };
+            let (bucket, key) = (Arc::clone(&bucket), key.clone());
+            let operation = Operation { bucket, key, target: Target::Primaries, task, is_uncached: false };
+            core.start_operation(OperationId(id.into()), operation, now);
+        }
         assert!(now.elapsed < 4 * CONFIG.append_timeout, "the append has no result after {:?}", now.elapsed);
         now.elapsed += Duration::from_millis(10);
+        for (_, connection, id, response) in delayed_responses.extract_if(.., |(time, ..)| *time <= now.elapsed) {
+            let (mut encoder, mut bytes) = (FrameEncoder::default(), Vec::new());
+            encoder.push_message(id, &response);
+            encoder.write_frames(&mut bytes, 0);
+            core.handle_bytes(connection, &bytes, now);
+        }
         core.handle_timeout(now);
         while let Some(output) = core.poll_output() {
             match output {
@@ -82,8 +106,16 @@ fn run_connections(
                 Output::Transmit { connection, bytes } => {
                     let (index, decoder) = connections.get_mut(&connection).unwrap();
                     let (mut input, mut encoder) = (bytes.as_slice(), FrameEncoder::default());
+                    let mut send_response = |id, response, delay: Duration| match delay.is_zero() {
+                        true => _ = encoder.push_message(id, &response),
+                        false => delayed_responses.push((now.elapsed + delay, connection, id, response)),
+                    };
                     while let Some(decoded) = decoder.decode_next(&mut input).unwrap() {
-                        encoder.push_message(0, &Response::Received { chunk_byte_count: decoder.count_chunk_bytes() });
+                        send_response(
+                            0,
+                            Response::Received { chunk_byte_count: decoder.count_chunk_bytes() },
+                            load.response_delay / 10,
+                        );
                         let Decoded::Message { id, message } = decoded else { continue };
                         let response = match message {
                             Request::Append(..) => match answer_append(*index, now.elapsed) {
@@ -97,7 +129,7 @@ fn run_connections(
                             Request::Ping => Response::Pong,
                             _ => continue,
                         };
-                        encoder.push_message(id, &response);
+                        send_response(id, response, load.response_delay);
                     }
                     let mut response_bytes = Vec::new();
                     encoder.write_frames(&mut response_bytes, 0);
@@ -177,7 +209,7 @@ fn refused_connections_pause_all_appends_together() {
         connect_times.push(time);
         false
     };
-    let error = run_connections(8, refuse_connection, |_, _| None).unwrap_err();
+    let error = run_connections(Load { append_count: 8, ..ONE_APPEND }, refuse_connection, |_, _| None).unwrap_err();
     assert!(error.to_string().contains("accepts few new devices"), "{error}");
     assert!((4..=5).contains(&connect_times.len()), "{connect_times:?}");
 }
@@ -194,7 +226,36 @@ fn only_two_refused_connections_delay_the_next_one() {
             send_time.get_or_insert(time);
             Some(Refusal::Unauthorized)
         };
-        run_connections(1, accept_connection, answer_append).unwrap_err();
+        run_connections(ONE_APPEND, accept_connection, answer_append).unwrap_err();
         assert!(expected_ms.contains(&send_time.unwrap().as_millis()), "{refusal_count} refusals: {send_time:?}");
     }
+}
+
+#[test]
+fn appends_of_different_ages_share_one_handshake_after_refusals() {
+    let mut connect_times = Vec::new();
+    let refuse_connection = |_, time| {
+        connect_times.push(time);
+        false
+    };
+    let load = Load { append_count: 8, interval: Duration::from_secs(1), ..ONE_APPEND };
+    run_connections(load, refuse_connection, |_, _| None).unwrap_err();
+    assert!((4..=5).contains(&connect_times.len()), "{connect_times:?}");
+}
+
+#[test]
+fn refused_uploads_do_not_restart_the_timeout() {
+    let mut last_send_time = Duration::ZERO;
+    let refuse_append = |_, time| {
+        last_send_time = time;
+        Some(Refusal::Overloaded)
+    };
+    let load = Load { blob_length: 20_000, response_delay: Duration::from_secs(1), ..ONE_APPEND };
+    let result = run_connections(load, |_, _| true, refuse_append);
+    assert!(matches!(result, Err(OperationError::Timeout(_))), "{result:?}");
+    // Each of at most six uploads suspends it for 100 ms.
+    assert!(
+        last_send_time <= CONFIG.append_timeout + Duration::from_millis(600),
+        "the last attempt was at {last_send_time:?}"
+    );
 }

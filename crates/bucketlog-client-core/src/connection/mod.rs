@@ -170,10 +170,6 @@ impl Connection {
 
     /// Returns true if a part of request `id` is not yet written.
     pub fn is_uploading(&self, id: u64) -> bool {
-        if !crate::timing::is_enabled("index") {
-            return self.encoder.has_chunks(id)
-                || self.chains.iter().flat_map(|chain| &chain.requests).rev().any(|item| item.0 == id);
-        }
         self.chunked_ids.contains(&id) || self.chained_ids.contains(&id)
     }
 

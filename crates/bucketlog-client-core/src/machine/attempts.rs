@@ -12,9 +12,7 @@ use super::ClientCore;
 use super::operation::{Attempt, PendingOperation, Phase, Purpose, Retries, to_operation_id};
 use crate::connection::Wait;
 use crate::health::{Fault, Preference, RequestClass};
-use crate::timing::{
-    MAX_ATTEMPT_TIMEOUT, MAX_BACKOFF, MAX_TRANSFER_STALL, SLOW_APPEND_DELAY, add_jitter, get_backoff, is_enabled,
-};
+use crate::timing::{MAX_ATTEMPT_TIMEOUT, MAX_BACKOFF, MAX_TRANSFER_STALL, SLOW_APPEND_DELAY, add_jitter, get_backoff};
 use crate::{Event, Failure, OperationError, Target, Task};
 
 /// Only the transfers of this many attempts postpone an operation's deadline, so that retries cannot do so forever.
@@ -55,7 +53,7 @@ impl ClientCore {
             let is_expiring = operation.retries.is_throttled
                 && operation.receipts.is_empty()
                 && 8 * (deadline - self.now) < deadline - operation.progress_at
-                && (!is_enabled("expiry") || self.has_backlog(operation));
+                && self.has_backlog(operation);
             if !is_expiring && let Some(provider_index) = self.reserve_attempt(operation) {
                 self.start_attempt(operation, provider_index);
                 retry_at = self.get_retry_time(operation);
@@ -71,7 +69,7 @@ impl ClientCore {
             if operation.is_slow { self.push_event(operation.id, Event::Slow, None) } else { wake_at = slow_at }
         }
         // After an outage, each operation of the backlog would otherwise ask the ledger.
-        if !operation.is_new_to_backlog() || !is_enabled("lookup") {
+        if !operation.is_new_to_backlog() {
             wake_at = wake_at.min(self.check_epoch_at_ledger(operation));
         }
         Ok(wake_at.min(retry_at).min(deadline))
@@ -304,7 +302,7 @@ impl ClientCore {
         let mut is_paced = false;
         if let (Some(overload), Some(throttle)) = (overload, self.get_throttle(operation, provider_index)) {
             throttle.record_refusal(now);
-            is_paced = throttle.is_pacing() && overload.cause != OverloadCause::Disk && is_enabled("pause");
+            is_paced = throttle.is_pacing() && overload.cause != OverloadCause::Disk;
         }
         if matches!(failure, Failure::Unreachable(_) | Failure::Refused(Refusal::NoQuorum | Refusal::CatchingUp)) {
             self.detect_outage(operation, provider_index);

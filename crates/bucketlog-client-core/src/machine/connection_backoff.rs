@@ -54,10 +54,7 @@ impl ClientCore {
     pub(super) fn find_shared_connection(&self, operation: &PendingOperation, preferred_index: usize) -> Option<usize> {
         let mut candidates = operation.list_candidates().iter().copied();
         let has_refused = |index: usize| self.providers[index].refused_connections.count_recent(self.now) > 0;
-        if self.providers[preferred_index].connection.is_some()
-            || !candidates.clone().any(has_refused)
-            || !crate::timing::is_enabled("handshake")
-        {
+        if self.providers[preferred_index].connection.is_some() || !candidates.clone().any(has_refused) {
             return None;
         }
         candidates.find(|index| {

@@ -5,6 +5,7 @@
 
 mod appends;
 mod attempts;
+mod backlog;
 mod connection_backoff;
 mod connections;
 mod epochs;

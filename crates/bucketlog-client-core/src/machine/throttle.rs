@@ -1,4 +1,4 @@
-//! Limits the attempts in flight at a provider that has reported overload.
+//! Limits the attempts in flight at a provider that has reported overload, or is part of an outage.
 //!
 //! Backoff alone repeats every waiting operation once a second, so a large backlog would keep a provider busy refusing
 //! it. The excess waits here instead, oldest first. See `journal/overload.md`.
@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use super::ClientCore;
 use super::operation::PendingOperation;
-use crate::health::RequestClass;
-use crate::timing::{MAX_BACKOFF, get_parameter, is_enabled};
+use crate::timing::MAX_BACKOFF;
 use crate::{OperationId, Target, Task};
 
 /// A device with a few operations is never throttled.
@@ -17,26 +16,21 @@ const MIN_LIMIT: usize = 4;
 /// More attempts than a device has in flight.
 const MIN_PACED_COUNT: usize = 16;
 /// The limit grows by one for this many answers, so about one attempt in this many is refused under lasting overload.
-/// It grows faster by the square root of the waiting operations per slot. The clients of one provider so converge on
-/// limits in proportion to their backlogs.
-const ANSWERS_PER_INCREASE: usize = 32;
+const ANSWERS_PER_INCREASE: usize = 16;
 /// At a primary other than its preferred one, an operation counts as this much newer, because it would be forwarded.
 const ALTERNATIVE_PENALTY: Duration = Duration::from_secs(2);
 /// After this long without a refusal, the limit grows with each answer, doubles at this interval, and ends once
 /// nothing waits.
-const RECOVERY_DELAY: Duration = Duration::from_secs(2);
+pub(super) const RECOVERY_DELAY: Duration = Duration::from_secs(2);
 /// During an outage, a provider gets [`MIN_LIMIT`] attempts at this interval.
 const OUTAGE_PROBE_INTERVAL: Duration = Duration::from_millis(200);
-/// An outage throttles only a client with operations in this many buckets. Those of a device must instead wait in their
-/// connection, where a slow link's progress postpones their timeouts.
-const MIN_OUTAGE_BUCKET_COUNT: usize = 32;
 
 /// The attempts of one [`crate::health::RequestClass`] at one provider.
 #[derive(Default)]
 pub(super) struct Throttle {
     attempt_count: usize,
     limit: Option<Limit>,
-    /// It may list operations that have since ended or gone to another provider.
+    /// By start time, plus any [`ALTERNATIVE_PENALTY`]. An operation may since have ended or gone to another provider.
     waiting: BTreeSet<(Duration, OperationId)>,
 }
 
@@ -57,19 +51,23 @@ impl Throttle {
         })
     }
 
-    fn is_in_outage(&self, now: Duration) -> bool {
+    pub fn has_waiting_operations(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn is_in_outage(&self, now: Duration) -> bool {
         self.limit.as_ref().is_some_and(|limit| limit.probe_at.is_some() && now < limit.refused_at + RECOVERY_DELAY)
     }
 
     /// The attempts that are left are those that the provider has accepted or has yet to refuse.
     pub fn record_refusal(&mut self, now: Duration) {
-        let mut scaled_count = self.attempt_count * ANSWERS_PER_INCREASE;
-        if let Some(limit) = self.limit.as_ref().filter(|_| get_parameter(0) > 0) {
-            let lowered = limit.scaled_count.saturating_sub(get_parameter(0) * ANSWERS_PER_INCREASE);
-            scaled_count = lowered.clamp(scaled_count / 2, scaled_count);
-        }
-        let scaled_count = scaled_count.max(MIN_LIMIT * ANSWERS_PER_INCREASE);
+        let scaled_count = self.attempt_count.max(MIN_LIMIT) * ANSWERS_PER_INCREASE;
         self.limit = Some(Limit { scaled_count, refused_at: now, changed_at: now, probe_at: None });
+    }
+
+    pub fn record_outage(&mut self, now: Duration) {
+        let (scaled_count, probe_at) = (MIN_LIMIT * ANSWERS_PER_INCREASE, Some(now + OUTAGE_PROBE_INTERVAL));
+        self.limit = Some(Limit { scaled_count, refused_at: now, changed_at: now, probe_at });
     }
 
     /// Returns true if the client has so many operations that this throttle, and not their pauses, limits its attempts.
@@ -80,10 +78,7 @@ impl Throttle {
     pub fn record_answer(&mut self, now: Duration) {
         let Some(limit) = &mut self.limit else { return };
         let is_recovering = limit.probe_at.is_some() || now >= limit.refused_at + RECOVERY_DELAY;
-        let increase = (self.waiting.len() * ANSWERS_PER_INCREASE / limit.scaled_count).isqrt();
-        let increase =
-            if is_enabled("share") { (get_parameter(1) * increase).clamp(2, ANSWERS_PER_INCREASE) } else { 2 };
-        limit.scaled_count += if is_recovering { ANSWERS_PER_INCREASE } else { increase };
+        limit.scaled_count += if is_recovering { ANSWERS_PER_INCREASE } else { 1 };
         self.relax_limit(now);
     }
 
@@ -112,10 +107,8 @@ impl ClientCore {
     ///
     /// A provider may only pretend to be busy, so an operation waits for one provider alone for at most [`MAX_BACKOFF`].
     pub(super) fn reserve_attempt(&mut self, operation: &mut PendingOperation) -> Option<usize> {
-        if operation.list_candidates().iter().any(|index| self.is_draining_backlog(operation, *index)) {
-            operation.retries.backlog_attempt_count.get_or_insert(0);
-        }
-        let leader = self.find_backlog_leader(operation);
+        self.detect_backlog(operation);
+        let leader = self.select_backlog_leader(operation);
         let (mut preferred, now) = (leader.unwrap_or_else(|| self.select_provider(operation)), self.now);
         preferred = self.find_shared_connection(operation, preferred).unwrap_or(preferred);
         if self.get_connect_time(operation, preferred) > now {
@@ -136,80 +129,11 @@ impl ClientCore {
                 throttle.attempt_count += 1;
                 return Some(index);
             }
-            if index == preferred || is_enabled("balance") {
-                throttle.waiting.insert(key);
-                self.released_throttles.insert((index, operation.get_class() as usize));
-            }
+            throttle.waiting.insert(key);
+            self.released_throttles.insert((index, operation.get_class() as usize));
         }
         operation.retries.throttled_index = Some(preferred);
         None
-    }
-
-    /// Throttles a provider that was unreachable or not ready for `operation`, if no candidate answers anything.
-    ///
-    /// The whole backlog would otherwise be sent each second to providers that are starting, and be saved in random order.
-    pub(super) fn detect_outage(&mut self, operation: &PendingOperation, provider_index: usize) {
-        let (candidates, class, now) = (operation.list_candidates(), operation.get_class(), self.now);
-        let is_silent = |index: &usize| !self.has_recent_answer(operation, *index);
-        if (operation.retries.attempt_count as usize) < candidates.len()
-            || !candidates.iter().all(is_silent)
-            || !is_enabled("outage")
-        {
-            return;
-        }
-        let find_next_key = |key: &u64| self.bucket_operations.range((key.checked_add(1)?, OperationId(0))..).next();
-        let first_key = self.bucket_operations.first().map(|entry| entry.0);
-        let mut keys = std::iter::successors(first_key, |key| find_next_key(key).map(|entry| entry.0));
-        let is_throttled = self.providers[provider_index].throttles[class as usize].is_in_outage(now)
-            || keys.nth(MIN_OUTAGE_BUCKET_COUNT - 1).is_some();
-        if let Some(throttle) = self.get_throttle(operation, provider_index).filter(|_| is_throttled) {
-            let (scaled_count, probe_at) = (MIN_LIMIT * ANSWERS_PER_INCREASE, Some(now + OUTAGE_PROBE_INTERVAL));
-            throttle.limit = Some(Limit { scaled_count, refused_at: now, changed_at: now, probe_at });
-        }
-    }
-
-    /// Returns true if an outage keeps `operation` from trying any of its candidates.
-    pub(super) fn is_waiting_for_outage(&self, operation: &PendingOperation) -> bool {
-        let is_in_outage =
-            |index: &usize| self.providers[*index].throttles[operation.get_class() as usize].is_in_outage(self.now);
-        operation.retries.is_throttled && operation.list_candidates().iter().all(is_in_outage)
-    }
-
-    fn has_recent_answer(&self, operation: &PendingOperation, provider_index: usize) -> bool {
-        let health = &self.providers[provider_index].health;
-        health.has_answered_since(operation.get_class(), self.now.saturating_sub(RECOVERY_DELAY))
-    }
-
-    /// Returns true if operations wait for the throttle of any of the candidates.
-    pub(super) fn has_backlog(&self, operation: &PendingOperation) -> bool {
-        let get_throttle = |index: &usize| &self.providers[*index].throttles[operation.get_class() as usize];
-        operation.list_candidates().iter().any(|index| !get_throttle(index).waiting.is_empty())
-    }
-
-    /// Returns true if operations wait for the provider's throttle, and the provider answers others.
-    pub(super) fn is_draining_backlog(&self, operation: &PendingOperation, provider_index: usize) -> bool {
-        !self.providers[provider_index].throttles[operation.get_class() as usize].waiting.is_empty()
-            && self.has_recent_answer(operation, provider_index)
-    }
-
-    /// Returns the current leader if `operation` is a retry in a backlog.
-    ///
-    /// Retries that take turns among the primaries would mostly be forwarded, and bypass the leader's admission.
-    fn find_backlog_leader(&mut self, operation: &mut PendingOperation) -> Option<usize> {
-        let is_routable = operation.get_class() == RequestClass::Append
-            && matches!(operation.request.target, Target::Primaries)
-            && operation.attempts.is_empty();
-        if !is_routable || !operation.is_new_to_backlog() || !is_enabled("leader") {
-            return None;
-        }
-        // The leader's window may have ended during the wait.
-        let (current, previous) = (self.rank_candidates(&operation.request).ok()?, operation.candidates.as_mut()?);
-        if current.epoch == previous.epoch {
-            *previous = current;
-        }
-        let candidates = operation.list_candidates().iter().copied();
-        let leader = candidates.min_by_key(|index| self.providers[*index].health.get_preference(self.now));
-        leader.filter(|index| operation.retries.attempt_count > 0 && self.providers[*index].is_connected())
     }
 
     pub(super) fn release_attempt(&mut self, operation: &PendingOperation, provider_index: usize) {

@@ -1,5 +1,7 @@
 //! Many devices and buckets on providers with limited CPU, or in distant sites. All times are simulated.
 
+mod backlog;
+
 use std::collections::BTreeMap;
 
 use bucketlog_proof::{Digest, RoundValue, WindowConfig};
