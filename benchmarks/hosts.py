@@ -193,7 +193,7 @@ def print_metrics(arguments: argparse.Namespace, node: Node) -> None:
     if process_id is None:
         return
     samples = (line.split() for line in fetch_page(node, "/metrics").splitlines() if not line.startswith("#"))
-    values: dict[str, float] = {name.removeprefix("bucketlog_"): int(value) for name, value in samples}
+    values: dict[str, float] = {name.removeprefix("bucketlog_"): json.loads(value) for name, value in samples}
     status = dict(line.split(":", 1) for line in Path(f"/proc/{process_id}/status").read_text().splitlines())
     ticks = Path(f"/proc/{process_id}/stat").read_text().rsplit(")", 1)[1].split()[11:13]
     values["peak_rss_bytes"] = 1024 * int(status["VmHWM"].split()[0])
