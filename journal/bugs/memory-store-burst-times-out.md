@@ -1,19 +1,16 @@
-# With a `MemoryStore`, a burst of appends times out on an idle cluster
+# With a `MemoryStore`, a burst of appends timed out on an idle cluster
 
-Status: open. Rank 3. Found by an independent model-run test.
+Status: fixed. Rank 3. Promises: W5.
 
-**Class** Stall.
+**Found by** an independent model-run test.
 
-**Trigger** Plain use: 50,000 calls of `submit` with 100 bytes each, on one opened bucket, with default settings.
+**Symptom.** Of 50,000 calls of `submit` on one bucket, 5,000 to 7,000 were saved in 40 s. The others failed with `Unavailable`, while the client's task used a whole core.
 
-**Got** The client's task uses a whole core while the providers idle. After about 40 s and 5,000 to 7,000 saves, appends fail with `Unavailable`, which blames the providers ("it has not answered"). 10,000 appends take 20 s. `append_batch` reaches only 1,600 a second.
+**Cause.** `Persistence::queue_changes` polled its writer inline. With a store that never waits, each receipt and each result then decoded, hashed and encoded the
+bucket with all of its kept receipts, on the task that also serves the connections.
 
-**Expected** All are saved. With a `DiskStore` they take 2 s.
+**Fix.** The writer is always a task, as it already was in browsers and for a `DiskStore`. So the changes of one message share a write. The report's script saves all 50,000 in 5.3 s with a debug build.
 
-**Cause** `Persistence::queue_changes` (bucketlog-client/src/state/persistence.rs) runs the writer inline with `now_or_never`, so a synchronous store never batches. Each receipt and each result decodes, hashes and encodes the whole `StoredBucket` with all kept receipts. A round of 4,096 entries is quadratic, and blocks the task that serves the connections and timeouts, also for other buckets.
+**Cost.** A single append with a `MemoryStore` spawns up to two tasks. That was not timed.
 
-**Same mistake** Any `StateStore` whose futures are ready at once. The benchmark attaches its buckets without stored state, and so misses it.
-
-**Repeats** 3 of 3. The control passes.
-
-**Test** `tests/known-bugs/3-limits/memory-store-burst-times-out.py`, an expected failure.
+**Test.** `burst_of_appends_shares_the_writes_of_a_store_that_never_waits`: 1,000 appends took 2,003 writes before, and must take fewer than 250.

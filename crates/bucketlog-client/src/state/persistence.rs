@@ -102,12 +102,9 @@ impl Persistence {
         queue.get_or_insert_default().entry(bucket).or_default().push(update);
         drop(queue);
         if !is_writing {
-            let mut writer = Box::pin(self.clone().write_queued_updates());
-            // A store in memory needs no task. In a browser, the task starts after the caller has queued all changes
-            // of one message, such as a receipt and its checkpoint, which then share a transaction.
-            if cfg!(target_family = "wasm") || (&mut writer).now_or_never().is_none() {
-                bucketlog_runtime::spawn(writer);
-            }
+            // A write takes time in proportion to the bucket's kept receipts, even in memory. The task lets the caller
+            // queue all changes of one message, such as a round's receipts, which then share a write.
+            bucketlog_runtime::spawn(self.clone().write_queued_updates());
         }
     }
 

@@ -136,3 +136,19 @@ fn lock_of_a_suspended_process_is_worth_a_retry() {
     let error = Error::from(StateError::Locked { path: "key.lock".into(), timeout: Duration::from_secs(10) });
     assert!(error.exit_code() == 4 && error.to_string().contains("key.lock"), "{error}");
 }
+
+#[tokio::test]
+async fn burst_of_appends_shares_the_writes_of_a_store_that_never_waits() {
+    const APPEND_COUNT: usize = 1000;
+    let (world, store) = (World::start(), Arc::new(FaultyStore::default()));
+    world.open_bucket(LONG_TIMEOUT).await;
+    let client = world.create_client(build_config_without_timeouts(), store.clone());
+    let bucket = client.open_owned_bucket(&world.owner, 0).await.unwrap();
+    let mut appends = Vec::new();
+    for index in 0..APPEND_COUNT as u64 {
+        appends.push(bucket.submit(bucket.sign_blob(generate_write_id(), build_blob(index)).unwrap()).await.unwrap());
+    }
+    futures::future::try_join_all(appends).await.unwrap();
+    let write_count = store.control.lock().write_count;
+    assert!(write_count < APPEND_COUNT / 4, "{write_count} writes");
+}
