@@ -1,19 +1,21 @@
-# Client connections within their limit make a provider exit with `EMFILE`
+# Client connections within their limit made a provider exit with `EMFILE`
 
-Status: open. Rank 3. Found by an independent model-run test.
+Status: fixed. Rank 3. Promises: I3.
 
-**Class** Crash.
+**Found by** an independent model-run test.
 
-**Trigger** Plain use with documented settings: a hard limit of 1,024 open files, 192 workers, and over 220 connected devices. `threads` defaults to all cores, and a saturated provider starts that many workers; the script sets `min_threads`.
+**Symptom.** With 1,024 open files and 192 workers, a provider held 800 descriptors before any client connected, and still admitted 256 connections. A journal read then failed, and it exited.
 
-**Got** The provider holds about 800 descriptors before any client connects, and still admits 256 connections and 64 handshakes. Journal reads fail, and it exits with "storage I/O failed: Too many open files".
+**Cause.** Admission reserved a constant 704 descriptors, of which the store's caches may take 512. It ignored what grows: four for each worker, three for each peer and two for each tunnel.
 
-**Expected** It refuses further devices with `connections`, or refuses the configuration at its start.
+**Fix.** Each of those takes a `DescriptorPermit`, which lowers the limit on clients' connections, and evicts connections above it. Workers take at most a quarter of the shared
+descriptors, so a provider with 1,024 runs 16 at most and logs that. A tunnel is refused if it would leave clients less than a quarter.
 
-**Cause** `Admission::with_descriptor_limit` (bucketlog-rpc/src/native/admission/mod.rs) reserves a constant 704. The new workers take four descriptors per thread: two polls, a waker and `schedstat`.
+**Rejected.** Refusing the configuration would stop a default one on a large machine. Reserving for all registered providers would turn clients away for peers that share no bucket.
 
-**Same mistake** By reading, the reserve also ignores the number of peers (a link and two fetch connections each), 256 tunnels with two sockets each, and the store's three caches of 512 files. With 60 providers and a large store, these exceed 704 at any `threads`.
+**Cost.** With a low limit, a provider admits that many fewer clients, and runs fewer workers.
 
-**Repeats** 3 of 3. The control passes.
+**Limit.** Peers are never refused, and clients keep 16 connections. So with 1,024 open files, about 80 linked peers use up the shared descriptors, and further ones draw on the reserve.
+A ledger node has no such caches, and does not count its providers' connections.
 
-**Test** `tests/known-bugs/3-limits/client-connections-exhaust-descriptors.py`, an expected failure.
+**Tests.** `many_workers_and_idle_clients_leave_descriptors_for_storage` and `reservations_evict_clients_and_return_their_descriptors`.

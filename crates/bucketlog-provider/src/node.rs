@@ -61,6 +61,7 @@ pub async fn run_provider_until(
         biased;
         result = shutdown => result.map_err(RunError::from),
         never = serve_monitoring(http_listener, node.monitor.clone()) => match never {},
+        never = node.admission.evict_excess_connections() => match never {},
         Err(error) = run_sessions(&node, &mut store) => Err(error),
     };
     close_store(&node, &mut store).await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bucketlog_protocol::fetch_queue::{IDLE_TIMEOUT_US, PROGRESS_INTERVAL_US};
 use bucketlog_rpc::proto::Payload;
 use bucketlog_rpc::proto::replication_client::ReplicationClient;
-use bucketlog_rpc::{Channel, MAX_MESSAGE_BYTES, connect_metered, describe_status, encode_bytes};
+use bucketlog_rpc::{Channel, DescriptorPermit, MAX_MESSAGE_BYTES, connect_metered, describe_status, encode_bytes};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -35,6 +35,7 @@ struct Connection {
     address: String,
     client: ReplicationClient<Channel>,
     last_call_time: Mutex<Instant>,
+    _descriptor: DescriptorPermit,
 }
 
 impl BulkClient {
@@ -103,7 +104,8 @@ fn get_connection(session: &Session, peer: &Peer) -> Arc<Connection> {
     let open_connection = || {
         let channel = connect_metered(&session.node.tls, &address, peer.id, peer.bulk.received_bytes.clone());
         let client = ReplicationClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        Arc::new(Connection { address, client, last_call_time: Mutex::new(Instant::now()) })
+        let _descriptor = session.node.admission.reserve_descriptors(1);
+        Arc::new(Connection { address, client, last_call_time: Mutex::new(Instant::now()), _descriptor })
     };
     current.get_or_insert_with(open_connection).clone()
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bucketlog_proof::encode;
 use bucketlog_protocol::Input;
 use bucketlog_protocol::backoff::Backoff;
-use bucketlog_rpc::LinkStream;
+use bucketlog_rpc::{DescriptorPermit, LinkStream};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -31,6 +31,8 @@ pub(super) struct Link {
     peer_boot_id: u32,
     /// True if the provider with the lower ID dialed. Of two links that were dialed at once, both sides keep this one.
     is_preferred: bool,
+    /// For the link, and for the connection on which the peer fetches.
+    _descriptors: DescriptorPermit,
 }
 
 /// Dials `peer` whenever no link is up, until `cancellation`. A peer that still needs the link then dials again.
@@ -138,7 +140,8 @@ async fn start_link(
             session.shards.broadcast_input(Input::PeerLink { peer: peer.id, is_connected: true });
         }
         session.shards.broadcast_input(Input::LinkSecret { peer: peer.id, secret });
-        *current = Some(Link { outbox: connection.outbox.clone(), peer_boot_id: boot_id, is_preferred });
+        let _descriptors = session.node.admission.reserve_descriptors(2);
+        *current = Some(Link { outbox: connection.outbox.clone(), peer_boot_id: boot_id, is_preferred, _descriptors });
         true
     });
     result.map(|()| session.shards.add_connection(connection))

@@ -32,8 +32,9 @@ pub(crate) fn accept_tunnel(session: Arc<Session>, request: TunnelRequest) {
     let Some(peer) = session.peers.get_peer(&request.peer).filter(|_| has_direct_route(&session)) else { return };
     let slots = [&peer.tunnel_slots, &session.peers.tunnel_slots.0].map(|slots| slots.clone().try_acquire_owned());
     let [Ok(peer_slot), Ok(slot)] = slots else { return };
+    let Some(descriptors) = session.node.admission.try_reserve_descriptors(2) else { return };
     session.clone().spawn_task("tunnel", async move {
-        let _slots = (peer_slot, slot);
+        let _slots = (peer_slot, slot, descriptors);
         let lose_route = async {
             while has_direct_route(&session) {
                 sleep(FEED_CHECK_INTERVAL).await;

@@ -23,6 +23,10 @@ const MAX_LOAD: f64 = 0.7;
 /// The count halves once the remaining workers would have stayed under this load for `SHRINK_DELAY`.
 const MAX_MERGED_LOAD: f64 = 0.4;
 const SHRINK_DELAY: Duration = Duration::from_secs(2);
+/// Two polls, a waker and the scheduler's statistics.
+const DESCRIPTORS_PER_WORKER: usize = 4;
+/// The workers take at most this fraction of the descriptors that they share with clients.
+const DESCRIPTOR_SHARE_DIVISOR: usize = 4;
 pub(super) const SIGNAL_TOKEN: mio::Token = mio::Token(usize::MAX);
 
 pub(super) struct WorkerPool {
@@ -43,14 +47,20 @@ struct WorkerHandle {
 /// Starts the threads that drive the shards until the session ends. A thread's error or panic ends the session.
 pub(crate) fn start_workers(session: &Arc<Session>) -> io::Result<()> {
     let config = &session.node.config;
+    let descriptor_count = session.node.admission.count_shared_descriptors() / DESCRIPTOR_SHARE_DIVISOR;
+    let max_count = (descriptor_count / DESCRIPTORS_PER_WORKER).clamp(1, config.threads);
+    let min_count = config.min_threads.min(max_count);
+    if max_count < config.threads {
+        tracing::warn!(max_count, config.threads, "the limit on open files allows fewer workers than `threads`");
+    }
     let pool = Arc::new(WorkerPool {
         session: session.clone(),
         runtime: Handle::current(),
-        workers: (0..config.threads).map(|_| OnceLock::new()).collect(),
-        scaler: Mutex::new(Scaler::new(config.min_threads, config.threads, Instant::now())),
+        workers: (0..max_count).map(|_| OnceLock::new()).collect(),
+        scaler: Mutex::new(Scaler::new(min_count, max_count, Instant::now())),
         busy_ns: AtomicU64::new(0),
     });
-    pool.set_worker_count(config.min_threads)?;
+    pool.set_worker_count(min_count)?;
     create_partitions(session)?.into_iter().for_each(|partition| pool.send_partition(partition));
     Ok(())
 }
@@ -98,6 +108,7 @@ impl WorkerPool {
     }
 
     fn start_thread(self: &Arc<Self>, worker_index: usize) -> io::Result<WorkerHandle> {
+        let descriptors = self.session.node.admission.reserve_descriptors(DESCRIPTORS_PER_WORKER);
         let poll = mio::Poll::new()?;
         let (signal, (sender, receiver)) = (Signal::new(&poll, SIGNAL_TOKEN)?, mpsc::channel());
         let (pool, own_signal, token) = (self.clone(), signal.clone(), self.session.node.worker_threads.token());
@@ -108,7 +119,7 @@ impl WorkerPool {
             if let Err(error) = catch_unwind(AssertUnwindSafe(run)).unwrap_or(Err(RunError::Panic("worker").into())) {
                 session.report_error(error);
             }
-            drop((session, token));
+            drop((session, descriptors, token));
         })?;
         Ok(WorkerHandle { signal, partitions: sender })
     }

@@ -18,8 +18,8 @@ mod system_connector;
 mod tunnel;
 
 pub use admission::{
-    Admission, AdmissionConfig, CallerClass, ConnectionBudget, Pacer, Permit, ResponsePermits, Source,
-    get_descriptor_limit,
+    Admission, AdmissionConfig, CallerClass, ConnectionBudget, DescriptorPermit, Pacer, Permit, ResponsePermits,
+    Source, get_descriptor_limit,
 };
 pub use call::{AppendBatches, encode_stream, take_append_batches};
 pub use certificate::accept_device;

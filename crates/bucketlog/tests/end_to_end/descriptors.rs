@@ -91,3 +91,28 @@ fn idle_clients_leave_descriptors_for_storage_and_for_a_restarted_provider() {
     assert_eq!(owner.user.get_stdout(&["read", "0", "--provider", &nodes[1].id.to_string()], b""), b"note");
     assert!(processes.iter_mut().all(|process| process.0.try_wait().unwrap().is_none()));
 }
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "needs /proc and many loopback addresses")]
+fn many_workers_and_idle_clients_leave_descriptors_for_storage() {
+    bucketlog::node::raise_open_file_limit().unwrap();
+    let cluster = TestCluster::start_minimal();
+    let node = cluster.cluster.get_nodes(Role::Provider).next().unwrap();
+    cluster.kill_node(&node.name);
+    let config_path = node.role.get_config_file(&node.directory);
+    let mut config: toml::Table = std::fs::read_to_string(&config_path).unwrap().parse().unwrap();
+    config.extend(["threads", "min_threads"].map(|name| (name.to_owned(), 128.into())));
+    std::fs::write(config_path, config.to_string()).unwrap();
+    let process = LimitedNode::start(node);
+    let identity = TlsIdentity::anonymous(cluster.cluster.genesis().network_id());
+    let descriptor_count = block_on(async {
+        let mut clients = Vec::new();
+        for index in 0..300 {
+            let channel = connect_through(Arc::new(Host(index)), &identity, &node.address.to_string(), node.id);
+            clients.push_mut(ProviderClient::new(channel)).ping().await.ok();
+        }
+        std::fs::read_dir(format!("/proc/{}/fd", process.0.id())).unwrap().count()
+    });
+    // The store's caches may open 512 files, and handshakes and the HTTP port 96.
+    assert!(descriptor_count < 1024 - 512 - 96, "{descriptor_count} open files");
+}

@@ -75,7 +75,13 @@ impl Pool {
         self.limits[resource as usize]
     }
 
-    pub fn collect_metrics(&self, metrics: &mut Metrics) {
+    pub fn count_connections(&self) -> usize {
+        self.usage[Resource::Connections as usize].load(Relaxed)
+    }
+
+    pub fn collect_metrics(&self, connection_limit: usize, metrics: &mut Metrics) {
+        let mut limits = self.limits;
+        limits[Resource::Connections as usize] = connection_limit;
         let descriptions: Resources<_> = [
             ("client_connections", "Connections of clients"),
             ("handshakes", "TLS handshakes in progress"),
@@ -86,7 +92,7 @@ impl Pool {
         ];
         for (index, (name, help)) in descriptions.into_iter().enumerate() {
             metrics.add_gauge(name, help, self.usage[index].load(Relaxed) as u64);
-            metrics.add_gauge(&format!("{name}_limit"), &format!("The limit on {name}"), self.limits[index] as u64);
+            metrics.add_gauge(&format!("{name}_limit"), &format!("The limit on {name}"), limits[index] as u64);
         }
     }
 }
@@ -213,13 +219,15 @@ impl ConnectionBudget {
     pub fn reserve_connection(&self) -> Result<Permit, Overload> {
         let permit = self.take_permit(Resource::Connections, 1);
         let [_, source, pool] = self.list_usage(Resource::Connections).map(|usage| usage.load(Relaxed));
-        let excess_count = pool.saturating_sub(self.get_pool().get_limit(Resource::Connections));
         let is_admitted = match self.source().class() {
             CallerClass::Client => {
+                let excess_count = pool.saturating_sub(self.0.admission.get_connection_limit());
                 excess_count == 0
                     || (excess_count <= MAX_PENDING_EVICTIONS && self.0.admission.evict_connection(source))
             }
-            CallerClass::Provider | CallerClass::LedgerNode => excess_count == 0 && source <= MAX_NODE_CONNECTIONS,
+            CallerClass::Provider | CallerClass::LedgerNode => {
+                pool <= self.get_pool().get_limit(Resource::Connections) && source <= MAX_NODE_CONNECTIONS
+            }
         };
         if is_admitted { Ok(permit) } else { Err(self.record_refusal(Resource::Connections)) }
     }

@@ -3,6 +3,7 @@
 //! `budget` limits what is held, such as connections and bytes. `rate` limits the work that one address causes.
 
 mod budget;
+mod descriptors;
 mod rate;
 mod refusals;
 
@@ -19,12 +20,15 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::budget::Resource;
 pub use self::budget::{ConnectionBudget, Permit, ResponsePermits};
 use self::budget::{Pool, SourceShare};
+pub use self::descriptors::DescriptorPermit;
+use self::descriptors::DescriptorPool;
 pub use self::rate::Pacer;
 use self::rate::RateLimiter;
 use self::refusals::RefusalLog;
 use crate::Metrics;
 
-/// Storage, the HTTP port and the connections of other nodes keep this many descriptors, or a tenth of all if that is more.
+/// Storage, the HTTP port and the ledger's connections keep this many descriptors, or a tenth of all if that is more.
+/// What grows with the threads or the peers takes a [`DescriptorPermit`].
 const MIN_RESERVED_DESCRIPTORS: usize = 704;
 /// Bounds the default of [`AdmissionConfig::max_connections`] where descriptors do not.
 const MAX_DEFAULT_DESCRIPTORS: usize = 131_072;
@@ -90,6 +94,7 @@ impl Source {
 pub struct Admission {
     /// Indexed by [`CallerClass`].
     pools: [Pool; 3],
+    descriptors: DescriptorPool,
     sources: Mutex<SourceTable>,
     rate_limiter: RateLimiter,
     refusals: RefusalLog,
@@ -123,6 +128,7 @@ impl Admission {
         let clients = Pool::for_clients(connection_count, handshake_count, config.max_buffer_bytes);
         Arc::new(Self {
             pools: [clients, Pool::for_nodes(), Pool::for_nodes()],
+            descriptors: DescriptorPool::new(client_descriptors - handshake_count),
             sources: Mutex::default(),
             rate_limiter: RateLimiter::new(f64::from(config.source_cpu_percent) / 100.0 * thread_count as f64),
             refusals: RefusalLog::default(),
@@ -166,7 +172,7 @@ impl Admission {
         self.refusals.collect_metrics(metrics);
         let help = "Requests and handshakes that waited for their address's rate limit";
         metrics.add_counter("delayed_requests", help, self.rate_limiter.count_delayed());
-        self.pools[CallerClass::Client as usize].collect_metrics(metrics);
+        self.pools[CallerClass::Client as usize].collect_metrics(self.get_connection_limit(), metrics);
     }
 
     pub(crate) fn get_client_limit(&self, resource: Resource) -> usize {
