@@ -167,6 +167,7 @@ pub(crate) enum TableId {
     OversizedPlans = 221,
     StatementStart = 222,
     PostponedExits = 223,
+    EarlierLags = 245,
 }
 
 /// An integer key whose encoding sorts in numeric order.

@@ -136,6 +136,68 @@ fn return_from_offline_starts_a_lag_period_that_covers_the_absence() {
     assert_eq!(audits.get_status(SIGNER).recovery, None);
 }
 
+/// Returns a network whose recovery periods last 160 s, and a function that returns how many seconds back
+/// [`SIGNER`] may copy entries.
+fn limit_lag_periods() -> (AuditHarness, impl Fn(&AuditHarness) -> Option<u64>) {
+    let mut audits = AuditHarness::new();
+    let command = Command::LimitRecovery { max_recovery_ms: Some(160_000) };
+    audits.harness.ledger.apply(&command, audits.harness.time_ms).unwrap();
+    audits.run_seconds(100);
+    (audits, |audits: &AuditHarness| audits.get_status(SIGNER).recovery.map(|recovery| recovery.age_ms / 1000))
+}
+
+#[test]
+fn return_near_the_end_of_a_lag_period_starts_a_whole_one() {
+    let (mut audits, get_age_seconds) = limit_lag_periods();
+    audits.execute_audit(SIGNER, AuditOperation::DeclareLag).unwrap();
+    audits.run_seconds(20);
+    audits.run_offline(SIGNER, 135);
+    audits.run_seconds(130);
+    // The outage has not used up the earlier lag's 160 s.
+    assert_eq!(get_age_seconds(&audits), Some(60 + 20 + 135 + 130));
+    audits.run_seconds(25);
+    assert!(matches!(get_age_seconds(&audits), Some(290..=291)), "{:?}", get_age_seconds(&audits));
+    audits.run_seconds(10);
+    assert_eq!(get_age_seconds(&audits), None);
+}
+
+#[test]
+fn continuing_lag_covers_the_entries_of_one_period_at_all_times() {
+    let (mut audits, get_age_seconds) = limit_lag_periods();
+    for second in 0..500 {
+        if second % 10 == 0 {
+            audits.execute_audit(SIGNER, AuditOperation::DeclareLag).unwrap();
+        }
+        let age_seconds = get_age_seconds(&audits).unwrap();
+        assert!((60 + second.min(140)..=60 + 160).contains(&age_seconds), "{age_seconds} s after {second} s");
+        audits.run_seconds(1);
+    }
+    audits.finish_recovery(SIGNER);
+    audits.execute_audit(SIGNER, AuditOperation::DeclareLag).unwrap();
+    assert_eq!(get_age_seconds(&audits), Some(60));
+}
+
+#[test]
+fn repeated_returns_keep_no_old_entries_available() {
+    let (mut audits, get_age_seconds) = limit_lag_periods();
+    for _ in 0..8 {
+        audits.run_offline(SIGNER, 10);
+        audits.run_seconds(100);
+        assert!(matches!(get_age_seconds(&audits), Some(110..=111)), "{:?}", get_age_seconds(&audits));
+    }
+}
+
+#[test]
+fn return_near_the_end_of_a_disk_recovery_keeps_the_missed_entries_available() {
+    let (mut audits, get_age_seconds) = limit_lag_periods();
+    audits.harness.declare_disk_loss(SIGNER);
+    audits.run_seconds(20);
+    audits.run_offline(SIGNER, 135);
+    audits.run_seconds(10);
+    audits.execute_audit(SIGNER, AuditOperation::DeclareLag).unwrap();
+    assert!(matches!(get_age_seconds(&audits), Some(145..=146)), "{:?}", get_age_seconds(&audits));
+}
+
 #[test]
 fn loss_that_is_declared_first_costs_a_fee_and_extends_the_deadline() {
     let mut audits = AuditHarness::new();

@@ -8,6 +8,7 @@ use bucketlog_proof::market::{Cause, GIB};
 use bucketlog_proof::{BucketRecord, Credits, ProviderId, Record};
 
 use super::challenges::RunningChallenge;
+use super::earlier_lags::EarlierLag;
 use super::{ProviderAudits, STARTED};
 use crate::state::allowances::Allowance;
 use crate::state::faults::{AVOIDANCE_MS, FaultContext};
@@ -39,6 +40,8 @@ const MAX_LOSS_FEE_DIVISOR: u64 = 20;
 const MAX_EXAMINED_CHALLENGES: usize = 256;
 
 const MAX_LAG_PERIOD_MS: u64 = HOUR_MS;
+/// A continuing lag gets a new period this many times within the length of one.
+const LAG_RENEWAL_COUNT: u64 = 16;
 /// A declared lag is taken to have begun this long before its declaration.
 const LAG_BACKDATE_MS: u64 = MINUTE_MS;
 /// The allowance for recovery from disk losses is the time to copy the quotas of the provider's buckets at this rate,
@@ -261,7 +264,14 @@ impl<S: Store> Ledger<S> {
     }
 
     pub(super) fn declare_lag(&mut self, audits: &mut ProviderAudits) -> Result<(), ApplyError> {
-        if audits.row.declarations.get_period(&self.summary.clock).is_none() {
+        let clock = self.summary.clock;
+        let renewed_end_ms = clock.uptime_ms + self.get_lag_length_ms();
+        let is_renewal_due = |period: RecoveryPeriod| {
+            self.summary.rules >= RulesVersion::V5
+                && period.kind == RecoveryKind::Lag
+                && period.end_uptime_ms + self.get_lag_renewal_interval_ms() <= renewed_end_ms
+        };
+        if audits.row.declarations.get_period(&clock).is_none_or(is_renewal_due) {
             if self.summary.rules >= RulesVersion::V3 {
                 if self.custody.get_counts(&audits.provider).is_empty() {
                     return Ok(());
@@ -269,9 +279,30 @@ impl<S: Store> Ledger<S> {
                 self.spend_allowance(self.check_allowance(Allowance::LagPeriods, audits.provider.0)??);
             }
             let since_time_ms = self.summary.clock.time_ms.saturating_sub(LAG_BACKDATE_MS);
-            self.start_period(audits, RecoveryKind::Lag, since_time_ms, MAX_LAG_PERIOD_MS);
+            self.start_lag_period(audits, since_time_ms)?;
         }
         Ok(())
+    }
+
+    /// Replaces a lag period that is open, whose entries stay available until its own end.
+    fn start_lag_period(&mut self, audits: &mut ProviderAudits, since_time_ms: u64) -> Result<(), StoreError> {
+        let replaced = audits.row.declarations.get_period(&self.summary.clock);
+        self.start_period(audits, RecoveryKind::Lag, since_time_ms, MAX_LAG_PERIOD_MS);
+        let Some((replaced, period)) = replaced.zip(audits.row.declarations.period.as_mut()) else { return Ok(()) };
+        // The start identifies an excused lag, which a renewal must neither end early nor keep open without limit.
+        if period.start_uptime_ms < replaced.start_uptime_ms + self.get_lag_length_ms() {
+            period.start_uptime_ms = replaced.start_uptime_ms;
+        }
+        let RecoveryPeriod { since_time_ms, end_uptime_ms, .. } = replaced;
+        self.add_earlier_lag(&audits.provider, EarlierLag { since_time_ms, end_uptime_ms })
+    }
+
+    fn get_lag_length_ms(&self) -> u64 {
+        self.bound_recovery_ms(MAX_LAG_PERIOD_MS)
+    }
+
+    pub(super) fn get_lag_renewal_interval_ms(&self) -> u64 {
+        self.get_lag_length_ms().div_ceil(LAG_RENEWAL_COUNT)
     }
 
     /// A provider that was offline during its recovery from a disk loss may still lag in the buckets that it had
@@ -280,6 +311,9 @@ impl<S: Store> Ledger<S> {
         let clock = self.summary.clock;
         let period = audits.row.declarations.get_period(&clock);
         audits.row.declarations.finish_recovery(record_index, &clock);
+        if self.summary.rules >= RulesVersion::V5 && period.is_some_and(|period| period.record_index == record_index) {
+            self.remove_earlier_lags(&audits.provider);
+        }
         if self.summary.rules == RulesVersion::V3 && period.is_some() {
             FINISH_TIMES.put(&mut self.store, &audits.provider, &clock.time_ms);
         }
@@ -317,7 +351,7 @@ impl<S: Store> Ledger<S> {
     ) -> Result<(), StoreError> {
         let Some((previous, current)) = previous.zip(self.get_liveness(command)) else { return Ok(()) };
         if current.heartbeat_time_ms - previous.heartbeat_time_ms > HEARTBEAT_TIMEOUT_MS {
-            self.record_return(&current.provider, previous.heartbeat_time_ms)?;
+            self.record_return(&previous)?;
         }
         if (current.incarnation, current.boot_id) != (previous.incarnation, previous.boot_id) {
             self.end_all_claims(&current.provider)?;
@@ -341,22 +375,55 @@ impl<S: Store> Ledger<S> {
         Ok(())
     }
 
-    /// Starts a lag period for a provider whose previous heartbeat, at `heartbeat_time_ms`, is long ago.
-    fn record_return(&mut self, provider: &ProviderId, heartbeat_time_ms: u64) -> Result<(), StoreError> {
+    /// Starts a lag period for a provider whose `previous` heartbeat is long ago.
+    fn record_return(&mut self, previous: &Liveness) -> Result<(), StoreError> {
+        let (provider, heartbeat_time_ms) = (&previous.provider, previous.heartbeat_time_ms);
+        let is_v5 = self.summary.rules >= RulesVersion::V5;
         self.update_audits(provider, |ledger, audits| {
+            if is_v5 {
+                ledger.exclude_outage_from_lags(audits, previous.heartbeat_uptime_ms)?;
+            }
             match audits.row.declarations.get_period(&ledger.summary.clock) {
-                None => ledger.start_period(audits, RecoveryKind::Lag, heartbeat_time_ms, MAX_LAG_PERIOD_MS),
-                Some(period) => {
+                Some(period) if !is_v5 || period.kind == RecoveryKind::DiskLoss => {
                     // A new record tells the provider of the period, and voids a `FinishRecovery` that is in flight.
                     let record_index = ledger.append_recovery_record(provider, period.kind);
                     let since_time_ms = period.since_time_ms.min(heartbeat_time_ms);
                     audits.row.declarations.period = Some(RecoveryPeriod { record_index, since_time_ms, ..period });
                     // A disk loss with the new index permits copying the buckets that the provider has joined since.
                     ledger.postpone_release_challenges(audits)?;
+                    // The recovery's allowance may end before the provider has caught up.
+                    if is_v5 {
+                        let end_uptime_ms = ledger.summary.clock.uptime_ms + ledger.get_lag_length_ms();
+                        ledger.add_earlier_lag(
+                            provider,
+                            EarlierLag { since_time_ms: heartbeat_time_ms, end_uptime_ms },
+                        )?;
+                    }
+                    Ok(())
                 }
+                _ => ledger.start_lag_period(audits, heartbeat_time_ms),
             }
-            Ok(())
         })
+    }
+
+    /// Gives each lag that was open at `heartbeat_uptime_ms` the time that it had left then, if the silence since counts
+    /// as downtime.
+    fn exclude_outage_from_lags(
+        &mut self,
+        audits: &mut ProviderAudits,
+        heartbeat_uptime_ms: u64,
+    ) -> Result<(), StoreError> {
+        let uptime_ms = self.summary.clock.uptime_ms;
+        if uptime_ms - heartbeat_uptime_ms <= self.get_min_outage_ms() {
+            return Ok(());
+        }
+        let length_ms = self.get_lag_length_ms();
+        let get_end_uptime_ms = |end_ms: u64| uptime_ms + end_ms.saturating_sub(heartbeat_uptime_ms).min(length_ms);
+        if let Some(period) = audits.row.declarations.period.as_mut().filter(|period| period.kind == RecoveryKind::Lag)
+        {
+            period.end_uptime_ms = get_end_uptime_ms(period.end_uptime_ms);
+        }
+        self.extend_earlier_lags(&audits.provider, get_end_uptime_ms)
     }
 
     /// Treats a new incarnation as the declared loss of everything, for as long as the provider's allowance lasts.

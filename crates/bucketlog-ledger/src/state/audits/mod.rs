@@ -6,6 +6,7 @@
 
 mod challenges;
 mod command;
+mod earlier_lags;
 mod losses;
 mod obligations;
 mod overdue;
@@ -186,6 +187,7 @@ impl<S: Store> View<'_, S> {
         let clock = &self.summary.clock;
         let losses = row.declarations.list_losses(clock).filter(|declared| Some(declared.loss.bucket) == bucket);
         let recovery = row.declarations.describe_recovery(clock);
+        let recovery = recovery.map(|recovery| self.include_earlier_lags(provider, recovery)).transpose()?;
         let (claims, has_all_claims) = self.list_claims(provider, bucket)?;
         Ok(AuditStatus {
             claims,
