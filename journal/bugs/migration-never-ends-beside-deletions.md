@@ -1,19 +1,32 @@
-# A migration falls ever further behind a bucket that deletes single blobs
+# A migration fell ever further behind a bucket that deletes single blobs
 
-Status: open. Rank 3. Found by an independent model-run test.
+Status: fixed. Rank 3. Promises: M12.
 
-**Class** Stall.
+**Found by** an independent model-run test.
 
-**Trigger** Plain use: one bucket gets 2,500 blobs a second, and each is deleted after 0 to 15 s. Each old primary has one core.
+**Symptom.** A bucket got 2,500 blobs a second, each deleted after up to 15 s. With one core for each source, the copy reached 3,300 entries a second against 5,000 writes.
 
-**Got** The copy reaches 3,300 entries a second against 5,000 writes. The new primaries lack 256,000 entries at the request, and 355,000 after 60 s. On unpinned cores, the sources used eight cores for 12,000 entries a second. `bucketlog-bench run --buckets 1 --concurrency 2000 --max-live-blobs 5000 --migrations 2` reported a migration without progress.
+**Cause.** A range proves each of up to 256 delete entries. Those lie scattered over more packs than the cache holds, and reading one entry or node of a pack hashed all of its 256 or more entries. The source also read
+4,096 entries before it cut the range after 256 deletions, and looked up the shared upper nodes again for each proof. Catch-up and devices' range reads use the same function.
 
-**Expected** The bucket moves. Without deletions that takes 0.8 s.
+**Fix.** The store keeps an *outline* of each pack that it has unpacked: the tree's nodes from level 4 up, at about 5 bytes for each entry. It answers those nodes from the outline, and restores only the block of 16 entries
+that a read needs. A range stops reading near its limit of deletions, and reads each node once.
 
-**Cause** `read_limited_range` (bucketlog-protocol/src/api.rs) builds a separate proof for each of up to 256 delete entries in a range. Those entries are in packs. The profile shows SHA-256 and `PackRecord::unpack`, so scattered deletions probably overflow the cache of 16,384 entries (bucketlog-store/src/pack/reader.rs). A source spends about 200 µs per entry, and nothing slows the writers.
+The table shows a copy of 40,000 blobs and their shuffled delete entries from one store, with a debug build on a busy machine.
 
-**Same mistake** Catch-up and `read_range` use the same function.
+| Build | Packed entries that were hashed | Time of alternating runs |
+|---|--:|--:|
+| Before | 13,500,625 | 39.5, 41.1, 31.1 and 43.9 s |
+| With outlines | 1,350,697 | 5.3 s, in one run |
+| **Also with the changes to ranges** | 768,199 | 3.8, 5.1 and 8.5 s |
 
-**Repeats** 3 of 3. The control passes.
+In a fourth run of the last build, compaction had left most delete entries unpacked, so it is omitted. The test now uses one segment, which is packed as a whole.
+With the report's script and debug builds, the copy lacked 482,000 entries after 60 s before the fix, and the bucket moved in 24 s after it.
 
-**Test** None. Its reproduction needs 5,000 writes a second and cores of its own, so it cannot run beside the other tests.
+**Rejected.** A larger cache of unpacked entries takes 350 bytes for each, and only moves the limit. Ranges without proofs of deletion would change the protocol.
+
+**Cost.** Up to 16 MiB for the outlines. In a bucket with a deletion or a policy entry, a range of over 256 entries takes two or more reads of the store instead of one.
+
+**Limit.** The outlines cover about 3 million entries. Deletions that are scattered over more than that at once cost as much as before.
+
+**Test.** `copy_with_scattered_delete_entries_hashes_few_packed_entries_for_each` also compares every range with the one before packing.

@@ -1,6 +1,7 @@
 //! Requests that a provider answers, and the reads that answer them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, hash_map};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::limits::MAX_RANGE_DELETIONS;
@@ -9,8 +10,9 @@ use bucketlog_proof::market::LimitError;
 use bucketlog_proof::mmr::{list_aligned_subtrees, prove_consistency, prove_inclusion, round_up_to_peak};
 use bucketlog_proof::{
     BucketId, CollapsedRun, DeletionProof, Digest, Entry, EntryHeader, EntryKind, EntryProof, Frontier, LogPosition,
-    LogRange, Receipt, SignedCheckpoint,
+    LogRange, NodeId, Receipt, SignedCheckpoint,
 };
+use foldhash::HashMap;
 
 use crate::storage::StoredEntry;
 use crate::{LogReader, StorageError};
@@ -126,7 +128,13 @@ pub fn read_limited_range(
     if first_sequence >= end {
         return Ok(FetchResponse { checkpoint, range: None });
     }
-    let mut stored = reader.read_entries(bucket, first_sequence..end, max_bytes.min(MAX_RANGE_BYTES))?;
+    let (sequences, max_bytes) = (first_sequence..end, max_bytes.min(MAX_RANGE_BYTES));
+    let has_deletions =
+        checkpoint.as_ref().is_some_and(|signed| signed.checkpoint.live_byte_count < signed.checkpoint.byte_count);
+    let mut stored = match has_deletions {
+        true => read_until_deletion_limit(reader, bucket, sequences, max_bytes)?,
+        false => reader.read_entries(bucket, sequences, max_bytes)?,
+    };
     // A delete entry may have been committed since the checkpoint was read.
     if stored.iter().any(|stored| stored.deleted_by >= Some(get_size(&checkpoint))) {
         checkpoint = reader.get_checkpoint(bucket)?;
@@ -150,8 +158,7 @@ pub fn read_limited_range(
     if stored.is_empty() || end > size {
         return Ok(FetchResponse { checkpoint, range: None });
     }
-    let prove = |sequence| prove_deletion(reader, bucket, sequence, size);
-    let deletions = deleting_sequences.into_iter().map(prove).collect::<Result<_, _>>()?;
+    let deletions = prove_deletions(reader, bucket, deleting_sequences, size)?;
     let get_node = |node| reader.get_node(bucket, node);
     let end = first_sequence + stored.len() as u64;
     runs.retain(|run| run.bounds.sequences.start < end);
@@ -172,6 +179,57 @@ pub fn read_limited_range(
     // A copy that has skipped a delete or collapse entry lacks this proof until it reaches the one that replaces it.
     let is_proven = range.deletions.iter().all(|proof| proof.entry.header.kind != EntryKind::Blob);
     Ok(FetchResponse { checkpoint, range: is_proven.then_some(range) })
+}
+
+/// Like [`LogReader::read_entries`], but ends soon after the entries have more delete entries than one range can prove.
+fn read_until_deletion_limit(
+    reader: &impl LogReader,
+    bucket: &BucketId,
+    sequences: Range<u64>,
+    max_bytes: usize,
+) -> Result<Vec<StoredEntry>, StorageError> {
+    let (mut entries, mut deleting_sequences, mut byte_count) = (Vec::new(), BTreeSet::new(), 0);
+    let (mut start, mut length) = (sequences.start, MAX_RANGE_DELETIONS);
+    loop {
+        let end = sequences.end.min(start.saturating_add(length as u64));
+        let part = match reader.read_entries(bucket, start..end, max_bytes - byte_count) {
+            Err(StorageError::DamagedEntry { .. }) if !entries.is_empty() => return Ok(entries),
+            result => result?,
+        };
+        start += part.len() as u64;
+        byte_count += part.iter().map(|stored| stored.entry.blob.len()).sum::<usize>();
+        deleting_sequences.extend(part.iter().filter_map(|stored| stored.deleted_by));
+        entries.extend(part);
+        if start < end
+            || end == sequences.end
+            || byte_count >= max_bytes
+            || deleting_sequences.len() > MAX_RANGE_DELETIONS
+        {
+            return Ok(entries);
+        }
+        // The number of entries that would reach the limit at the density so far.
+        let remaining_count = MAX_RANGE_DELETIONS + 1 - deleting_sequences.len();
+        length = (remaining_count * entries.len() / deleting_sequences.len().max(1)).max(MAX_RANGE_DELETIONS / 8);
+    }
+}
+
+/// Like [`prove_deletion`] for each of `sequences`. It reads each node once, because their paths share the upper ones.
+fn prove_deletions(
+    reader: &impl LogReader,
+    bucket: &BucketId,
+    sequences: BTreeSet<u64>,
+    size: u64,
+) -> Result<Vec<DeletionProof>, StorageError> {
+    let mut nodes = HashMap::default();
+    let mut get_node = |node: NodeId| match nodes.entry(node) {
+        hash_map::Entry::Occupied(entry) => Ok(*entry.get()),
+        hash_map::Entry::Vacant(entry) => reader.get_node(bucket, node).map(|hash| *entry.insert(hash)),
+    };
+    let prove = |sequence| {
+        let (entry, proof) = read_with_nodes(reader, bucket, sequence, size, &mut get_node)?;
+        Ok(DeletionProof { entry, proof })
+    };
+    sequences.into_iter().map(prove).collect()
 }
 
 /// Returns the consistency proof from `old_size` to `size`. Requires `old_size <= size`.
@@ -241,7 +299,17 @@ fn read_with_proof(
     sequence: u64,
     size: u64,
 ) -> Result<(Entry, EntryProof), StorageError> {
+    read_with_nodes(reader, bucket, sequence, size, |node| reader.get_node(bucket, node))
+}
+
+fn read_with_nodes(
+    reader: &impl LogReader,
+    bucket: &BucketId,
+    sequence: u64,
+    size: u64,
+    get_node: impl FnMut(NodeId) -> Result<Digest, StorageError>,
+) -> Result<(Entry, EntryProof), StorageError> {
     let stored = reader.read_entries(bucket, sequence..sequence + 1, 0)?.swap_remove(0);
-    let path = prove_inclusion(sequence, size, |node| reader.get_node(bucket, node))?;
+    let path = prove_inclusion(sequence, size, get_node)?;
     Ok((stored.entry, EntryProof { sequence, byte_offset: stored.byte_offset, path }))
 }

@@ -311,6 +311,11 @@ impl Shared {
         let Some(entry) = self.find_indexed_entry(log_key, sequence)? else {
             return self.find_run_node(log_key, sequence, node)?.ok_or_else(build_error);
         };
+        if let IndexedEntry::Packed(location) = entry
+            && let Some(hash) = self.pack_cache.find_node(location, node)
+        {
+            return Ok(hash);
+        }
         let row = self.resolve_row(bucket, sequence, entry)?;
         match usize::from(node.level).checked_sub(1) {
             Some(node_index) => row.nodes.get(node_index).copied().ok_or_else(build_error),

@@ -139,7 +139,7 @@ fn get_part_end((sequence, part): &(u64, LogPart)) -> u64 {
 }
 
 fn list_pack_parts(pack: &Pack, first_sequence: u64) -> Vec<(u64, LogPart)> {
-    let rows = pack.get_entries(first_sequence).iter().map(|(_, row)| row);
+    let rows = pack.list_entries(first_sequence).map(|(_, row)| row);
     (first_sequence..).zip(rows.map(|row| LogPart::Entry { id: row.id, blob_length: row.blob.length })).collect()
 }
 

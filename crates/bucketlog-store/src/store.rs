@@ -83,6 +83,8 @@ pub struct StoreStatistics {
     pub damaged_entry_count: u64,
     /// Pages of the index that were restored from their parity since the store was opened.
     pub repaired_index_page_count: u64,
+    /// The packed entries that were hashed for reads since the store was opened.
+    pub unpacked_entry_count: u64,
 }
 
 impl Store {
@@ -227,6 +229,7 @@ impl Store {
             sync_count: journal.sync_count.load(Ordering::Relaxed),
             damaged_entry_count: damaged_entry_count.load(Ordering::Relaxed),
             repaired_index_page_count: tree.count_repaired_pages(),
+            unpacked_entry_count: self.shared.pack_cache.count_unpacked_entries(),
         }
     }
 }

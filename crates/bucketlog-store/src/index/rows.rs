@@ -350,7 +350,7 @@ impl IndexedEntry {
     pub fn find_id(&self, sequence: u64, load_pack: impl FnOnce(Location) -> Option<Arc<Pack>>) -> Option<Digest> {
         match self {
             Self::Row(row) => Some(row.id),
-            Self::Packed(location) => Some(load_pack(*location)?.get_entries(sequence).first()?.1.id),
+            Self::Packed(location) => Some(load_pack(*location)?.list_entries(sequence).next()?.1.id),
             Self::Absent => None,
         }
     }

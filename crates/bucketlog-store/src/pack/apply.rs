@@ -50,7 +50,7 @@ impl State {
         location: Location,
     ) -> Result<(), StorageError> {
         let (log_key, size) = (head.prefix.get_log_key(bucket_key), head.end.frontier.size());
-        let entries = pack.get_entries(size);
+        let entries = Vec::from_iter(pack.list_entries(size));
         let summarize_row = |&EntryRow { id, blob, location, .. }: &EntryRow| EntrySummary { id, blob, location };
         let checkpoint = pack.record.get_last_checkpoint().filter(|signed| signed.checkpoint.size > size);
         let record = UpdateRecord {

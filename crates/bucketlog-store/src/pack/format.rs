@@ -2,6 +2,8 @@
 
 use std::io;
 use std::ops::{Range, RangeInclusive};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::{
@@ -11,6 +13,7 @@ use bucketlog_proof::{
 use bucketlog_protocol::storage::StoredEntry;
 use bytes::Bytes;
 
+use super::outline::{BLOCK_LENGTH, PackOutline};
 use crate::StoredCheckpoint;
 use crate::index::{BlobState, EntryRow, Varint};
 use crate::journal::frame::Location;
@@ -116,6 +119,10 @@ impl PackRecord {
         first_sequence..first_sequence.saturating_add(self.entries.len() as u64)
     }
 
+    pub fn count_entries(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn get_update_positions(&self) -> RangeInclusive<u64> {
         self.update_positions[0].0..=self.update_positions[1].0
     }
@@ -137,17 +144,47 @@ impl PackRecord {
     /// Restores the entries of the record at `location`. Returns `None` if it is malformed.
     pub fn unpack(self, location: Location) -> Option<Pack> {
         self.start.frontier.check_peak_count().ok()?;
-        let (mut end, mut entries) = (self.start.clone(), Vec::with_capacity(self.entries.len()));
+        let mut end = self.start.clone();
         end.frontier.size().checked_add(self.entries.len() as u64)?;
-        for packed in &self.entries {
+        let unpack_block = |index| self.unpack_block(index, &mut end, location).map(OnceLock::from);
+        let blocks = (0..self.count_blocks()).map(unpack_block).collect::<Option<_>>()?;
+        Some(Pack { record: self, blocks, source: None })
+    }
+
+    /// Like [`Self::unpack`] for a record that has passed it, and has yielded `outline`. Each block is restored at its
+    /// first read, which adds its length to `entry_counter`.
+    pub fn unpack_lazily(self, location: Location, outline: Arc<PackOutline>, entry_counter: Arc<AtomicU64>) -> Pack {
+        let blocks = (0..self.count_blocks()).map(|_| OnceLock::new()).collect();
+        Pack { record: self, blocks, source: Some(BlockSource { location, outline, entry_counter }) }
+    }
+
+    /// Returns the number of entries of the first block that precede the pack.
+    fn get_block_offset(&self) -> usize {
+        (self.start.frontier.size() % BLOCK_LENGTH) as usize
+    }
+
+    fn count_blocks(&self) -> usize {
+        (self.get_block_offset() + self.entries.len()).div_ceil(BLOCK_LENGTH as usize)
+    }
+
+    /// Returns the index of the first entry of block `block_index`, or the number of entries if there is no such block.
+    fn get_first_index(&self, block_index: usize) -> usize {
+        (block_index * BLOCK_LENGTH as usize).saturating_sub(self.get_block_offset()).min(self.entries.len())
+    }
+
+    /// Restores the block that starts at `end`, and advances `end` past it.
+    fn unpack_block(&self, block_index: usize, end: &mut LogPosition, location: Location) -> Option<Block> {
+        let packed_entries = &self.entries[self.get_first_index(block_index)..self.get_first_index(block_index + 1)];
+        let mut entries = Vec::with_capacity(packed_entries.len());
+        for packed in packed_entries {
             let (entry, deleted_by) = self.unpack_entry(packed)?;
             let (id, byte_offset) = (entry.header.id(), end.byte_count);
             let blob = BlobState { length: entry.header.blob_length, is_deletable: deleted_by.is_some(), deleted_by };
-            let nodes = EntryRow::append_leaf(&mut end, self.bucket, id, blob.length);
+            let nodes = EntryRow::append_leaf(end, self.bucket, id, blob.length);
             let row = EntryRow { id, byte_offset, location, blob, update: location, has_checkpoint: false, nodes };
             entries.push((entry, row));
         }
-        Some(Pack { record: self, entries })
+        Some(entries)
     }
 
     fn unpack_entry(&self, packed: &PackedEntry) -> Option<(Entry, Option<u64>)> {
@@ -168,17 +205,40 @@ impl PackRecord {
     }
 }
 
-/// A pack with its entries restored.
+/// The rows' locations are those of the pack.
+type Block = Vec<(Entry, EntryRow)>;
+
+/// A pack whose entries are restored, or can be.
 pub(crate) struct Pack {
     pub record: PackRecord,
-    /// The rows' locations are those of the pack.
-    entries: Vec<(Entry, EntryRow)>,
+    blocks: Vec<OnceLock<Block>>,
+    /// `None` if all blocks are restored.
+    source: Option<BlockSource>,
+}
+
+struct BlockSource {
+    location: Location,
+    outline: Arc<PackOutline>,
+    entry_counter: Arc<AtomicU64>,
 }
 
 impl Pack {
-    /// Returns the entries from `sequence` on, which is none if the pack does not contain it.
-    pub fn get_entries(&self, sequence: u64) -> &[(Entry, EntryRow)] {
-        let index = sequence.checked_sub(self.record.get_sequences().start).and_then(|index| index.try_into().ok());
-        index.and_then(|index: usize| self.entries.get(index..)).unwrap_or_default()
+    /// Lists the entries from `sequence` on, which is none if the pack does not contain it.
+    pub fn list_entries(&self, sequence: u64) -> impl Iterator<Item = &(Entry, EntryRow)> + Clone {
+        let sequences = self.record.get_sequences();
+        let first_index = if sequences.contains(&sequence) { sequence } else { sequences.end } - sequences.start;
+        (first_index as usize..self.record.count_entries()).map_while(|index| {
+            let block_index = (self.record.get_block_offset() + index) / BLOCK_LENGTH as usize;
+            let block = self.blocks[block_index].get_or_init(|| self.restore_block(block_index).unwrap_or_default());
+            block.get(index - self.record.get_first_index(block_index))
+        })
+    }
+
+    fn restore_block(&self, block_index: usize) -> Option<Block> {
+        let BlockSource { location, outline, entry_counter } = self.source.as_ref()?;
+        let mut start = outline.get_block_start(&self.record.start, block_index)?;
+        let block = self.record.unpack_block(block_index, &mut start, *location)?;
+        entry_counter.fetch_add(block.len() as u64, Ordering::Relaxed);
+        Some(block)
     }
 }

@@ -9,6 +9,7 @@
 
 mod apply;
 mod format;
+mod outline;
 mod reader;
 mod writer;
 

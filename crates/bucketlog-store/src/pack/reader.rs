@@ -1,12 +1,14 @@
 //! Loads packs.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use bucketlog_proof::{BucketId, Entry};
+use bucketlog_proof::{BucketId, Digest, Entry, NodeId};
 use bucketlog_protocol::StorageError;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 
+use super::outline::PackOutline;
 use super::{Pack, PackRecord};
 use crate::index::{EntryRow, IndexedEntry};
 use crate::journal::frame::{Location, RecordKind};
@@ -16,11 +18,38 @@ use crate::store::Shared;
 /// The entries that stay unpacked in memory, at about 350 bytes each. A range's proofs use the same packs many times.
 const CACHED_ENTRY_COUNT: u64 = 16_384;
 
-/// By the pack's journal position.
-pub(crate) type PackCache = Cache<u64, Arc<Pack>, EntryCounter>;
+/// The outlines of about 3 million entries. The proofs of scattered delete entries use a few entries of many packs.
+const CACHED_OUTLINE_BYTES: u64 = 16 << 20;
+
+/// Both caches are keyed by the pack's journal position.
+pub(crate) struct PackCache {
+    packs: Cache<u64, Arc<Pack>, EntryCounter>,
+    outlines: Cache<u64, Arc<PackOutline>, ByteCounter>,
+    unpacked_entry_count: Arc<AtomicU64>,
+}
+
+impl PackCache {
+    pub fn count_unpacked_entries(&self) -> u64 {
+        self.unpacked_entry_count.load(Ordering::Relaxed)
+    }
+
+    /// Returns `node` without reading the pack at `location`, if that pack's outline is cached and has it.
+    pub fn find_node(&self, location: Location, node: NodeId) -> Option<Digest> {
+        self.outlines.get(&location.position)?.find_node(node)
+    }
+}
 
 #[derive(Clone)]
-pub(crate) struct EntryCounter;
+struct ByteCounter;
+
+impl Weighter<u64, Arc<PackOutline>> for ByteCounter {
+    fn weight(&self, _position: &u64, outline: &Arc<PackOutline>) -> u64 {
+        outline.count_bytes() as u64
+    }
+}
+
+#[derive(Clone)]
+struct EntryCounter;
 
 impl Weighter<u64, Arc<Pack>> for EntryCounter {
     fn weight(&self, _position: &u64, pack: &Arc<Pack>) -> u64 {
@@ -31,11 +60,23 @@ impl Weighter<u64, Arc<Pack>> for EntryCounter {
 }
 
 pub(crate) fn build_pack_cache() -> PackCache {
+    PackCache {
+        packs: build_cache(256, CACHED_ENTRY_COUNT, EntryCounter),
+        outlines: build_cache(8192, CACHED_OUTLINE_BYTES, ByteCounter),
+        unpacked_entry_count: Arc::default(),
+    }
+}
+
+fn build_cache<V: Clone, W: Weighter<u64, V> + Clone>(
+    item_count: usize,
+    max_weight: u64,
+    weighter: W,
+) -> Cache<u64, V, W> {
     let mut builder = OptionsBuilder::new();
-    let options = builder.shards(1).estimated_items_capacity(256).weight_capacity(CACHED_ENTRY_COUNT).build();
+    let options = builder.shards(1).estimated_items_capacity(item_count).weight_capacity(max_weight).build();
     Cache::with_options(
         options.expect("both capacities are set"),
-        EntryCounter,
+        weighter,
         Default::default(),
         DefaultLifecycle::default(),
     )
@@ -44,10 +85,17 @@ pub(crate) fn build_pack_cache() -> PackCache {
 impl Shared {
     /// Loads a pack without reporting its damage.
     pub fn try_load_pack(&self, location: Location) -> Result<Arc<Pack>, StorageError> {
-        self.pack_cache.get_or_insert_with(&location.position, || {
+        let PackCache { packs, outlines, unpacked_entry_count } = &self.pack_cache;
+        packs.get_or_insert_with(&location.position, || {
             let record: PackRecord = self.journal.read_record(RecordKind::Pack, location)?;
             let build_error = || StorageError::Damaged(format!("pack at journal position {}", location.position));
-            record.unpack(location).map(Arc::new).ok_or_else(build_error)
+            if let Some(outline) = outlines.get(&location.position) {
+                return Ok(Arc::new(record.unpack_lazily(location, outline, unpacked_entry_count.clone())));
+            }
+            let pack = record.unpack(location).ok_or_else(build_error)?;
+            unpacked_entry_count.fetch_add(pack.record.count_entries() as u64, Ordering::Relaxed);
+            outlines.insert(location.position, Arc::new(PackOutline::from_pack(&pack)));
+            Ok(Arc::new(pack))
         })
     }
 
@@ -83,7 +131,7 @@ impl Shared {
         location: Location,
         sequence: u64,
     ) -> Result<(Entry, EntryRow), StorageError> {
-        self.load_pack(bucket, location, sequence)?.get_entries(sequence).first().cloned().ok_or_else(|| {
+        self.load_pack(bucket, location, sequence)?.list_entries(sequence).next().cloned().ok_or_else(|| {
             let reason = format!("index: the pack at journal position {} lacks entry {sequence}", location.position);
             self.handle_index_error(StorageError::Damaged(reason))
         })

@@ -18,7 +18,7 @@ use crate::store::Shared;
 /// A pack takes about 1 KB beyond its entries. So a shorter run that can still grow is packed only if that halves it, and a
 /// shorter pack is replaced when it has dead neighbors.
 const MIN_OPEN_RUN_LENGTH: u64 = 32;
-/// A pack ends with the update that reaches this many entries. Reading any entry unpacks them all.
+/// A pack ends with the update that reaches this many entries. The first read of any entry unpacks them all.
 const MAX_PACK_LENGTH: u64 = 256;
 /// The most rows that are read on each side of an entry. It exceeds the entries of one update.
 const MAX_SEARCH_LENGTH: u64 = 2 * bucketlog_proof::limits::MAX_ROUND_ENTRIES as u64;
@@ -217,7 +217,7 @@ impl Shared {
             match &candidate.source {
                 Source::Update(rows) => entries.extend(self.read_intact_entries(rows)?),
                 Source::Pack(pack) => {
-                    let packed_entries = pack.get_entries(candidate.sequences.start).iter();
+                    let packed_entries = pack.list_entries(candidate.sequences.start);
                     entries.extend(packed_entries.map(|(entry, row)| row.to_stored_entry(entry.clone())));
                 }
             }

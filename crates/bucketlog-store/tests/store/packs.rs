@@ -8,11 +8,13 @@ use bucketlog_proof::market::Limits;
 use bucketlog_proof::mmr::hash_leaf;
 use bucketlog_proof::mmr::verify_inclusion;
 use bucketlog_proof::{Canonical, Digest, Entry, NetworkId, PublicKey};
+use bucketlog_protocol::api::{MAX_RANGE_ENTRIES, read_range};
 use bucketlog_protocol::storage::NewEntries;
 use bucketlog_protocol::{LogReader, Storage, StorageError};
 use bucketlog_store::platform::{Fault, Platform, SimulatedPlatform};
 use bucketlog_store::{BackgroundTask, Store, StoreConfig};
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::disk::{TestDisk, remove_parity, wait_until};
@@ -99,6 +101,49 @@ fn packed_entry_stays_provable_in_its_first_anchor_until_the_retention_ends() {
     let store = disk.reopen_without_index(open_compacted(&disk));
     assert!(count_checkpoints(&store, &bucket) < 10);
     bucket.verify(&store).unwrap();
+}
+
+/// Returns the digest of each range of a copy of the whole log.
+fn copy_ranges(store: &Store, bucket: &ModelBucket) -> Vec<blake3::Hash> {
+    let (mut digests, mut size) = (Vec::new(), 0);
+    while let Some(range) = read_range(store, &bucket.id, size, MAX_RANGE_ENTRIES).unwrap().range {
+        size += range.entries.len() as u64;
+        digests.push(blake3::hash(&bucketlog_proof::encode(&range)));
+    }
+    assert_eq!(size, bucket.entries.len() as u64);
+    digests
+}
+
+#[test]
+fn copy_with_scattered_delete_entries_hashes_few_packed_entries_for_each() {
+    // The delete entries exceed the cache of unpacked entries. The rounds are not aligned with any subtree.
+    const BLOB_COUNT: u64 = 40_000;
+    const ROUND_LENGTH: usize = 125;
+    let (mut bucket, mut expected_digests) = (ModelBucket::new(0), Vec::new());
+    let mut disk = TestDisk::without_flushes();
+    disk.config.min_deleted_bytes = u64::MAX;
+    {
+        let mut store = disk.open_store();
+        let mut sequences = Vec::from_iter(0..BLOB_COUNT);
+        sequences.chunks(ROUND_LENGTH).for_each(|_| bucket.save(&mut store, &[600; ROUND_LENGTH]));
+        sequences.shuffle(&mut StdRng::seed_from_u64(1));
+        for chunk in sequences.chunks(ROUND_LENGTH) {
+            let entries = chunk.iter().map(|&sequence| bucket.build_deletion(sequence..sequence + 1)).collect();
+            bucket.vote_entries(&mut store, entries).unwrap();
+            bucket.commit(&mut store).unwrap();
+        }
+        bucket.save(&mut store, &[1]);
+        store.seal_anchor().unwrap();
+        store.sync_journal().unwrap();
+        expected_digests.extend(copy_ranges(&store, &bucket));
+    }
+    disk.config.min_deleted_bytes = 16 << 10;
+    drop(open_compacted(&disk));
+    disk.config.min_deleted_bytes = u64::MAX;
+    let store = disk.open_store();
+    assert_eq!(copy_ranges(&store, &bucket), expected_digests);
+    let unpacked_count = store.get_statistics().unpacked_entry_count;
+    assert!((BLOB_COUNT * 4..BLOB_COUNT * 24).contains(&unpacked_count), "{unpacked_count} entries");
 }
 
 #[test]
