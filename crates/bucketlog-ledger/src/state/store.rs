@@ -168,6 +168,7 @@ pub(crate) enum TableId {
     StatementStart = 222,
     PostponedExits = 223,
     EarlierLags = 245,
+    FirstAwaitedIndexes = 246,
 }
 
 /// An integer key whose encoding sorts in numeric order.
