@@ -1,11 +1,10 @@
-# A permanent rm that a partitioned bucket saves after its import is undone silently
+# A permanent rm that a partitioned bucket saved after its import was undone silently
 
-Status: open. Rank 2. Found by an independent model-run test.
+An independent model-run test found it. A partitioned laptop ran `rm before` after `import --roll-back`. After the partition the laptop switched, the file was current again, and no warning named it.
 
-**Symptom.** A partitioned laptop runs `rm before` after `import --roll-back`, and it exits 0. After the partition the laptop switches, the file is current again, and no warning names it. `rm --keep-history`, `mv` and `put` are copied.
+**Cause.** `list_own_changes` walks the old catalog's versions, and the compaction of `rm` had dropped the path with its author and time.
 
-**Cause.** By reading: `list_own_changes` (namespace/changes/late.rs, c2ae0d68) walks the old catalog's versions, and the collection of `rm` has dropped the path.
+**Fix.** The path's hash keeps the number of its removal, and the header of that deleted record keeps the writer and the time. `copy_own_deletions` removes each current path of the new bucket that such a record has removed, unless it has other contents by now.
+It keeps the path's history there, which may have other devices' later versions, and the warning says to repeat `rm` for that.
 
-**Repeats.** 3 of 3; the control passes. It is a gap in the fix of known-partitioned-bucket-saves-after-import, not a regression.
-
-**Test** `tests/known-bugs/2-import/late-rm-is-undone-silently.py`, an expected failure.
+**Test.** `replacement::late_writes::device_keeps_the_writes_that_a_partitioned_bucket_saved_after_its_import` now includes such an `rm`.

@@ -10,6 +10,8 @@ An independent model-run check read this change. It is justified, because the dr
 
 ## The transactions of an autosave
 
-`check_autosave_transaction_count` required a median of at most 19 transactions, of which 7 were writes. It failed with 33, and **is now looser**. It requires a median of at most 7 writes, as before,
-and that the autosave with the fewest reads has at most 27. A median of 27 reads failed 12 of 30 runs on 4 cores, presumably because the session now also polls the store on timers.
-This change has had no independent check. Restore the limit with the fix of [the regression](../bugs/autosave-needs-more-reads.md).
+`check_autosave_transaction_count` was looser for a time. It has its earlier text and its limit of 19 again, since [the fix](../bugs/autosave-needs-more-reads.md).
+
+## A late `rm`
+
+`device_keeps_the_writes_that_a_partitioned_bucket_saved_after_its_import` has one more file, which a permanent `rm` deletes during the partition. Its assertions are unchanged.

@@ -1,7 +1,9 @@
 //! Copies the changes that a device saved in a bucket that an import had already replaced.
 
+use std::collections::BTreeSet;
+
 use crate::error::Result;
-use crate::{Conflict, Timestamp, Vault, VaultPath, Version};
+use crate::{Conflict, Timestamp, Vault, VaultPath, Version, VersionSummary};
 
 impl Vault {
     /// Lists the paths whose last change this device has made since `start`, as of the last refresh or the cache.
@@ -33,11 +35,39 @@ impl Vault {
         let (mut current, mut expected) = (self.capture_tree(&root), replaced.capture_tree(&root));
         expected.retain(|path, _| paths.binary_search(path).is_ok());
         current.retain(|path, item| {
-            let is_known = |version: &Version| version.node().is_some_and(|node| node.content == item.node.content);
-            paths.binary_search(path).is_ok() && replaced.0.state.read().catalog.get_versions(path).iter().any(is_known)
+            let is_known = |summary: &VersionSummary| {
+                summary.node.is_some_and(|node| node.content_id == item.node.content.compute_id())
+            };
+            paths.binary_search(path).is_ok()
+                && replaced.0.state.read().catalog.list_summaries(path).iter().any(is_known)
         });
         let result = self.mirror_tree(&root, &current, replaced, &expected).await?;
         Ok((paths, result.map(|(_, conflicts)| conflicts).unwrap_or_default()))
+    }
+
+    /// Removes the paths that one of the records `sequences` of `replaced` has removed, and whose names a collection has
+    /// dropped there, so that [`Self::copy_own_changes`] misses them. It returns those paths, and keeps their history.
+    ///
+    /// A path stays if it has contents that it never had in `replaced`.
+    pub async fn copy_own_deletions(&self, replaced: &Vault, sequences: &BTreeSet<u64>) -> Result<Vec<VaultPath>> {
+        self.refresh_history().await?;
+        replaced.refresh_history().await?;
+        let (root, mut removed) = (VaultPath::default(), self.capture_tree(&VaultPath::default()));
+        {
+            let (source, target) = (&replaced.0.state.read().catalog, &self.0.state.read().catalog);
+            removed.retain(|path, item| {
+                let summaries = source.list_summaries(path);
+                let Some(removal) = summaries.last().filter(|last| last.node.is_none()) else { return false };
+                let content_id = item.node.content.compute_id();
+                sequences.contains(&removal.number)
+                    && source.get_versions(path).is_empty()
+                    && summaries.iter().filter_map(|summary| summary.node).any(|node| node.content_id == content_id)
+                    // An import has copied the removal, and the path was stored again.
+                    && !target.list_summaries(path).contains(removal)
+            });
+        }
+        self.mirror_tree(&root, &removed, replaced, &Default::default()).await?;
+        Ok(removed.into_keys().filter(|path| self.get_item(path).is_none()).collect())
     }
 
     /// Lists the own changes of `replaced` that neither an import nor an earlier call has copied, in ascending order.

@@ -3,6 +3,7 @@
 //! An import that reaches no majority fences the bucket only on the ledger. Primaries need no ledger to save a write, so
 //! those that a partition hides from it go on. The writer therefore checks for such writes before it leaves the bucket.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result, ensure};
@@ -85,12 +86,23 @@ async fn copy_bucket_writes(
     }
     let start = Timestamp::from_system_time(SystemTime::UNIX_EPOCH + Duration::from_millis(fence_time_ms));
     let vault = open_vault(session, true).await?;
-    let sequences = if policy.is_some() { list_late_blobs(session, &vault, fence_time_ms).await } else { Vec::new() };
+    let (sequences, deleted_sequences) =
+        if policy.is_some() { list_late_blobs(session, &vault, fence_time_ms).await } else { Default::default() };
     let paths = Vec::from_iter(vault.list_own_changes(start).iter().map(ToString::to_string));
-    if sequences.is_empty() && paths.is_empty() {
+    if sequences.is_empty() && deleted_sequences.is_empty() && paths.is_empty() {
         return Ok(Some(vault));
     }
     let current = open_last_successor(context, session).await?;
+    if !deleted_sequences.is_empty() {
+        let result = open_vault(&current, false).await?.copy_own_deletions(&vault, &deleted_sequences).await;
+        let context = || format!("cannot repeat the `rm` that this device ran after the import; {advice}");
+        for path in result.map_err(convert_error).with_context(context)? {
+            print_diagnostic(&format!(
+                "warning: {path} was deleted after the import, and is now removed from the new bucket; repeat its \
+                 `bucketlog rm` to delete its history there"
+            ));
+        }
+    }
     if !paths.is_empty() {
         let result = open_vault(&current, false).await?.copy_own_changes(&vault, start).await.map_err(convert_error);
         let (paths, conflicts) = result.with_context(|| {
@@ -150,9 +162,14 @@ async fn find_fence_time_ms(bucket: &Bucket) -> Result<Option<u64>> {
         .map(to_local_time))
 }
 
-/// Lists the entries other than those of files that this device has appended since `start_time_ms`.
-async fn list_late_blobs(Session { bucket, keys, .. }: &Session, vault: &Vault, start_time_ms: u64) -> Vec<u64> {
-    let mut sequences = Vec::new();
+/// Lists the entries other than those of files that this device has appended since `start_time_ms`, and its entries of
+/// that time that are deleted. `rm` deletes its own record, whose header stays.
+async fn list_late_blobs(
+    Session { bucket, keys, .. }: &Session,
+    vault: &Vault,
+    start_time_ms: u64,
+) -> (Vec<u64>, BTreeSet<u64>) {
+    let (mut sequences, mut deleted_sequences) = (Vec::new(), BTreeSet::new());
     for sequence in (0..bucket.get_known_checkpoint().size).rev() {
         // A damaged entry may be the reason for the import.
         let Ok(entry) = bucket.read(sequence).await else { break };
@@ -161,12 +178,13 @@ async fn list_late_blobs(Session { bucket, keys, .. }: &Session, vault: &Vault, 
         } else if entry.header.write_id.get_time_us() / 1000 < start_time_ms {
             break;
         }
-        let is_own = entry.header.writer == keys.signing_key().public_key()
-            && entry.header.kind == EntryKind::Blob
-            && entry.deleted_by.is_none();
-        if is_own && !matches!(vault.decrypt_blob(sequence, &entry.blob).await, Err(FileError::InvalidInput(_))) {
+        let is_own = entry.header.writer == keys.signing_key().public_key() && entry.header.kind == EntryKind::Blob;
+        if is_own && entry.deleted_by.is_some() {
+            deleted_sequences.insert(sequence);
+        } else if is_own && !matches!(vault.decrypt_blob(sequence, &entry.blob).await, Err(FileError::InvalidInput(_)))
+        {
             sequences.insert(0, sequence);
         }
     }
-    sequences
+    (sequences, deleted_sequences)
 }

@@ -11,7 +11,7 @@ fn device_keeps_the_writes_that_a_partitioned_bucket_saved_after_its_import() {
     let cluster = start_large_cluster();
     let Owner { user, phrase, primaries } = cluster.create_owner();
     let [device, appender] = [(); 2].map(|()| cluster.recover_user(&phrase));
-    ["edited", "removed", "contested"].iter().for_each(|path| device.put_text(path, "archived"));
+    ["edited", "removed", "deleted/file", "contested"].iter().for_each(|path| device.put_text(path, "archived"));
     appender.append_blob(b"archived");
     let member = cluster.create_owner().user;
     device.put_text("Trip/plan", "archived");
@@ -31,6 +31,7 @@ fn device_keeps_the_writes_that_a_partitioned_bucket_saved_after_its_import() {
     primaries.iter().for_each(|primary| cluster.cluster.signal_node(primary, Signal::CONT).unwrap());
     ["edited", "contested", "new/file", "Trip/plan"].iter().for_each(|path| device.put_text(path, "late"));
     device.get_json(&["rm", "removed", "--keep-history"]);
+    device.get_json(&["rm", "deleted"]);
     let sequence = appender.append_blob(b"late");
 
     cluster.start_all();
