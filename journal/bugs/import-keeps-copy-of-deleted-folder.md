@@ -1,11 +1,11 @@
-# An import beside `rm` of a shared folder keeps a copy of it
+# An import beside `rm` of a shared folder kept a copy of it
 
-Status: open. Rank 2. Found by an independent model-run test.
+An independent model-run test found it. Both commands exited 0, and a `detached` bucket held the folder's contents and was paid for.
 
-**Symptom:** Both exit 0. A `detached` bucket holds the folder's 169,026 live bytes, and is paid for. The script suspends the command after each network send in turn with `harness/sweep.py`, which needs strace.
+**Cause.** `import` checked the attachment once. `rm` then deleted the folder's buckets, and the import took the closed source for a lost one and committed a new bucket.
 
-**Cause:** By reading: `import_shares` (commands/import.rs) checks the attachment once. `rm` then deletes the folder's buckets, and `import_with_check` takes the closed source for a lost one (`is_closed` skips its checks) and commits a new bucket.
+**Fix.** Each command checks the other's effect after its own write. `import` deletes its new bucket if the vault no longer has the folder, and `rm` deletes the folder's buckets again after its record.
 
-**Repeats:** 4 of 4. Also in 0.4. The control passes.
+**Limit.** If the command that would find the bucket is killed first, `shares` lists it as `detached`.
 
-**Test** `tests/known-bugs/2-sharing/import-keeps-copy-of-deleted-folder.py`, an expected failure.
+**Tests.** `shares::import_deletes_the_bucket_of_a_share_only_after_its_removal` covers the check, and `tests/known-bugs/fixed/import-keeps-copy-of-deleted-folder.py` the race.

@@ -74,6 +74,20 @@ impl Namespace {
         Ok(())
     }
 
+    /// Returns true if `rm` has removed the user's own folder `attachment`, and then deletes the bucket that an import of
+    /// it has created meanwhile. `rm` does the same after its record, so one of the two finds that bucket.
+    pub async fn delete_removed_share(&self, attachment: &Attachment) -> Result<bool> {
+        self.vault().refresh().await?;
+        let is_removed =
+            self.vault().0.state.read().catalog.attachments.get_share(&attachment.share.get_id()).is_none();
+        match attachment.number {
+            _ if !is_removed || !self.is_own(attachment) => {}
+            Some(_) => self.delete_buckets(&attachment.share).await?,
+            None => self.delete_cancelled_buckets(std::slice::from_ref(attachment)).await?,
+        }
+        Ok(is_removed)
+    }
+
     /// Deletes the bucket of the user's own `share`, and those that imports have replaced.
     pub(super) async fn delete_buckets(&self, share: &Share) -> Result<()> {
         if let ShareSource::Host(host) = &self.0.source {

@@ -147,6 +147,10 @@ impl Namespace {
         }
         let result = allow_absence(vault.commit_removal(&removal, &shares).await)?;
         self.delete_cancelled_buckets(&shares).await?;
+        // An import may have created another bucket since the first deletion.
+        for attachment in shares.iter().filter(|attachment| attachment.number.is_some() && self.is_own(attachment)) {
+            self.delete_buckets(&attachment.share).await?;
+        }
         let result = result.ok_or_else(|| FileError::NotFound { path: path.clone() });
         let mut deletion = allow_absence(vault.finish_deletion(path, result).await)?;
         for attachment in copies {

@@ -169,6 +169,21 @@ async fn update_of_a_share_does_not_restore_it_after_its_deletion() {
 }
 
 #[tokio::test]
+async fn import_deletes_the_bucket_of_a_share_only_after_its_removal() {
+    let (user, desktop, member) = create_users().await;
+    desktop.write_text("trip/plan", "plan").await;
+    let (attachment, laptop) = (desktop.share_with("trip", &member, "trip").await, user.open_device().await);
+    laptop.rename_path("trip", "journey").await;
+    assert!(!desktop.delete_removed_share(&attachment).await.unwrap());
+    assert_eq!(member.read_files().await, ["trip/plan=plan"]);
+
+    let removal = AttachmentChange::Remove { id: attachment.share.get_id(), is_attached: true };
+    laptop.change_attachments([removal]).await.unwrap();
+    assert!(desktop.delete_removed_share(&attachment).await.unwrap());
+    assert_eq!(desktop.count_share_bytes(&attachment), None);
+}
+
+#[tokio::test]
 async fn root_is_not_shared() {
     let (user, owner, _) = create_users().await;
     owner.write_text("note", "private").await;

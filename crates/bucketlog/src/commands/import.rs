@@ -160,8 +160,17 @@ async fn import_shares(
             })
             .await
         };
-        let imported = import_share
-            .await
+        let result = import_share.await;
+        // The copy's error has the cause if both fail.
+        let removal = namespace.delete_removed_share(&attachment).await.map_err(convert_error);
+        if result.is_ok() && removal.is_err() || matches!(removal, Ok(true)) {
+            removal.with_context(|| {
+                format!("cannot check whether the shared folder {path} still exists; repeat the command")
+            })?;
+            print_diagnostic(&format!("warning: the shared folder {path} was removed during the import"));
+            continue;
+        }
+        let imported = result
             .with_context(|| format!("the vault is imported, but its shared folder {path} is not; repeat the command, with --use-phrase if a key is missing"))?;
         drop(bar);
         options.max_cost = options.max_cost.map(|limit| limit.saturating_sub(imported.cost));

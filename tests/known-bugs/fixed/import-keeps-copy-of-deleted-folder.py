@@ -3,8 +3,6 @@
 It runs while `import` is suspended. With CONTROL=1 it follows the import.
 """
 
-# Race: the number of sends before the window varies.
-
 import os
 
 from harness.migration import IS_CONTROL, Cluster, run_main
