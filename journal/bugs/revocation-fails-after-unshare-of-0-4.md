@@ -1,9 +1,11 @@
-# `devices revoke` fails after an `unshare` under 0.4
+# `devices revoke` failed after an `unshare` under 0.4
 
-Status: open. Rank 4. Found by an independent model-run test.
+An independent model-run test found it. Every `devices revoke` exited 1, also after one with `--use-phrase` had succeeded.
 
-- **Symptom:** Every `devices revoke` exits 1, also after one with `--use-phrase` has succeeded. `rm FOLDER` ends that, and the error does not say so. Regression against 0.4.
-- **Cause:** `update_bucket` (sharing/revocation.rs) returns `None` for a refusal by a bucket without registered members, and nothing records that the phrase has confirmed the removal.
-- **Repeats:** 3 of 3.
+**Cause.** A folder without registered members refuses a device both after an `unshare` and after a thief has replaced the user's key there. Only the phrase tells the two apart, and nothing recorded its result.
 
-**Test** None. Its reproduction runs an earlier release, and no fixture is recorded yet.
+**Fix.** If such a folder refuses the phrase too, the revocation leaves it and says so. The first revocation still needs the phrase.
+
+**Cost.** The next `sync` moves that folder's local files to `.bucketlog-kept`, unless it has changes.
+
+**Test.** `devices::upgrade::revocation_with_the_phrase_leaves_a_folder_from_which_an_unregistered_member_was_removed`

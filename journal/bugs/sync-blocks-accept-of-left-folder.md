@@ -1,9 +1,11 @@
-# After a revocation has left a folder of 0.4, `sync` blocks its `accept`
+# After a revocation had left a folder of 0.4, `sync` blocked its `accept`
 
-Status: open. Rank 3. Found by an independent model-run test.
+An independent model-run test found it. `--with-enrolled` leaves every folder that was accepted with 0.4. The next `sync` stored its edits in the private vault with exit code 0, and `accept` then failed with "Trip is not empty".
 
-- **Symptom:** `--with-enrolled` leaves every folder accepted with 0.4. The next `sync` on any device moves its files to `.bucketlog-kept`, and uploads edits to the private vault at that path with exit 0. `accept` then exits 1, "Trip is not empty", and the members never get the edit. Regression against 0.4.
-- **Cause:** `finish_revocation` (sharing/revocation.rs) removes the attachment, so the path becomes private. `accept` (sharing.rs, `attach_empty_directory`) needs an empty directory.
-- **Repeats:** 4 of 4.
+**Cause.** The revocation removed the attachment as `rm` does, so the path became private.
 
-**Test** None. Its reproduction runs an earlier release, and no fixture is recorded yet.
+**Fix.** The revocation's record also creates an empty directory at the path. While that is empty, `sync` fails for a local tree of that folder that has changes, and leaves it as it is. After `accept` it gives them to the folder. A `put` of one file makes the path private.
+
+A first attempt did that for every folder that the user had left. `turns::folders` failed, because an edit wins over a member's own `rm`. So the record now tells the two apart.
+
+**Test.** `turns::folder_cases::changes_of_a_left_folder_wait_for_a_repeated_accept`

@@ -4,13 +4,14 @@
 //! path. It performs no I/O.
 
 use bucketlog_files::{Attachment, FileError, VaultPath};
-use bucketlog_vault_core::catalog::Catalog;
+use bucketlog_vault_core::catalog::{Catalog, VersionSummary};
 
 use super::Command;
 use super::bases::has_content;
 use super::pass::Trees;
 use super::synced::Base;
 use crate::SkipReason;
+use crate::vault::Shared;
 
 /// Lists the shared folders that the pass of `command` leaves out. A `version` may precede some of them.
 pub(super) fn list_attached_paths(remote: &Catalog, root: &VaultPath, version: Option<u64>) -> Vec<VaultPath> {
@@ -29,6 +30,13 @@ pub(super) fn is_attachment_record(remote: &Catalog, number: u64) -> bool {
     attachments.any(|attachment| attachment.number == Some(number))
 }
 
+/// Returns true if `path` is the directory that `Namespace::leave_folder` has created, and is still empty. It needs the history.
+fn is_placeholder(remote: &Catalog, path: &VaultPath) -> bool {
+    let Some((version, node)) = remote.get_current(path) else { return false };
+    let is_removal = |summary: &VersionSummary| summary.number == version.write_number && summary.node.is_none();
+    node.is_directory() && !remote.has_children(path) && remote.list_summaries(path).iter().any(is_removal)
+}
+
 impl Trees {
     /// Leaves out the folders that have been shared since the scan. Their files would otherwise count as removed.
     pub fn skip_attached_paths(&mut self, remote: &Catalog) {
@@ -38,6 +46,55 @@ impl Trees {
             if self.local.items.contains_key(&path) || self.local.is_known_absent(&path, true) {
                 self.needs_next_pass = true;
                 self.local.skip_path(path.clone(), SkipReason::SharedFolder(path));
+            }
+        }
+    }
+
+    /// In the vault, fails the tree of each folder that a revocation has left before its local changes were stored. They
+    /// are meant for its members, and a private copy would take the path from a repeated `accept`.
+    pub fn skip_left_folders(&mut self, remote: &Catalog, shared: &Shared) {
+        let pass_root = self.local.mapping.remote.clone();
+        for Attachment { share, path, .. } in remote.attachments.list_former() {
+            let (id, root) = (share.get_id(), Ord::max(&pass_root, path));
+            let is_left = !shared.files.is_own_share(share) && remote.attachments.get_share(&id).is_none();
+            if !is_left || !root.is_within(&pass_root) || !root.is_within(path) || !is_placeholder(remote, path) {
+                continue;
+            }
+            let synced = &self.state.tree;
+            let is_of_folder = |base: &Base| base.origin.as_ref().is_some_and(|origin| origin.share == Some(id));
+            let mut items = self.local.items.range(root.get_descendant_range());
+            if synced.walk_bases(root).any(|(_, base)| is_of_folder(base))
+                && items.any(|(path, item)| synced.get_base(path).is_none_or(|base| !has_content(item, base)))
+            {
+                let message = "it has changes for a shared folder that a revocation has left; run `bucketlog accept` again, or \
+                    keep them private by moving them elsewhere or with `bucketlog put FILE PATH`";
+                self.fail_path(root, FileError::InvalidInput(message.into()));
+            }
+        }
+    }
+
+    /// In a shared folder, gives a foreign base to each unknown item of the new or copied trees `roots` whose path another
+    /// folder has had. It may be part of an old copy of that one, whose history this user may be unable to read.
+    pub fn mark_possible_copies(&mut self, remote: &Catalog, shared: &Shared, roots: &[VaultPath]) {
+        let Some(attachment) = shared.scope.attachment.as_ref().filter(|_| !roots.is_empty()) else { return };
+        let former_roots: Vec<_> = {
+            let vault = shared.get_root_vault();
+            let attachments = &vault.0.state.read().catalog.attachments;
+            let others = attachments.list_former().filter(|other| other.share.get_id() != attachment.share.get_id());
+            let to_inner_root = |other: &Attachment| match other.path.is_within(&attachment.path) {
+                true => Some(other.path.strip_prefix(&attachment.path)),
+                false => attachment.path.is_within(&other.path).then(VaultPath::default),
+            };
+            others.filter_map(to_inner_root).collect()
+        };
+        let is_below = |path: &VaultPath, roots: &[VaultPath]| roots.iter().any(|root| path.is_within(root));
+        for (path, item) in self.local.items.iter().filter(|(path, _)| !path.is_root()) {
+            if is_below(path, &former_roots)
+                && is_below(path, roots)
+                && self.state.tree.get_base(path).is_none()
+                && remote.get_current(path).is_none_or(|(_, node)| node.content != item.node.content)
+            {
+                self.state.tree.set_base(path, Some(Base::for_foreign_addition()));
             }
         }
     }

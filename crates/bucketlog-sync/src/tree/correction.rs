@@ -30,6 +30,7 @@ impl Trees {
         if self.command != Command::GetVersion && !self.local.is_complete() {
             self.skip_attached_paths(remote);
         }
+        let mut unsynced_roots = self.state.tree.list_unsynced_roots(&root);
         // This comes first, because another disk shows nothing about the intents below it.
         let mut copies = self.find_copies(remote)?;
         self.remove_ignored_bases();
@@ -78,6 +79,7 @@ impl Trees {
                 if !nested_copies.is_empty() {
                     compare_copies(synced, &nested_copies);
                 }
+                unsynced_roots.extend(copies.into_iter().chain(nested_copies));
                 resolve_missing_paths(remote, local, synced, self.command);
             }
             // `skip_foreign_changes` needs the bases.
@@ -101,7 +103,14 @@ impl Trees {
             synced.end_marks(local);
         }
         if shared.get_share_id().is_some() && !local.is_complete() {
+            // The user has named the destination of a `put` that starts in the folder.
+            let is_nested = shared.scope.removal_filter.as_ref().is_some_and(|filter| filter.lock().is_required);
+            if self.command != Command::Put || is_nested {
+                self.mark_possible_copies(remote, shared, &unsynced_roots);
+            }
             self.skip_foreign_changes(remote);
+        } else if self.command == Command::Sync && !local.is_complete() {
+            self.skip_left_folders(remote, shared);
         }
         // The vault's root has no versions, and its base only records the change time.
         let (root, synced) = (VaultPath::default(), &mut self.state.tree);

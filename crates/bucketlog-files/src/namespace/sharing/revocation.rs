@@ -14,7 +14,8 @@ use itertools::Itertools;
 use crate::catalog::AttachmentChange;
 use crate::devices::{finish_revocation, update_bucket_keys};
 use crate::error::{FileError, Result};
-use crate::{Attachment, BucketAccess, Namespace, Vault, VaultOptions};
+use crate::record::Operation;
+use crate::{Attachment, BucketAccess, Item, Namespace, Node, Vault, VaultOptions};
 
 /// The most buckets that one revocation changes at once. Each takes a policy lease.
 const BUCKET_CONCURRENCY: usize = 128;
@@ -46,17 +47,28 @@ enum Relation {
     Invited,
 }
 
+/// The result of a revocation in one bucket.
+enum BucketUpdate {
+    /// It has the removed keys.
+    Complete(Vec<PublicKey>),
+    /// A bucket without registered members refuses the device, which does not show that the user's access has ended.
+    RefusesDevice,
+    /// Such a bucket refuses the recovery phrase, so the access has ended.
+    RefusesPhrase,
+}
+
 impl Namespace {
     /// Completes the revocation of one of the user's devices in every shared folder, also in those that the user has left
     /// or not accepted yet. In the user's own, it also removes the members that one of the devices `granters` may have added.
-    /// It leaves each folder that they may have accepted, whose owner would read what the user stores there.
+    /// It leaves each folder that they may have accepted, whose owner would read what the user stores there. With the
+    /// phrase, it also leaves each folder from which release 0.4 has removed the user.
     ///
     /// It finishes all other folders before it returns an error that names each unfinished one, and a repeat continues.
     pub async fn finish_revocation(&self, granters: &[PublicKey]) -> Result<ShareRevocation> {
         let (client, identity) = (self.get_client()?, self.get_identity());
         let (mut result, mut failures) = (ShareRevocation::default(), Vec::new());
         // Each bucket's name in messages, and its relation.
-        let mut targets = BTreeMap::new();
+        let (mut targets, mut share_ids, mut ended_ids) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         for bucket in client.list_member_buckets(identity).await? {
             targets.insert(bucket, (format!("the bucket {bucket}"), Relation::Invited));
         }
@@ -74,22 +86,27 @@ impl Namespace {
             match self.find_current_bucket(attachment).await {
                 Ok(bucket) => {
                     let relation = if current.contains(attachment) { Relation::Current } else { Relation::Former };
+                    share_ids.extend(bucket.map(|bucket| (bucket, attachment.share.get_id())));
                     targets.extend(bucket.map(|bucket| (bucket, (name, relation))));
                 }
                 Err(error) => failures.push((name, error)),
             }
         }
-        let update_target = |(bucket, target)| async move { (self.update_bucket(bucket, granters).await, target) };
+        let update_target =
+            |(bucket, target)| async move { (self.update_bucket(bucket, granters).await, bucket, target) };
         let updates = stream::iter(targets).map(update_target).buffered(BUCKET_CONCURRENCY).boxed();
-        for (update, (name, relation)) in updates.collect::<Vec<_>>().await {
+        for (update, bucket, (name, relation)) in updates.collect::<Vec<_>>().await {
             let reason = "it refuses this device, because its owner has removed this user or a stolen device has replaced \
                           the user's key there; `bucketlog devices revoke --use-phrase` covers both cases";
             match update {
-                Ok(Some(removed_keys)) => result.removed_keys.extend(removed_keys),
-                Ok(None) if relation == Relation::Current => {
+                Ok(BucketUpdate::Complete(removed_keys)) => result.removed_keys.extend(removed_keys),
+                Ok(BucketUpdate::RefusesPhrase) => ended_ids.extend(share_ids.get(&bucket).copied()),
+                Ok(BucketUpdate::RefusesDevice) if relation == Relation::Current => {
                     failures.push((name, FileError::InvalidInput(reason.to_owned())))
                 }
-                Ok(None) => result.warnings.push(format!("cannot check {name}, which the user has left: {reason}")),
+                Ok(BucketUpdate::RefusesDevice) => {
+                    result.warnings.push(format!("cannot check {name}, which the user has left: {reason}"))
+                }
                 Err(error) if relation == Relation::Invited => result.warnings.push(format!(
                     "{name}, to which this user is invited, refuses the device, but gets a new file key only with \
                      `bucketlog accept` or a repeat of this command: {error}"
@@ -97,16 +114,17 @@ impl Namespace {
                 Err(error) => failures.push((name, error)),
             }
         }
-        let mut accepted =
-            Vec::from_iter(current.into_iter().filter(|item| !self.is_own(item) && !granters.is_empty()));
+        // While the vault has such a folder, each later revocation would need the phrase.
+        let (ended, mut accepted): (Vec<_>, Vec<_>) =
+            current.into_iter().partition(|item| ended_ids.contains(&item.share.get_id()));
+        accepted.retain(|item| !self.is_own(item) && !granters.is_empty());
         if !accepted.is_empty() {
             let folders = client.list_acceptances(identity, granters).await?;
             accepted.retain(|attachment| !folders.contains(&attachment.share.get_id()));
         }
-        for attachment in accepted {
-            let (id, is_attached) = (attachment.share.get_id(), attachment.number.is_some());
-            match self.change_attachments([AttachmentChange::Remove { id, is_attached }]).await {
-                Ok(_) => result.left_folders.push(attachment),
+        for attachment in accepted.into_iter().chain(ended) {
+            match self.leave_folder(&attachment).await {
+                Ok(()) => result.left_folders.push(attachment),
                 Err(error) => failures.push((format!("the shared folder {}", attachment.path), error)),
             }
         }
@@ -144,10 +162,27 @@ impl Namespace {
             attachments.retain(|item| predecessor_folders.iter().any(|ids| !ids.contains(&item.share.get_id())));
         }
         for attachment in &attachments {
-            let (id, is_attached) = (attachment.share.get_id(), attachment.number.is_some());
-            self.change_attachments([AttachmentChange::Remove { id, is_attached }]).await?;
+            self.leave_folder(attachment).await?;
         }
         Ok(attachments)
+    }
+
+    /// Leaves a folder that the user may still expect. The same record creates an empty directory at its path, by which
+    /// `sync` tells that from `rm`.
+    #[doc(hidden)]
+    pub async fn leave_folder(&self, Attachment { share, path, number }: &Attachment) -> Result<()> {
+        let removal = AttachmentChange::Remove { id: share.get_id(), is_attached: number.is_some() };
+        let directory = self.vault().get_item(path).filter(|item| number.is_some() && item.node.is_directory());
+        let write = directory.map(|Item { path, node, .. }| Operation::Write {
+            path,
+            base: None,
+            node: Node::clone(&node),
+            locations: Vec::new(),
+            edit: None,
+        });
+        self.vault().append_record([Operation::ChangeAttachment(removal)].into_iter().chain(write).collect()).await?;
+        self.vault().cache_saved_write().await;
+        Ok(())
     }
 
     /// Returns the last successor of the folder's bucket, unless the network lacks that bucket.
@@ -161,9 +196,8 @@ impl Namespace {
         }
     }
 
-    /// Completes the revocation in `bucket` or its last successor, and returns the removed keys. It returns `None` if
-    /// a bucket without registered members refuses the device, which does not show that the user's access has ended.
-    async fn update_bucket(&self, mut bucket: BucketId, granters: &[PublicKey]) -> Result<Option<Vec<PublicKey>>> {
+    /// Completes the revocation in `bucket` or its last successor.
+    async fn update_bucket(&self, mut bucket: BucketId, granters: &[PublicKey]) -> Result<BucketUpdate> {
         let (client, keys) = (self.get_client()?, &self.0.keys);
         for _ in 0..MAX_SUCCESSOR_COUNT {
             let handle = client.open_bucket(bucket, keys.signing_key()).await?;
@@ -177,15 +211,18 @@ impl Namespace {
                 None if owner == self.get_identity() => finish_revocation(&handle, granters).await,
                 None => match update_bucket_keys(client, keys, bucket).await {
                     Err(error) if error.is_unauthorized() => {
-                        let is_final = !keys.is_device() || client.list_registered_members(bucket).await?.is_some();
-                        return Ok(is_final.then(Vec::new));
+                        return Ok(match client.list_registered_members(bucket).await? {
+                            Some(_) => BucketUpdate::Complete(Vec::new()),
+                            None if keys.is_device() => BucketUpdate::RefusesDevice,
+                            None => BucketUpdate::RefusesPhrase,
+                        });
                     }
                     result => result.map(|()| Vec::new()),
                 },
             };
             match result {
                 Err(FileError::BucketReplaced { bucket_index }) => bucket = BucketId::derive(&owner, bucket_index),
-                result => return result.map(Some),
+                result => return result.map(BucketUpdate::Complete),
             }
         }
         Err(Error::Unavailable(UnavailableCause::ReplacementConflict { bucket }).into())

@@ -1,8 +1,10 @@
 //! Transfers whose directory changes its bucket, or whose files move between buckets.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bucketlog_vault::files::{NamespaceSyncSession, SkipReason};
+use itertools::iproduct;
 
 use crate::support::parse_path;
 use crate::users::{TestNetwork, User, UserDevice};
@@ -291,4 +293,70 @@ async fn continuous_sync_removes_nothing_while_a_folder_is_being_deleted() {
     tokio::time::sleep(Duration::from_secs(1)).await;
     session.run_sync().await.unwrap().into_result().unwrap();
     assert_eq!(member.read_files().await, ["trip/a=a", "trip/b=b"]);
+}
+
+#[tokio::test]
+async fn old_copy_of_one_folder_stays_out_of_the_next_folder_at_its_path() {
+    for (command, is_left) in iproduct!(["sync", "get", "put"], [false, true]) {
+        let (user, [laptop, desktop, friend]) = create_devices(&["note=note"]).await;
+        friend.write_text("first/contract", "first").await;
+        friend.write_text("first/invoices/may", "first").await;
+        friend.share_with("first", &desktop, "home/client").await;
+        laptop.sync_tree("home").await;
+        match is_left {
+            true => _ = desktop.remove_tree(&parse_path("home/client")).await.unwrap(),
+            false => _ = desktop.rename_path("home/client", "home/old").await,
+        }
+        let other = user.network.create_user().open_device().await;
+        other.write_text("second/contract", "second").await;
+        other.share_with("second", &desktop, "home/client").await;
+
+        let new = user.open_device().await;
+        new.device.run_script(&format!("cp -r '{}' home", laptop.device.get_path("home").display()));
+        let (local, remote) = (new.device.get_path("home"), parse_path("home"));
+        match command {
+            "get" => assert!(new.run_get(&remote, &local, None).await.unwrap().error.is_some()),
+            "put" => assert!(new.run_put(&local, &remote).await.unwrap().error.is_some()),
+            _ => {}
+        }
+        for _ in 0..2 {
+            assert_eq!(list_failures(&new, "home").await, ["client/contract", "client/invoices"], "{command}");
+        }
+        assert_eq!(other.read_files().await, ["second/contract=second"], "{command}");
+
+        new.device.run_script("cd home/client; rm -r contract invoices; printf later > later");
+        new.sync_tree("home").await;
+        assert_eq!(other.read_files().await, ["second/contract=second", "second/later=later"], "{command}");
+    }
+}
+
+#[tokio::test]
+async fn changes_of_a_left_folder_wait_for_a_repeated_accept() {
+    for (script, is_accepted) in iproduct!(["printf edited > plan", "printf edited > new"], [true, false]) {
+        let (_, [laptop, desktop, friend]) = create_devices(&["note=note"]).await;
+        friend.write_text("trip/plan", "plan").await;
+        friend.write_text("trip/same", "same").await;
+        let attachment = friend.share_with("trip", &desktop, "home/trip").await;
+        laptop.sync_tree("home").await;
+        laptop.device.run_script(&format!("cd home/trip; {script}"));
+        desktop.leave_folder(&desktop.find_attachment(&parse_path("home/trip")).unwrap()).await.unwrap();
+        for _ in 0..2 {
+            assert_eq!(list_failures(&laptop, "home").await, ["trip"]);
+        }
+        assert_eq!(desktop.read_files().await, ["home/note=note"]);
+
+        let name = script.rsplit(' ').next().unwrap();
+        let mut expected = BTreeMap::from([("plan", "plan"), ("same", "same")]);
+        if is_accepted {
+            desktop.attach_empty_directory(&attachment.share, &parse_path("home/trip"), true).await.unwrap();
+            expected.insert(name, "edited");
+        } else {
+            let path = format!("home/trip/{name}");
+            laptop.run_put(&laptop.device.get_path(&path), &parse_path(&path)).await.unwrap().into_result().unwrap();
+        }
+        laptop.sync_tree("home").await;
+        assert_eq!(laptop.read_text(&format!("home/trip/{name}"), None).await.unwrap(), "edited");
+        let expected = Vec::from_iter(expected.iter().map(|(name, text)| format!("trip/{name}={text}")));
+        assert_eq!(friend.read_files().await, expected);
+    }
 }

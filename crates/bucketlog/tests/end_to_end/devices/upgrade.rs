@@ -90,3 +90,25 @@ fn revocation_fails_if_the_device_has_replaced_the_delegate_of_an_unregistered_m
     assert!(!fixture.can_read("Trip", &stolen_key));
     assert_eq!(fixture.laptop.get_text("Trip/file"), "Trip");
 }
+
+#[test]
+fn revocation_with_the_phrase_leaves_a_folder_from_which_an_unregistered_member_was_removed() {
+    let fixture = Fixture::start();
+    let (laptop, bucket) = (&fixture.laptop, fixture.get_friends_bucket("Trip"));
+    block_on(async {
+        let client = fixture.load_phone_key().1;
+        let keys = Profile::new(fixture.friend.get_path(PROFILE)).load_keys(client.network_id()).unwrap().unwrap();
+        let bucket = client.open_bucket(bucket, keys.signing_key()).await.unwrap();
+        // Release 0.4 removes a member without the ledger.
+        let mut policy = bucket.get_policy().await.unwrap();
+        policy.set_member_access(policy.members[0], None);
+        let version = read_policy_version(&bucket).await.unwrap() + 1;
+        submit_policy(&bucket, keys.signing_key(), &policy, version).await.unwrap();
+    });
+    laptop.assert_failure(&["devices", "revoke", "phone"], b"", 1, "unfinished in the shared folder Trip");
+    let phrase = fs::read(fixture.root.get_path("phrase")).unwrap();
+    let output =
+        String::from_utf8(laptop.get_stdout(&["devices", "revoke", "phone", "--use-phrase"], &phrase)).unwrap();
+    assert!(output.contains("Left the shared folder \"Trip\""), "{output}");
+    laptop.get_json(&["devices", "revoke", "phone"]);
+}
