@@ -1,11 +1,12 @@
-# An autosave in a browser needs 27 reads of IndexedDB, where it needed 12
+# An autosave in a browser needed 27 read transactions of IndexedDB, where it had needed 12
 
-Status: open. Rank 4. It is a cost of [the fix of the edit queue](../edit-identity.md), which is kept.
+`check_autosave_transaction_count` found it. Its limit was 19 transactions, and it counted 33.
 
-**Found by** `check_autosave_transaction_count`, whose limit was 19 transactions. It counted 33: 6 writes and 27 reads.
+**Cause.** Since [the fix of the edit queue](../edit-identity.md), each listing and each flush also reads the queue of format 4, the editor's stored state and the stored moves. Each read was a transaction.
 
-**Cause.** By reading, each listing and each flush now also reads the queue of format 4, the editor's stored state and the stored moves. The writes are unchanged. The effect on the time of an autosave was not measured.
+**Fix.** A read continues the store's last read-only transaction while that is active, which includes the reads that directly follow one of its results. No later write can complete before that transaction ends, so no result is outdated.
+The median of 21 autosaves fell from 33 transactions to 13.
 
-**Not tried.** Converting the edits of format 4 once would remove the first of those reads. Concurrent reads could share one transaction.
+The number of requests is unchanged. Caching the three values in the process was not built, because other tabs change them without a notification. The time of an autosave was not measured.
 
-**Test.** The same check, with [a looser limit](../test-changes/edits.md#the-transactions-of-an-autosave).
+**Test.** The same check, with its limit of 19 again.

@@ -1,19 +1,9 @@
-# The garbage collector closes a session whose document and watcher are in use, and edits are no longer saved
+# The garbage collector closed a session whose document and watcher were in use
 
-Status: open. Rank 3. Found by an independent model-run test.
+An independent model-run test found it. A page kept a `VaultDocument` and no reference to its `Session`. After a collection, `setContents` still succeeded, but nothing was sent.
 
-**Class** silent stall.
+**Cause.** The finalizer dropped the Rust `Session`, which closes it. Python and Kotlin had the same mistake.
 
-**Trigger** Plain use. A page signs in, keeps the `VaultDocument` and the `watchDocuments` stream, and keeps no reference to the `Session`. Ordinary allocations cause a collection.
+**Fix.** The npm package keeps each session until `close`. In Python and Kotlin, a `Document` keeps its session, so only `end_session` ends one whose documents are in use. Kotlin's `close` alone no longer does, because the library cannot tell it from the collector's call.
 
-**Got** Autosave works at first, and stops at an arbitrary time. `setContents` still succeeds, but nothing is sent until the next sign-in. The watcher ends with no error.
-
-**Expected** A session runs until `close`, or at least while its documents and streams are alive.
-
-**Cause** wasm-bindgen's `FinalizationRegistry` drops the `Session`, whose `Drop` (bucketlog-api/src/session.rs) closes it. `Document` and `DocumentWatcher` hold only the `Synchronizer`. sdk-api.md's "closed or dropped" has no defined time in JavaScript.
-
-**Same mistake** By reading, Kotlin's `Cleaner`. In Python, `await (await network.sign_in(key)).open_document(path)` closes it at once.
-
-**Repeats** 3 of 3. The control passes.
-
-**Test** `tests/known-bugs/3-browser/garbage-collection-closes-session-in-use.py`, an expected failure.
+**Tests.** `check_session_lifetime` in `check_package.py`, and `check_unreferenced_session` in `check_python.py`.

@@ -8,7 +8,7 @@ use bucketlog_api::{
 };
 
 use crate::error::Result;
-use crate::runtime::{RUNTIME, export_calls, run_ordered_call};
+use crate::runtime::{RUNTIME, export_calls, run_call, run_ordered_call};
 use crate::streams::{ByteReader, FileWriter, OpenFile};
 
 /// A vault on this device. Until `end_session`, a background task saves its edits and receives those of other devices.
@@ -17,17 +17,11 @@ pub struct Session(pub api::Session);
 
 /// A file in one editor. If another editor changes the file meanwhile, both versions are kept.
 #[derive(uniffi::Object)]
-pub struct Document(api::Document);
+pub struct Document(api::Document, #[expect(dead_code, reason = "dropping a session ends it")] Arc<Session>);
 
 impl From<api::Session> for Session {
     fn from(session: api::Session) -> Self {
         Self(session)
-    }
-}
-
-impl From<api::Document> for Document {
-    fn from(document: api::Document) -> Self {
-        Self(document)
     }
 }
 
@@ -57,8 +51,13 @@ impl Session {
     }
 
     /// Starts a file that the user believes to be new. If `path` exists when it is saved, both versions are kept.
-    pub fn create_document(&self, path: &str) -> Result<Document> {
-        Ok(self.0.create_document(path)?.into())
+    pub fn create_document(self: Arc<Self>, path: &str) -> Result<Document> {
+        Ok(Document(self.0.create_document(path)?, self))
+    }
+
+    /// Opens the regular file `path`, which need not exist. For a file of up to 1 MB it works offline.
+    pub async fn open_document(self: Arc<Self>, path: String) -> Result<Document> {
+        run_call(async move { Ok(Document(self.0.open_document(&path).await?, self)) }).await
     }
 
     /// Starts an upload of any length. With `expected_bytes`, a file that does not fit fails at once.
@@ -77,8 +76,6 @@ impl Session {
 export_calls!(Session {
     /// Lists the regular files in the tree `root`, with this device's queued edits. It works offline.
     fn list_documents(root: String) -> Vec<DocumentInfo> = (&root);
-    /// Opens the regular file `path`, which need not exist. For a file of up to 1 MB it works offline.
-    fn open_document(path: String) -> Document = (&path);
     /// Returns once the tree `root` has no queued edit. It waits through an outage, and fails on any other error.
     fn wait_until_saved(root: String) -> () = (&root);
     /// Drops the queued edits of `path`.

@@ -133,6 +133,17 @@ async def check_sharing(session: Session) -> None:
     await assert_error(member.write_file("family/later", b""), BucketlogError.Refused, "")
 
 
+async def check_unreferenced_session(session: Session) -> None:
+    """A document keeps its session running, and no other one of that directory would save its edit."""
+    other_network = Network(genesis, f"{state_directory}/unreferenced", timeout_ms=120_000)
+    note = await (await other_network.sign_in(phrase)).open_document("python/unreferenced")
+    await note.set_contents(b"text")
+    status = session.get_status()
+    while not await session.list_documents("python/unreferenced"):
+        status = await asyncio.wait_for(session.wait_for_status(status.revision), 120)
+    await session.delete_tree("python/unreferenced")
+
+
 async def main() -> None:
     network = Network(genesis, f"{state_directory}/online", timeout_ms=120_000)
     await assert_error(network.sign_in("no phrase"), BucketlogError.InvalidInput, "is invalid")
@@ -145,6 +156,7 @@ async def main() -> None:
     await check_streams(session)
     await check_cancellation(session)
     await check_order(session)
+    await check_unreferenced_session(session)
     await check_devices(network)
     await check_sharing(session)
     await check_offline_edit()

@@ -16,9 +16,8 @@ from cluster_harness import Cluster, start_cluster, wait_until
 PACKAGE_DIRECTORY = Path(__file__).resolve().parents[3] / "bindings/npm"
 OFFLINE_NOTE_COUNT = 20
 LARGE_FILE_BYTES = 12 << 20
-# A receipt that arrives with its checkpoint saves a write. See journal/bugs/autosave-needs-more-reads.md for the reads.
-MAX_AUTOSAVE_WRITE_COUNT = 7
-MAX_AUTOSAVE_READ_COUNT = 27
+# Up to 7 are writes. A receipt that arrives with its checkpoint saves one of those.
+MAX_AUTOSAVE_TRANSACTION_COUNT = 19
 GET_ERROR_KIND = "try {{ await ({}) }} catch (error) {{ return error instanceof sdk.BucketlogError && error.kind }}"
 RANDOM_BYTES = "Uint8Array.from({ length: 2 << 20 }, () => Math.random() * 256)"
 
@@ -159,27 +158,57 @@ def check_autosave_transaction_count(browser: Browser, cluster: Cluster) -> None
     script = """
       const note = await session.openDocument("note");
       const { transaction } = IDBDatabase.prototype;
-      let count = [0, 0];
+      let count = 0;
       IDBDatabase.prototype.transaction = function (...options) {
-        count[options[1] === "readwrite" ? 0 : 1] += 1;
+        count += 1;
         return transaction.apply(this, options);
       };
       const changes = session.watchDocuments("note").getReader();
       await changes.read();
       const counts = [];
       for (let index = 0; index < 21; index++) {
-        count = [0, 0];
+        count = 0;
         await note.setContents(`version ${index}`);
         while ((await changes.read()).value.changed[0].state !== "saved");
-        counts.push([...count]);
+        counts.push(count);
       }
       return counts;
     """
-    counts = cluster.open_session(browser).run_script(script)
-    write_counts, read_counts = (sorted(count[index] for count in counts) for index in range(2))
-    assert 0 < write_counts[len(counts) // 2] <= MAX_AUTOSAVE_WRITE_COUNT, counts
-    # The session's timers add reads to a slow autosave, so only the lowest count is independent of the machine.
-    assert 0 < read_counts[0] <= MAX_AUTOSAVE_READ_COUNT, counts
+    counts = sorted(cluster.open_session(browser).run_script(script))
+    assert counts[len(counts) // 2] <= MAX_AUTOSAVE_TRANSACTION_COUNT, counts
+
+
+def check_session_lifetime(browser: Browser, cluster: Cluster) -> None:
+    tab = cluster.open_network(browser.open_tab())
+    script = """
+      const session = await network.signIn(parameters[0]);
+      globalThis.note = await session.openDocument("note");
+      globalThis.changes = session.watchDocuments("/").getReader();
+      globalThis.registry = new FinalizationRegistry(() => (globalThis.isCollected = true));
+      registry.register({}, undefined);
+    """
+    tab.run_script(script, cluster.phrase)
+    script = (
+        "globalThis.garbage = Array.from({ length: 3e6 }, (_, index) => ({ index })); return globalThis.isCollected"
+    )
+    wait_until("the garbage collector has run", lambda: bool(tab.run_script(script)))
+    tab.run_script("""
+      await note.setContents("text");
+      while (!(await changes.read()).value.changed.some(({ state }) => state === "saved"));
+    """)
+    assert cluster.read_file("note") == b"text"
+
+    script = """
+      const session = await network.signIn(parameters[0]);
+      const document = await session.openDocument("note");
+      const [wait, edit] = [session.waitForStatus(1e9), document.setContents("disposed")];
+      for (const object of [document, session, session]) object[Symbol.dispose]();
+      session.close();
+      await edit;
+      return (await wait).isClosed;
+    """
+    assert tab.run_script(script, cluster.phrase) is True
+    wait_until("the first session has saved the edit", lambda: cluster.read_file("note") == b"disposed")
 
 
 def check_guest(browser: Browser, cluster: Cluster) -> None:

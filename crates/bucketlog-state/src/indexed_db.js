@@ -1,4 +1,4 @@
-// The IndexedDB calls of `IndexedDbStore`. Each method is one transaction, and a write resolves after that has completed.
+// The IndexedDB calls of `IndexedDbStore`. Each write is one transaction, and resolves after that has completed.
 // An explicit `commit` saves a round trip. After it, Chromium may complete a transaction before its pending reads.
 
 // `cacheItems` has the length and the write time of each item of `cache`, so that a listing loads no contents.
@@ -51,6 +51,8 @@ export class Database {
   #identity;
   // The promise of the open connection, or undefined.
   #connection;
+  // The promises of the object store and of the error of the last transaction of `#read`, unless a write has followed.
+  #lastRead;
   #channel;
   #announcementCount = 0;
   #nextAnnouncement;
@@ -118,6 +120,7 @@ export class Database {
         values.transaction.commit();
       };
     };
+    this.#lastRead = undefined;
     await this.#run(["values"], "readwrite", sendRequests, isStrict ? "strict" : "relaxed");
     return isApplicable;
   }
@@ -169,14 +172,36 @@ export class Database {
     return this.connect();
   }
 
-  /** Resolves to the results of the requests of `sendRequests`, without waiting for the end of their transaction. */
-  #read(sendRequests) {
-    return new Promise((resolve, reject) => {
-      const readResults = (values) => {
+  /**
+   * Resolves to the results of the requests of `sendRequests`, without waiting for the end of their transaction.
+   *
+   * It continues the last transaction while that is active, which is in a task that has started it or received one of its
+   * results. No later write can complete before that transaction ends, so the results are current.
+   */
+  async #read(sendRequests) {
+    const readResults = (values) =>
+      new Promise((resolve) => {
         const requests = sendRequests(values);
         requests.at(-1).onsuccess = () => resolve(requests.map((request) => request.result));
+      });
+    for (let shared; this.#lastRead !== undefined && this.#lastRead !== shared; ) {
+      shared = this.#lastRead;
+      try {
+        return await Promise.race([shared.values.then(readResults), shared.failure]);
+      } catch {
+        // The transaction is inactive, or another call's request may have aborted it.
+      }
+    }
+    return new Promise((resolve, reject) => {
+      let publishValues;
+      const values = new Promise((resolveValues) => (publishValues = resolveValues));
+      const startReads = (store) => {
+        readResults(store).then(resolve, reject);
+        publishValues(store);
       };
-      this.#run(["values"], "readonly", readResults).catch(reject);
+      const failure = this.#run(["values"], "readonly", startReads).then(() => new Promise(() => {}));
+      failure.catch(reject);
+      this.#lastRead = { values, failure };
     });
   }
 
