@@ -47,13 +47,12 @@ run was not repeated. So only the directed tests in `documents::identity` have s
 None of these was measured.
 
 - If the file or a new file's parent has changed elsewhere, the flush loads the bucket's history, once per process.
-- `open_document` reads the whole queue instead of one path's edits. Each read of the queue lists two prefixes, and reads one
-  state per edit.
+- `open_document` reads the whole queue once after each change of a catalog. Each read of the queue lists two prefixes, and
+  reads one state per edit.
 
 ## Not fixed
 
-- Another device's move between buckets leaves the edit in the old bucket, where that folder's members read it. A link needs
-  a new operation, and guessing it from equal contents would move edits between buckets without a logged event.
+- Another device's move into a folder leaves the edit in the vault. Its move out of a folder is [recognized by the copy](moves-between-buckets.md).
 - An edit that is sent while its file is being renamed lands under the old name.
 - A link that `gc` drops before the editor's next flush is lost, and the edit creates the old name in the same bucket.
 - Offline, a process without the history lists an edit under its old path if the rename precedes the latest snapshot.

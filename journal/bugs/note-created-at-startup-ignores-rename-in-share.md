@@ -1,14 +1,12 @@
-# A new note misses a rename of its directory inside a shared folder, and members read it after the directory has moved out
+# A new note missed a rename of its directory inside a shared folder, and members read it after the directory had moved out
 
-Status: open. Rank 2. Found by an independent model-run test.
+An independent model-run test found it. After a restart, `create_document("trip/drafts/note")` preceded any listing of the shared folder. The session renamed `trip/drafts` to `trip/old`, and moved that to `private`.
+The first edit was saved as `trip/drafts/note`.
 
+**Cause.** Without the folder's catalog, the editor has no version from which to follow renames. An earlier fix took one from a stored move of the original path, and a rename within one bucket stores no move.
 
-**Symptom.** After a restart, `create_document("trip/drafts/note")` precedes any listing of the shared folder. The same session renames `trip/drafts` to `trip/old`, and moves that to `private`. The first edit is saved as `trip/drafts/note`, where members read it. The control saves `private/note`. With only the first rename, the note recreates the old directory.
+**Fix.** The editor's state has the time at which it was opened. `estimate_version` selects the last version of the note's ancestors before that time, and the ordinary resolution continues there. That also covers other tabs and devices.
 
-**Cause, by reading.** 9fd24078 is incomplete. `Queue::find_move_version` (bucketlog-files/src/queue/editors.rs) replaces `UNKNOWN_VERSION` only from a stored move whose source has the original path. A rename within one bucket stores no move.
+**Limit.** It compares clocks. Another device's rename is missed if its clock lags by more than the time since `create_document`.
 
-**Repeats** 3 of 3, and the control passes 2 of 2. The wheel from before 9fd24078 has it too. 0.4 was not tested.
-
-**Workaround.** Call `list_documents` before `create_document`, or set the note's contents before moving its directory.
-
-**Test** `tests/known-bugs/2-bindings/note-created-at-startup-ignores-rename-in-share.py`, an expected failure.
+**Test.** `documents::identity::document_created_before_its_shared_folder_is_open_follows_a_rename_in_it`

@@ -1,9 +1,9 @@
-# A note that has left a shared folder is not saved after access to that folder ends
+# A note that had left a shared folder was not saved after access to that folder ended
 
-Status: open. Rank 3. Found by an independent model-run test.
+An independent model-run test found it. A member moved an open note into its own vault and later lost access to the folder. Each edit of that private note failed with `Refused`.
 
-- **Symptom:** A member moves an open note into its own vault and later loses access to the folder. Each edit of that private note fails with Refused.
-- **Cause:** The edit stays assigned to the folder, and only that folder's flush (relocate_editor) applies the stored move. resolve_state applies it in the vault only once the folder is detached.
-- **Repeats:** Each run.
+**Cause.** The edit stayed assigned to the folder, and only that folder's flush applied the stored move.
 
-**Test** `tests/known-bugs/3-bindings/note-moved-out-of-ended-share-is-never-saved.py`, an expected failure.
+**Fix.** When a folder's flush fails, `release_moved_edits` applies the stored moves with the folder's cached catalog. If the access has ended and the cache cannot decide, the stored move alone counts.
+
+**Test.** `documents::identity::edit_of_a_document_that_has_left_a_shared_folder_is_saved_after_the_access_has_ended`

@@ -1,9 +1,9 @@
-# `open_document` reads the whole queue
+# `open_document` read the whole queue
 
-Status: open. Rank 3. Found by an independent model-run test.
+An independent model-run test found it. Queueing 20 notes took 1,037 read calls, and 200 notes took 82,397.
 
-- **Symptom:** Queueing N notes with open_document is quadratic: 1,037 read calls for 20 notes, 82,397 for 200; 2.7 s of CPU for 100 (dev profile).
-- **Cause:** open_queued_document calls locate_edits, which decrypts every queued edit. 0.4 read one path's edits.
-- **Repeats:** 3 of 3.
+**Cause.** Any queued edit may have followed its file to the opened path, so `open_document` decrypted and located them all.
 
-**Test** `tests/known-bugs/3-bindings/open-document-reads-whole-queue.py`, an expected failure.
+**Fix.** The handle keeps the path of each located edit until a catalog changes. It reads only the edits that are new, are at the opened path, or have a stored state. Each call still lists the queue's keys, as queueing an edit does on a disk.
+
+**Test.** `stores::opening_a_document_reads_each_queued_edit_of_another_file_once`

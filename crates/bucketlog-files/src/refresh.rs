@@ -384,6 +384,7 @@ impl Shared {
             }
             None => state.apply_entries(tail, log_size, self.device)?,
         };
+        self.queue.iter().for_each(|queue| _ = queue.replay_count.fetch_add(1, Ordering::Relaxed));
         let mut outcomes = self.outcomes.lock();
         outcomes.extend(new_outcomes);
         while outcomes.len() > MAX_OUTCOME_COUNT {

@@ -16,6 +16,7 @@ use super::cache::Cache;
 use super::catalog::{Attachment, Catalog, History, RecordOutcome, ShareChanges};
 use super::devices::get_device_prefix;
 use super::discovery::ReplayDepth;
+use super::document::EditPaths;
 use super::error::{FileError, Result};
 use super::internal::RemovalHooks;
 use super::keyring::Keyring;
@@ -59,6 +60,7 @@ pub struct Shared {
     pub(crate) data_cipher: BlobCipher,
     pub bucket: BucketId,
     pub(crate) queue: Option<Queue>,
+    pub(crate) edit_paths: Mutex<EditPaths>,
     /// The last ID that this handle has used for each path, outside documents.
     pub(crate) editors: Mutex<BTreeMap<VaultPath, Arc<tokio::sync::Mutex<EditId>>>>,
     /// The queued edits that this handle is saving. An entry is true once a primary has acknowledged its record.
@@ -140,6 +142,7 @@ impl Vault {
             log,
             bucket,
             queue,
+            edit_paths: Mutex::default(),
             editors: Mutex::default(),
             flushed_edits: Default::default(),
             options,

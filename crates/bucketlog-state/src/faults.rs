@@ -1,6 +1,7 @@
 //! A store that counts and fails writes, for tests of its users.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -14,6 +15,8 @@ pub struct FaultyStore {
     inner: Arc<dyn StateStore>,
     /// The counter and the planned failure.
     pub control: Mutex<Control>,
+    /// The calls of [`StateStore::read_value`] so far.
+    pub read_count: AtomicUsize,
 }
 
 /// The writes of a [`FaultyStore`], which are its transactions and its calls of [`StateStore::write_cache`].
@@ -30,7 +33,7 @@ pub struct Control {
 impl FaultyStore {
     /// Wraps `inner`, and plans no failure.
     pub fn new(inner: Arc<dyn StateStore>) -> Self {
-        Self { inner, control: Mutex::default() }
+        Self { inner, control: Mutex::default(), read_count: AtomicUsize::new(0) }
     }
 
     /// Makes all writes fail from now on, or none.
@@ -63,6 +66,7 @@ impl Default for FaultyStore {
 #[async_trait]
 impl StateStore for FaultyStore {
     async fn read_value(&self, key: &str) -> Result<Option<Bytes>, StateError> {
+        self.read_count.fetch_add(1, Ordering::Relaxed);
         self.inner.read_value(key).await
     }
 

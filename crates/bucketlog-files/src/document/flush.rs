@@ -3,16 +3,21 @@
 use std::collections::BTreeMap;
 
 use bucketlog_client::ErrorKind;
+use bucketlog_proof::BucketId;
+use futures::FutureExt;
 use futures::stream::{self, Stream, StreamExt};
 use tokio::sync::watch;
 
 use super::FlushedEdit;
-use super::resolution::{Resolution, UNKNOWN_VERSION};
+use super::listing::LocatedEdit;
+use super::resolution::{Resolution, UNKNOWN_VERSION, find_unverified_destination};
+use crate::catalog::PathRemoval;
 use crate::commit::{Change, CommitOptions};
 use crate::contents::FileWrite;
 use crate::error::{FileError, Result, retry_after_collection};
+use crate::namespace::Departure;
 use crate::queue::{EditorState, Move, QueuedEdit};
-use crate::{Conflict, EditId, Location, Namespace, Vault, VaultPath};
+use crate::{Attachment, Conflict, EditId, Location, Namespace, Timestamp, Vault, VaultPath};
 
 /// The most files whose edits are saved at once.
 const FLUSH_CONCURRENCY: usize = 8;
@@ -49,7 +54,7 @@ impl Vault {
         if edits.is_empty() {
             return Ok(results);
         }
-        self.refresh_if_stale().await?;
+        self.refresh_before_flush().await?;
         let (moves, mut edits_by_path) = (queue.load_moves().await?, BTreeMap::<_, Vec<QueuedEdit>>::new());
         // Each edit that needs the history repeats this request, and reports its error.
         if edits.iter().any(|edit| !self.0.resolve_editor(edit, &moves).is_exact) {
@@ -84,23 +89,71 @@ impl Vault {
     pub(crate) async fn record_move(&self, source: Location, destination: Location) -> Result<()> {
         let Some(queue) = &self.0.queue else { return Ok(()) };
         self.persist_cache().await?;
-        queue.store_move(&Move { source, destination }).await
+        queue.store_move(&Move { source, destination, time: Timestamp::now() }).await
     }
 
-    /// Returns true if the file of an edit is in one of the trees `roots`, and has left the shared folder that has the edit.
-    pub(crate) async fn has_moved_edit(&self, roots: &[&VaultPath], namespace: &Namespace) -> Result<bool> {
-        if self.0.queue.is_none() || self.0.get_queue()?.load_moves().await?.is_empty() {
-            return Ok(false);
+    /// Returns the key, the assigned folder, and whether the file has left that, of each edit in one of the trees `roots`.
+    pub(crate) async fn list_assignments(
+        &self,
+        roots: &[&VaultPath],
+        namespace: &Namespace,
+    ) -> Result<Vec<(String, Option<BucketId>, bool)>> {
+        let mut edits = self.locate_edits(Some(namespace)).await?.edits;
+        edits.retain(|located| roots.iter().any(|root| located.path.is_within(root)));
+        let describe_edit = |located: LocatedEdit| {
+            let share = located.edit.get_share();
+            let has_left = located.location.is_some_and(|location| location.share != share);
+            (located.key, share.filter(|_| !located.is_assigned), has_left)
+        };
+        Ok(edits.into_iter().map(describe_edit).collect())
+    }
+
+    pub(crate) async fn has_stored_moves(&self) -> Result<bool> {
+        Ok(self.0.queue.is_some() && !self.0.get_queue()?.load_moves().await?.is_empty())
+    }
+
+    /// Reassigns the edits whose file this device has moved out of the folder `attachment`, which cannot be flushed. With
+    /// `has_ended`, a move counts even if the cached catalog cannot show its removal.
+    pub(crate) async fn release_moved_edits(
+        &self,
+        attachment: &Attachment,
+        namespace: &Namespace,
+        has_ended: bool,
+    ) -> Result<()> {
+        let (queue, share) = (self.0.get_queue()?, Some(attachment.share.get_id()));
+        let moves = queue.load_moves().await?;
+        if moves.iter().all(|item| item.source.share != share) {
+            return Ok(());
         }
-        Ok(self.locate_edits(Some(namespace)).await?.edits.iter().any(|located| {
-            let has_left = located.location.as_ref().is_some_and(|location| location.share != located.edit.get_share());
-            has_left && roots.iter().any(|root| located.path.is_within(root))
-        }))
+        let mount = namespace.open_cached_share(attachment).await;
+        for (_, edit) in queue.load_edits().await? {
+            let Some(edit) = edit.ok().filter(|edit| edit.get_share() == share) else { continue };
+            let resolution = mount.as_ref().map(|mount| mount.vault.0.resolve_editor(&edit, &moves));
+            let state = match resolution {
+                Some(resolution) if resolution.is_exact || resolution.state.location.share != share => {
+                    Some(resolution.state)
+                }
+                _ => edit.state.clone().filter(|_| has_ended).and_then(|state| {
+                    Some(EditorState { location: find_unverified_destination(&state, &moves)?, ..state })
+                }),
+            };
+            if let Some(mut state) = state.filter(|state| state.location.share != share) {
+                queue.store_state(edit.id.editor, &mut state).await?;
+                queue.reassignments.send_replace(());
+            }
+        }
+        Ok(())
     }
 
     async fn has_assigned_edit(&self, root: &VaultPath) -> Result<bool> {
         let queued = self.locate_edits(None).await?;
         Ok(queued.edits.iter().any(|located| located.is_assigned && located.path.is_within(root)))
+    }
+
+    /// Members read a record even if it has no effect. So the catalog of a shared folder must have each move out of it that
+    /// ended before an edit was queued.
+    async fn refresh_before_flush(&self) -> Result<()> {
+        if self.0.get_share().is_some() { self.refresh().await.map(drop) } else { self.refresh_if_stale().await }
     }
 
     /// Stops at the first failure, so that no edit overtakes the one that it is based on.
@@ -118,6 +171,9 @@ impl Vault {
         let queue = self.0.get_queue()?;
         if !queue.contains_edit(&edits[0]).await? {
             *edits = queue.reload_edits(edits).await?;
+            if !edits.is_empty() {
+                self.refresh_before_flush().await?;
+            }
         }
         if edits.is_empty() { Ok(None) } else { self.flush_edit(edits.remove(0)).await }
     }
@@ -184,11 +240,18 @@ impl Vault {
                 queue.reassignments.send_replace(());
                 return Ok(None);
             }
-            let moves = queue.load_moves().await?;
-            let Resolution { mut state, is_exact } = self.0.resolve_editor(&edit, &moves);
-            if !is_exact {
+            let mut moves = queue.load_moves().await?;
+            let mut resolution = self.0.resolve_editor(&edit, &moves);
+            if !resolution.is_exact {
                 self.refresh_history().await?;
-                state = self.0.resolve_fresh_editor(&edit, &moves);
+                resolution = self.0.resolve_fresh_editor(&edit, &moves);
+            }
+            let Resolution { mut state, removal, .. } = resolution;
+            if let Some(removal) = removal.filter(|_| state.saved_index < edit.id.index)
+                && let Some(item) = self.find_unrecorded_move(&edit, &state, &removal).boxed().await?
+            {
+                moves.push(item);
+                state = self.0.resolve_fresh_editor(&edit, &moves).state;
             }
             let (signer, is_here) = (self.0.signing_key.public_key(), state.location.share == self.0.get_share());
             if is_here && !state.signers.contains(&signer) {
@@ -213,6 +276,30 @@ impl Vault {
                 }
                 edit.state = Some(state);
             }
+        }
+    }
+
+    /// Returns the move into the vault whose second step is `removal`. It fails if `edit` would restore a file that has moved
+    /// elsewhere, because only a recorded event gives an edit to the members of another folder.
+    async fn find_unrecorded_move(
+        &self,
+        edit: &QueuedEdit,
+        state: &EditorState,
+        removal: &PathRemoval,
+    ) -> Result<Option<Move>> {
+        let Some(scope) = &self.0.get_queue()?.scope else { return Ok(None) };
+        let report_closure =
+            || FileError::InvalidInput(format!("the namespace of the shared folder {} is closed", scope.path));
+        let namespace = scope.namespace.upgrade().ok_or_else(report_closure)?;
+        let tree = self.0.state.read().catalog.describe_removal(removal);
+        match namespace.find_departure(scope.id, state, removal, &tree).await? {
+            Some(Departure::Private(item)) => Ok(Some(item)),
+            Some(Departure::Elsewhere) if edit.contents.is_some() => Err(FileError::InvalidInput(format!(
+                "another device has moved {} out of its shared folder; copy the edit's contents to another file, and \
+                 discard it",
+                removal.root
+            ))),
+            _ => Ok(None),
         }
     }
 

@@ -1,12 +1,13 @@
 //! Lists the saved files and the queued edits from the cache, with each edit at the current path of its file.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::atomic::Ordering;
 
 use bucketlog_proof::BucketId;
 
 use super::SaveState;
-use super::resolution::{Resolution, UNKNOWN_VERSION};
+use super::resolution::Resolution;
 use crate::error::{FileError, Result};
 use crate::queue::{Move, QueuedEdit};
 use crate::{Content, ContentId, Location, Namespace, Vault, VaultPath, Version};
@@ -32,6 +33,16 @@ pub(super) struct LocatedEdit {
     /// True if the handle's next flush resolves the edit.
     pub is_assigned: bool,
     is_acknowledged: bool,
+}
+
+/// The [`LocatedEdit::path`] by key, which for an editor without a stored state changes only with a catalog.
+#[derive(Default)]
+pub(crate) struct EditPaths {
+    /// The queue's `replay_count` before the edits were located, and whether that included the shared folders.
+    generation: (u64, bool),
+    paths: HashMap<String, VaultPath>,
+    /// True if one of the edits is in another bucket.
+    has_shared_edit: bool,
 }
 
 /// The shared folders that one listing has opened.
@@ -130,6 +141,52 @@ impl Vault {
 
     /// Resolves each edit as far as the cached catalogs allow. Only with `namespace` does that include other buckets.
     pub(super) async fn locate_edits(&self, namespace: Option<&Namespace>) -> Result<LocatedEdits> {
+        self.locate_selected_edits(None, namespace).await
+    }
+
+    /// Like [`Self::locate_edits`], but neither reads nor returns the edits that an earlier call has found at other paths.
+    pub(super) async fn locate_path_edits(
+        &self,
+        path: &VaultPath,
+        namespace: Option<&Namespace>,
+    ) -> Result<LocatedEdits> {
+        let Some(queue) = &self.0.queue else { return Ok(LocatedEdits::default()) };
+        let mut keys = queue.list_keys(None).await?;
+        if keys.is_empty() {
+            return Ok(LocatedEdits::default());
+        }
+        let has_shared_edit = self.0.edit_paths.lock().has_shared_edit;
+        let mounts = namespace.filter(|_| has_shared_edit).map(Namespace::list_open_shares).unwrap_or_default();
+        for vault in Vec::from_iter(mounts.into_iter().map(|mount| mount.vault).chain([self.clone()])) {
+            vault.load_cache().await.ok();
+        }
+        let generation = (queue.replay_count.load(Ordering::Relaxed), namespace.is_some());
+        let mut selected = queue.take_keys_with_state(&mut keys).await?;
+        selected.extend(queue.take_keys_of_path(&mut keys, &self.0.to_outer_path(path)));
+        {
+            let mut known = self.0.edit_paths.lock();
+            if known.generation != generation {
+                *known = EditPaths { generation, ..EditPaths::default() };
+            }
+            selected.extend(keys.into_iter().filter(|key| known.paths.get(key).is_none_or(|other| other == path)));
+        }
+        let located = self.locate_selected_edits(Some(selected), namespace).await?;
+        let mut known = self.0.edit_paths.lock();
+        if known.generation == generation {
+            known.paths.extend(located.edits.iter().map(|located| (located.key.clone(), located.path.clone())));
+            known.has_shared_edit |= located.edits.iter().any(|located| {
+                !located.is_assigned || located.location.as_ref().is_some_and(|location| location.share.is_some())
+            });
+        }
+        Ok(located)
+    }
+
+    /// Like [`Self::locate_edits`], for the edits of `keys` or for all.
+    async fn locate_selected_edits(
+        &self,
+        keys: Option<Vec<String>>,
+        namespace: Option<&Namespace>,
+    ) -> Result<LocatedEdits> {
         let Some(queue) = &self.0.queue else { return Ok(LocatedEdits::default()) };
         // A receipt is forgotten after its edit has left the queue.
         let mounts = namespace.map(Namespace::list_open_shares).unwrap_or_default();
@@ -137,7 +194,11 @@ impl Vault {
         for vault in mounts.iter().map(|mount| &mount.vault).chain([self]) {
             acknowledged.extend(vault.0.flushed_edits.borrow().iter().filter(|item| *item.1).map(|item| *item.0));
         }
-        let (queued, mut located) = (queue.load_edits().await?, LocatedEdits::default());
+        let queued = match keys {
+            Some(keys) => queue.load_selected_edits(keys).await?,
+            None => queue.load_edits().await?,
+        };
+        let mut located = LocatedEdits::default();
         if queued.is_empty() {
             return Ok(located);
         }
@@ -173,12 +234,12 @@ impl Vault {
         // A file changes buckets by a move, or once after each by `share` or by the end of a folder.
         for _ in 0..=2 * moves.len() + 2 {
             let Some(vault) = self.open_assigned_vault(&estimate, shares).await else { break };
-            let Resolution { state, is_exact } = vault.0.resolve_editor(&estimate, moves);
+            let Resolution { state, is_exact, removal } = vault.0.resolve_editor(&estimate, moves);
             // Without the history, a file that was renamed long ago seems to be removed.
             let has_moved = |old: &Location| (old.share, &old.path) != (state.location.share, &state.location.path);
-            let is_unknown = |old: &Location| old.version == UNKNOWN_VERSION && vault.0.get_verified_size() > 0;
-            if is_exact || location.as_ref().is_some_and(|old| has_moved(old) || is_unknown(old)) {
-                location = Some(state.location.clone());
+            if is_exact || location.as_ref().is_some_and(has_moved) {
+                // Only a flush finds out whether the removal was part of a move.
+                location = Some(removal.map_or_else(|| state.location.clone(), |removal| removal.location));
             }
             let has_left = state.location.share != vault.0.get_share();
             estimate.state = Some(state);

@@ -11,8 +11,8 @@ mod resolution;
 use bucketlog_proof::random::generate_u64;
 use bytes::Bytes;
 
+pub(crate) use self::listing::EditPaths;
 pub use self::prefetch::Prefetcher;
-use self::resolution::UNKNOWN_VERSION;
 use super::error::{FileError, Result, retry_after_collection};
 use super::queue::{EditorState, Queue, QueuedEdit};
 use super::vault::Shared;
@@ -70,13 +70,6 @@ impl Document {
         self.edit.id.index += 1;
         // The stored state expires, and the document may stay open for longer.
         queue.update_state(&mut self.edit).await?;
-        // Without a version, only the time shows which moves follow the creation of the document.
-        if let Some(EditorState { location, .. }) = &mut self.edit.state
-            && location.version == UNKNOWN_VERSION
-            && let Some(version) = queue.find_move_version(location, self.edit.modified).await?
-        {
-            location.version = version;
-        }
         let origin = self.edit.origin.or(Some((self.vault.0.bucket, self.vault.0.get_verified_size())));
         let removed = contents.is_none().then(|| self.get_content_id().or(self.edit.removed)).flatten();
         let edit = QueuedEdit { contents, modified: Timestamp::now(), origin, removed, ..self.edit.clone() };
@@ -109,7 +102,7 @@ impl Vault {
             removed: None,
             has_version_2_attempt: false,
             has_earlier_format: false,
-            state: self.0.locate_new_file(path).map(|location| self.0.create_editor_state(location, None)),
+            state: self.0.locate_new_file(path).map(|location| self.0.open_editor(location, None)),
         };
         Document { vault: self.clone(), edit }
     }
@@ -120,7 +113,7 @@ impl Vault {
         path: &VaultPath,
         namespace: Option<&Namespace>,
     ) -> Result<Option<Document>> {
-        let queued = self.locate_edits(namespace).await?;
+        let queued = self.locate_path_edits(path, namespace).await?;
         let is_of_path = |key: &str| {
             self.0.queue.as_ref().is_some_and(|queue| queue.is_key_of_path(key, &self.0.to_outer_path(path)))
         };
@@ -134,11 +127,11 @@ impl Vault {
             let is_new = base.is_none() && location.presence == Presence::Stored;
             let presence = if is_new { Presence::New } else { location.presence };
             let location = Location { presence, ..location };
-            EditorState {
-                is_base_pending: base.is_some(),
-                predecessor: Some(last.key),
-                ..self.0.create_editor_state(location, base)
+            let mut state = self.0.open_editor(location, base);
+            if let Some(EditorState { open_time, vault_size, departure_size, .. }) = last.edit.state {
+                state = EditorState { open_time, vault_size, departure_size, ..state };
             }
+            EditorState { is_base_pending: base.is_some(), predecessor: Some(last.key), ..state }
         });
         let QueuedEdit { contents, origin, depth, .. } = last.edit;
         document.edit = QueuedEdit { base, contents, origin, depth: depth.saturating_add(1), state, ..document.edit };
@@ -167,7 +160,7 @@ impl Vault {
         (edit.contents, edit.base) = (Some(contents.into()), Some(item.node.content.compute_id()));
         let location =
             Location { share: self.0.get_share(), path: item.path, version: item.version, presence: Presence::Stored };
-        edit.state = edit.state.take().map(|_| self.0.create_editor_state(location, edit.base));
+        edit.state = edit.state.take().map(|_| self.0.open_editor(location, edit.base));
         Ok(document)
     }
 }

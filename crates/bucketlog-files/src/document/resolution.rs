@@ -6,11 +6,13 @@ use std::sync::atomic::Ordering;
 use bucketlog_proof::BucketId;
 use bucketlog_proof::bucket_index::get_first_index;
 
-use crate::catalog::{AppliedEdit, Catalog};
+use crate::catalog::{AppliedEdit, Catalog, PathRemoval};
 use crate::queue::{EditorState, Move, QueuedEdit};
 use crate::replica::Replica;
 use crate::vault::Shared;
-use crate::{Attachment, ContentId, Location, Presence, Share, VaultPath, Version, VersionState, VersionSummary};
+use crate::{
+    Attachment, ContentId, Location, Presence, Share, Timestamp, VaultPath, Version, VersionState, VersionSummary,
+};
 
 /// The [`Location::version`] of a new file in a shared folder whose catalog the editor's process lacks.
 pub(super) const UNKNOWN_VERSION: u64 = u64::MAX;
@@ -22,6 +24,8 @@ pub(super) struct Resolution {
     pub state: EditorState,
     /// False if a fresh catalog with the history may give another result.
     pub is_exact: bool,
+    /// Set if another editor has removed the file from a shared folder, which may be the second step of a move.
+    pub removal: Option<PathRemoval>,
 }
 
 /// One resolution of one edit.
@@ -34,7 +38,14 @@ struct Resolver<'a> {
 }
 
 impl Shared {
-    pub(super) fn create_editor_state(&self, location: Location, base: Option<ContentId>) -> EditorState {
+    /// Returns the state of an editor that starts now.
+    pub(super) fn open_editor(&self, location: Location, base: Option<ContentId>) -> EditorState {
+        let parent = self.queue.as_ref().and_then(|queue| queue.scope.as_ref()?.parent.upgrade());
+        let vault_size = parent.as_deref().unwrap_or(self).get_verified_size();
+        EditorState { vault_size, ..self.create_editor_state(location, base) }
+    }
+
+    fn create_editor_state(&self, location: Location, base: Option<ContentId>) -> EditorState {
         let (signers, predecessor) = (vec![self.signing_key.public_key()], None);
         EditorState {
             revision: 0,
@@ -45,6 +56,9 @@ impl Shared {
             saved_index: 0,
             signers,
             predecessor,
+            open_time: Timestamp::now(),
+            vault_size: u64::MAX,
+            departure_size: 0,
         }
     }
 
@@ -83,8 +97,8 @@ impl Shared {
     }
 
     /// Like [`Self::resolve_editor`], after [`crate::Vault::refresh_history`].
-    pub(super) fn resolve_fresh_editor(&self, edit: &QueuedEdit, moves: &[Move]) -> EditorState {
-        self.resolve_state(edit, moves, true).state
+    pub(super) fn resolve_fresh_editor(&self, edit: &QueuedEdit, moves: &[Move]) -> Resolution {
+        self.resolve_state(edit, moves, true)
     }
 
     /// Returns the current version's number, if it has the contents that the editor opened, saved last or is removing.
@@ -115,23 +129,28 @@ impl Shared {
         let moves = Vec::from_iter(moves.iter().filter(|item| item.source.share == state.location.share));
         if let Some(id) = state.location.share.filter(|_| self.get_share().is_none()) {
             if find_attachment(catalog, id).is_some() {
-                return Resolution { state, is_exact: has_history };
+                return Resolution { state, is_exact: has_history, removal: None };
             }
             // The edit of a folder that the user has left or deleted stays private, wherever its path leads later.
             let path = to_vault_path(catalog, id, edit, &state.location);
-            let moved = moves.iter().find_map(|item| apply_move(item, &state.location));
+            let moved = find_unverified_destination(&state, moves.iter().copied());
             state.location =
                 moved.unwrap_or(Location { share: None, path, version: last_number, presence: Presence::Removed });
-            return Resolution { state, is_exact: is_fresh };
+            return Resolution { state, is_exact: is_fresh, removal: None };
         }
         let resolver = Resolver::new(self, replica, edit, &state);
         if let Some(state) = resolver.resolve_unmoved(&state, &moves).filter(|_| self.has_verified_catalog()) {
-            return Resolution { state, is_exact: true };
+            return Resolution { state, is_exact: true, removal: None };
         }
         // Another process has seen more entries, or an import has rolled them back.
         let is_exact = has_history && (is_fresh || state.location.version <= last_number);
-        state.location.version = state.location.version.min(last_number);
-        Resolution { state: resolver.resolve_moved(state, &moves), is_exact }
+        state.location.version = match state.location.version {
+            UNKNOWN_VERSION => estimate_version(catalog, &state).unwrap_or(last_number),
+            version => version.min(last_number),
+        };
+        let (state, removal) = resolver.resolve_moved(state, &moves);
+        let removal = removal.filter(|_| self.get_share().is_some() && state.location.presence == Presence::Removed);
+        Resolution { state, is_exact, removal }
     }
 
     /// Derives the state of an edit without one from its path, at the time of the editor's first edit.
@@ -159,7 +178,7 @@ impl Shared {
             (None, None) => Location { share: None, path: edit.path.clone(), version, presence: Presence::New },
         };
         let state = self.create_editor_state(location, edit.base);
-        EditorState { is_base_pending: edit.base.is_some(), is_inferred: true, ..state }
+        EditorState { is_base_pending: edit.base.is_some(), is_inferred: true, open_time: edit.modified, ..state }
     }
 }
 
@@ -198,32 +217,36 @@ impl<'a> Resolver<'a> {
     }
 
     /// Follows the logged events, or else the first of this device's `moves` that has removed the file.
-    fn resolve_moved(&self, state: EditorState, moves: &[&Move]) -> EditorState {
+    fn resolve_moved(&self, state: EditorState, moves: &[&Move]) -> (EditorState, Option<PathRemoval>) {
         let follow_move = |item: &&Move| {
             let (source, mut state) = (&item.source, state.clone());
             self.follow_events(&mut state, source.version);
             let destination = apply_move(item, &state.location)?;
             let removed = if state.location.presence == Presence::Stored { &state.location.path } else { &source.path };
             let next = self.list_summaries(removed).into_iter().find(|summary| summary.number > source.version)?;
-            next.node.is_none().then_some(EditorState { location: destination, ..state })
+            if source.share.is_none() {
+                state.departure_size = source.version + 1;
+            }
+            next.node.is_none().then_some((EditorState { location: destination, ..state }, None))
         };
         let mut later_moves = moves.iter().filter(|item| item.source.version >= state.location.version);
-        let mut state = later_moves.find_map(follow_move).unwrap_or_else(|| {
+        let (mut state, removal) = later_moves.find_map(follow_move).unwrap_or_else(|| {
             let mut state = state.clone();
-            self.follow_events(&mut state, u64::MAX);
-            state
+            let removal = self.follow_events(&mut state, u64::MAX);
+            (state, removal)
         });
         // The commit has cancelled an edit, or was saved at the previous path just after a rename.
         if let Some(commit) = self.commit.filter(|commit| commit.index > state.saved_index) {
             (state.saved_index, state.base, state.is_base_pending) = (commit.index, None, false);
         }
-        state
+        (state, removal)
     }
 
-    /// Applies the editor's commits and the events of its file, up to the sequence number `end`.
-    fn follow_events(&self, state: &mut EditorState, end: u64) {
+    /// Applies the editor's commits and the events of its file, up to the sequence number `end`. Returns the last
+    /// removal among them.
+    fn follow_events(&self, state: &mut EditorState, end: u64) -> Option<PathRemoval> {
         let is_own = |share: &Share| self.shared.initial_keyring.is_owner(&share.access.owner);
-        let own_share = state.location.share;
+        let (own_share, mut last_removal) = (state.location.share, None);
         while state.location.share == own_share {
             let mut summaries = self.list_summaries(&state.location.path);
             summaries.retain(|summary| summary.number <= end);
@@ -245,7 +268,9 @@ impl<'a> Resolver<'a> {
             }
             // A new file follows a missing ancestor from its creation on, unless it has moved before.
             let creation = self.find_ancestor_creation(&state.location, end, is_own);
-            let mut location = self.replica.catalog.follow_path_until(&state.location, creation.unwrap_or(end), is_own);
+            let (mut location, removal) =
+                self.replica.catalog.trace_path(&state.location, creation.unwrap_or(end), is_own);
+            last_removal = removal.or(last_removal);
             if let Some(number) = creation.filter(|_| location == state.location) {
                 location.version = number;
             }
@@ -253,6 +278,7 @@ impl<'a> Resolver<'a> {
                 break;
             }
         }
+        last_removal
     }
 
     /// Returns the first sequence number after that of a new file's `location`, up to `end`, that created one of its missing
@@ -376,8 +402,33 @@ fn adopt_pending_base(state: &mut EditorState, summaries: &[VersionSummary]) {
     }
 }
 
+/// Returns a [`Location::version`] at which the ancestors of a new file were as at the editor's `open_time`, if one of them
+/// has a version.
+fn estimate_version(catalog: &Catalog, state: &EditorState) -> Option<u64> {
+    let ancestors = Vec::from_iter(state.location.path.list_ancestors().skip(1));
+    let versions = || ancestors.iter().flat_map(|path| catalog.get_versions(path));
+    // A time in the future is from a wrong clock.
+    let later_times = state.open_time..=Timestamp::now();
+    let later = versions().filter(|version| later_times.contains(&version.time)).map(|version| version.number).min();
+    let earlier = versions().map(|version| version.number).filter(|number| later.is_none_or(|later| *number < later));
+    earlier.max().or_else(|| later?.checked_sub(1))
+}
+
+/// Returns where the first of `moves` has copied the file of `state`, for a folder whose log cannot show the removal.
+pub(super) fn find_unverified_destination<'a>(
+    state: &EditorState,
+    moves: impl IntoIterator<Item = &'a Move>,
+) -> Option<Location> {
+    moves.into_iter().find_map(|item| match state.location.version {
+        UNKNOWN_VERSION if item.time >= state.open_time => {
+            apply_move(item, &Location { version: 0, ..state.location.clone() })
+        }
+        _ => apply_move(item, &state.location),
+    })
+}
+
 /// Returns where `item` has copied the file of `location`, if that was in its tree.
-fn apply_move(Move { source, destination }: &Move, location: &Location) -> Option<Location> {
+fn apply_move(Move { source, destination, .. }: &Move, location: &Location) -> Option<Location> {
     let is_included = match location.presence {
         Presence::Stored => true,
         Presence::New => location.path != source.path,

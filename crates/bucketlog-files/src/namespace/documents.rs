@@ -2,7 +2,7 @@
 //!
 //! The device has one queue for the vault and its shared folders. Each edit is assigned to the bucket of its file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bucketlog_client::ErrorKind;
 use futures::future::{FutureExt, try_join_all};
@@ -103,13 +103,31 @@ impl Namespace {
     ///
     /// It fails only after an outage, because an edit of a folder that has ended must not block a removal.
     pub(super) async fn flush_moved_edits(&self, roots: &[&VaultPath]) -> Result<()> {
-        if !self.vault().has_moved_edit(roots, self).boxed().await? {
+        if !self.vault().has_stored_moves().await? {
             return Ok(());
         }
         let is_outage =
             |error: &FileError| matches!(error, FileError::Client(error) if error.kind() == ErrorKind::Unavailable);
-        let flushed = self.flush_queue().boxed().await?.into_iter();
-        let flushed = flushed.filter(|edit| roots.iter().any(|root| edit.path.is_within(root)));
+        let (mut moved_keys, mut previous, mut flushed) = (BTreeSet::new(), Vec::new(), Vec::new());
+        loop {
+            let mut assignments = self.vault().list_assignments(roots, self).boxed().await?;
+            moved_keys.extend(assignments.iter().filter(|(_, _, has_left)| *has_left).map(|(key, ..)| key.clone()));
+            assignments.retain(|(key, ..)| moved_keys.contains(key));
+            if assignments == previous {
+                break;
+            }
+            // This round attempts the failed edits again.
+            flushed.clear();
+            for share in BTreeSet::from_iter(assignments.iter().map(|(_, share, _)| *share)) {
+                let attachments = self.list_attachments(&VaultPath::default());
+                flushed.extend(match attachments.iter().find(|attachment| Some(attachment.share.get_id()) == share) {
+                    Some(attachment) => self.flush_share(attachment).boxed().await?,
+                    None => self.vault().flush_queue().boxed().await?,
+                });
+            }
+            previous = assignments;
+        }
+        let flushed = flushed.into_iter().filter(|edit| roots.iter().any(|root| edit.path.is_within(root)));
         flushed.filter_map(|edit| edit.result.err()).find(is_outage).map_or(Ok(()), Err)
     }
 
@@ -122,6 +140,8 @@ impl Namespace {
         match self.run_in_share(attachment, flush_mount).await {
             Ok(flushed) => Ok(flushed),
             Err(error) => {
+                let has_ended = matches!(error, FileError::ShareEnded { .. });
+                self.vault().release_moved_edits(attachment, self, has_ended).boxed().await?;
                 let paths = self.vault().list_share_edits(id, Some(self)).boxed().await?.into_iter();
                 Ok(paths.map(|path| FlushedEdit { path, result: Err(error.clone()) }).collect())
             }

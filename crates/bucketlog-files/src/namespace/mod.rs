@@ -11,6 +11,7 @@ mod host;
 mod keys;
 mod locations;
 mod mount;
+mod moves;
 mod opening;
 mod reads;
 mod removal;
@@ -20,7 +21,7 @@ mod staging;
 mod writes;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bucketlog_client::Client;
@@ -32,6 +33,7 @@ use parking_lot::Mutex;
 pub use self::host::ShareHost;
 pub use self::keys::derive_bucket_access;
 pub use self::mount::Mount;
+pub(crate) use self::moves::Departure;
 use self::opening::{ShareSlot, ShareSource};
 pub use self::sharing::{Member, OwnShare, ShareRevocation, ShareStatus};
 use crate::catalog::RENUMBERING_STEP;
@@ -50,6 +52,10 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub struct Namespace(Arc<Inner>);
 
+/// A reference that does not keep a [`Namespace`] open.
+#[derive(Clone)]
+pub(crate) struct WeakNamespace(Weak<Inner>);
+
 struct Inner {
     vault: Vault,
     keys: Keys,
@@ -65,6 +71,12 @@ pub struct Partial<T> {
     pub value: T,
     /// The path of each shared folder that has failed, and the cause.
     pub failures: Vec<(VaultPath, FileError)>,
+}
+
+impl WeakNamespace {
+    pub fn upgrade(&self) -> Option<Namespace> {
+        self.0.upgrade().map(Namespace)
+    }
 }
 
 impl<T> Partial<T> {
@@ -178,6 +190,10 @@ impl Namespace {
             mount.vault.close().await;
         }
         vault.close().await;
+    }
+
+    pub(crate) fn downgrade(&self) -> WeakNamespace {
+        WeakNamespace(Arc::downgrade(&self.0))
     }
 
     fn get_root_mount(&self) -> Mount {

@@ -221,7 +221,7 @@ impl Namespace {
         let file_keys = Some(file_keys.clone()).filter(|keys| !keys.is_empty());
         let allows_replaced_bucket = self.vault().0.options.allows_replaced_bucket && self.is_own(attachment);
         let options = VaultOptions { file_keys, allows_replaced_bucket, ..self.vault().0.options.clone() };
-        let queue = self.vault().0.queue.as_ref().map(|queue| queue.select_share(self.vault(), attachment));
+        let queue = self.vault().0.queue.as_ref().map(|queue| queue.select_share(self, attachment));
         let (vault, bucket) = match &self.0.source {
             ShareSource::Host(host) => {
                 let log =

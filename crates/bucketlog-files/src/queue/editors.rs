@@ -1,5 +1,6 @@
 //! What the device stores about its editors besides their edits: where each one's file is, and the moves between buckets.
 
+use std::collections::HashSet;
 use std::sync::atomic::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -35,6 +36,12 @@ pub(crate) struct EditorState {
     pub signers: Vec<PublicKey>,
     /// The key of the queued edit that the editor opened. That one may still be assigned to another bucket.
     pub predecessor: Option<String>,
+    /// When the editor, or its first predecessor, was opened. It stands in for an unknown [`Location::version`].
+    pub open_time: Timestamp,
+    /// The size of the vault's log that the device knew at that time.
+    pub vault_size: u64,
+    /// The size of the vault's log at which the file last moved out of it, or 0.
+    pub departure_size: u64,
 }
 
 /// This device's rename of a tree into another bucket, which no log links. It counts once the source is removed.
@@ -43,6 +50,9 @@ pub(crate) struct Move {
     /// The tree's root, at the state that was copied.
     pub source: Location,
     pub destination: Location,
+    /// When it was stored.
+    #[borsh(skip)]
+    pub time: Timestamp,
 }
 
 impl Queue {
@@ -85,24 +95,20 @@ impl Queue {
 
     /// Returns the intact moves. Those of one bucket are in the order of its log, and a repeated one follows its repeat.
     pub async fn load_moves(&self) -> Result<Vec<Move>> {
-        Ok(self.load_timed_moves().await?.into_iter().map(|(_, item)| item).collect())
-    }
-
-    /// Returns the source version of the first move, stored after `start_time`, whose tree has the path of `location`.
-    pub async fn find_move_version(&self, location: &Location, start_time: Timestamp) -> Result<Option<u64>> {
-        let moves = self.load_timed_moves().await?.into_iter().filter(|(time, _)| *time > start_time);
-        let mut sources = moves.map(|(_, item)| item.source);
-        let source = sources.find(|source| source.share == location.share && location.path.is_within(&source.path));
-        Ok(source.map(|source| source.version))
-    }
-
-    async fn load_timed_moves(&self) -> Result<Vec<(Timestamp, Move)>> {
         let mut moves = Vec::new();
         for (_, value) in self.store.read_values(&self.get_move_prefix()).await? {
-            moves.extend(self.decrypt_value::<Move>(value.map(Some))?);
+            moves.extend(self.decrypt_value::<Move>(value.map(Some))?.map(|(time, item)| Move { time, ..item }));
         }
-        moves.sort_by_key(|(time, item)| (item.source.version, std::cmp::Reverse(*time)));
+        moves.sort_by_key(|item| (item.source.version, std::cmp::Reverse(item.time)));
         Ok(moves)
+    }
+
+    /// Removes and returns those of the edits' `keys` whose editor has a stored state.
+    pub async fn take_keys_with_state(&self, keys: &mut Vec<String>) -> Result<Vec<String>> {
+        let state_keys = self.store.list_keys(&self.get_state_prefix()).await?;
+        let editors: HashSet<_> = state_keys.iter().filter_map(|key| key.rsplit('/').next()).collect();
+        let has_state = |key: &mut String| key.rsplit('-').next().is_some_and(|editor| editors.contains(editor));
+        Ok(keys.extract_if(.., has_state).collect())
     }
 
     /// Runs once per process.

@@ -7,7 +7,7 @@ mod editors;
 #[cfg(not(target_family = "wasm"))]
 mod migration;
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -21,9 +21,10 @@ use tokio::sync::watch;
 pub(super) use self::editors::{EditorState, Move};
 use super::contents::compute_content_id;
 use super::error::{FileError, Result};
+use super::namespace::WeakNamespace;
 use super::record::hash_chunk;
 use super::vault::Shared;
-use super::{Attachment, ContentId, EditId, Timestamp, Vault, VaultOptions, VaultPath};
+use super::{Attachment, ContentId, EditId, Namespace, Timestamp, VaultOptions, VaultPath};
 use crate::{BlobCipher, BucketAccess, ENVELOPE_OVERHEAD_BYTES, Keys, MAX_PLAINTEXT_BYTES};
 
 const FORMAT_VERSION: u8 = 5;
@@ -42,6 +43,8 @@ pub(super) struct Queue {
     pub scope: Option<ShareScope>,
     /// Changes whenever a flush of this process has assigned an edit to another bucket.
     pub reassignments: watch::Sender<()>,
+    /// Grows whenever the catalog of the vault or of a shared folder has changed in this process.
+    pub replay_count: Arc<AtomicU64>,
     has_removed_expired: Arc<AtomicBool>,
     cipher: Arc<BlobCipher>,
     #[cfg(not(target_family = "wasm"))]
@@ -55,6 +58,7 @@ pub(super) struct ShareScope {
     pub path: VaultPath,
     /// The vault that has the attachment.
     pub parent: Weak<Shared>,
+    pub namespace: WeakNamespace,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -117,14 +121,16 @@ impl Queue {
             name,
             scope: None,
             reassignments: watch::Sender::default(),
+            replay_count: Arc::default(),
             has_removed_expired: Arc::default(),
         })
     }
 
-    /// Returns the handle with which the shared folder `attachment` of `parent` uses this queue.
-    pub fn select_share(&self, parent: &Vault, attachment: &Attachment) -> Self {
-        let (id, path, parent) = (attachment.share.get_id(), attachment.path.clone(), Arc::downgrade(&parent.0));
-        Self { scope: Some(ShareScope { id, path, parent }), ..self.clone() }
+    /// Returns the handle with which the shared folder `attachment` of `namespace` uses this queue.
+    pub fn select_share(&self, namespace: &Namespace, attachment: &Attachment) -> Self {
+        let (id, path) = (attachment.share.get_id(), attachment.path.clone());
+        let (parent, namespace) = (Arc::downgrade(&namespace.vault().0), namespace.downgrade());
+        Self { scope: Some(ShareScope { id, path, parent, namespace }), ..self.clone() }
     }
 
     /// Adds `edit` durably after all queued edits of its path, in place of the earlier one of its editor.
@@ -153,11 +159,17 @@ impl Queue {
 
     /// Like [`Self::load_edits`], for the editors of `edits`.
     pub async fn reload_edits(&self, edits: &[QueuedEdit]) -> Result<Vec<QueuedEdit>> {
+        let keys = edits.iter().map(|edit| self.get_key(edit)).collect();
+        self.load_selected_edits(keys).await?.into_iter().map(|(_, edit)| edit).collect()
+    }
+
+    /// Like [`Self::load_edits`], for those of `keys` that still have a value.
+    pub async fn load_selected_edits(&self, keys: Vec<String>) -> Result<Vec<(String, Result<QueuedEdit>)>> {
         let mut values = Vec::new();
-        for key in edits.iter().map(|edit| self.get_key(edit)) {
+        for key in keys {
             values.extend(self.store.read_value(&key).await.transpose().map(|value| (key, value)));
         }
-        self.decode_edits(values).await?.into_iter().map(|(_, edit)| edit).collect()
+        self.decode_edits(values).await
     }
 
     pub async fn contains_edit(&self, edit: &QueuedEdit) -> Result<bool> {
@@ -179,6 +191,12 @@ impl Queue {
     /// Returns true if `key` is of an editor that opened its file at `path`.
     pub fn is_key_of_path(&self, key: &str, path: &VaultPath) -> bool {
         self.get_prefixes(Some(path)).iter().any(|prefix| key.starts_with(prefix))
+    }
+
+    /// Removes and returns those of `keys` for which [`Self::is_key_of_path`] is true.
+    pub fn take_keys_of_path(&self, keys: &mut Vec<String>, path: &VaultPath) -> Vec<String> {
+        let prefixes = self.get_prefixes(Some(path));
+        keys.extract_if(.., |key| prefixes.iter().any(|prefix| key.starts_with(prefix))).collect()
     }
 
     /// Lists the keys of the editors that opened their file at `path`, or of all.

@@ -31,6 +31,17 @@ pub enum Presence {
     Removed,
 }
 
+/// The record at which the file of a [`Location`] has become [`Presence::Removed`].
+#[derive(Clone, Debug)]
+pub struct PathRemoval {
+    /// The file's location before that record.
+    pub location: Location,
+    /// The file's path, or that of a new file's nearest ancestor.
+    pub root: VaultPath,
+    /// The record's sequence number.
+    pub number: u64,
+}
+
 impl Catalog {
     /// Applies the renames, removals and attachments after `location.version` to a `location` in this bucket. It needs
     /// the history, unless [`Self::is_unmoved`].
@@ -44,7 +55,17 @@ impl Catalog {
 
     /// Like [`Self::follow_path`], but ignores the records after the sequence number `end`.
     pub fn follow_path_until(&self, location: &Location, end: u64, is_own: impl Fn(&Share) -> bool) -> Location {
-        let mut location = location.clone();
+        self.trace_path(location, end, is_own).0
+    }
+
+    /// Like [`Self::follow_path_until`], and also returns the file's removal if that is among the records.
+    pub fn trace_path(
+        &self,
+        location: &Location,
+        end: u64,
+        is_own: impl Fn(&Share) -> bool,
+    ) -> (Location, Option<PathRemoval>) {
+        let (mut location, mut path_removal) = (location.clone(), None);
         let origins = if location.share.is_none() { self.list_share_origins(is_own) } else { Vec::new() };
         loop {
             let Location { path, version, presence, .. } = &location;
@@ -66,18 +87,18 @@ impl Catalog {
                     && removal.is_none_or(|removal| origin.number <= removal)
             });
             if let Some(origin) = entries.min_by_key(|origin| origin.number) {
-                return Location {
-                    share: Some(origin.id),
-                    path: path.strip_prefix(origin.path),
-                    version: 0,
-                    ..location
-                };
+                let path = path.strip_prefix(origin.path);
+                return (Location { share: Some(origin.id), path, version: 0, ..location }, None);
             }
-            let Some(removal) = removal else { return location };
+            let Some(removal) = removal else { return (location, path_removal) };
             let rename = self.find_next_rename(&anchor, removal - 1).filter(|(_, rename)| rename.number == removal);
             match rename.and_then(|(destination, _)| path.rebase(&anchor, &destination).ok()) {
                 Some(path) => location.path = path,
-                None => location.presence = Presence::Removed,
+                None if *presence == Presence::Removed => {}
+                None => {
+                    path_removal = Some(PathRemoval { location: location.clone(), root: anchor, number: removal });
+                    location.presence = Presence::Removed;
+                }
             }
             location.version = removal;
         }

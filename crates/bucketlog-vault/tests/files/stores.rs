@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bucketlog_state::faults::{Control, FaultyStore};
 use bucketlog_state::{DiskStore, StateError};
@@ -172,5 +173,24 @@ async fn full_store_loses_no_acknowledged_edit_and_saves_none_twice() {
                 break;
             }
         }
+    }
+}
+
+#[tokio::test]
+async fn opening_a_document_reads_each_queued_edit_of_another_file_once() {
+    const NOTE_COUNT: usize = 100;
+    let (bucket, store) = (TestBucket::new(), Arc::new(FaultyStore::default()));
+    let device = reopen_with_store(&bucket, bucket.open_device().await, &store).await;
+    device.vault.write_file(&parse_path("draft"), "saved", None).await.unwrap();
+    for path in ["draft".to_owned()].into_iter().chain((1..NOTE_COUNT).map(|index| format!("note-{index}"))) {
+        device.vault.open_document(&parse_path(&path)).await.unwrap().queue_contents("queued").await.unwrap();
+    }
+    let read_count = store.read_count.load(Ordering::Relaxed);
+    assert!(read_count < 10 * NOTE_COUNT, "{NOTE_COUNT} notes took {read_count} reads");
+
+    bucket.open_device().await.vault.rename_tree(&parse_path("draft"), &parse_path("final")).await.unwrap();
+    device.vault.refresh().await.unwrap();
+    for path in ["note-1", "final"] {
+        assert_eq!(device.vault.open_document(&parse_path(path)).await.unwrap().contents().unwrap(), "queued");
     }
 }

@@ -119,6 +119,10 @@ impl UserDevice {
         self.run_in_share(attachment, |mount: Mount| async move { mount.vault.share_file_key().await }).await.unwrap();
     }
 
+    pub fn remove_members(&self, attachment: &Attachment) {
+        self.host.network.update_policy(&attachment.share, |policy| policy.writers.clear());
+    }
+
     /// Lets all members of the folder delete.
     pub fn allow_deletion(&self, attachment: &Attachment) {
         self.host.network.update_policy(&attachment.share, |policy| policy.deleters = policy.writers.clone());

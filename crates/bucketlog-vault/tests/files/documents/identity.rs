@@ -12,7 +12,7 @@
 use std::path::PathBuf;
 
 use bucketlog_proof::BucketId;
-use bucketlog_vault::files::{Document, GarbageOptions, SaveState, StoredEntry, VaultPath};
+use bucketlog_vault::files::{Document, GarbageOptions, NamespaceSyncSession, SaveState, StoredEntry, VaultPath};
 
 use crate::queue::{read_files, restore_files};
 use crate::support::{TestBucket, parse_path};
@@ -358,4 +358,155 @@ async fn removal_and_rename_cover_the_edit_of_a_document_that_has_left_a_shared_
         let expected = Vec::from_iter((operation == "rename").then_some("final=second"));
         assert_eq!(laptop.read_files().await, expected, "{operation}");
     }
+}
+
+#[tokio::test]
+async fn document_created_before_its_shared_folder_is_open_follows_a_rename_in_it() {
+    for (is_own_device, leaves_folder) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (owner, [laptop, phone], member) = create_devices().await;
+        laptop.write_text("trip/drafts/earlier", "earlier").await;
+        laptop.share_with("trip", &member, "trip").await;
+        laptop.rename_path("trip/drafts", "trip/earlier").await;
+        laptop.write_text("trip/drafts/plan", "plan").await;
+        let laptop = owner.open_device_with(&owner.bucket.phrase, laptop.device.home).await;
+        laptop.vault().refresh().await.unwrap();
+        let mut document = laptop.create_document(&parse_path("trip/drafts/note"));
+        let (device, mut directory) = (if is_own_device { &laptop } else { &phone }, "trip/old");
+        device.rename_path("trip/drafts", directory).await;
+        if leaves_folder {
+            device.rename_path(std::mem::replace(&mut directory, "private"), "private").await;
+        }
+        save_text(&laptop, &mut document, "secret").await;
+        let mut files = laptop.read_files().await;
+        files.retain(|file| file.ends_with("secret"));
+        assert_eq!(files, [format!("{directory}/note=secret")], "is_own_device {is_own_device}");
+    }
+}
+
+/// Returns a laptop that has opened `trip/note` in a shared folder, and its document.
+async fn open_shared_note() -> (User, [UserDevice; 2], UserDevice, Document) {
+    let (owner, [laptop, phone], member) = create_devices().await;
+    phone.write_text("template", "first").await;
+    phone.copy_tree(&parse_path("template"), &parse_path("trip/note")).await.unwrap();
+    phone.share_with("trip", &member, "trip").await;
+    let document = open_document(&laptop, "trip/note").await;
+    (owner, [laptop, phone], member, document)
+}
+
+#[tokio::test]
+async fn edit_follows_a_move_by_another_device_out_of_a_shared_folder() {
+    for case in ["move", "saved", "rename", "collect", "second editor", "outdated folder"] {
+        let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+        if case == "saved" {
+            save_text(&laptop, &mut document, "public").await;
+        }
+        phone.rename_path("trip/note", if case == "rename" { "draft" } else { "note" }).await;
+        match case {
+            "rename" => _ = phone.rename_path("draft", "note").await,
+            "collect" => {
+                let options = GarbageOptions { keep_count: Some(0), ..Default::default() };
+                phone.collect_garbage(&options).await.unwrap();
+            }
+            "second editor" => {
+                document.queue_contents("earlier secret").await.unwrap();
+                document = open_document(&laptop, "trip/note").await;
+            }
+            "outdated folder" => {
+                laptop.vault().refresh().await.unwrap();
+                document = laptop.open_document(&parse_path("trip/note")).await.unwrap();
+            }
+            _ => {}
+        }
+        // The laptop has not replayed the move.
+        document.queue_contents("secret").await.unwrap();
+        laptop.flush_queue().await.unwrap().into_iter().for_each(|edit| _ = edit.result.unwrap());
+        assert_eq!(member.read_files().await, [""; 0], "{case}");
+        assert_eq!(phone.read_files().await, ["note=secret", "template=first"], "{case}");
+    }
+}
+
+#[tokio::test]
+async fn edit_follows_a_move_out_of_a_shared_folder_that_another_device_has_synchronized() {
+    let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+    let directory = phone.device.get_path("local");
+    let mut session = NamespaceSyncSession::new(&phone, &directory, &VaultPath::default(), false);
+    session.run_sync().await.unwrap().into_result().unwrap();
+    phone.device.run_script("mv local/trip/note local/note");
+    session.run_sync().await.unwrap().into_result().unwrap();
+    save_text(&laptop, &mut document, "secret").await;
+    assert_eq!(member.read_files().await, [""; 0]);
+    assert_eq!(phone.read_files().await, ["note=secret", "template=first"]);
+}
+
+#[tokio::test]
+async fn edit_fails_if_another_device_has_moved_its_file_to_another_folder_or_deleted_the_copy() {
+    for is_deleted in [false, true] {
+        let (owner, [laptop, phone], member, mut document) = open_shared_note().await;
+        if is_deleted {
+            phone.rename_path("trip/note", "note").await;
+            phone.delete_tree(&parse_path("note")).await.unwrap();
+        } else {
+            phone.create_directory(&parse_path("club")).await.unwrap();
+            phone.share_with("club", &owner.network.create_user().open_device().await, "club").await;
+            phone.rename_path("trip/note", "club/note").await;
+        }
+        document.queue_contents("secret").await.unwrap();
+        let error = laptop.flush_queue().await.unwrap().remove(0).result.unwrap_err();
+        assert!(error.to_string().contains("out of its shared folder"), "{error}");
+        assert_eq!(member.read_files().await, [""; 0]);
+        assert_eq!(open_document(&laptop, "trip/note").await.contents().unwrap(), "secret");
+    }
+}
+
+#[tokio::test]
+async fn edit_restores_a_shared_file_that_was_removed_and_not_moved() {
+    for is_removed_by_member in [false, true] {
+        let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+        let (path, mut expected) = (parse_path("trip/note"), vec!["template=first", "trip/note=second"]);
+        if is_removed_by_member {
+            phone.copy_tree(&path, &parse_path("backup")).await.unwrap();
+            expected.insert(0, "backup=first");
+        }
+        (if is_removed_by_member { &member } else { &phone }).remove_tree(&path).await.unwrap();
+        save_text(&laptop, &mut document, "second").await;
+        assert_eq!(phone.read_files().await, expected);
+    }
+}
+
+#[tokio::test]
+async fn edit_of_a_document_that_has_left_a_shared_folder_is_saved_after_the_access_has_ended() {
+    for is_restarted in [false, true] {
+        let (owner, [mut laptop, _], other) = create_devices().await;
+        other.write_text("trip/note", "first").await;
+        let attachment = other.share_with("trip", &laptop, "trip").await;
+        let mut document = open_document(&laptop, "trip/note").await;
+        laptop.rename_path("trip/note", "note").await;
+        other.remove_members(&attachment);
+        document.queue_contents("second").await.unwrap();
+        if is_restarted {
+            laptop = owner.open_device_with(&owner.bucket.phrase, laptop.device.home).await;
+        } else {
+            laptop.device.log.set_offline(true);
+            laptop.flush_queue().await.ok();
+            laptop.device.log.resume();
+        }
+        laptop.flush_queue().await.unwrap().into_iter().for_each(|edit| _ = edit.result.unwrap());
+        assert_eq!(laptop.read_text("note", None).await.unwrap(), "second");
+    }
+}
+
+#[tokio::test]
+async fn rename_of_a_document_that_has_left_a_shared_folder_flushes_no_other_folder() {
+    let (_, [laptop, _], member) = create_devices().await;
+    for folder in ["trip", "club"] {
+        laptop.write_text(&format!("{folder}/note"), "first").await;
+        laptop.share_with(folder, &member, folder).await;
+    }
+    let mut document = open_document(&laptop, "trip/note").await;
+    laptop.rename_path("trip/note", "note").await;
+    open_document(&laptop, "club/note").await.queue_contents("queued").await.unwrap();
+    document.queue_contents("second").await.unwrap();
+    laptop.rename_path("note", "final").await;
+    assert_eq!(list_unsaved(&laptop).await, ["club/note"]);
+    assert_eq!(laptop.read_text("final", None).await.unwrap(), "second");
 }
