@@ -13,3 +13,6 @@ cp "$library" dist
 for language in kotlin swift; do
   cargo run --locked --package uniffi-bindgen -- generate "$library" --language $language --no-format --out-dir dist/$language
 done
+# A document keeps its session, and the library cannot tell the end of a `use` block from a garbage collection.
+perl -0pi -e 's/(^open class Session:.*?override fun destroy\(\) \{\n)/$1        if (!uniffiIsDestroyed) endSession()\n/ms
+  or die "Session.destroy is missing"' dist/kotlin/bucketlog/bucketlog.kt

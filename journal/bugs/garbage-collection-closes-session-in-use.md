@@ -4,6 +4,6 @@ An independent model-run test found it. A page kept a `VaultDocument` and no ref
 
 **Cause.** The finalizer dropped the Rust `Session`, which closes it. Python and Kotlin had the same mistake.
 
-**Fix.** The npm package keeps each session until `close`. In Python and Kotlin, a `Document` keeps its session, so only `end_session` ends one whose documents are in use. Kotlin's `close` alone no longer does, because the library cannot tell it from the collector's call.
+**Fix.** The npm package keeps each session until `close`. In Python and Kotlin, a `Document` keeps its session, and `build.sh` makes the generated `destroy` of Kotlin call `endSession`, so that a `use` block still ends one.
 
 **Tests.** `check_session_lifetime` in `check_package.py`, and `check_unreferenced_session` in `check_python.py`.

@@ -44,11 +44,13 @@ fun main(arguments: Array<String>) = runBlocking<Unit> {
     val error = assertFailsWith<BucketlogException.InvalidInput> { network.signIn("no phrase") }
     assertContains(error.message!!, "is invalid")
     assertFailsWith<BucketlogException.Verification> { network.verifyFile("{}") }
-    network.signIn(phrase).use { session ->
+    val closure = network.signIn(phrase).use { session ->
         val note = session.openDocument("shared.md")
         note.setContents(note.getContents()!! + ", Kotlin é".toByteArray())
         session.waitUntilSaved("/")
         checkStreams(session)
         checkCancellation(session, arguments.drop(3))
+        async(start = CoroutineStart.UNDISPATCHED) { session.waitForStatus(ULong.MAX_VALUE) }
     }
+    assertTrue(withTimeout(120_000) { closure.await() }.isClosed)
 }
