@@ -1,7 +1,14 @@
 // The generated types have `Symbol.dispose`.
 /// <reference lib="esnext.disposable" preserve="true" />
 
-import initialize, { createNetwork, type InitInput, Network, Pairing, Session, VaultDocument } from "./bucketlog_wasm.js";
+import initialize, {
+  createNetwork,
+  type InitInput,
+  Network,
+  Pairing,
+  Session,
+  VaultDocument,
+} from "./bucketlog_wasm.js";
 import { BucketlogError } from "./support.js";
 
 export { BucketlogError };

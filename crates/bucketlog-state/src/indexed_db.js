@@ -3,6 +3,8 @@
 
 // `cacheItems` has the length and the write time of each item of `cache`, so that a listing loads no contents.
 const OBJECT_STORES = ["identity", "values", "cache", "cacheItems"];
+// A transaction blocks later writes, so a caller that keeps reading must not continue it forever.
+const MAX_SHARED_READ_COUNT = 16;
 
 /** Runs `sendRequests` in a transaction, and returns its result once the transaction has committed. */
 function runTransaction(transaction, sendRequests) {
@@ -51,7 +53,7 @@ export class Database {
   #identity;
   // The promise of the open connection, or undefined.
   #connection;
-  // The promises of the object store and of the error of the last transaction of `#read`, unless a write has followed.
+  // The last transaction of `#read`, unless a write has followed: promises of its store and its error, and a read count.
   #lastRead;
   #channel;
   #announcementCount = 0;
@@ -186,6 +188,9 @@ export class Database {
       });
     for (let shared; this.#lastRead !== undefined && this.#lastRead !== shared; ) {
       shared = this.#lastRead;
+      if (++shared.readCount > MAX_SHARED_READ_COUNT) {
+        break;
+      }
       try {
         return await Promise.race([shared.values.then(readResults), shared.failure]);
       } catch {
@@ -201,7 +206,7 @@ export class Database {
       };
       const failure = this.#run(["values"], "readonly", startReads).then(() => new Promise(() => {}));
       failure.catch(reject);
-      this.#lastRead = { values, failure };
+      this.#lastRead = { values, failure, readCount: 1 };
     });
   }
 
