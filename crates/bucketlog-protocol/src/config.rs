@@ -46,7 +46,8 @@ pub struct ShardConfig {
     pub cached_bucket_count: usize,
     /// The most entries that wait to be saved. Further appends are refused.
     pub max_queued_entries: usize,
-    /// The most blob bytes that wait to be saved. Further appends are refused.
+    /// The most blob bytes that wait to be saved. Further appends are refused. Stalled buckets have twice both limits
+    /// in addition.
     pub max_queued_bytes: usize,
     /// No bucket starts to catch up in the background while this many fetch. Twice as many may for waiting work.
     pub max_catch_up_count: usize,

@@ -12,7 +12,7 @@ use foldhash::HashMap;
 
 use crate::api::{AppendReply, Refusal};
 use crate::attempts::{AttemptClass, AttemptCounts};
-use crate::bucket::Equivocations;
+use crate::bucket::{AwaitedPeers, Equivocations, StalledUsage};
 use crate::catch_up::RetryTime;
 use crate::delayed_checkpoints::DelayedCheckpoints;
 use crate::fetch_window::UnsyncedCopies;
@@ -52,6 +52,7 @@ pub(crate) struct Usage {
     pub early_proposal_bytes: usize,
     pub attempts: AttemptCounts,
     pub read_ahead_count: usize,
+    pub stalled: StalledUsage,
 }
 
 impl Usage {
@@ -63,6 +64,7 @@ impl Usage {
         self.early_proposal_bytes = self.early_proposal_bytes + new.early_proposal_bytes - old.early_proposal_bytes;
         self.attempts.replace_share(old.attempts, new.attempts);
         self.read_ahead_count = self.read_ahead_count + new.read_ahead_count - old.read_ahead_count;
+        self.stalled.replace_share(old.stalled, new.stalled);
     }
 }
 
@@ -111,6 +113,7 @@ pub(crate) struct Context<S> {
     last_nonce: u64,
     pub unsynced_copies: UnsyncedCopies,
     pub usage: Usage,
+    pub awaited_peers: AwaitedPeers,
     pub statistics: ShardStatistics,
     pub timeouts: Timeouts,
 }
@@ -158,6 +161,7 @@ impl<S: Storage> Context<S> {
             last_nonce: 0,
             unsynced_copies: UnsyncedCopies::default(),
             usage: Usage::default(),
+            awaited_peers: AwaitedPeers::default(),
             statistics: ShardStatistics::default(),
         }
     }

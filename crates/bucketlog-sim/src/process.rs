@@ -126,6 +126,11 @@ impl Process {
         }
     }
 
+    /// Returns the number of admitted appends that have no final reply yet.
+    pub fn count_pending_appends(&self) -> usize {
+        self.tickets.len()
+    }
+
     pub(crate) fn get_position(&self) -> BatchPosition {
         let journal_sequence = self.disk.get_durable_sequence();
         BatchPosition { incarnation: self.incarnation, boot_id: self.boot_id, journal_sequence }

@@ -109,8 +109,14 @@ impl Bucket {
 
     /// Returns true if this primary can expect a round to be decided, and so may issue receipts.
     pub(super) fn has_quorum(&self, context: &Context<impl Storage>) -> bool {
-        let connected = self.list_peer_indexes().map(|index| self.get_peer(context, index).is_connected);
-        connected == [true; 2] || (connected.contains(&true) && context.is_ledger_connected)
+        self.has_quorum_among(context, |_| true)
+    }
+
+    /// Like [`Self::has_quorum`], with only the peers whose indexes satisfy `is_voting`.
+    pub(super) fn has_quorum_among(&self, context: &Context<impl Storage>, is_voting: impl Fn(usize) -> bool) -> bool {
+        let voting =
+            self.list_peer_indexes().map(|index| self.get_peer(context, index).is_connected && is_voting(index));
+        voting == [true; 2] || (voting.contains(&true) && context.is_ledger_connected)
     }
 
     fn admit_entry(
@@ -199,7 +205,12 @@ impl Bucket {
             return Err(if is_final { error.into() } else { Refusal::CatchingUp });
         }
         let is_silent = |index: usize| self.get_peer(context, index).silent_until_us > context.now_us();
-        if !self.has_quorum(context) || self.list_peer_indexes().into_iter().all(is_silent) {
+        let header = &entry.entry.header;
+        let is_deletion = header.kind != EntryKind::Blob || header.precedes_deletion();
+        if !self.has_quorum(context)
+            || self.list_peer_indexes().into_iter().all(is_silent)
+            || self.exceeds_stalled_budget(context, is_deletion)
+        {
             return Err(Refusal::NoQuorum);
         }
         // A peer has admitted a delegated entry already. After a refusal it would take over, and compete with this primary.
@@ -214,9 +225,10 @@ impl Bucket {
                 context,
                 std::iter::once(entry).chain(self.queue.iter().map(|(_, queued)| &queued.entry)),
             );
+        let usage = context.usage.exclude_stalled(&context.config);
         // A bucket's own queue counts twice, so that one bucket never takes more than half of the space.
-        if context.usage.queued_entries + self.queue.len() >= factor * context.config.max_queued_entries
-            || context.usage.queued_bytes + self.queue.byte_count() >= factor * context.config.max_queued_bytes
+        if usage.queued_entries + self.queue.len() >= factor * context.config.max_queued_entries
+            || usage.queued_bytes + self.queue.byte_count() >= factor * context.config.max_queued_bytes
             || !has_space
             || self.exceeds_stalled_share(context)
         {
@@ -227,8 +239,9 @@ impl Bucket {
 
     /// Returns true if the bucket can save nothing now, and so must leave the second half of the shard's queue to others.
     fn exceeds_stalled_share(&self, context: &Context<impl Storage>) -> bool {
-        let is_half_full = 2 * context.usage.queued_entries >= context.config.max_queued_entries
-            || 2 * context.usage.queued_bytes >= context.config.max_queued_bytes;
+        let usage = context.usage.exclude_stalled(&context.config);
+        let is_half_full = 2 * usage.queued_entries >= context.config.max_queued_entries
+            || 2 * usage.queued_bytes >= context.config.max_queued_bytes;
         let is_round_stalled = self.phase.round().is_some_and(|round| round.retry_count >= STALLED_RETRY_COUNT);
         is_half_full && (is_round_stalled || self.is_lagging(context) || self.is_sealed())
     }

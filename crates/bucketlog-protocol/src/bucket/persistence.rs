@@ -80,6 +80,7 @@ impl Bucket {
             ballot_sequence: 0,
             queue: Default::default(),
             leadership: Default::default(),
+            stall: None,
 
             early_proposals: Vec::new(),
             read_waiters: Vec::new(),

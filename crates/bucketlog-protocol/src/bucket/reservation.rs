@@ -19,7 +19,7 @@ pub(super) struct Reservation {
     nonce: u64,
     /// When the request was last sent.
     sent_us: u64,
-    is_granted: [bool; 3],
+    pub is_granted: [bool; 3],
 }
 
 impl Bucket {
