@@ -3,13 +3,14 @@
 //! All shards of a provider share one link to a peer, and so one window. `journal/send-windows.md` has the alternatives.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex};
 
 use bucketlog_proof::ProviderId;
 use bucketlog_proof::limits::{MAX_BLOB_BYTES, MAX_ROUND_BYTES};
 use foldhash::HashMap;
 
+use crate::DiskSpace;
 use crate::link_frames::MessageClass;
 use crate::timing::MAX_BACKOFF_US;
 
@@ -43,6 +44,11 @@ impl SendWindows {
     pub fn record_inbound_congestion(&self, peer: ProviderId, now_us: u64) {
         self.get_window(peer).record_congestion(now_us);
     }
+
+    /// Records what `peer` has announced on its current link.
+    pub fn record_disk_space(&self, peer: ProviderId, space: DiskSpace) {
+        self.get_window(peer).disk_space.store(space as u8, Relaxed);
+    }
 }
 
 #[derive(Debug, Default)]
@@ -55,6 +61,8 @@ pub(crate) struct SendWindow {
     rate_expiry_us: AtomicU64,
     /// When the latest slow transfer in either direction expires.
     congestion_expiry_us: AtomicU64,
+    /// The peer's [`DiskSpace`].
+    disk_space: AtomicU8,
     /// For small and for bulk messages. A sample needs messages that end in the order of their starts.
     samples: Mutex<[RateSample; 2]>,
 }
@@ -70,6 +78,10 @@ struct RateSample {
 impl SendWindow {
     pub fn get_backlog_bytes(&self) -> usize {
         self.backlog_bytes.load(Relaxed)
+    }
+
+    pub fn get_disk_space(&self) -> DiskSpace {
+        [DiskSpace::Free, DiskSpace::Low, DiskSpace::Full][usize::from(self.disk_space.load(Relaxed))]
     }
 
     pub fn get_capacity(&self, now_us: u64) -> LinkCapacity {

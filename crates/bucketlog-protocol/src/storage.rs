@@ -370,4 +370,15 @@ pub trait Storage: LogReader {
     fn has_rewrite_reserve(&self) -> bool {
         self.has_deletion_reserve()
     }
+
+    /// Returns true if `byte_count` further bytes leave the free space that [`Self::has_reserve`] requires. It counts
+    /// the unsynced records, and ignores any other backlog.
+    fn has_room(&self, _byte_count: u64) -> bool {
+        self.has_reserve()
+    }
+
+    /// Like [`Self::has_room`], for the free space that [`Self::has_deletion_reserve`] requires.
+    fn has_deletion_room(&self, _byte_count: u64) -> bool {
+        self.has_deletion_reserve()
+    }
 }

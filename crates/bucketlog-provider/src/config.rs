@@ -17,6 +17,9 @@ use serde::{Deserialize, Serialize};
 use crate::RunError;
 use crate::audit::BlobHook;
 
+/// Blobs leave `data_directory` at the latest below `min_free_bytes`, so a copied range must still fit into that.
+const MIN_FREE_BYTES_WITH_BULK_DISKS: u64 = 8 << 20;
+
 /// Each sample is audited at both other primaries of its bucket.
 pub const DEFAULT_AUDIT_SAMPLES_PER_SECOND: u32 = 4;
 const MAX_THREADS: usize = 256;
@@ -167,12 +170,13 @@ impl ProviderConfig {
 
     pub(crate) fn to_store_config(&self, network: NetworkId, provider: ProviderId) -> StoreConfig {
         let defaults = StoreConfig::new(&self.data_directory, network, provider);
+        let lower_bound = if self.extra_data_directories.is_empty() { 0 } else { MIN_FREE_BYTES_WITH_BULK_DISKS };
         StoreConfig {
             extra_directories: self.extra_data_directories.clone(),
             dispute_retention: self.dispute_retention,
             cache_bytes: self.cache_bytes.unwrap_or(defaults.cache_bytes),
             max_sync_delay: defaults.max_sync_delay.min(self.max_step_interval),
-            min_free_bytes: self.min_free_bytes.unwrap_or(defaults.min_free_bytes),
+            min_free_bytes: self.min_free_bytes.unwrap_or(defaults.min_free_bytes).max(lower_bound),
             move_window_bytes: self.move_window_bytes.unwrap_or(defaults.move_window_bytes),
             background_disk_percent: self.background_disk_percent.unwrap_or(defaults.background_disk_percent),
             platform: self.platform.clone().unwrap_or(defaults.platform),

@@ -194,6 +194,16 @@ impl Image {
     }
 }
 
+/// What a full disk still has room for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reserve {
+    #[default]
+    None,
+    /// Deletions, with this many bytes.
+    Deletions(u64),
+    AcceptedEntries,
+}
+
 #[derive(Debug, Default)]
 pub struct Disk {
     /// What reads see.
@@ -201,6 +211,8 @@ pub struct Disk {
     /// What survives every crash.
     pub durable: Image,
     pub is_full: bool,
+    /// It applies while `is_full` is true.
+    pub reserve: Reserve,
     /// The highest sequence number passed to `request_sync`.
     pub requested_sequence: JournalSequence,
     /// The checkpoints that were written since the checker last took them.
@@ -249,6 +261,7 @@ impl Disk {
             current: image.clone(),
             durable: image,
             is_full: self.is_full,
+            reserve: self.reserve,
             copied_run_count: self.copied_run_count,
             real: self.real.take(),
             ..Self::default()
@@ -517,6 +530,18 @@ impl Storage for SharedDisk {
 
     fn has_capacity(&self) -> bool {
         !self.0.borrow().is_full
+    }
+
+    fn has_reserve(&self) -> bool {
+        self.has_capacity() || self.0.borrow().reserve == Reserve::AcceptedEntries
+    }
+
+    fn has_deletion_reserve(&self) -> bool {
+        self.has_capacity() || self.0.borrow().reserve != Reserve::None
+    }
+
+    fn has_deletion_room(&self, byte_count: u64) -> bool {
+        self.has_reserve() || matches!(self.0.borrow().reserve, Reserve::Deletions(limit) if byte_count <= limit)
     }
 }
 

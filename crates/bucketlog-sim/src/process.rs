@@ -10,7 +10,8 @@ use bucketlog_protocol::feed::{FeedStep, plan_steps};
 use bucketlog_protocol::relay::{RelayInput, RelayOutput};
 use bucketlog_protocol::storage::JournalSequence;
 use bucketlog_protocol::{
-    Identity, Input, Now, Output, RequestToken, SendWindows, Shard, ShardConfig, ShardGroup, Storage, StragglerDetector,
+    DiskSpace, Identity, Input, Now, Output, RequestToken, SendWindows, Shard, ShardConfig, ShardGroup, Storage,
+    StragglerDetector,
 };
 
 use crate::disk::{JournalRecord, SharedDisk};
@@ -141,12 +142,21 @@ impl Process {
     }
 
     /// Reports changed links and expired fetches to the shard.
-    pub(crate) fn poll_links(&mut self, is_running: &[bool], can_reach_ledger: bool, env: &mut Environment) {
+    pub(crate) fn poll_links(
+        &mut self,
+        disk_spaces: &[Option<DiskSpace>],
+        can_reach_ledger: bool,
+        env: &mut Environment,
+    ) {
         let own_index = self.index;
-        for peer_index in (0..is_running.len()).filter(|peer_index| *peer_index != own_index) {
+        for peer_index in (0..disk_spaces.len()).filter(|peer_index| *peer_index != own_index) {
             let peer_node = Node::Provider(peer_index);
             let own_node = Node::Provider(own_index);
-            let is_connected = is_running[peer_index] && env.network.is_connected(own_node, peer_node);
+            let disk_space = disk_spaces[peer_index].filter(|_| env.network.is_connected(own_node, peer_node));
+            let is_connected = disk_space.is_some();
+            if let Some(space) = disk_space {
+                self.windows.record_disk_space(env.topology.get_provider_id(peer_index), space);
+            }
             if self.update_link(peer_node, is_connected) {
                 let peer = env.topology.get_provider_id(peer_index);
                 let last_batch = env.last_batches.get_mut(&(own_index, peer_index)).filter(|_| is_connected);

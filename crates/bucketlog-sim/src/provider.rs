@@ -3,6 +3,7 @@
 use bucketlog_ledger::state::Command;
 use bucketlog_proof::BatchPosition;
 use bucketlog_proof::recovery::RecoveryOperation;
+use bucketlog_protocol::DiskSpace;
 use bucketlog_protocol::{Losses, ShardConfig};
 
 use crate::cpu::CpuCosts;
@@ -144,17 +145,22 @@ impl Provider {
     }
 
     /// Returns the packets to send.
-    /// `is_running` tells which providers answer a connection attempt.
+    /// Returns what the provider announces on its links, or `None` if it answers no connection attempt.
+    pub(crate) fn get_disk_space(&self) -> Option<DiskSpace> {
+        self.process.as_ref().map(|_| DiskSpace::from_storage(&self.disk))
+    }
+
+    /// `disk_spaces` has each provider's [`Self::get_disk_space`].
     pub(crate) fn handle_event(
         &mut self,
         event: ProviderEvent,
-        is_running: &[bool],
+        disk_spaces: &[Option<DiskSpace>],
         ledger: &mut LedgerNode,
         env: &mut Environment,
     ) -> Vec<Outgoing> {
         match event {
             ProviderEvent::Step => self.scheduled_step_us = self.scheduled_step_us.filter(|time| *time > env.now_us),
-            ProviderEvent::Tick => self.handle_tick(is_running, ledger, env),
+            ProviderEvent::Tick => self.handle_tick(disk_spaces, ledger, env),
             ProviderEvent::Feed => {}
             ProviderEvent::SyncCompleted { boot_id, sequence } => {
                 if let Some(process) = self.process.as_mut().filter(|process| process.boot_id == boot_id) {
@@ -190,14 +196,14 @@ impl Provider {
         envelopes
     }
 
-    fn handle_tick(&mut self, is_running: &[bool], ledger: &mut LedgerNode, env: &mut Environment) {
+    fn handle_tick(&mut self, disk_spaces: &[Option<DiskSpace>], ledger: &mut LedgerNode, env: &mut Environment) {
         env.schedule_event(TICK_INTERVAL_US, Event::Provider(self.index, ProviderEvent::Tick));
         if self.is_powered {
             self.power_on(ledger, env);
         }
         let can_reach_ledger = self.can_reach_ledger(ledger, env);
         let Some(process) = self.process.as_mut().filter(|_| !self.is_paused) else { return };
-        process.poll_links(is_running, can_reach_ledger, env);
+        process.poll_links(disk_spaces, can_reach_ledger, env);
         self.tick_count += 1;
         if self.tick_count.is_multiple_of(HEARTBEAT_INTERVAL_TICKS) {
             let mut disk = self.disk.0.borrow_mut();

@@ -100,9 +100,28 @@ impl Storage for Store {
             && !shared.is_index_behind()
             && journal.progress.check_failure().is_ok()
     }
+
+    fn has_room(&self, byte_count: u64) -> bool {
+        self.count_unclaimed_bytes() > byte_count.saturating_add(self.shared.config.get_reserved_bytes() / 2)
+    }
+
+    fn has_deletion_room(&self, byte_count: u64) -> bool {
+        self.count_unclaimed_bytes() > byte_count.saturating_add(self.shared.config.get_reserved_bytes() / 4)
+    }
 }
 
 impl Store {
+    /// Returns the free space that remains once every appended record is written, and the index is flushed.
+    fn count_unclaimed_bytes(&self) -> u64 {
+        let journal = &self.shared.journal;
+        if journal.is_disk_full.load(Ordering::Relaxed) {
+            return 0;
+        }
+        let unchecked_bytes = journal.get_end().saturating_sub(journal.checked_sequence.load(Ordering::Acquire));
+        let unflushed_bytes = self.shared.state.unflushed_bytes.load(Ordering::Relaxed) as u64;
+        journal.available_bytes.load(Ordering::Relaxed).saturating_sub(unchecked_bytes + unflushed_bytes)
+    }
+
     /// Replaces the stored copy of the bucket's entry at `sequence`. Returns false, and writes nothing, unless
     /// `entry` is exactly the one that the log holds there.
     pub fn repair_entry(&self, bucket: &BucketId, sequence: u64, entry: &Entry) -> Result<bool, StorageError> {

@@ -8,7 +8,7 @@ use crate::api::{AppendReply, Refusal, load_later_peaks, prove_sequence};
 use crate::context::Context;
 use crate::timing::STALLED_RETRY_COUNT;
 use crate::verification::EntryCheck;
-use crate::{Message, RequestToken, Storage, StorageError};
+use crate::{DiskSpace, Message, RequestToken, Storage, StorageError};
 
 /// The most requests that wait for one entry. A further one displaces the oldest.
 const MAX_TOKENS_PER_ENTRY: usize = 4;
@@ -207,7 +207,8 @@ impl Bucket {
         let is_silent = |index: usize| self.get_peer(context, index).silent_until_us > context.now_us();
         let header = &entry.entry.header;
         let is_deletion = header.kind != EntryKind::Blob || header.precedes_deletion();
-        if !self.has_quorum(context)
+        let is_voting = |index| is_deletion || self.get_peer_disk_space(context, index) != DiskSpace::Full;
+        if !self.has_quorum_among(context, is_voting)
             || self.list_peer_indexes().into_iter().all(is_silent)
             || self.exceeds_stalled_budget(context, is_deletion)
         {
@@ -220,7 +221,7 @@ impl Bucket {
             (1, context.storage.has_capacity())
         };
         // A queued blob may be unable to start a round, and an entry behind it would wait as long.
-        let has_space = has_space
+        let has_space = (has_space && self.has_room_for_queue(context, entry.entry.blob.len()))
             || fits_deletion_reserve(
                 context,
                 std::iter::once(entry).chain(self.queue.iter().map(|(_, queued)| &queued.entry)),

@@ -158,7 +158,7 @@ impl Bucket {
             && self.decision.is_none()
             && self.phase.round().is_none_or(|round| round.ballot == Ballot::Open)
             && self.has_quorum(context)
-            && (context.storage.has_reserve()
+            && (context.storage.has_reserve() && self.has_room_for_queue(context, 0)
                 || fits_deletion_reserve(context, self.queue.iter().map(|(_, queued)| &queued.entry)))
     }
 

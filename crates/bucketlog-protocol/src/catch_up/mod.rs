@@ -25,7 +25,7 @@ pub(crate) struct CatchUp {
     next_size_proof_us: u64,
     /// When to ask both peers for the decided proposal, if that has not been done.
     request_us: Option<u64>,
-    /// True once they have been asked for a read on a full disk.
+    /// True once they have been asked for the checkpoint of a full disk.
     has_requested_checkpoint: bool,
     /// True if the attempt began after the seal was known.
     is_after_seal: bool,

@@ -167,9 +167,9 @@ fn clocks_that_are_an_hour_off_do_not_change_the_order() {
 fn proposal_without_a_vote_does_not_block_fresh_reads() {
     let mut script = Script::start_honest();
     script.save_entry_at(A);
-    script.providers[B].disk.0.borrow_mut().is_full = true;
     script.cut_power(X);
     script.run_for(SECOND_US);
+    script.providers[B].disk.0.borrow_mut().is_full = true;
     script.propose_at(A);
     for _ in 0..2 {
         let bucket = script.bucket;

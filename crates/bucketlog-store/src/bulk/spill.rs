@@ -19,9 +19,10 @@ const RETURN_DIVISOR: u64 = 8;
 const LAST_SEGMENT_DIVISOR: u64 = 8;
 
 impl Shared {
-    /// Returns the part of the data directory's `available_bytes` that neither accepted entries nor the index's merges need.
+    /// Returns the part of the data directory's `available_bytes` that neither accepted entries nor the index needs.
     pub fn get_spare_bytes(&self, available_bytes: u64) -> u64 {
-        available_bytes.saturating_sub(self.config.min_free_bytes.saturating_add(self.tree.get_disk_bytes() / 16))
+        let index_bytes = self.tree.get_disk_bytes() / 16 + self.state.unflushed_bytes.load(Ordering::Relaxed) as u64;
+        available_bytes.saturating_sub(self.config.min_free_bytes.saturating_add(index_bytes))
     }
 
     /// Returns the part of `spare_bytes` that segments of the bulk disks may take, if the journal has `sizes`.

@@ -52,6 +52,8 @@ pub(crate) struct Journal {
     pub sync_count: AtomicU64,
     /// The free space of the first disk at the last check.
     pub available_bytes: AtomicU64,
+    /// The durable sequence number at that check.
+    pub checked_sequence: AtomicU64,
     /// True if the last check found enough free space for new entries.
     pub has_free_space: AtomicBool,
     /// True while a bulk disk can take blobs and spilled segments.
@@ -136,6 +138,7 @@ impl Journal {
             is_active: AtomicBool::new(false),
             sync_count: AtomicU64::new(0),
             available_bytes: AtomicU64::new(0),
+            checked_sequence: AtomicU64::new(end),
             has_free_space: AtomicBool::new(false),
             has_bulk_space: AtomicBool::new(false),
             has_reserved_space: AtomicBool::new(false),

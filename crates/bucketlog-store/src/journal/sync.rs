@@ -313,5 +313,6 @@ impl SyncWorker {
         }
         self.is_first_disk_low = available_bytes < self.config.min_free_bytes;
         journal.available_bytes.store(available_bytes, Ordering::Relaxed);
+        journal.checked_sequence.store(journal.progress.get_durable_sequence(), Ordering::Release);
     }
 }

@@ -3,7 +3,7 @@
 use bucketlog_proof::{HashedRange, ProviderId};
 
 use super::Bucket;
-use crate::api::{FetchRequest, FetchResponse};
+use crate::api::{FetchRequest, FetchResponse, MAX_RANGE_BYTES, MAX_RANGE_ENTRIES};
 use crate::catch_up::{FetchCompletion, FetchResult};
 use crate::context::Context;
 use crate::fetch_window::{Fetch, MissingRange};
@@ -16,12 +16,16 @@ const MAX_READ_AHEAD_COUNT: usize = 24;
 impl Bucket {
     pub(super) fn fetch_entries(&mut self, context: &mut Context<impl Storage>) {
         let missing = self.get_missing_range();
-        let Some(catch_up) = self.catch_up.as_mut().filter(|_| context.storage.has_free_space()) else { return };
+        let (entry_count, blob_bytes) =
+            (missing.entry_count.min(MAX_RANGE_ENTRIES), missing.byte_count.min(MAX_RANGE_BYTES as u64));
+        let has_room = self.has_room_for_copy(context, entry_count, blob_bytes);
+        let Some(catch_up) = self.catch_up.as_mut().filter(|_| has_room) else { return };
         let storage = &context.storage;
-        let has_capacity = match missing.is_long() {
-            true => storage.has_copy_capacity() && !context.unsynced_copies.is_full(storage.get_durable_sequence()),
-            false => storage.has_capacity(),
-        };
+        let has_capacity = match (storage.has_free_space(), missing.is_long()) {
+            (true, true) => storage.has_copy_capacity(),
+            (true, false) => storage.has_capacity(),
+            (false, _) => storage.has_deletion_reserve(),
+        } && !(missing.is_long() && context.unsynced_copies.is_full(storage.get_durable_sequence()));
         if !has_capacity {
             return catch_up.pause_fetches(missing, context.now_us());
         }

@@ -73,8 +73,9 @@ impl Bucket {
     /// A bulk catch-up asks only if a write or read waits, or if a fetch is late or has not brought the round.
     fn request_decided_proposal(&mut self, context: &mut Context<impl Storage>) {
         let is_awaited = !self.queue.is_empty() || !self.read_waiters.is_empty();
-        // A full disk fetches nothing, but a fresh statement needs only the checkpoint with which a peer answers.
-        let needs_checkpoint = !self.read_waiters.is_empty() && !context.storage.has_free_space();
+        // A full disk may fetch nothing, but a fresh statement needs only the checkpoint with which a peer answers.
+        let needs_checkpoint =
+            !context.storage.has_free_space() && (!self.read_waiters.is_empty() || self.needs_target_for_copy(context));
         let Some(catch_up) = &mut self.catch_up else { return };
         let is_due = catch_up.take_proposal_request(is_awaited, context.now_us());
         if ((needs_checkpoint && catch_up.take_checkpoint_request()) || is_due)

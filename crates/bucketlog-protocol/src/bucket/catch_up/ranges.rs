@@ -19,14 +19,19 @@ impl Bucket {
         };
         let verified = self.verify_checkpoint(context, signed)?;
         self.apply_checkpoint(context, verified.signed().clone())?;
+        // Other buckets may have used the space since the request.
+        let range = response.range.filter(|range| {
+            let blob_bytes = range.entries.iter().map(|entry| entry.blob.len() as u64).sum();
+            self.has_room_for_copy(context, range.entries.len() as u64, blob_bytes)
+        });
         // The log may have grown since the request.
         let size = self.end.frontier.size();
-        if let Some(range) = response.range.as_ref().filter(|range| Self::has_collapse(range)) {
+        if let Some(range) = range.as_ref().filter(|range| Self::has_collapse(range)) {
             if range.starts_at(size) && Self::is_plausible_end(&range.verify(&verified, size)?) {
                 self.copy_collapsed_range(context, range, verified.signed())?;
             }
         } else if let Some(range) =
-            response.range.filter(|range| range.start.frontier.size() == size && !range.entries.is_empty())
+            range.filter(|range| range.start.frontier.size() == size && !range.entries.is_empty())
         {
             let end = range.verify(&verified, size)?;
             bucketlog_proof::error::check_field("start of range", &self.end, &range.start)?;

@@ -1,0 +1,69 @@
+//! Decides what a primary stores while its disk is nearly full, and what it expects from peers whose disks are.
+
+use bucketlog_proof::SignedEntry;
+use bucketlog_proof::limits::MAX_ROUND_BYTES;
+
+use super::Bucket;
+use super::admission::fits_deletion_reserve;
+use crate::context::Context;
+use crate::message::count_entry_bytes;
+use crate::{DiskSpace, Storage};
+
+/// About what an entry takes on disk apart from its blob.
+const ENTRY_OVERHEAD_BYTES: u64 = size_of::<SignedEntry>() as u64;
+/// A copy uses the deletion reserve only while this many times its rest would fit. So of many copies that share the reserve,
+/// those that are nearest to their deletions finish.
+const DELETION_RESERVE_FACTOR: u64 = 4;
+
+impl Bucket {
+    pub(super) fn get_peer_disk_space(&self, context: &Context<impl Storage>, index: usize) -> DiskSpace {
+        context.peers.get_window(self.peer_keys[index]).get_disk_space()
+    }
+
+    /// Returns true if the disk has room for a round of the queued entries and `further_bytes`.
+    pub(super) fn has_room_for_queue(&self, context: &Context<impl Storage>, further_bytes: usize) -> bool {
+        let byte_count = self.queue.byte_count() + self.queue.len() * ENTRY_OVERHEAD_BYTES as usize + further_bytes;
+        context.storage.has_room(byte_count.min(2 * MAX_ROUND_BYTES) as u64)
+    }
+
+    /// Returns true if the disk has room for a peer's proposal of `entries`, even a decided one. A round that this primary
+    /// has joined may need it in order to end, and so may use the deletion reserve.
+    pub(super) fn has_room_for_proposal(&self, context: &Context<impl Storage>, entries: &[SignedEntry]) -> bool {
+        let (byte_count, is_joined) =
+            (count_entry_bytes(entries) as u64, self.phase.round().is_some_and(|round| round.is_joined()));
+        entries.is_empty()
+            || context.storage.has_room(byte_count)
+            || fits_deletion_reserve(context, entries.iter())
+            || (is_joined && context.storage.has_deletion_room(byte_count))
+    }
+
+    /// Returns true if the disk has room for a copied range of `entry_count` entries and `blob_bytes`.
+    ///
+    /// An active primary copies as long as it votes. Beyond that, it copies only what leads to a net deletion.
+    pub(super) fn has_room_for_copy(&self, context: &Context<impl Storage>, entry_count: u64, blob_bytes: u64) -> bool {
+        let storage = &context.storage;
+        if storage.has_room(count_stored_bytes(entry_count, blob_bytes)) {
+            return self.is_active() || storage.has_free_space();
+        }
+        self.is_active()
+            && self.phase.target().map(|target| &target.checkpoint).is_some_and(|target| {
+                // A copy omits the blobs that are deleted by now.
+                let blob_bytes = target.byte_count.saturating_sub(self.end.byte_count).min(target.live_byte_count);
+                let byte_count = count_stored_bytes(target.size.saturating_sub(self.end.frontier.size()), blob_bytes);
+                target.live_byte_count < self.checkpoint.live_byte_count
+                    && storage.has_deletion_room(byte_count.saturating_mul(DELETION_RESERVE_FACTOR))
+            })
+    }
+
+    /// Returns true if only a checkpoint that this primary lacks can show whether a copy would free space.
+    pub(super) fn needs_target_for_copy(&self, context: &Context<impl Storage>) -> bool {
+        let known_round = self.phase.target().map_or(self.checkpoint.round, |target| target.checkpoint.round);
+        self.decision.is_some_and(|value| value.round > known_round)
+            && self.checkpoint.live_byte_count > 0
+            && context.storage.has_deletion_room(0)
+    }
+}
+
+fn count_stored_bytes(entry_count: u64, blob_bytes: u64) -> u64 {
+    entry_count.saturating_mul(ENTRY_OVERHEAD_BYTES).saturating_add(blob_bytes)
+}

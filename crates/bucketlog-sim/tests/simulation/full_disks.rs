@@ -1,0 +1,142 @@
+//! Providers that run out of space issue no receipt that lapses, and still apply deletions.
+
+use bucketlog_proof::WindowConfig;
+use bucketlog_protocol::{Message, ShardConfig};
+use bucketlog_sim::Cluster;
+use bucketlog_sim::client::{Operation, Outcome, WriteOptions};
+use bucketlog_sim::disk::Reserve;
+use bucketlog_sim::packet::{Node, Packet};
+use bucketlog_sim::random::Random;
+use bucketlog_sim::topology::Topology;
+
+use crate::script::{A, B, SECOND_US, Script, X};
+
+const BLOB_BYTES: usize = 1000;
+
+fn fill_disk(cluster: &mut Cluster, provider: usize, reserve: Reserve) {
+    let mut disk = cluster.providers[provider].disk.0.borrow_mut();
+    (disk.is_full, disk.reserve) = (true, reserve);
+}
+
+impl Script {
+    fn save_blobs(&mut self, count: usize) {
+        for _ in 0..count {
+            let bucket = self.bucket;
+            let entry = self.create_sized_entry(bucket, BLOB_BYTES);
+            let request_index = self.start_write(entry, WriteOptions { first_provider: Some(A), ..Default::default() });
+            assert!(matches!(self.wait_for_outcome(request_index), Outcome::Saved { .. }));
+        }
+        self.run_for(5 * SECOND_US);
+    }
+
+    fn save_deletion(&mut self, sequences: std::ops::Range<u64>) {
+        let bucket = self.bucket;
+        let entry = self.create_delete_entry(bucket, sequences);
+        let request_index = self.start_write(entry, WriteOptions { first_provider: Some(A), ..Default::default() });
+        assert!(matches!(self.wait_for_outcome(request_index), Outcome::Saved { .. }));
+        self.run_for(5 * SECOND_US);
+    }
+
+    /// Returns the size of the log at `provider`, and its number of live blobs.
+    fn get_stored_counts(&self, provider: usize) -> (u64, u64) {
+        let state = &self.providers[provider].disk.0.borrow().current.buckets[&self.bucket].state;
+        (state.end.frontier.size(), state.checkpoint.live_byte_count / BLOB_BYTES as u64)
+    }
+}
+
+#[test]
+fn disks_that_fill_in_any_order_lapse_no_receipt() {
+    for seed in 0..12 {
+        let layouts = [[0, 1, 2], [0, 1, 3], [0, 2, 3], [1, 2, 3]].repeat(8);
+        let topology = Topology::new(4, &layouts, WindowConfig::default());
+        let mut cluster = Cluster::start(topology, ShardConfig::default(), Random::from_seed(seed));
+        let buckets = Vec::from_iter(cluster.env.topology.buckets.iter().map(|layout| layout.id));
+        cluster.run_for(SECOND_US);
+        cluster.ledger.is_available = seed % 3 != 0;
+        cluster.run_for(SECOND_US);
+        let fill_steps = [0, 1, 2, 3].map(|_| 10 + cluster.env.random.draw_below(100));
+        for step in 0..150 {
+            for (provider, fill_step) in fill_steps.into_iter().enumerate() {
+                if step >= fill_step {
+                    let reserve = if step < fill_step + 20 { Reserve::AcceptedEntries } else { Reserve::None };
+                    fill_disk(&mut cluster, provider, reserve);
+                }
+            }
+            let entry = cluster.create_entry(buckets[step as usize % buckets.len()]);
+            cluster.start_write(entry, WriteOptions { is_receipt_final: true, ..Default::default() });
+            cluster.run_for(SECOND_US / 10);
+        }
+        cluster.run_for(10 * SECOND_US);
+        let mut receipt_count = 0;
+        for (index, request) in cluster.clients.requests.iter().enumerate() {
+            if let Operation::Write(write) = &request.operation
+                && !write.receipts.is_empty()
+            {
+                let history = cluster.env.checker.get_history(&write.entry.entry.header.bucket);
+                assert!(history.find_entry(&write.entry.entry).is_some(), "seed {seed}: receipt {index} lapses");
+                receipt_count += 1;
+            }
+        }
+        assert!(receipt_count >= 10, "seed {seed}: {receipt_count} receipts");
+        cluster.providers.iter().for_each(|provider| provider.disk.0.borrow_mut().is_full = false);
+        cluster.ledger.is_available = true;
+        cluster.check_progress(&buckets);
+    }
+}
+
+#[test]
+fn blob_is_refused_and_deletion_is_saved_beside_two_full_disks() {
+    let mut script = Script::start_honest();
+    script.save_blobs(2);
+    [X, B].into_iter().for_each(|provider| fill_disk(&mut script, provider, Reserve::Deletions(1 << 20)));
+    script.run_for(SECOND_US);
+    script.start_write_at(A, false);
+    script.run_for(SECOND_US);
+    assert_eq!(script.providers[A].process.as_ref().unwrap().shard.get_statistics().queued_entry_count, 0);
+    script.save_deletion(0..1);
+    assert_eq!([X, A, B].map(|provider| script.get_stored_counts(provider)), [(3, 1); 3]);
+}
+
+#[test]
+fn provider_that_still_votes_for_blobs_also_catches_up() {
+    let mut script = Script::start_honest();
+    fill_disk(&mut script, B, Reserve::AcceptedEntries);
+    script.cut_power(B);
+    script.save_blobs(3);
+    script.power_on(B);
+    script.run_for(10 * SECOND_US);
+    assert_eq!(script.get_stored_counts(B), (3, 3));
+}
+
+#[test]
+fn full_provider_catches_up_only_if_that_frees_space_and_fits_its_reserve() {
+    for (reserve_bytes, deleted, expected) in
+        [(1 << 20, 0..6, (14, 7)), (1 << 20, 0..2, (10, 10)), (4000, 0..6, (10, 10))]
+    {
+        let mut script = Script::start_honest();
+        script.save_blobs(10);
+        fill_disk(&mut script, B, Reserve::Deletions(reserve_bytes));
+        script.save_blobs(3);
+        assert_eq!(script.get_stored_counts(B), (10, 10));
+        script.save_deletion(deleted);
+        assert_eq!(script.get_stored_counts(B), expected, "reserve_bytes {reserve_bytes}");
+        script.providers[B].disk.0.borrow_mut().is_full = false;
+        script.check_progress();
+    }
+}
+
+#[test]
+fn full_provider_stores_no_decided_proposal() {
+    let mut script = Script::start_honest();
+    fill_disk(&mut script, B, Reserve::None);
+    // The round stays open, so the peers answer B's request with the proposal.
+    script.drop_packets(|envelope| {
+        matches!(envelope.packet, Packet::Peer(Message::Cosign { .. })) && envelope.recipient != Node::Provider(B)
+    });
+    script.start_write_at(A, false);
+    script.run_for(5 * SECOND_US);
+    assert!(script.get_decision().is_some());
+    let disk = script.providers[B].disk.0.borrow();
+    let state = &disk.current.buckets[&script.bucket].state;
+    assert!(state.end.frontier.size() == 0 && state.pending.iter().all(|pending| pending.list_staged().is_empty()));
+}
