@@ -6,6 +6,9 @@ use bucketlog_proof::{Checkpoint, ProviderId, VerifyError};
 use bucketlog_protocol::api::Refusal;
 use bucketlog_protocol::device::Overload;
 
+use crate::timing::MAX_ATTEMPT_TIMEOUT;
+use crate::unanswered::UnansweredAppends;
+
 /// How long two primaries must keep refusing a key or an entry. One may lie while the other lacks the latest policy.
 const REFUSAL_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// The same for an unknown bucket, which a primary learns about from the ledger after its creation.
@@ -23,6 +26,8 @@ pub enum OperationError {
     Invalid(ProviderFailures),
     #[error("two primaries, or the pinned one, refused: {0}")]
     Refused(Refusal),
+    #[error("two primaries refused, but provider {provider:.12} may still save the entry: {refusal}")]
+    UnconfirmedRefusal { refusal: Refusal, provider: ProviderId },
     #[error(transparent)]
     Fork(#[from] Fork),
     #[error("{}", Failure::MissingPeaks)]
@@ -85,6 +90,7 @@ impl std::fmt::Display for ProviderFailures {
 #[derive(Debug, Default)]
 pub(crate) struct FailureLog {
     entries: Vec<LoggedFailure>,
+    pub unanswered: UnansweredAppends,
 }
 
 #[derive(Debug)]
@@ -105,6 +111,11 @@ impl Failure {
             self,
             Self::UnknownEpoch(_) | Self::Refused(Refusal::Moved | Refusal::UnknownBucket | Refusal::Copying { .. })
         )
+    }
+
+    /// Returns true for a refusal that ends an operation once a majority repeats it.
+    pub(crate) fn is_final_refusal(&self) -> bool {
+        matches!(self, Self::Refused(_)) && self.get_grace_period().is_some()
     }
 
     fn is_same_kind(&self, other: &Self) -> bool {
@@ -145,6 +156,7 @@ impl FailureLog {
         candidate_count: usize,
         now: Duration,
     ) -> Result<(), OperationError> {
+        self.unanswered.record_failure(&provider, &failure);
         let previous = self.entries.iter().position(|entry| entry.provider == provider);
         let previous = previous.map(|index| self.entries.remove(index));
         // A Byzantine primary can keep its peers a round behind much of the time.
@@ -176,6 +188,14 @@ impl FailureLog {
             return Ok(());
         }
         match failure {
+            // A grant, a purchase or a late record of the ledger ends these.
+            Failure::Refused(
+                refusal @ (Refusal::Unauthorized | Refusal::Fenced | Refusal::Limit(_) | Refusal::UnknownBucket),
+            ) if let Some((provider, since)) = self.unanswered.get_oldest() => match now >= since + MAX_ATTEMPT_TIMEOUT
+            {
+                true => Err(OperationError::UnconfirmedRefusal { refusal, provider }),
+                false => Ok(()),
+            },
             Failure::Refused(refusal) => Err(OperationError::Refused(refusal)),
             Failure::MissingPeaks => Err(OperationError::MissingPeaks),
             _ => Err(OperationError::Invalid(self.list_failures())),

@@ -13,6 +13,7 @@ mod health;
 mod machine;
 mod range;
 pub mod timing;
+mod unanswered;
 mod verify;
 
 pub use api::{

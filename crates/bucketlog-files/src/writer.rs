@@ -294,7 +294,11 @@ impl Vault {
 
     /// Returns the `result` of an append, or [`FileError::BucketReplaced`] if an import's fence has caused its refusal.
     pub(super) async fn detect_replacement<T>(&self, result: Result<T, Error>) -> Result<T> {
-        if matches!(result, Err(Error::Refused { refusal: Refusal::Unauthorized, .. }))
+        if let Err(
+            Error::Refused { refusal, .. }
+            | Error::Unavailable(bucketlog_client::UnavailableCause::UnconfirmedRefusal { refusal, .. }),
+        ) = &result
+            && matches!(refusal, Refusal::Unauthorized | Refusal::Fenced)
             && let Err(error @ FileError::BucketReplaced { .. }) = self.refresh().await
         {
             return Err(error);

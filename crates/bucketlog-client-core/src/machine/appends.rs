@@ -1,7 +1,9 @@
 //! Applies the verified receipts and saved replies of appends.
 
-use bucketlog_proof::Receipt;
+use std::time::Duration;
+
 use bucketlog_proof::dispute::DISPUTE_WINDOW_MS;
+use bucketlog_proof::{EntryKind, ProviderId, Receipt};
 use bucketlog_protocol::api::Refusal;
 
 use super::operation::{PendingOperation, Purpose};
@@ -25,8 +27,19 @@ pub(super) struct Overlap {
     request: Operation,
 }
 
+impl PendingOperation {
+    /// Records that `provider` may hold the entry of an append. A policy entry needs no record, because a grant takes its
+    /// version.
+    pub(super) fn record_entry_copy(&mut self, provider: ProviderId, now: Duration) {
+        if matches!(&self.request.task, Task::Append { entry, .. } if entry.entry.header.kind != EntryKind::Policy) {
+            self.retries.failures.unanswered.add_copy(provider, now);
+        }
+    }
+}
+
 impl ClientCore {
     pub(super) fn accept_receipt(&mut self, operation: &mut PendingOperation, receipt: Receipt) {
+        operation.record_entry_copy(receipt.proposal.proposer, self.now);
         // A backdated receipt counts as none, or a provider could date its receipts so that they cannot be disputed.
         // With a finished round in it, a policy or a full quota that has ended since would dismiss its dispute.
         let is_backdated = self.unix_ms.saturating_sub(receipt.proposal.time_ms) > DISPUTE_WINDOW_MS / 2

@@ -222,6 +222,12 @@ impl ClientCore {
         self.edit_connection(provider_index).timer_at = None;
         if self.get_silence_deadline(provider_index).is_some_and(|deadline| now >= deadline) {
             if self.get_connection(provider_index).ping.is_some() {
+                let Provider { id, connection, .. } = &self.providers[provider_index];
+                for request_id in connection.iter().flat_map(|connection| &connection.request_ids) {
+                    let operation = self.operations.get_mut(&to_operation_id(*request_id)).into_iter();
+                    operation
+                        .for_each(|operation| operation.retries.failures.unanswered.record_abandoned_connection(id));
+                }
                 let failure = Failure::Unreachable("it has not answered a ping".to_owned());
                 return self.fail_connection(provider_index, failure);
             }

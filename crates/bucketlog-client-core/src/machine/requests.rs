@@ -29,6 +29,7 @@ impl ClientCore {
         let is_append = operation.get_class() == RequestClass::Append;
         self.statistics.retry_count += u64::from(is_append && operation.send_count > 0);
         operation.send_count += 1;
+        operation.record_entry_copy(self.providers[provider_index].id, now);
         // The proposer may have failed after it answered this client and before its followers had the checkpoint.
         let is_read_retry = !is_append && operation.retries.attempt_count > 1;
         if is_read_retry && let Some(signed) = operation.request.bucket.lock().signed.clone() {
@@ -99,6 +100,8 @@ impl ClientCore {
                 operation.retries.stall_count += 1;
                 let failure = Failure::Unreachable("its transfer stalled".to_owned());
                 let entry = (self.providers[attempt.provider_index].id, failure);
+                // The rest of the request is never sent.
+                operation.retries.failures.unanswered.remove_copy(&entry.0);
                 let result = operation.retries.failures.record_failure(entry, candidate_count, self.now);
                 result.expect("an unreachable provider ends no operation");
             }

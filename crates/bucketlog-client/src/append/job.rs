@@ -110,14 +110,18 @@ impl Job {
     ) {
         // At least one honest primary has given such a refusal, so a dispute would only cost its deposit. Neither the end of
         // the term nor the ledger's fence cancels a receipt.
+        let refusal = match &result {
+            Err(OperationError::Refused(refusal) | OperationError::UnconfirmedRefusal { refusal, .. }) => Some(refusal),
+            _ => None,
+        };
         let is_invalid = matches!(
-            result,
-            Err(OperationError::Refused(
+            refusal,
+            Some(
                 Refusal::Unauthorized
                     | Refusal::Limit(LimitError::QuotaExceeded { .. } | LimitError::WriteLimitExceeded { .. })
                     | Refusal::Expired { .. }
                     | Refusal::Withdrawn
-            ))
+            )
         );
         let mut release = None;
         if result.is_ok() || is_invalid {

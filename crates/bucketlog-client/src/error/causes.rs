@@ -7,7 +7,7 @@ use std::time::Duration;
 use bucketlog_proof::{BucketId, Credits, Digest, NetworkId, Primaries, ProviderId, VerifyError};
 use bucketlog_state::{Source, StateError};
 
-use crate::{Error, ProviderFailures};
+use crate::{Error, ProviderFailures, Refusal};
 
 /// Why an operation is worth retrying.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -15,6 +15,9 @@ use crate::{Error, ProviderFailures};
 pub enum UnavailableCause {
     #[error("the write was not confirmed as saved within {timeout:?}{failures:#}")]
     AppendTimeout { timeout: Duration, failures: ProviderFailures },
+    /// Two primaries refuse the write. A third one may hold it, and would save it once `refusal` no longer applies.
+    #[error("two primaries refuse the write, and provider {provider:.12} has not confirmed that: {refusal}")]
+    UnconfirmedRefusal { refusal: Refusal, provider: ProviderId },
     #[error("no verified answer for bucket {bucket:.12} within {timeout:?}{failures:#}")]
     ReadTimeout { bucket: BucketId, timeout: Duration, failures: ProviderFailures },
     /// Requests to named providers failed.

@@ -119,6 +119,9 @@ impl Error {
             }
             OperationError::Invalid(failures) => VerificationCause::Providers(failures).into(),
             OperationError::Refused(refusal) => Self::Refused { bucket, refusal },
+            OperationError::UnconfirmedRefusal { refusal, provider } => {
+                UnavailableCause::UnconfirmedRefusal { refusal, provider }.into()
+            }
             OperationError::Fork(fork) => fork.into(),
             OperationError::MissingPeaks => InputError::MissingPeaks.into(),
             OperationError::NotPrimary { provider, epoch } => InputError::NotPrimary { provider, bucket, epoch }.into(),

@@ -94,8 +94,24 @@ async fn paused_leader_is_avoided_until_it_recovers() {
 }
 
 #[tokio::test]
+async fn refusal_by_two_primaries_is_unconfirmed_while_the_third_may_hold_the_entry() {
+    let check_refusal = async |third| {
+        let world = World::start();
+        let bucket = world.open_bucket(LONG_TIMEOUT).await;
+        world.set_all_behaviors(Behavior::Refusing(Refusal::Unauthorized));
+        world.set_behavior(1, third);
+        let (refusal, provider) = (Refusal::Unauthorized, world.get_provider_id(1));
+        let expected = Error::Unavailable(UnavailableCause::UnconfirmedRefusal { refusal, provider });
+        let result = bucket.append(build_blob(0)).await;
+        assert_eq!(result, Err(expected));
+    };
+    let behaviors = [Behavior::Down, Behavior::Paused, Behavior::Withholding, Behavior::Refusing(Refusal::NoQuorum)];
+    futures::future::join_all(behaviors.map(check_refusal)).await;
+}
+
+#[tokio::test]
 async fn refusal_by_two_primaries_is_final() {
-    for third in [Behavior::Refusing(Refusal::Unauthorized), Behavior::Down, Behavior::Paused] {
+    for third in [Refusal::Unauthorized, Refusal::CatchingUp, Refusal::Overloaded].map(Behavior::Refusing) {
         let world = World::start();
         let bucket = world.open_bucket(LONG_TIMEOUT).await;
         world.set_all_behaviors(Behavior::Refusing(Refusal::Unauthorized));

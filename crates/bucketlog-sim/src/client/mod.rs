@@ -292,6 +292,11 @@ impl Request {
 
     /// Checks the result of an operation. Returns `None` if the application would retry.
     fn convert_result(&self, result: Result<Answer, OperationError>, env: &mut Environment) -> Option<Outcome> {
+        // An adversary may never answer, so the application gives up too. The refusal must be as true as a confirmed one.
+        let result = result.map_err(|error| match error {
+            OperationError::UnconfirmedRefusal { refusal, .. } => OperationError::Refused(refusal),
+            error => error,
+        });
         match (result, &self.operation) {
             (Ok(Answer::Saved(saved)), Operation::Write(write)) => {
                 env.checker.check_saved_write(&write.entry.entry, saved.sequence, saved.checkpoint.checkpoint());
