@@ -26,6 +26,8 @@ pub struct StartupModel {
     pub protects_unanchored_writes: bool,
     /// Links any two serving providers, instead of applying [`WitnessState::permits_link`].
     pub ignores_link_rule: bool,
+    /// A primary that the ledger confirms also takes its peers' anchors from it, in place of their announcements.
+    pub adopts_anchors: bool,
 }
 
 /// The set of writes that a disk holds or that a position covers, with one bit for each write.
@@ -137,7 +139,8 @@ impl StartupModel {
         let Decision::Serve { is_ledger_confirmed, .. } = startup.get_decision()? else { return None };
         let mut seen = hellos.iter().map(|(_, signed)| *signed).chain(reaches_ledger.then_some(anchor));
         state.has_old_start |= seen.any(|writes| !covers_writes(disk, writes));
-        state.sessions[index] = Some(Session { is_ledger_confirmed, announced: [None; 3] });
+        let announced = state.anchors.map(|anchor| (self.adopts_anchors && is_ledger_confirmed).then_some(anchor));
+        state.sessions[index] = Some(Session { is_ledger_confirmed, announced });
         Some(())
     }
 

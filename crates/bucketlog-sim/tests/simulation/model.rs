@@ -99,6 +99,7 @@ const ALL_DISKS_ROLL_BACK: StartupModel = StartupModel {
     max_rollback_count: 3,
     protects_unanchored_writes: false,
     ignores_link_rule: false,
+    adopts_anchors: false,
 };
 
 #[test]
@@ -123,6 +124,7 @@ fn restarts_on_old_disks_replace_no_write_that_was_anchored_or_that_an_honest_pr
 fn restarts_on_old_disks_replace_a_write_without_the_link_rule_or_without_any_witness() {
     for (model, expected) in [
         (StartupModel { ignores_link_rule: true, ..ALL_DISKS_ROLL_BACK }, "has anchored it\" after:"),
+        (StartupModel { adopts_anchors: true, ..ALL_DISKS_ROLL_BACK }, "has anchored it\" after:"),
         (StartupModel { protects_unanchored_writes: true, ..ALL_DISKS_ROLL_BACK }, "is replaced\" after:"),
     ] {
         let violation = model.check_states(2).expect_err("the model has no violation");
