@@ -5,10 +5,10 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use bucketlog_proof::BatchPosition;
-use bucketlog_protocol::Input;
+use bucketlog_proof::{BatchPosition, encode};
 use bucketlog_protocol::link_frames::{LinkDecoder, LinkEvent};
 use bucketlog_protocol::link_liveness::{LinkLiveness, TICK_INTERVAL, TickAction};
+use bucketlog_protocol::{DiskSpace, Input};
 use bucketlog_rpc::LinkStream;
 use tokio::time::Instant;
 
@@ -21,6 +21,8 @@ use crate::worker::{Connection, ConnectionContext, ReadState};
 const MAX_READ_BYTES: usize = 256 << 10;
 /// The first byte of a keepalive whose period, in the second byte, exceeds 1. Any other keepalive is empty.
 const PERIOD_FRAME_TAG: u8 = u8::MAX - 2;
+/// The first byte of a notice that holds the sender's [`DiskSpace`]. A link starts with [`DiskSpace::Free`].
+const DISK_SPACE_FRAME_TAG: u8 = u8::MAX - 3;
 
 /// Dropping it ends the link.
 pub(super) struct LinkConnection {
@@ -32,11 +34,15 @@ pub(super) struct LinkConnection {
     tick_time: Instant,
     liveness: LinkLiveness,
     announced_position: Option<BatchPosition>,
+    /// `None` if the peer runs release 0.4, which ends a link at that notice.
+    announced_disk_space: Option<DiskSpace>,
+    peer_disk_space: DiskSpace,
 }
 
 impl LinkConnection {
     pub fn new(session: Arc<Session>, peer: Arc<Peer>, stream: LinkStream) -> io::Result<Self> {
         let socket = stream.stream.get_ref().0.get_socket().as_raw_fd();
+        let announced_disk_space = (!stream.has_previous_version()).then_some(DiskSpace::Free);
         let outbox = Arc::new(Outbox::new(stream)?);
         session.peers.connection_count.fetch_add(1, Ordering::Relaxed);
         Ok(Self {
@@ -48,6 +54,8 @@ impl LinkConnection {
             decoder: LinkDecoder::default(),
             liveness: LinkLiveness::default(),
             announced_position: None,
+            announced_disk_space,
+            peer_disk_space: DiskSpace::Free,
         })
     }
 
@@ -59,12 +67,30 @@ impl LinkConnection {
             Some((&POSITION_FRAME_TAG, bytes)) => {
                 *self.peer.announced_position.lock() = Some(borsh::from_slice(bytes)?)
             }
+            Some((&DISK_SPACE_FRAME_TAG, bytes)) => {
+                self.peer_disk_space = borsh::from_slice(bytes)?;
+                self.publish_peer_disk_space();
+            }
             Some((tag, _)) => return Err(io::Error::other(format!("a notice has the unknown tag {tag}"))),
         }
         Ok(())
     }
 
+    /// Tells the shards. Each tick repeats it, which replaces what an earlier link has delivered.
+    fn publish_peer_disk_space(&self) {
+        self.session.shards.windows.record_disk_space(self.peer.id, self.peer_disk_space);
+    }
+
+    fn announce_disk_space(&mut self) {
+        let space = DiskSpace::from_storage(&self.session.store);
+        if self.announced_disk_space.is_some_and(|announced| announced != space) {
+            self.announced_disk_space = Some(space);
+            self.outbox.send_frame(encode(&(DISK_SPACE_FRAME_TAG, space)));
+        }
+    }
+
     fn handle_tick(&mut self, now: Instant) -> io::Result<()> {
+        self.publish_peer_disk_space();
         self.tick_time = find_tick_time(&self.session, now);
         let (has_sent_frame, has_sent_message) = self.outbox.take_activity();
         if has_sent_message {
@@ -157,6 +183,7 @@ impl Connection for LinkConnection {
         if context.now >= self.tick_time {
             self.handle_tick(context.now)?;
         }
+        self.announce_disk_space();
         self.outbox.resume_flush();
         Ok(())
     }

@@ -131,3 +131,17 @@ async fn handshake_that_has_not_shown_the_latest_signature_of_an_earlier_run_ope
     cluster.wait_for_metric(0, "connected_peers", 0).await;
     assert_eq!(count_notices(&mut open_link(&cluster, 8).await, 1).await, 1);
 }
+
+#[tokio::test]
+async fn provider_announces_a_full_disk() {
+    let mut cluster = Cluster::new();
+    cluster.configs[0].min_free_bytes = Some(1 << 60);
+    cluster.start_all().await;
+    [1, 2].into_iter().for_each(|index| cluster.stop_provider(index));
+    cluster.wait_for_metric(0, "connected_peers", 0).await;
+    let (mut link, mut decoder) = (dial_link(&cluster).await.0, LinkDecoder::default());
+    send_hello(&mut link, 7).await;
+    let expected = LinkEvent::Notice(encode(&(u8::MAX - 3, bucketlog_protocol::DiskSpace::Full)));
+    // The provider closes a silent link, which ends a failing test.
+    while decoder.decode_next(&mut &[link.stream.read_u8().await.unwrap()][..]).unwrap().as_ref() != Some(&expected) {}
+}

@@ -237,3 +237,17 @@ fn unsynced_records_take_only_a_part_of_the_free_space() {
     store.sync_journal().unwrap();
     assert!(bucket.entries.len() > 1);
 }
+
+#[test]
+fn room_counts_the_requested_and_the_unsynced_bytes() {
+    let machine = build_machine();
+    let (mut store, mut bucket) = (machine.open_store(), ModelBucket::new(0));
+    machine.platform.set_free_bytes("fast", 2 << 20);
+    machine.finish_tasks(&store);
+    assert!(store.has_reserve() && !store.has_room(2 << 20) && !store.has_deletion_room(2 << 20));
+    while store.has_room(300_000) {
+        bucket.save(&mut store, &[290_000]);
+    }
+    store.sync_journal().unwrap();
+    assert!(bucket.entries.len() > 3 && store.has_deletion_room(0));
+}
