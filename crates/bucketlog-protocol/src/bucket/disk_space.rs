@@ -11,8 +11,8 @@ use crate::{DiskSpace, Storage};
 
 /// About what an entry takes on disk apart from its blob.
 const ENTRY_OVERHEAD_BYTES: u64 = size_of::<SignedEntry>() as u64;
-/// A copy uses the deletion reserve only while this many times its rest would fit. So of many copies that share the reserve,
-/// those that are nearest to their deletions finish.
+/// A copy uses the second half of the deletion reserve only while this many times its rest is sure to fit. So of many copies
+/// that share it, those that are nearest to their deletions finish.
 const DELETION_RESERVE_FACTOR: u64 = 4;
 
 impl Bucket {
@@ -41,18 +41,19 @@ impl Bucket {
     ///
     /// An active primary copies as long as it votes. Beyond that, it copies only what leads to a net deletion.
     pub(super) fn has_room_for_copy(&self, context: &Context<impl Storage>, entry_count: u64, blob_bytes: u64) -> bool {
-        let storage = &context.storage;
-        if storage.has_room(count_stored_bytes(entry_count, blob_bytes)) {
+        let (storage, range_bytes) = (&context.storage, count_stored_bytes(entry_count, blob_bytes));
+        if storage.has_room(range_bytes) {
             return self.is_active() || storage.has_free_space();
         }
-        self.is_active()
-            && self.phase.target().map(|target| &target.checkpoint).is_some_and(|target| {
-                // A copy omits the blobs that are deleted by now.
-                let blob_bytes = target.byte_count.saturating_sub(self.end.byte_count).min(target.live_byte_count);
-                let byte_count = count_stored_bytes(target.size.saturating_sub(self.end.frontier.size()), blob_bytes);
-                target.live_byte_count < self.checkpoint.live_byte_count
-                    && storage.has_deletion_room(byte_count.saturating_mul(DELETION_RESERVE_FACTOR))
-            })
+        let Some(target) = self.phase.target().map(|target| &target.checkpoint) else { return false };
+        if !self.is_active() || target.live_byte_count >= self.checkpoint.live_byte_count {
+            return false;
+        }
+        // This is only an upper bound, because a copy omits the blobs that are deleted by now.
+        let max_blob_bytes = target.byte_count.saturating_sub(self.end.byte_count).min(target.live_byte_count);
+        let max_bytes = count_stored_bytes(target.size.saturating_sub(self.end.frontier.size()), max_blob_bytes);
+        (storage.has_rewrite_reserve() && storage.has_deletion_room(range_bytes))
+            || storage.has_deletion_room(max_bytes.saturating_mul(DELETION_RESERVE_FACTOR))
     }
 
     /// Returns true if only a checkpoint that this primary lacks can show whether a copy would free space.
