@@ -1,16 +1,14 @@
-# With a low `min_free_bytes`, one upload fills `data_directory` and stalls the provider
+# With a low `min_free_bytes`, one upload filled `data_directory` and stalled the provider
 
-Status: open.
+Status: fixed. Rank 3. Found by an independent model-run test.
 
-**Found by** an independent model-run test.
+**Symptom.** With `min_free_bytes` of 8 MiB and a `data_directory` of 40 MiB, a large upload took the last free byte. The provider stayed behind beside an empty bulk disk.
 
-**Symptom.** With `min_free_bytes` of 8 MiB and a `data_directory` of 40 MiB, a large upload takes the last free byte. The provider stays behind beside an empty bulk disk. The other primaries save everything.
+**Cause.** A round of up to 8 MiB was accepted on a flag of the last check, and decided proposals and fetched ranges on none. Neither a move nor a compaction can free space once a batch is blocked, because both need a durable journal.
 
-**Cause.** The journal accepts more than the free space between two checks. Neither a move nor a compaction can free space once a batch is blocked, because both need a durable journal.
+**A failed attempt.** Checking the free space more often made the disk show as `full`, but the report's script still failed.
 
-**Attempt.** The free space is now also checked after an eighth of it is written and while a write is repeated, and the unsynced records may take only a quarter of it. The disk then shows as `full`, but the
-report's script still fails. The probable reason is that one accepted round or copy can exceed the reserve, which is 2 MiB in that setting.
+**Fix.** Each proposal and range [must fit](../full-disks.md) with its size. With a bulk disk, `min_free_bytes` is at least 8 MiB, so that blobs move before a range no longer fits.
+A directory that is already full to its last byte still needs a few MiB from its operator.
 
-**Workaround.** Keep the default of `min_free_bytes`.
-
-**Test.** `spill::unsynced_records_take_only_a_part_of_the_free_space` covers the attempt.
+**Test.** `room_counts_the_requested_and_the_unsynced_bytes`, `full_provider_stores_no_decided_proposal`, and `tests/known-bugs/fixed/full-data-directory-never-spills.py`.

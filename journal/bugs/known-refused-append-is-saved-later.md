@@ -1,19 +1,19 @@
-# An append that got a final refusal is saved after a later grant
+# An append that got a final refusal was saved after a later grant
 
-Status: open. Rank 2. Found by an independent model-run test.
+Status: fixed. Rank 2. Found by an independent model-run test.
 
-**Class** false failure.
+**Symptom.** A read-only guest appended while its large packets to one primary were dropped, and got `Refused`. The owner granted write access, the link recovered, and the entry was saved 1 s later.
 
-**Trigger** An ordinary fault. A read-only guest appends through the SDK while its large packets to one primary are dropped. The owner then grants write access, and the link recovers.
+**Cause.** Two refusals for 1 s were final, although the request to the third primary was still in transit. A refusal for the quota or the term, followed by a purchase, had the same effect.
 
-**Got** `append` returns `Refused`. The entry is saved 1 s after the grant, and the caller is not told.
+**Fix.** The client records each primary that may hold the entry. A refusal that a grant or a purchase can end is final only once all of them have declined it. After 4 s the append ends as `Unavailable`,
+with the cause `UnconfirmedRefusal`. A primary that the client cannot connect to gets no request, and so delays nothing.
 
-**Expected** A refused entry is never saved, or the result is `Unavailable`.
+**Rejected by reading.** A key without write access cannot save a withdrawal. Resetting the connection does not recall what a paused primary or a proxy has received, and a browser cannot do it.
 
-**Cause** Two refusals for 1 s are final in bucketlog-client, which neither withdraws the entry nor closes the third connection. TCP retransmits it, and `check_admission` applies the later policy.
+**Cost.** Beside a primary that takes requests and does not answer, such a refusal takes 4 s instead of 1 s, and counts as worth retrying.
 
-**Same mistake** By docs/sdk.md, a refusal for the quota or the term, followed by a purchase. The CLI did not show it, since it exits.
+**Limits.** A dishonest primary can refuse an entry, keep it, and submit it after a grant. An honest one that is behind or slow can answer `CatchingUp` for an entry that it has queued by outdated rights. It drops the entry
+when it catches up, unless the rights have been restored by then. The client takes that answer as a refusal, because a primary that lags for days would otherwise make every refusal unconfirmed.
 
-**Repeats** 3 of 3. The control passes.
-
-**Test** `tests/known-bugs/2-protocol/known-refused-append-is-saved-later.py`, an expected failure.
+**Test.** `refusal_by_two_primaries_is_unconfirmed_while_the_third_may_hold_the_entry`.

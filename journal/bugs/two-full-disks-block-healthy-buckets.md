@@ -1,19 +1,11 @@
-# Two full disks stop all writes at the other providers, with the ledger running
+# Two full disks stopped all writes at the other providers, with the ledger running
 
-Status: open. Rank 3. Found by an independent model-run test.
+Status: fixed. Rank 3. Found by an independent model-run test.
 
-**Class** Stall that outlasts its load.
+**Symptom.** Providers 0 and 1 were below `min_free_bytes`. After 300 MiB of writes to buckets that had both, the other three refused every append, also to buckets of their own.
 
-**Trigger** Ordinary faults: providers 0 and 1 are below `min_free_bytes`. Devices write 300 MiB to buckets that have both, while other buckets of provider 0 get delete entries.
+**Cause.** A full disk still votes for delete entries, and any vote cleared its mark as silent. So each bucket's first blob was proposed, and stayed in the shard's queue.
 
-**Got** Providers 2 to 4 refuse every append with `append_queue`, also 17 s after those writes have ended. All writes to buckets on these three alone time out.
+**Fix.** Stalled buckets have [their own budget](../stalled-buckets.md), and peers [announce a full disk](../full-disks.md). The report's script passes with the first alone.
 
-**Expected** The writes to buckets without a quorum are refused, and the others are saved.
-
-**Cause** `check_admission` (bucketlog-protocol/src/bucket/admission.rs) answers `NoQuorum` only while both peers are marked silent. A full disk still votes for delete entries, and `Peer::record_support` (peers.rs) clears the mark at any vote in any bucket. So each bucket's first blob is admitted and proposed. `expire_entries` never removes promised entries, and they fill the shard's 64 MiB until a full provider has space.
-
-**Same mistake** `stalled-rounds-block-healthy-buckets` fills the same queue in a ledger outage. By reading, small blobs also get early receipts here, and two providers that lag or recover in some buckets have the same effect.
-
-**Repeats** 3 of 3. The control, without deletions, passes.
-
-**Test** `tests/known-bugs/3-limits/two-full-disks-block-healthy-buckets.py`, an expected failure.
+**Test.** `rounds_that_two_peers_ignore_block_no_other_bucket` and `two_full_disks_block_no_other_bucket`.

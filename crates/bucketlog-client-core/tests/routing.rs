@@ -144,12 +144,12 @@ fn run_connections(
 
 #[test]
 fn lost_request_is_repeated_while_another_primary_keeps_refusing() {
-    // One primary refuses at once and one never answers, so the refusal is final only if the third repeats it.
+    // One primary refuses at once and one never answers, so the append ends only if the third repeats the refusal.
     for mut drop_counts in [[0, 1, u32::MAX], [1, 0, u32::MAX]] {
         for _ in 0..3 {
             let result = run_unauthorized_append(drop_counts);
             assert!(
-                matches!(result, Err(OperationError::Refused(Refusal::Unauthorized))),
+                matches!(result, Err(OperationError::UnconfirmedRefusal { refusal: Refusal::Unauthorized, .. })),
                 "drop_counts {drop_counts:?}: {result:?}"
             );
             drop_counts.rotate_left(1);

@@ -111,7 +111,7 @@ fn provider_that_still_votes_for_blobs_also_catches_up() {
 #[test]
 fn full_provider_catches_up_only_if_that_frees_space_and_fits_its_reserve() {
     for (reserve_bytes, deleted, expected) in
-        [(1 << 20, 0..6, (14, 7)), (1 << 20, 0..2, (10, 10)), (4000, 0..6, (10, 10)), (8000, 4..13, (14, 4))]
+        [(1 << 20, 0..6, (14, 7)), (1 << 20, 0..2, (10, 10)), (2000, 0..6, (10, 10)), (8000, 4..13, (14, 4))]
     {
         let mut script = Script::start_honest();
         script.save_blobs(10);
