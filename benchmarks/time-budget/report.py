@@ -14,6 +14,7 @@ Record = dict[str, Any]
 # The same as in record.py.
 BINS_PER_LOG = 50
 ROLES = ["provider", "ledger", "generator"]
+LEDGER_PHASE = "Submission, until the first primary has the decision"
 TAIL_FRACTION = 0.01
 LISTED_PROVIDER_COUNT = 5
 # A host counts as undisturbed if its hypervisor took fewer cores than this.
@@ -118,9 +119,11 @@ def print_results(generators: list[Record], seconds: range) -> None:
     print(", ".join(f"{name} {sum(report.get(name, 0) for report in reports)}" for name in names))
     print("failed_device_count", sum(report.get("devices", {}).get("failed_device_count", 0) for report in reports))
     for group in ["affected", "unaffected"] if any(report["affected"]["saved_count"] for report in reports) else []:
-        p99_ms = get_percentile((report[group]["saved_p99_ms"] for report in reports), 0.5)
+        p50_ms, p99_ms = (get_percentile((r[group][f"saved_p{n}_ms"] for r in reports), 0.5) for n in [50, 99])
         max_ms = max(report[group]["saved_max_ms"] for report in reports)
-        print(f"{group} buckets: the median generator's p99 is {p99_ms:.0f} ms, the slowest write took {max_ms:.0f} ms")
+        print(
+            f"{group} buckets: p50 {p50_ms:.0f} ms, p99 {p99_ms:.0f} ms at the median generator, slowest {max_ms:.0f} ms"
+        )
     histograms = {k: merge_histograms(generators, k, seconds) for k in ["write", "first_write", "read", "failed"]}
     rows = ([k, h.total(), *(get_latency_ms(h, f) for f in [0.5, 0.99, 0.999, 1])] for k, h in histograms.items() if h)
     print_table(["Operation", "Count", "p50, ms", "p99", "p99.9", "Slowest"], rows)
@@ -198,7 +201,9 @@ def build_trace(generator: str, start: float, submit: float, end: float, events:
         add_phase("Forwarding and retries", arrival.time - append.time, append.provider, leader)
         add_visit(arrival, proposal)
         if decisions := [event for event in find_events("decision") if event.time <= saved.time]:
-            add_phase("Vote timeout and ledger", decisions[0].time - proposal.time, leader)
+            submission = find_events("submission")[0]
+            add_phase("First vote, and the wait for the second", submission.time - proposal.time, leader)
+            add_phase(LEDGER_PHASE, decisions[0].time - submission.time, leader)
             add_phase("Co-signing after the ledger", saved.time - decisions[0].time, leader)
         else:
             first_votes = {event.peer: event for event in reversed(find_events("vote_received", leader))}
@@ -245,6 +250,17 @@ def print_traces(records: list[Record], seconds: range) -> None:
 
     names = [*dict.fromkeys(name for trace in traces for name in trace.phases), ""]
     print_table(["Phase of a write, ms", "p50", "p99", "Mean", "Mean of the slowest 1%"], map(describe_phase, names))
+    if decided := [trace for trace in traces if LEDGER_PHASE in trace.phases]:
+        columns = {name: [trace.phases.get(name, 0) for trace in decided] for name in names if name}
+        columns["All"] = [trace.latency for trace in decided]
+        print_table(
+            [f"Phase of the {len(decided)} writes that the ledger decided, ms", "p50", "p99"],
+            (
+                [name, *(get_percentile(values, f) for f in [0.5, 0.99])]
+                for name, values in columns.items()
+                if any(values)
+            ),
+        )
     undisturbed = {r["host"] for r in records if get_rates(r, seconds)["cpu.steal"] < MAX_STEAL_CORES}
     latencies = [trace.latency for trace in traces if trace.hosts <= undisturbed]
     p50_ms, p99_ms = (get_percentile(latencies, fraction) for fraction in [0.5, 0.99])
@@ -256,7 +272,7 @@ def print_traces(records: list[Record], seconds: range) -> None:
     led_count = sum(trace.first_provider in slow_hosts for trace in tail)
     print(f"{led_count / len(tail):.0%} of the slowest 1% were first sent to one of the first five providers below")
     ranking = sorted(providers, key=lambda record: -culprits[record["host"]])
-    columns = ["process.user", "process.system", "cpu.other_processes", "cpu.steal", "probe.p99_ms"]
+    counters = ["process.user", "process.system", "cpu.other_processes", "cpu.steal", "probe.p99_ms"]
     rows = []
     for record in [*ranking[:LISTED_PROVIDER_COUNT], ranking[len(ranking) // 2]]:
         rates, host = get_rates(record, seconds), record["host"]
@@ -264,8 +280,8 @@ def print_traces(records: list[Record], seconds: range) -> None:
         percentiles = [get_percentile(latencies, fraction) for fraction in [0.5, 0.99]]
         disk_ms = rates["disk.write_ms"] / max(rates["disk.writes"], 1)
         share = f"{culprits[host] / len(tail):.0%}"
-        rows.append([host, share, len(latencies), *percentiles, disk_ms, *(rates[name] for name in columns)])
-    header = ["Provider", "Share of the slowest 1%", "Traced writes", "Their p50", "p99", "Disk write, ms", *columns]
+        rows.append([host, share, len(latencies), *percentiles, disk_ms, *(rates[name] for name in counters)])
+    header = ["Provider", "Share of the slowest 1%", "Traced writes", "Their p50", "p99", "Disk write, ms", *counters]
     print_table(header, rows)
 
 
