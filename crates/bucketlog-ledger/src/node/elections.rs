@@ -62,7 +62,7 @@ impl Node {
     }
 
     /// Returns the time within which a majority answers even if the nearest other node has failed.
-    fn get_majority_round_trip(&self, replica: &Replica) -> Duration {
+    pub(super) fn get_majority_round_trip(&self, replica: &Replica) -> Duration {
         let mut round_trips: Vec<Duration> =
             replica.get_roles().get_all_voters().iter().map(|index| self.get_round_trip(index)).collect();
         round_trips.sort_unstable();

@@ -27,6 +27,7 @@ mod recovery;
 mod replica;
 mod resignation;
 mod service;
+mod slow_leader;
 
 use std::convert::Infallible;
 use std::fs::File;
@@ -291,6 +292,7 @@ impl Node {
             }
             Err(error) = recovery::catch_up(self, &replica) => error,
             Err(error) = elections::run_election_timer(self, &replica) => error,
+            Err(error) = slow_leader::watch_step_delay(self, &replica) => error,
             Err(error) = maintenance::maintain_replica(self, &replica) => error,
             Err(error) = membership::reconfigure_ledger(self, &replica) => error,
             Err(error) = log_purge::limit_log(self, &replica) => error,

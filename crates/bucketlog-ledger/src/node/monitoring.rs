@@ -79,6 +79,8 @@ impl Monitor for Node {
         let Some(replica) = replica else { return };
         let (bounds, state) = (replica.log.get_bounds().0, replica.publisher.get_state());
         metrics.add_gauge("ledger_is_leader", "1 on the leader", replica.is_leader().into());
+        let step_delay_us = replica.step_delay_us.lock().unwrap_or(0);
+        metrics.add_gauge("ledger_step_delay_us", "What this node would add to a commit as the leader", step_delay_us);
         metrics.add_gauge("ledger_term", "The Raft term", bounds.vote.term);
         metrics.add_gauge("ledger_applied_index", "The last applied Raft entry", state.id.index);
         metrics.add_gauge("ledger_purged_index", "The last purged Raft entry", replica.get_purged_index());

@@ -69,6 +69,8 @@ pub struct Replica {
     pub resignation_time: Mutex<Option<Instant>>,
     /// True while this node leads, and its entries do not reach a majority.
     pub is_commit_stalled: AtomicBool,
+    /// See [`NodeReport::step_delay_us`].
+    pub step_delay_us: Mutex<Option<u64>>,
     read_barrier: ReadBarrier,
     group_commit: GroupCommit<(Command, oneshot::Sender<AppliedCommand>)>,
     anchor_group_commit: GroupCommit<(Command, oneshot::Sender<AppliedCommand>)>,
@@ -124,6 +126,7 @@ impl Replica {
             bootstrap_error: Mutex::new(None),
             resignation_time: Mutex::new(None),
             is_commit_stalled: AtomicBool::new(false),
+            step_delay_us: Mutex::new(None),
             is_voter: AtomicBool::new(false),
             follower_progress: Mutex::default(),
             raft,
@@ -196,6 +199,7 @@ impl Replica {
             is_current: self.is_current(),
             is_restoring: self.is_restoring_revocations(),
             is_leader: self.is_leader(),
+            step_delay_us: *self.step_delay_us.lock(),
             is_voter: is_voter && self.get_disk_delay() < super::resignation::BASE_STALL_TIMEOUT,
             boot_id: self.initial_report.boot_id,
             is_empty: self.initial_report.is_empty && !is_voter,

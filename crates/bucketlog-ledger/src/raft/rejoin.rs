@@ -53,6 +53,8 @@ pub struct NodeReport {
     pub is_empty: bool,
     /// True if the node's earlier files are corrupt, unreadable or absent, and it has not caught up since.
     pub has_lost_files: bool,
+    /// The time that the node's scheduling and round trips would add to a commit if it led.
+    pub step_delay_us: Option<u64>,
 }
 
 /// One report of each node that has answered.

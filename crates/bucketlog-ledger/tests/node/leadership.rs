@@ -6,6 +6,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use bucketlog_proof::Operation;
 use bucketlog_rpc::{LedgerClient, LedgerError, TlsIdentity};
@@ -54,6 +55,27 @@ async fn a_leader_without_a_majority_lets_three_connected_voters_elect_another()
     wait_for_resignation(&cluster, leader).await;
     workload.wait_for_progress().await;
     workload.check_nodes(&cluster, &[first, second, third]).await;
+}
+
+#[tokio::test]
+async fn a_leader_whose_machine_is_slow_steps_down() {
+    let cluster = Cluster::start(3).await;
+    let workload = Workload::start(&cluster);
+    // On a busy machine, a stall can also cause an ordinary election, and the next leader is then slowed.
+    let stall_leader = async || {
+        let leader = cluster.find_leader().await;
+        for _ in 0..10 {
+            cluster.signal_node(leader, libc::SIGSTOP);
+            tokio::time::sleep(Duration::from_millis(150)).await;
+            cluster.signal_node(leader, libc::SIGCONT);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        cluster.read_output(leader).contains("much slower than the other nodes").then_some(leader)
+    };
+    let slow_index = wait_until("a slow leader steps down", stall_leader).await;
+    wait_for_resignation(&cluster, slow_index).await;
+    workload.wait_for_progress().await;
+    workload.check_nodes(&cluster, &[0, 1, 2]).await;
 }
 
 #[tokio::test]
