@@ -13,7 +13,7 @@ STEADY_OPTIONS = f"--warm-up 4s --duration {STEADY_SECONDS - 4}s"
 
 def list_stalls(node: str, offset_ms: int = 0) -> list[str]:
     """Returns the faults that stop `node` for 50 ms of every 100, as a CPU quota of one half does."""
-    times_ms = range(offset_ms, STEADY_SECONDS * 1000, 50)
+    times_ms = range(offset_ms, offset_ms + STEADY_SECONDS * 1000, 50)
     return [f"{time_ms},{['pause', 'resume'][index % 2]},{node}," for index, time_ms in enumerate(times_ms)]
 
 
@@ -40,6 +40,7 @@ CASES = {
         [row for index in range(4) for row in list_stalls(f"provider-{index}", 25 * index)],
         STEADY_OPTIONS,
     ),
+    "starved-leader": (["0,kill,provider-0,", *list_stalls("ledger-0")], "--warm-up 7s --duration 7s"),
     "slow-ledger": (["0,delay,provider-0,80", *(f"0,delay,ledger-{index},100" for index in range(5))], STEADY_OPTIONS),
 }
 

@@ -121,9 +121,7 @@ def print_results(generators: list[Record], seconds: range) -> None:
     for group in ["affected", "unaffected"] if any(report["affected"]["saved_count"] for report in reports) else []:
         p50_ms, p99_ms = (get_percentile((r[group][f"saved_p{n}_ms"] for r in reports), 0.5) for n in [50, 99])
         max_ms = max(report[group]["saved_max_ms"] for report in reports)
-        print(
-            f"{group} buckets: p50 {p50_ms:.0f} ms, p99 {p99_ms:.0f} ms at the median generator, slowest {max_ms:.0f} ms"
-        )
+        print(f"{group} buckets: p50 {p50_ms:.0f} ms, p99 {p99_ms:.0f} ms (median generator), slowest {max_ms:.0f} ms")
     histograms = {k: merge_histograms(generators, k, seconds) for k in ["write", "first_write", "read", "failed"]}
     rows = ([k, h.total(), *(get_latency_ms(h, f) for f in [0.5, 0.99, 0.999, 1])] for k, h in histograms.items() if h)
     print_table(["Operation", "Count", "p50, ms", "p99", "p99.9", "Slowest"], rows)

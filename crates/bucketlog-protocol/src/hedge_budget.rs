@@ -22,6 +22,8 @@ pub(crate) struct HedgeBudget {
     /// Some undecided hedges and their times, oldest first.
     pending_hedges: VecDeque<(RoundValue, u64)>,
     is_ledger_slow: bool,
+    /// The smoothed time from a hedge to its decision.
+    pub decision_delay_us: u64,
 }
 
 impl HedgeBudget {
@@ -47,7 +49,10 @@ impl HedgeBudget {
     pub fn record_decision(&mut self, value: &RoundValue, now_us: u64) {
         let is_same_round = |(other, _): &(RoundValue, u64)| (other.bucket, other.round) == (value.bucket, value.round);
         if let Some(index) = self.pending_hedges.iter().position(is_same_round) {
-            self.is_ledger_slow = self.pending_hedges[index].1 + MAX_DECISION_DELAY_US < now_us;
+            // Another thread may have recorded the hedge with a later time.
+            let delay_us = now_us.saturating_sub(self.pending_hedges[index].1);
+            self.is_ledger_slow = delay_us > MAX_DECISION_DELAY_US;
+            self.decision_delay_us = (7 * self.decision_delay_us + delay_us.min(MAX_DECISION_DELAY_US / 2)) / 8;
             self.pending_hedges.drain(..=index);
         }
     }

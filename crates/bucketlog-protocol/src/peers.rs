@@ -30,8 +30,8 @@ pub(crate) struct Peer {
     /// Rounds do not wait for a slow peer.
     is_slow: bool,
     timely_vote_us: u64,
-    /// These two are copied from the [`StragglerSummary`].
-    pub is_straggler: bool,
+    /// `None` unless the peer is a straggler. This and `is_deferring` are copied from the [`StragglerSummary`].
+    pub straggler_wait_us: Option<u64>,
     pub is_deferring: bool,
     pub delay: PeerDelay,
     /// One proposal whose round did not wait for the peer, and when it was sent. Its vote still measures `delay`.
@@ -86,7 +86,7 @@ impl Peer {
     }
 
     pub fn is_responsive(&self) -> bool {
-        self.is_awaited() && !self.is_straggler
+        self.is_awaited() && self.straggler_wait_us.is_none()
     }
 }
 
@@ -140,7 +140,9 @@ impl PeerTable {
 
     /// Sets the flags of the providers that `summary` names to `value`.
     pub fn set_straggler_flags(&mut self, summary: &StragglerSummary, value: bool) {
-        summary.stragglers.iter().for_each(|provider| self.get_mut(*provider).is_straggler = value);
+        for &(provider, wait_us) in &summary.stragglers {
+            self.get_mut(provider).straggler_wait_us = value.then_some(wait_us);
+        }
         summary.deferring_providers.iter().for_each(|provider| self.get_mut(*provider).is_deferring = value);
     }
 

@@ -44,7 +44,11 @@ impl StragglerDetector {
 /// What a shard reads without a lock.
 #[derive(Debug, Default)]
 pub(crate) struct StragglerSummary {
-    pub stragglers: Vec<ProviderId>,
+    /// Each with the wait for its vote before a hedge. That is the ledger's delay times its share of timely samples, so a
+    /// busy ledger gets few hedges that the vote would win.
+    pub stragglers: Vec<(ProviderId, u64)>,
+    /// The time that the ledger takes for a hedge.
+    pub decision_delay_us: u64,
     /// It may include this provider.
     pub deferring_providers: Vec<ProviderId>,
     /// The time for a vote that the distance of three quarters of the peers explains. `None` if too few peers have voted.
@@ -173,8 +177,11 @@ impl DetectorState {
         let mut late = Vec::from_iter(self.peers.iter().filter(|(_, record)| now_us < record.straggler_expiry_us));
         late.sort_by(|(_, first), (_, second)| second.late_fraction.total_cmp(&first.late_fraction));
         let deferring = self.peers.iter().filter(|(_, record)| now_us < record.deferral_expiry_us);
+        let decision_delay_us = self.hedge_budget.decision_delay_us;
+        let get_wait_us = |record: &PeerRecord| ((1.0 - record.late_fraction) * decision_delay_us as f32) as u64;
         StragglerSummary {
-            stragglers: late.into_iter().take(max_count).map(|(peer, _)| *peer).collect(),
+            stragglers: late.into_iter().take(max_count).map(|(peer, record)| (*peer, get_wait_us(record))).collect(),
+            decision_delay_us,
             deferring_providers: deferring.map(|(peer, _)| *peer).collect(),
             distance_allowance_us,
         }

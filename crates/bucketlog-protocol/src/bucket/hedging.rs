@@ -28,7 +28,7 @@ impl Bucket {
         let deadline_us = now_us.max(sent_us + allowance_us) + context.timeouts.get_hedge_us();
         let probe = VoteProbe { proposal: value.proposal, deadline_us };
         detector.sample_followers(voter, peer.is_connected.then_some(other), probe, now_us);
-        let is_report_due = peer.is_straggler && detector.take_report(other, now_us);
+        let is_report_due = peer.straggler_wait_us.is_some() && detector.take_report(other, now_us);
         drop(detector);
         if is_report_due {
             context.send_message(other, Message::ReportStraggler { bucket: self.id() });
@@ -50,11 +50,14 @@ impl Bucket {
         let (voter_index, vote_us) = round.first_vote.filter(|_| is_awaiting_vote && !round.has_tried_hedge)?;
         let (allowance_us, sent_us) = context.straggler_summary.distance_allowance_us.zip(round.proposal_sent_us)?;
         let peer = self.get_peer(context, get_third_index(self.own_index, voter_index));
-        Some(match peer.is_straggler {
-            // One that has recovered votes within this time, and its lease then expires.
-            true => vote_us.max(sent_us + allowance_us.max(context.timeouts.get_typical_vote_us())),
-            false => {
-                vote_us.max(sent_us + allowance_us.max(peer.delay.get_delay_us())) + context.timeouts.get_hedge_us()
+        Some(match peer.straggler_wait_us {
+            // One that has recovered votes within the typical time, and its lease then expires.
+            Some(wait_us) => {
+                (vote_us + wait_us).max(sent_us + allowance_us.max(context.timeouts.get_typical_vote_us()))
+            }
+            None => {
+                let wait_us = context.timeouts.get_hedge_us().max(context.straggler_summary.decision_delay_us);
+                vote_us.max(sent_us + allowance_us.max(peer.delay.get_delay_us())) + wait_us
             }
         })
     }
