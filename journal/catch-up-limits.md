@@ -73,3 +73,16 @@ Neither helped, so neither is on the main line. Of a site's time, 2.2 to 2.8 s p
 two handshakes and three calls in sequence. The handshakes now overlap the recovery, and two of the calls each other.
 
 That change was not timed alone. At full size, `7eda8e0` needed 8.8 s, although the backlog per provider is the same as in the runs above. The cause of the difference was not profiled.
+
+## Overlapping faults
+
+The catch-up of 200 s in [the promise check](promise-check.md) predates the batched fetches. Two runs of `52469054` repeated its faults at a smaller size: 9 providers, 60,000 buckets and 2,500 writes/s, on a busy machine.
+One provider's disk was emptied at 10 s, another was cut off from 14 to 56 s, and all nodes lost power at 60 s. Lagging buckets were polled every 4 s.
+
+| Run | The emptied provider, with 20,000 buckets | The one that was cut off | Writes |
+|---|---|---|---|
+| Those faults | None lagged at 13 s. | None lagged at 65 s. | All saved, in at most 3.4 s |
+| A third provider also withholds until 110 s | About 4,900 lagged from 13 s on, and none at 113 s. | None lagged at 65 s. | 11,043 of 312,939 failed, and the checker found 2,747 lapsed receipts. |
+
+So the long catch-up did not recur. A quarter of the emptied provider's buckets have the withholder as a primary, which matches the 4,900, and so did all 20 lapses that the checker printed. Those buckets have two faulty primaries.
+A recovery needs both peers' reports, because either peer may be the only witness of a vote that the lost disk held, so that wait remains. The full size was not run again.

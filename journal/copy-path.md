@@ -85,6 +85,10 @@ no unsaved write. The test is unchanged, and now prints the errors.
 
 The abort is the documented behavior, but it discards a long copy for a short outage. A grace period for a destination was not tried.
 
+The test also fails when many copies share a few cores. One copy needs about 0.9 cores during its load, with a flat profile, so 32 copies on 4 cores get a seventh of that. With 4 copies on 4 cores, all passed. With 16, only one
+did. Each of the 140 printed errors was a request that the ledger refused because its destination was `Offline`, and no copy had an unsaved write, a failed read, a violation or an unfinished migration.
+In one run with a third of a core, a killed destination took over 4 s to start, against under 1 s otherwise, and so missed its heartbeats for 5 s. That is a lack of CPU time and no stall, so nothing was changed.
+
 ## The index and the page cache
 
 At 89434b2, 5 million entries took 17.6 s. The index's flush thread was the limit: 2.3 µs per entry, and 35% of its time waiting for syncs.

@@ -59,3 +59,19 @@ close to saturation, so each addition counts. The lookup files are the largest s
 buckets would be the next change, and needs a new format.
 
 The wrong guess was that the supply reports, with up to 600 transactions a second, were a large part.
+
+## The ledger's scans of tombstones
+
+A profile of the ledger's nodes during a repair showed one part that grows: 10% of their time was in the scans for [awaited supply reports](bugs/repair-scans-resolved-answers.md), which passed the tombstone of every earlier answer.
+The table shows `scenario repair --scale 0.2`, with 10,004 buckets and debug builds. Each pair ran at the same time, at a load average of 70 to 330.
+
+| Measurement | Without a cursor | With it |
+|---|--:|--:|
+| CPU time of the five ledger nodes, s | 357; 389; 344 | 328; 346; 301 |
+| Duration of the repair, s | 120; 96; 116 | 119; 92; 115 |
+| Other buckets' p99, ms | 27,646; 428; 573 | 25,994; 199; 519 |
+
+The first pair met the highest load. Both of its runs ended with violations, whose kinds were not recorded; their slowest writes took 45 and 55 s.
+
+The ledger needs about 10% less CPU time, but **the repair is no faster, and the targets for the p99 are still missed**. On a busy machine it runs at 83 to 109 buckets a second, which is near the pace's lowest rate.
+A higher pace raises the p99, as the options above show. The rest of the profile is flat.
