@@ -31,7 +31,8 @@ None was measured.
 
 ## Limits
 
-- An edit that is sent while the move is running can still reach the folder.
+- An edit that is sent while the move is running can still reach the folder. It stays there, as beside any rename, and its flush saves it and the later ones in the vault.
+  Removing it was tried, and would lose it if another tab had just taken it from the queue. The later edits stay in the folder if that flush is interrupted, or if the destination is another folder.
 - A file that `sync` finds both moved and changed has no equal copy, and counts as removed.
 - The search of other folders needs the removing device to be listed in the vault's policy or to have a version in the vault, and its clock not to lag behind the file's last save.
 - Until its flush, the edit is listed under the old path.

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use super::FlushedEdit;
 use super::listing::LocatedEdit;
-use super::resolution::{Resolution, UNKNOWN_VERSION, find_unverified_destination};
+use super::resolution::{Resolution, UNKNOWN_VERSION, apply_move, find_unverified_destination};
 use crate::catalog::PathRemoval;
 use crate::commit::{Change, CommitOptions};
 use crate::contents::FileWrite;
@@ -226,8 +226,29 @@ impl Vault {
         let write = FileWrite { path, base, id: edit.id, is_document: true, modified: edit.modified };
         match self.write_contents(write, contents).await {
             Err(FileError::Attached { .. }) => Err(FileError::ConcurrentCollection),
-            result => Ok(Some(result?.conflicts)),
+            Err(error) => Err(error),
+            Ok(report) => {
+                let has_left = self.follow_concurrent_move(edit, state, report.version.number).boxed().await?;
+                Ok((!has_left).then_some(report.conflicts))
+            }
         }
+    }
+
+    /// Returns true if the version `number` of `edit` has restored a file that another device had just moved from this shared
+    /// folder into the vault. This edit and the later ones then go to the vault. The version stays, because another
+    /// process may have seen it and removed the edit from the queue.
+    async fn follow_concurrent_move(&self, edit: &QueuedEdit, mut state: EditorState, number: u64) -> Result<bool> {
+        let find_removal =
+            || self.0.state.read().catalog.trace_path(&state.location, number.saturating_sub(1), |_| false).1;
+        let Some(removal) = self.0.get_share().and_then(|_| find_removal()) else { return Ok(false) };
+        self.refresh_history().await?;
+        let Some(Departure::Private(item)) = self.find_departure(&state, &removal).await? else { return Ok(false) };
+        let Some(destination) = apply_move(&item, &removal.location) else { return Ok(false) };
+        state.location = destination;
+        let queue = self.0.get_queue()?;
+        let is_stored = queue.store_state(edit.id.editor, &mut state).await?;
+        queue.reassignments.send_replace(());
+        Ok(is_stored)
     }
 
     /// Returns the editor's state, or `None` if its file is in another bucket. On return, the store has its path and this
@@ -287,12 +308,7 @@ impl Vault {
         state: &EditorState,
         removal: &PathRemoval,
     ) -> Result<Option<Move>> {
-        let Some(scope) = &self.0.get_queue()?.scope else { return Ok(None) };
-        let report_closure =
-            || FileError::InvalidInput(format!("the namespace of the shared folder {} is closed", scope.path));
-        let namespace = scope.namespace.upgrade().ok_or_else(report_closure)?;
-        let tree = self.0.state.read().catalog.describe_removal(removal);
-        match namespace.find_departure(scope.id, state, removal, &tree).await? {
+        match self.find_departure(state, removal).await? {
             Some(Departure::Private(item)) => Ok(Some(item)),
             Some(Departure::Elsewhere) if edit.contents.is_some() => Err(FileError::InvalidInput(format!(
                 "another device has moved {} out of its shared folder; copy the edit's contents to another file, and \
@@ -301,6 +317,15 @@ impl Vault {
             ))),
             _ => Ok(None),
         }
+    }
+
+    async fn find_departure(&self, state: &EditorState, removal: &PathRemoval) -> Result<Option<Departure>> {
+        let Some(scope) = &self.0.get_queue()?.scope else { return Ok(None) };
+        let report_closure =
+            || FileError::InvalidInput(format!("the namespace of the shared folder {} is closed", scope.path));
+        let namespace = scope.namespace.upgrade().ok_or_else(report_closure)?;
+        let tree = self.0.state.read().catalog.describe_removal(removal);
+        namespace.find_departure(scope.id, state, removal, &tree).await
     }
 
     async fn apply_removal(&self, edit: &QueuedEdit, mut state: EditorState) -> Result<Option<Vec<Conflict>>> {

@@ -428,7 +428,7 @@ pub(super) fn find_unverified_destination<'a>(
 }
 
 /// Returns where `item` has copied the file of `location`, if that was in its tree.
-fn apply_move(Move { source, destination, .. }: &Move, location: &Location) -> Option<Location> {
+pub(super) fn apply_move(Move { source, destination, .. }: &Move, location: &Location) -> Option<Location> {
     let is_included = match location.presence {
         Presence::Stored => true,
         Presence::New => location.path != source.path,

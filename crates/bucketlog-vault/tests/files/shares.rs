@@ -22,7 +22,7 @@ async fn create_users() -> (User, UserDevice, UserDevice) {
 }
 
 /// Runs `second` while `first` waits before the append `index` of `device`. Returns `None` for it if there is no such append.
-async fn interleave<First, Second>(
+pub async fn interleave<First, Second>(
     device: &UserDevice,
     index: usize,
     first: impl Future<Output = First>,

@@ -15,6 +15,7 @@ use bucketlog_proof::BucketId;
 use bucketlog_vault::files::{Document, GarbageOptions, NamespaceSyncSession, SaveState, StoredEntry, VaultPath};
 
 use crate::queue::{read_files, restore_files};
+use crate::shares::interleave;
 use crate::support::{TestBucket, parse_path};
 use crate::users::{TestNetwork, User, UserDevice};
 
@@ -509,4 +510,17 @@ async fn rename_of_a_document_that_has_left_a_shared_folder_flushes_no_other_fol
     laptop.rename_path("note", "final").await;
     assert_eq!(list_unsaved(&laptop).await, ["club/note"]);
     assert_eq!(laptop.read_text("final", None).await.unwrap(), "second");
+}
+
+#[tokio::test]
+async fn edit_that_is_in_flight_during_a_move_out_of_a_shared_folder_takes_the_later_edits_along() {
+    let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+    save_text(&laptop, &mut document, "public").await;
+    document.queue_contents("concurrent").await.unwrap();
+    let (flushed, _) = interleave(&laptop, 0, laptop.flush_queue(), phone.rename_path("trip/note", "note")).await;
+    flushed.unwrap().into_iter().for_each(|edit| _ = edit.result.unwrap());
+    assert_eq!(phone.read_text("note", None).await.unwrap(), "concurrent");
+    save_text(&laptop, &mut document, "secret").await;
+    assert_eq!(phone.read_files().await, ["note=secret", "template=first", "trip/note=concurrent"]);
+    assert_eq!(member.read_files().await, ["trip/note=concurrent"]);
 }
