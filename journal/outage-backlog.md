@@ -43,6 +43,20 @@ No write timed out, and no run had a violation. The first series preceded `outag
 Only `pause` has a clear gain in the slowest write. While the backlog drained, about 18,000 writes/s were saved, against 12,000 without `lookup` and 15,000 without `leader`. No write came near its timeout, so `expiry` had no effect. The first
 10 s after the restart varied most, and saved under half of the capacity, which led to `outage`.
 
+The second series has the final rules, but precedes [a fix for buckets without a quorum](bugs/stalled-buckets-throttle-healthy-ones.md). One write timed out, in the run that took 45 s.
+
+| Second series | Slowest write, s | p99, s | Retries | The generator's cores at the outage's end |
+|---|--:|--:|--:|--:|
+| None of the changes | 38.9; 45.0; 33.4 | 27.2; 29.0; 24.7 | 85,000 to 103,000 | 4.2, which is all |
+| **All** | 20.6; 16.8; 16.8 | 17.2; 15.0; 13.7 | 9,000 to 11,000 | 1.0 to 1.6 |
+| Without `outage` | 27.7; 22.4; 22.8 | 20.3; 18.0; 18.3 | 76,000 to 90,000 | 4.2 |
+| Without `leader` | 18.8; 16.9; 19.4 | 16.8; 14.7; 16.2 | 7,000 to 8,000 | 1.3 to 1.6 |
+
+With `outage`, most writes of the backlog are first attempts, so `leader` has no gain beyond the noise. The first saves came 2 to 5 s after the restart, so the least possible was 12 to 15 s.
+
+At 2,000 writes/s, p50 was 3.3 to 3.5 ms without the changes and 3.5 to 3.6 ms with them, and p99 5.1 to 5.9 against 6.2 to 7.6 ms. Those variants always had different CPUs. Five alternating runs on the same CPUs of a busy
+machine showed no difference: a median p50 of 4.4 ms for both, and 262 against 258 µs of the generator per write.
+
 The simulator has an outage of 7 s, four clients with a timeout of 15 s, and 450 writes/s for a capacity of 700. Each cell has the slowest write in seconds and the timeouts, for two seeds.
 
 | Variant | Equal providers | One at half speed |
@@ -52,6 +66,11 @@ The simulator has an outage of 7 s, four clients with a timeout of 15 s, and 450
 | Without `outage` | 13.3, 0; 12.2, 0 | 12.4, 0; 12.4, 0 |
 | Without `balance` and `outage`, with `share`, before stragglers lost their leadership | 11.8, 0; 11.6, 0 | 21.0, 89; 20.7, 63 |
 | The same with `balance` | 11.8, 0; 11.5, 0 | 13.9, 0; 13.4, 0 |
+
+## CPU time of a backlog
+
+Each timer of a queued append searched its connection's whole queue, which is now a set (`index`). One device with 40,000 appends on a link of 20 Mbit/s used 8.1, 8.9 and 9.3 s of CPU time before, and 7.1, 8.3 and 7.9 s after, on a busy machine.
+Each slow upload that was saved also visited every operation of the client, and now visits only its bucket's. That gain was not measured.
 
 ## What lost
 

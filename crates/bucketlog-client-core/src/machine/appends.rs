@@ -7,7 +7,7 @@ use bucketlog_proof::{EntryKind, ProviderId, Receipt};
 use bucketlog_protocol::api::Refusal;
 
 use super::operation::{PendingOperation, Purpose};
-use super::{ClientCore, Completion};
+use super::{ClientCore, Completion, get_bucket_key};
 use crate::timing::{MIN_BYTES_PER_SECOND, SLOW_APPEND_DELAY};
 use crate::{
     Answer, CheckpointUpdate, Event, Fork, KnownCheckpoint, Operation, OperationError, OperationId, Query, Saved,
@@ -99,7 +99,9 @@ impl ClientCore {
         if !saved.is_slow || (entry.entry.blob.len() as u64) < MIN_BYTES_PER_SECOND * SLOW_APPEND_DELAY.as_secs() {
             return;
         }
-        for other in self.operations.values_mut() {
+        let key = get_bucket_key(&saved.request.bucket);
+        for (_, id) in self.bucket_operations.range((key, OperationId(0))..=(key, OperationId(u64::MAX))) {
+            let Some(other) = self.operations.get_mut(id) else { continue };
             if let Task::Append { entry: queued, .. } = &other.request.task
                 && queued.entry.header.bucket == entry.entry.header.bucket
                 && saved.started_at < other.started_at + self.config.append_timeout

@@ -305,7 +305,7 @@ impl ClientCore {
             is_paced = throttle.is_pacing() && overload.cause != OverloadCause::Disk;
         }
         if matches!(failure, Failure::Unreachable(_) | Failure::Refused(Refusal::NoQuorum | Refusal::CatchingUp)) {
-            self.detect_outage(operation, provider_index);
+            self.detect_outage(operation, provider_index, matches!(failure, Failure::Unreachable(_)));
         }
         self.check_epoch_after_failure(operation, provider_index, &failure);
         if matches!(operation.request.target, Target::Once(_)) {

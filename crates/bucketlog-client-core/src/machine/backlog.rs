@@ -14,14 +14,26 @@ impl ClientCore {
     /// Throttles a provider that was unreachable or not ready for `operation`, if no candidate answers anything.
     ///
     /// The whole backlog would otherwise be sent each second to providers that are starting, and be saved in random order.
-    pub(super) fn detect_outage(&mut self, operation: &PendingOperation, provider_index: usize) {
+    /// A refusal may concern one bucket only, so it merely prolongs an outage in which the provider was unreachable.
+    pub(super) fn detect_outage(&mut self, operation: &PendingOperation, provider_index: usize, is_unreachable: bool) {
         let (candidates, now) = (operation.list_candidates(), self.now);
+        let throttle = self.view_throttle(operation, provider_index);
         let is_outage = operation.retries.attempt_count as usize >= candidates.len()
             && !candidates.iter().any(|index| self.has_recent_answer(operation, *index))
-            && (self.view_throttle(operation, provider_index).is_in_outage(now) || self.has_many_active_buckets());
+            && (throttle.is_starting(now) || (is_unreachable && self.has_many_active_buckets()));
         if is_outage && let Some(throttle) = self.get_throttle(operation, provider_index) {
-            throttle.record_outage(now);
+            throttle.record_outage(is_unreachable, now);
         }
+    }
+
+    /// Returns true if `operation` is new, and tries a connected provider although it has refused the older ones in an outage.
+    ///
+    /// Those may all belong to buckets without a quorum, and would then never let an answer end the outage.
+    pub(super) fn is_exempt_from_outage(&self, operation: &PendingOperation, provider_index: usize) -> bool {
+        self.view_throttle(operation, provider_index).is_in_outage(self.now)
+            && self.providers[provider_index].is_connected()
+            && !operation.retries.is_throttled
+            && (operation.retries.attempt_count as usize) < operation.list_candidates().len()
     }
 
     /// Returns true if an outage keeps `operation` from trying any of its candidates.

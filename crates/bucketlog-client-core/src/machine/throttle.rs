@@ -24,12 +24,16 @@ const ALTERNATIVE_PENALTY: Duration = Duration::from_secs(2);
 pub(super) const RECOVERY_DELAY: Duration = Duration::from_secs(2);
 /// During an outage, a provider gets [`MIN_LIMIT`] attempts at this interval.
 const OUTAGE_PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// For this long after a provider was unreachable, its refusals count as an outage, unless it has answered anything.
+const MAX_STARTUP_TIME: Duration = Duration::from_secs(10);
 
 /// The attempts of one [`crate::health::RequestClass`] at one provider.
 #[derive(Default)]
 pub(super) struct Throttle {
     attempt_count: usize,
     limit: Option<Limit>,
+    /// When the provider was last unreachable in an outage. An answer clears it.
+    unreachable_at: Option<Duration>,
     /// By start time, plus any [`ALTERNATIVE_PENALTY`]. An operation may since have ended or gone to another provider.
     waiting: BTreeSet<(Duration, OperationId)>,
 }
@@ -65,7 +69,12 @@ impl Throttle {
         self.limit = Some(Limit { scaled_count, refused_at: now, changed_at: now, probe_at: None });
     }
 
-    pub fn record_outage(&mut self, now: Duration) {
+    pub fn is_starting(&self, now: Duration) -> bool {
+        self.unreachable_at.is_some_and(|time| now < time + MAX_STARTUP_TIME)
+    }
+
+    pub fn record_outage(&mut self, is_unreachable: bool, now: Duration) {
+        self.unreachable_at = self.unreachable_at.max(is_unreachable.then_some(now));
         let (scaled_count, probe_at) = (MIN_LIMIT * ANSWERS_PER_INCREASE, Some(now + OUTAGE_PROBE_INTERVAL));
         self.limit = Some(Limit { scaled_count, refused_at: now, changed_at: now, probe_at });
     }
@@ -76,6 +85,7 @@ impl Throttle {
     }
 
     pub fn record_answer(&mut self, now: Duration) {
+        self.unreachable_at = None;
         let Some(limit) = &mut self.limit else { return };
         let is_recovering = limit.probe_at.is_some() || now >= limit.refused_at + RECOVERY_DELAY;
         limit.scaled_count += if is_recovering { ANSWERS_PER_INCREASE } else { 1 };
@@ -121,11 +131,12 @@ impl ClientCore {
             if index != preferred && self.get_connect_time(operation, index) > now {
                 continue;
             }
+            let is_exempt = self.is_exempt_from_outage(operation, index);
             let Some(throttle) = self.get_throttle(operation, index) else { return Some(index) };
             throttle.relax_limit(now);
             let penalty = if index == preferred { Duration::ZERO } else { ALTERNATIVE_PENALTY };
             let key = (operation.started_at + penalty, operation.id);
-            if throttle.has_capacity(now) && throttle.waiting.first().is_none_or(|first| *first >= key) {
+            if is_exempt || (throttle.has_capacity(now) && throttle.waiting.first().is_none_or(|first| *first >= key)) {
                 throttle.attempt_count += 1;
                 return Some(index);
             }

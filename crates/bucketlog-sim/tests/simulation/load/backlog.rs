@@ -78,3 +78,42 @@ fn backlog_of_an_outage_is_saved_oldest_first() {
 fn backlog_of_a_slow_leader_moves_to_the_other_primaries() {
     check_outage(1, 1);
 }
+
+/// Providers 0 and 1 stay down. One client writes to 90 of their buckets, and once a second to a bucket of the other three.
+///
+/// The others are down too for the first `outage_seconds`.
+fn check_healthy_bucket(outage_seconds: u64) {
+    const WRITE_RATE: u64 = 100;
+    let memberships = Vec::from_iter((0..90).map(|index| [0, 1, 2 + index % 3]).chain([[2, 3, 4]]));
+    let topology = Topology::new(5, &memberships, WindowConfig::default());
+    let mut cluster = Cluster::start(topology, ShardConfig::default(), Random::from_seed(0));
+    let start_write = |cluster: &mut Cluster, bucket_index: usize| {
+        let entry = cluster.create_entry(cluster.env.topology.buckets[bucket_index].id);
+        cluster.start_write(entry, WriteOptions::default())
+    };
+    (0..if outage_seconds == 0 { 2 } else { 5 }).for_each(|index| cluster.cut_power(index));
+    cluster.run_for(5 * SECOND_US);
+    for second in 0..outage_seconds + 10 {
+        if second == outage_seconds {
+            (2..5).for_each(|index| cluster.power_on(index));
+        }
+        let request_index = (second >= outage_seconds + 4).then(|| start_write(&mut cluster, 90));
+        for index in 0..WRITE_RATE {
+            let is_late =
+                index == WRITE_RATE / 2 && request_index.is_some_and(|index| cluster.get_outcome(index).is_none());
+            assert!(!is_late, "the write of second {second} is unsaved after 500 ms");
+            start_write(&mut cluster, index as usize % 90);
+            cluster.run_for(SECOND_US / WRITE_RATE);
+        }
+    }
+}
+
+#[test]
+fn buckets_without_a_quorum_do_not_delay_a_healthy_one() {
+    check_healthy_bucket(0);
+}
+
+#[test]
+fn buckets_without_a_quorum_do_not_delay_a_healthy_one_after_an_outage() {
+    check_healthy_bucket(8);
+}
