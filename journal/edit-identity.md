@@ -52,7 +52,7 @@ None of these was measured.
 
 ## Not fixed
 
-- Another device's move into a folder leaves the edit in the vault. Its move out of a folder is [recognized by the copy](moves-between-buckets.md).
+- Another device's move into a folder leaves the edit in the vault. Its move out of a folder makes the edit [fail](moves-between-buckets.md).
 - An edit that is sent while its file is being renamed lands under the old name.
 - A link that `gc` drops before the editor's next flush is lost, and the edit creates the old name in the same bucket.
 - Offline, a process without the history lists an edit under its old path if the rename precedes the latest snapshot.

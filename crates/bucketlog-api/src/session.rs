@@ -103,10 +103,13 @@ impl Session {
 
     /// Gives the file or directory `source` the path `destination`, which must not exist, and returns once that is saved.
     /// Its history continues there, and so do the later edits of a [`Document`] that is open.
+    ///
+    /// A move into or out of a shared folder fails if another device changes a file meanwhile, which then has both paths.
     pub async fn rename_tree(&self, source: &str, destination: &str) -> Result<()> {
-        let result = self.get_namespace().rename_tree(&source.parse()?, &destination.parse()?).await;
+        let (namespace, source, destination) = (self.get_namespace(), source.parse()?, destination.parse()?);
+        let result = namespace.rename_tree(&source, &destination).await;
         self.synchronizer.report_queue_change();
-        Ok(result.map(drop)?)
+        Ok(namespace.check_source_removed(&source, &destination, &result?)?)
     }
 
     /// Removes `path` and everything below it, and keeps their history.

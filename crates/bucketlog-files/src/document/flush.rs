@@ -10,14 +10,13 @@ use tokio::sync::watch;
 
 use super::FlushedEdit;
 use super::listing::LocatedEdit;
-use super::resolution::{Resolution, UNKNOWN_VERSION, apply_move, find_unverified_destination};
+use super::resolution::{UNKNOWN_VERSION, find_unverified_destination};
 use crate::catalog::PathRemoval;
 use crate::commit::{Change, CommitOptions};
 use crate::contents::FileWrite;
 use crate::error::{FileError, Result, retry_after_collection};
-use crate::namespace::Departure;
 use crate::queue::{EditorState, Move, QueuedEdit};
-use crate::{Attachment, Conflict, EditId, Location, Namespace, Timestamp, Vault, VaultPath};
+use crate::{Attachment, Conflict, EditId, Location, Namespace, Presence, Timestamp, Vault, VaultPath};
 
 /// The most files whose edits are saved at once.
 const FLUSH_CONCURRENCY: usize = 8;
@@ -222,33 +221,44 @@ impl Vault {
                  contents to another file, and discard it"
             )));
         }
+        if let Some(removal) = &state.removal
+            && self.is_possible_move(&state, removal).boxed().await?
+        {
+            let path = self.0.to_outer_path(path);
+            return Err(FileError::InvalidInput(format!(
+                "another device may have moved {path} out of its shared folder, so its edit is not saved for the members; \
+                 copy the edit's contents to another file, and discard it"
+            )));
+        }
         let base = self.0.find_base(edit, &state);
         let write = FileWrite { path, base, id: edit.id, is_document: true, modified: edit.modified };
         match self.write_contents(write, contents).await {
             Err(FileError::Attached { .. }) => Err(FileError::ConcurrentCollection),
             Err(error) => Err(error),
             Ok(report) => {
-                let has_left = self.follow_concurrent_move(edit, state, report.version.number).boxed().await?;
-                Ok((!has_left).then_some(report.conflicts))
+                self.record_concurrent_move(edit, &state, report.version.number).boxed().await?;
+                Ok(Some(report.conflicts))
             }
         }
     }
 
-    /// Returns true if the version `number` of `edit` has restored a file that another device had just moved from this shared
-    /// folder into the vault. This edit and the later ones then go to the vault. The version stays, because another
-    /// process may have seen it and removed the edit from the queue.
-    async fn follow_concurrent_move(&self, edit: &QueuedEdit, mut state: EditorState, number: u64) -> Result<bool> {
+    /// Makes the editor's later edits fail if the version `number` of `edit` has restored a file that another device may just
+    /// have moved out of this shared folder. `state` precedes that version.
+    async fn record_concurrent_move(&self, edit: &QueuedEdit, state: &EditorState, number: u64) -> Result<()> {
         let find_removal =
             || self.0.state.read().catalog.trace_path(&state.location, number.saturating_sub(1), |_| false).1;
-        let Some(removal) = self.0.get_share().and_then(|_| find_removal()) else { return Ok(false) };
-        self.refresh_history().await?;
-        let Some(Departure::Private(item)) = self.find_departure(&state, &removal).await? else { return Ok(false) };
-        let Some(destination) = apply_move(&item, &removal.location) else { return Ok(false) };
-        state.location = destination;
-        let queue = self.0.get_queue()?;
-        let is_stored = queue.store_state(edit.id.editor, &mut state).await?;
-        queue.reassignments.send_replace(());
-        Ok(is_stored)
+        let Some(removal) = self.0.get_share().and_then(|_| find_removal()) else { return Ok(()) };
+        if !self.is_possible_move(state, &removal).await? {
+            return Ok(());
+        }
+        while let Some(mut state) = self.relocate_editor(edit).await? {
+            state.removal = Some(removal.clone());
+            self.persist_cache().await?;
+            if self.0.get_queue()?.store_state(edit.id.editor, &mut state).await? {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the editor's state, or `None` if its file is in another bucket. On return, the store has its path and this
@@ -261,19 +271,13 @@ impl Vault {
                 queue.reassignments.send_replace(());
                 return Ok(None);
             }
-            let mut moves = queue.load_moves().await?;
+            let moves = queue.load_moves().await?;
             let mut resolution = self.0.resolve_editor(&edit, &moves);
             if !resolution.is_exact {
                 self.refresh_history().await?;
                 resolution = self.0.resolve_fresh_editor(&edit, &moves);
             }
-            let Resolution { mut state, removal, .. } = resolution;
-            if let Some(removal) = removal.filter(|_| state.saved_index < edit.id.index)
-                && let Some(item) = self.find_unrecorded_move(&edit, &state, &removal).boxed().await?
-            {
-                moves.push(item);
-                state = self.0.resolve_fresh_editor(&edit, &moves).state;
-            }
+            let mut state = resolution.state;
             let (signer, is_here) = (self.0.signing_key.public_key(), state.location.share == self.0.get_share());
             if is_here && !state.signers.contains(&signer) {
                 state.signers.push(signer);
@@ -300,32 +304,23 @@ impl Vault {
         }
     }
 
-    /// Returns the move into the vault whose second step is `removal`. It fails if `edit` would restore a file that has moved
-    /// elsewhere, because only a recorded event gives an edit to the members of another folder.
-    async fn find_unrecorded_move(
-        &self,
-        edit: &QueuedEdit,
-        state: &EditorState,
-        removal: &PathRemoval,
-    ) -> Result<Option<Move>> {
-        match self.find_departure(state, removal).await? {
-            Some(Departure::Private(item)) => Ok(Some(item)),
-            Some(Departure::Elsewhere) if edit.contents.is_some() => Err(FileError::InvalidInput(format!(
-                "another device has moved {} out of its shared folder; copy the edit's contents to another file, and \
-                 discard it",
-                removal.root
-            ))),
-            _ => Ok(None),
-        }
-    }
-
-    async fn find_departure(&self, state: &EditorState, removal: &PathRemoval) -> Result<Option<Departure>> {
-        let Some(scope) = &self.0.get_queue()?.scope else { return Ok(None) };
+    /// Returns true if `removal` may have been the second step of a move out of this shared folder. The answer is inferred from
+    /// equal contents, so it may only refuse an edit, and never select another file for it.
+    async fn is_possible_move(&self, state: &EditorState, removal: &PathRemoval) -> Result<bool> {
+        let scope = self.0.get_queue()?.scope.as_ref();
+        let Some(scope) = scope.filter(|scope| Some(scope.id) == removal.location.share) else { return Ok(false) };
         let report_closure =
             || FileError::InvalidInput(format!("the namespace of the shared folder {} is closed", scope.path));
         let namespace = scope.namespace.upgrade().ok_or_else(report_closure)?;
-        let tree = self.0.state.read().catalog.describe_removal(removal);
-        namespace.find_departure(scope.id, state, removal, &tree).await
+        self.refresh_history().await?;
+        let (tree, is_restored) = {
+            let catalog = &self.0.state.read().catalog;
+            let tree = catalog.describe_removal(removal);
+            let is_removed = state.location.presence == Presence::Removed;
+            let is_restored = is_removed && catalog.is_tree_restored(&tree, self.0.device);
+            (tree, is_restored)
+        };
+        Ok(!is_restored && namespace.has_possible_copy(scope.id, state, &tree).await?)
     }
 
     async fn apply_removal(&self, edit: &QueuedEdit, mut state: EditorState) -> Result<Option<Vec<Conflict>>> {

@@ -8,6 +8,7 @@ use bucketlog_proof::BucketId;
 
 use super::SaveState;
 use super::resolution::Resolution;
+use crate::catalog::PathRemoval;
 use crate::error::{FileError, Result};
 use crate::queue::{Move, QueuedEdit};
 use crate::{Content, ContentId, Location, Namespace, Vault, VaultPath, Version};
@@ -30,6 +31,8 @@ pub(super) struct LocatedEdit {
     pub path: VaultPath,
     /// Where an editor that opens this edit starts, if that is known.
     pub location: Option<Location>,
+    /// The `EditorState::removal` that belongs to `location`.
+    pub removal: Option<PathRemoval>,
     /// True if the handle's next flush resolves the edit.
     pub is_assigned: bool,
     is_acknowledged: bool,
@@ -209,8 +212,16 @@ impl Vault {
             match result {
                 Ok(edit) => {
                     let (is_assigned, is_acknowledged) = (self.0.is_assigned(&edit), acknowledged.contains(&edit.id));
-                    if let Some((path, location)) = self.locate_edit(&edit, &moves, &mut shares).await {
-                        located.edits.push(LocatedEdit { key, edit, path, location, is_assigned, is_acknowledged });
+                    if let Some((path, location, removal)) = self.locate_edit(&edit, &moves, &mut shares).await {
+                        located.edits.push(LocatedEdit {
+                            key,
+                            edit,
+                            path,
+                            location,
+                            removal,
+                            is_assigned,
+                            is_acknowledged,
+                        });
                     }
                 }
                 Err(error) => located.damaged.push((key, error)),
@@ -223,23 +234,23 @@ impl Vault {
         if self.0.is_assigned(edit) { Some(self.clone()) } else { shares.open_share(edit.get_share()?).await }
     }
 
-    /// Returns [`LocatedEdit::path`] and [`LocatedEdit::location`].
+    /// Returns [`LocatedEdit::path`], [`LocatedEdit::location`] and [`LocatedEdit::removal`].
     async fn locate_edit(
         &self,
         edit: &QueuedEdit,
         moves: &[Move],
         shares: &mut OpenShares<'_>,
-    ) -> Option<(VaultPath, Option<Location>)> {
+    ) -> Option<(VaultPath, Option<Location>, Option<PathRemoval>)> {
         let (mut estimate, mut location) = (edit.clone(), edit.state.as_ref().map(|state| state.location.clone()));
+        let mut removal = edit.state.as_ref().and_then(|state| state.removal.clone());
         // A file changes buckets by a move, or once after each by `share` or by the end of a folder.
         for _ in 0..=2 * moves.len() + 2 {
             let Some(vault) = self.open_assigned_vault(&estimate, shares).await else { break };
-            let Resolution { state, is_exact, removal } = vault.0.resolve_editor(&estimate, moves);
+            let Resolution { state, is_exact } = vault.0.resolve_editor(&estimate, moves);
             // Without the history, a file that was renamed long ago seems to be removed.
             let has_moved = |old: &Location| (old.share, &old.path) != (state.location.share, &state.location.path);
             if is_exact || location.as_ref().is_some_and(has_moved) {
-                // Only a flush finds out whether the removal was part of a move.
-                location = Some(removal.map_or_else(|| state.location.clone(), |removal| removal.location));
+                (location, removal) = (Some(state.location.clone()), state.removal.clone());
             }
             let has_left = state.location.share != vault.0.get_share();
             estimate.state = Some(state);
@@ -247,7 +258,7 @@ impl Vault {
                 break;
             }
         }
-        Some((self.0.get_listed_path(edit, &estimate.state?.location)?, location))
+        Some((self.0.get_listed_path(edit, &estimate.state?.location)?, location, removal))
     }
 }
 

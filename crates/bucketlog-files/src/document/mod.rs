@@ -131,7 +131,8 @@ impl Vault {
             if let Some(EditorState { open_time, vault_size, departure_size, .. }) = last.edit.state {
                 state = EditorState { open_time, vault_size, departure_size, ..state };
             }
-            EditorState { is_base_pending: base.is_some(), predecessor: Some(last.key), ..state }
+            let removal = last.removal.filter(|_| base.is_some());
+            EditorState { is_base_pending: base.is_some(), predecessor: Some(last.key), removal, ..state }
         });
         let QueuedEdit { contents, origin, depth, .. } = last.edit;
         document.edit = QueuedEdit { base, contents, origin, depth: depth.saturating_add(1), state, ..document.edit };

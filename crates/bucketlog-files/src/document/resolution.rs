@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use bucketlog_proof::BucketId;
 use bucketlog_proof::bucket_index::get_first_index;
 
-use crate::catalog::{AppliedEdit, Catalog, PathRemoval};
+use crate::catalog::{AppliedEdit, Catalog};
 use crate::queue::{EditorState, Move, QueuedEdit};
 use crate::replica::Replica;
 use crate::vault::Shared;
@@ -24,8 +24,6 @@ pub(super) struct Resolution {
     pub state: EditorState,
     /// False if a fresh catalog with the history may give another result.
     pub is_exact: bool,
-    /// Set if another editor has removed the file from a shared folder, which may be the second step of a move.
-    pub removal: Option<PathRemoval>,
 }
 
 /// One resolution of one edit.
@@ -59,6 +57,7 @@ impl Shared {
             open_time: Timestamp::now(),
             vault_size: u64::MAX,
             departure_size: 0,
+            removal: None,
         }
     }
 
@@ -129,18 +128,18 @@ impl Shared {
         let moves = Vec::from_iter(moves.iter().filter(|item| item.source.share == state.location.share));
         if let Some(id) = state.location.share.filter(|_| self.get_share().is_none()) {
             if find_attachment(catalog, id).is_some() {
-                return Resolution { state, is_exact: has_history, removal: None };
+                return Resolution { state, is_exact: has_history };
             }
             // The edit of a folder that the user has left or deleted stays private, wherever its path leads later.
             let path = to_vault_path(catalog, id, edit, &state.location);
             let moved = find_unverified_destination(&state, moves.iter().copied());
             state.location =
                 moved.unwrap_or(Location { share: None, path, version: last_number, presence: Presence::Removed });
-            return Resolution { state, is_exact: is_fresh, removal: None };
+            return Resolution { state, is_exact: is_fresh };
         }
         let resolver = Resolver::new(self, replica, edit, &state);
         if let Some(state) = resolver.resolve_unmoved(&state, &moves).filter(|_| self.has_verified_catalog()) {
-            return Resolution { state, is_exact: true, removal: None };
+            return Resolution { state, is_exact: true };
         }
         // Another process has seen more entries, or an import has rolled them back.
         let is_exact = has_history && (is_fresh || state.location.version <= last_number);
@@ -148,9 +147,7 @@ impl Shared {
             UNKNOWN_VERSION => estimate_version(catalog, &state).unwrap_or(last_number),
             version => version.min(last_number),
         };
-        let (state, removal) = resolver.resolve_moved(state, &moves);
-        let removal = removal.filter(|_| self.get_share().is_some() && state.location.presence == Presence::Removed);
-        Resolution { state, is_exact, removal }
+        Resolution { state: resolver.resolve_moved(state, &moves), is_exact }
     }
 
     /// Derives the state of an edit without one from its path, at the time of the editor's first edit.
@@ -217,7 +214,7 @@ impl<'a> Resolver<'a> {
     }
 
     /// Follows the logged events, or else the first of this device's `moves` that has removed the file.
-    fn resolve_moved(&self, state: EditorState, moves: &[&Move]) -> (EditorState, Option<PathRemoval>) {
+    fn resolve_moved(&self, state: EditorState, moves: &[&Move]) -> EditorState {
         let follow_move = |item: &&Move| {
             let (source, mut state) = (&item.source, state.clone());
             self.follow_events(&mut state, source.version);
@@ -227,26 +224,25 @@ impl<'a> Resolver<'a> {
             if source.share.is_none() {
                 state.departure_size = source.version + 1;
             }
-            next.node.is_none().then_some((EditorState { location: destination, ..state }, None))
+            next.node.is_none().then_some(EditorState { location: destination, removal: None, ..state })
         };
         let mut later_moves = moves.iter().filter(|item| item.source.version >= state.location.version);
-        let (mut state, removal) = later_moves.find_map(follow_move).unwrap_or_else(|| {
+        let mut state = later_moves.find_map(follow_move).unwrap_or_else(|| {
             let mut state = state.clone();
-            let removal = self.follow_events(&mut state, u64::MAX);
-            (state, removal)
+            self.follow_events(&mut state, u64::MAX);
+            state
         });
         // The commit has cancelled an edit, or was saved at the previous path just after a rename.
         if let Some(commit) = self.commit.filter(|commit| commit.index > state.saved_index) {
             (state.saved_index, state.base, state.is_base_pending) = (commit.index, None, false);
         }
-        (state, removal)
+        state
     }
 
-    /// Applies the editor's commits and the events of its file, up to the sequence number `end`. Returns the last
-    /// removal among them.
-    fn follow_events(&self, state: &mut EditorState, end: u64) -> Option<PathRemoval> {
+    /// Applies the editor's commits and the events of its file, up to the sequence number `end`.
+    fn follow_events(&self, state: &mut EditorState, end: u64) {
         let is_own = |share: &Share| self.shared.initial_keyring.is_owner(&share.access.owner);
-        let (own_share, mut last_removal) = (state.location.share, None);
+        let own_share = state.location.share;
         while state.location.share == own_share {
             let mut summaries = self.list_summaries(&state.location.path);
             summaries.retain(|summary| summary.number <= end);
@@ -270,7 +266,7 @@ impl<'a> Resolver<'a> {
             let creation = self.find_ancestor_creation(&state.location, end, is_own);
             let (mut location, removal) =
                 self.replica.catalog.trace_path(&state.location, creation.unwrap_or(end), is_own);
-            last_removal = removal.or(last_removal);
+            state.removal = removal.filter(|_| own_share.is_some()).or(state.removal.take());
             if let Some(number) = creation.filter(|_| location == state.location) {
                 location.version = number;
             }
@@ -278,7 +274,6 @@ impl<'a> Resolver<'a> {
                 break;
             }
         }
-        last_removal
     }
 
     /// Returns the first sequence number after that of a new file's `location`, up to `end`, that created one of its missing
@@ -386,6 +381,7 @@ impl<'a> Resolver<'a> {
 fn adopt_commit(state: &mut EditorState, commit: AppliedEdit, content_id: Option<ContentId>) {
     (state.saved_index, state.base, state.is_base_pending) = (commit.index, content_id, false);
     state.location.version = commit.sequence;
+    state.removal.take_if(|_| content_id.is_some());
     state.location.presence = if content_id.is_some() { Presence::Stored } else { Presence::New };
 }
 
@@ -399,6 +395,7 @@ fn adopt_pending_base(state: &mut EditorState, summaries: &[VersionSummary]) {
     let earlier = numbers.clone().rfind(|number| state.is_inferred && *number <= version);
     if let Some(version) = earlier.or_else(|| numbers.clone().find(|number| *number >= version)) {
         (state.location.version, state.location.presence, state.is_base_pending) = (version, Presence::Stored, false);
+        state.removal = None;
     }
 }
 
@@ -428,7 +425,7 @@ pub(super) fn find_unverified_destination<'a>(
 }
 
 /// Returns where `item` has copied the file of `location`, if that was in its tree.
-pub(super) fn apply_move(Move { source, destination, .. }: &Move, location: &Location) -> Option<Location> {
+fn apply_move(Move { source, destination, .. }: &Move, location: &Location) -> Option<Location> {
     let is_included = match location.presence {
         Presence::Stored => true,
         Presence::New => location.path != source.path,

@@ -33,7 +33,6 @@ use parking_lot::Mutex;
 pub use self::host::ShareHost;
 pub use self::keys::derive_bucket_access;
 pub use self::mount::Mount;
-pub(crate) use self::moves::Departure;
 use self::opening::{ShareSlot, ShareSource};
 pub use self::sharing::{Member, OwnShare, ShareRevocation, ShareStatus};
 use crate::catalog::RENUMBERING_STEP;

@@ -10,6 +10,7 @@ use bucketlog_state::{Durability, StateError};
 use bytes::Bytes;
 
 use super::{Queue, QueuedEdit};
+use crate::catalog::PathRemoval;
 use crate::error::{FileError, Result};
 use crate::{ContentId, Location, Timestamp};
 
@@ -42,6 +43,9 @@ pub(crate) struct EditorState {
     pub vault_size: u64,
     /// The size of the vault's log at which the file last moved out of it, or 0.
     pub departure_size: u64,
+    /// Another editor's removal of the file from a shared folder, which may be the second step of a move. The editor's
+    /// next write resets it.
+    pub removal: Option<PathRemoval>,
 }
 
 /// This device's rename of a tree into another bucket, which no log links. It counts once the source is removed.

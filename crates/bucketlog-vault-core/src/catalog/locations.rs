@@ -32,7 +32,7 @@ pub enum Presence {
 }
 
 /// The record at which the file of a [`Location`] has become [`Presence::Removed`].
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PathRemoval {
     /// The file's location before that record.
     pub location: Location,

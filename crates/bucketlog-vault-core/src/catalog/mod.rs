@@ -25,7 +25,7 @@ pub use self::chunks::{ChunkIndex, ChunkLocation, PackUsage};
 pub use self::edits::{AppliedEdit, EditTable};
 pub use self::history::{History, ShareChanges};
 pub use self::locations::{Location, PathRemoval, Presence};
-pub use self::moves::{CopyRange, RemovedTree, TreeCopy};
+pub use self::moves::{CopyRange, RemovedTree};
 use self::renames::Rename;
 pub use self::replay::{RecordOrigin, RecordOutcome};
 pub use self::summary::{ContentId, NodeSummary, VersionSummary};

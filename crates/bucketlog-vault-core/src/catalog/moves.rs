@@ -1,9 +1,9 @@
-//! Recognizes a move between two buckets, which is a copy in one log and a removal in the other.
+//! Detects a possible move between two buckets, which is a copy in one log and a removal in the other.
 //!
 //! No operation links the two, and `sync` and release 0.4 store them as unrelated changes. But one device writes both, and
-//! the copy has the removed file's contents and modification time.
+//! the copy has the removed file's contents and modification time. An unrelated file may have them too, so a match never
+//! identifies a file.
 
-use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 
 use super::summary::hash_path;
@@ -16,8 +16,8 @@ const MAX_ROUNDING_SECONDS: u64 = 2;
 /// What one record has removed at and below one path.
 pub struct RemovedTree {
     root: VaultPath,
-    /// The record's device and time, unless a compaction has dropped them.
-    author: Option<(u64, Timestamp)>,
+    /// The record's device, unless a compaction has dropped it.
+    device: Option<u64>,
     /// The root, and the other paths that were no directories.
     items: HashMap<ContentId, Vec<RemovedItem>>,
 }
@@ -39,18 +39,10 @@ pub struct CopyRange {
     pub known_size: u64,
 }
 
-/// The result of [`Catalog::find_copy`].
-pub enum TreeCopy {
-    /// The copy's root had `path` after the record `number`.
-    Stored { path: VaultPath, number: u64 },
-    /// A compaction has dropped the copy's name.
-    Deleted,
-}
-
 impl RemovedTree {
     /// Returns the [`Version::device`] of the removal, if that is known.
     pub fn get_device(&self) -> Option<u64> {
-        self.author.map(|(device, _)| device)
+        self.device
     }
 
     fn list_equal_items(&self, node: NodeSummary) -> impl Iterator<Item = &RemovedItem> {
@@ -73,39 +65,41 @@ impl Catalog {
             let removed = pair.and_then(|pair| Some((pair[0].number, pair[0].node?)));
             if let Some((number, node)) = removed.filter(|(_, node)| path == root || node.content_id != directory_id) {
                 let write_time = self.find_version(path, number).map(|version| version.time);
-                let item = RemovedItem { path: path.strip_prefix(root), modified: node.modified, write_time };
-                items.entry(node.content_id).or_default().push(item);
-            }
-        }
-        let author = self.find_version(root, number).map(|version| (version.device, version.time));
-        RemovedTree { root: root.clone(), author, items }
-    }
-
-    /// Searches this bucket for a copy of another one's `tree` by the device that has removed it. It needs the history.
-    pub fn find_copy(&self, tree: &RemovedTree, range: CopyRange) -> Option<TreeCopy> {
-        let (mut copies, directory_id) = (Vec::new(), Content::Directory.compute_id());
-        for path in self.versions.keys() {
-            for summary in self.list_summaries(path).into_iter().filter(|summary| summary.number >= range.min_number) {
-                let (Some(node), number) = (summary.node, summary.number) else { continue };
-                for item in tree.list_equal_items(node) {
-                    let version = self.find_version(path, number);
-                    let is_later = version.zip(item.write_time).is_some_and(|(version, time)| version.time > time);
-                    let authors = version.zip(tree.author);
-                    let root = path.list_ancestors().find(|root| item.path.add_prefix(root) == *path);
-                    if let Some(root) = root.filter(|_| is_later || number >= range.known_size)
-                        && authors.is_none_or(|(version, (device, _))| version.device == device)
-                    {
-                        // Among equal copies, the move's is the last one before the removal.
-                        let earlier = authors.filter(|(version, (_, time))| version.time <= *time).map(|_| number);
-                        let has_name = root.name_bytes() == tree.root.name_bytes();
-                        let rank = (node.content_id != directory_id, earlier, has_name, Reverse(number));
-                        copies.push((rank, root, number));
-                    }
+                // `sync` keeps the local time of a file whose later version has the same contents.
+                let earlier = summaries.iter().filter(|summary| summary.number <= number).filter_map(|item| item.node);
+                for NodeSummary { modified, .. } in earlier.filter(|other| other.content_id == node.content_id) {
+                    let item = RemovedItem { path: path.strip_prefix(root), modified, write_time };
+                    items.entry(node.content_id).or_default().push(item);
                 }
             }
         }
-        let copy = copies.into_iter().max().map(|(_, path, number)| TreeCopy::Stored { path, number });
-        copy.or_else(|| self.has_deleted_copy(tree, range).then_some(TreeCopy::Deleted))
+        let device = self.find_version(root, number).map(|version| version.device);
+        RemovedTree { root: root.clone(), device, items }
+    }
+
+    /// Returns true if this bucket has had a possible copy of another one's `tree`. It needs the history.
+    pub fn has_possible_copy(&self, tree: &RemovedTree, range: CopyRange) -> bool {
+        let is_copy = |path: &VaultPath, number: u64, item: &RemovedItem| {
+            let version = self.find_version(path, number);
+            let is_later = version.zip(item.write_time).is_some_and(|(version, time)| version.time > time);
+            (is_later || number >= range.known_size)
+                && version.zip(tree.device).is_none_or(|(version, device)| version.device == device)
+                && path.list_ancestors().any(|root| item.path.add_prefix(&root) == *path)
+        };
+        let has_copy = |path: &VaultPath| {
+            let summaries = self.list_summaries(path).into_iter().filter(|summary| summary.number >= range.min_number);
+            let mut nodes = summaries.filter_map(|summary| Some((summary.number, summary.node?)));
+            nodes.any(|(number, node)| tree.list_equal_items(node).any(|item| is_copy(path, number, item)))
+        };
+        self.versions.keys().any(has_copy) || self.has_deleted_copy(tree, range)
+    }
+
+    /// Returns true if `own_device`, or the device that has removed `tree`, has written its root back unchanged.
+    pub fn is_tree_restored(&self, tree: &RemovedTree, own_device: u64) -> bool {
+        let Some((version, node)) = self.get_current(&tree.root) else { return false };
+        let mut items = tree.items.get(&node.content.compute_id()).into_iter().flatten();
+        (version.device == own_device || Some(version.device) == tree.device)
+            && items.any(|item| item.path.is_root() && item.modified == node.modified)
     }
 
     /// Returns true if the catalog has a version that `device` has written.

@@ -377,6 +377,10 @@ async fn document_created_before_its_shared_folder_is_open_follows_a_rename_in_i
         if leaves_folder {
             device.rename_path(std::mem::replace(&mut directory, "private"), "private").await;
         }
+        if leaves_folder && !is_own_device {
+            assert_edit_refused([&laptop, &phone], &mut document, "trip/old/note").await;
+            continue;
+        }
         save_text(&laptop, &mut document, "secret").await;
         let mut files = laptop.read_files().await;
         files.retain(|file| file.ends_with("secret"));
@@ -394,9 +398,19 @@ async fn open_shared_note() -> (User, [UserDevice; 2], UserDevice, Document) {
     (owner, [laptop, phone], member, document)
 }
 
+/// Asserts that the edit `secret` of `path` fails, stays queued, and changes no file.
+async fn assert_edit_refused([laptop, phone]: [&UserDevice; 2], document: &mut Document, path: &str) {
+    let expected = phone.read_files().await;
+    document.queue_contents("secret").await.unwrap();
+    let error = laptop.flush_queue().await.unwrap().remove(0).result.unwrap_err();
+    assert!(error.to_string().contains("out of its shared folder"), "{error}");
+    assert_eq!(phone.read_files().await, expected);
+    assert_eq!(open_document(laptop, path).await.contents().unwrap(), "secret");
+}
+
 #[tokio::test]
-async fn edit_follows_a_move_by_another_device_out_of_a_shared_folder() {
-    for case in ["move", "saved", "rename", "collect", "second editor", "outdated folder"] {
+async fn edit_fails_after_a_move_by_another_device_out_of_a_shared_folder() {
+    for case in ["move", "saved", "rename", "collect", "second editor", "outdated folder", "undone removal"] {
         let (_, [laptop, phone], member, mut document) = open_shared_note().await;
         if case == "saved" {
             save_text(&laptop, &mut document, "public").await;
@@ -416,27 +430,28 @@ async fn edit_follows_a_move_by_another_device_out_of_a_shared_folder() {
                 laptop.vault().refresh().await.unwrap();
                 document = laptop.open_document(&parse_path("trip/note")).await.unwrap();
             }
+            "undone removal" => {
+                document.queue_removal().await.unwrap();
+                flush_all(&laptop).await;
+            }
             _ => {}
         }
         // The laptop has not replayed the move.
-        document.queue_contents("secret").await.unwrap();
-        laptop.flush_queue().await.unwrap().into_iter().for_each(|edit| _ = edit.result.unwrap());
+        assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
         assert_eq!(member.read_files().await, [""; 0], "{case}");
-        assert_eq!(phone.read_files().await, ["note=secret", "template=first"], "{case}");
     }
 }
 
 #[tokio::test]
-async fn edit_follows_a_move_out_of_a_shared_folder_that_another_device_has_synchronized() {
+async fn edit_fails_after_a_move_out_of_a_shared_folder_that_another_device_has_synchronized() {
     let (_, [laptop, phone], member, mut document) = open_shared_note().await;
     let directory = phone.device.get_path("local");
     let mut session = NamespaceSyncSession::new(&phone, &directory, &VaultPath::default(), false);
     session.run_sync().await.unwrap().into_result().unwrap();
     phone.device.run_script("mv local/trip/note local/note");
     session.run_sync().await.unwrap().into_result().unwrap();
-    save_text(&laptop, &mut document, "secret").await;
+    assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
     assert_eq!(member.read_files().await, [""; 0]);
-    assert_eq!(phone.read_files().await, ["note=secret", "template=first"]);
 }
 
 #[tokio::test]
@@ -513,14 +528,126 @@ async fn rename_of_a_document_that_has_left_a_shared_folder_flushes_no_other_fol
 }
 
 #[tokio::test]
-async fn edit_that_is_in_flight_during_a_move_out_of_a_shared_folder_takes_the_later_edits_along() {
+async fn edit_that_is_in_flight_during_a_move_out_of_a_shared_folder_makes_the_later_edits_fail() {
     let (_, [laptop, phone], member, mut document) = open_shared_note().await;
     save_text(&laptop, &mut document, "public").await;
     document.queue_contents("concurrent").await.unwrap();
     let (flushed, _) = interleave(&laptop, 0, laptop.flush_queue(), phone.rename_path("trip/note", "note")).await;
     flushed.unwrap().into_iter().for_each(|edit| _ = edit.result.unwrap());
-    assert_eq!(phone.read_text("note", None).await.unwrap(), "concurrent");
-    save_text(&laptop, &mut document, "secret").await;
-    assert_eq!(phone.read_files().await, ["note=secret", "template=first", "trip/note=concurrent"]);
+    assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+    assert_eq!(phone.read_files().await, ["note=public", "template=first", "trip/note=concurrent"]);
     assert_eq!(member.read_files().await, ["trip/note=concurrent"]);
+}
+
+#[tokio::test]
+async fn edit_of_a_removed_shared_file_changes_no_equal_file() {
+    for is_shared in [false, true] {
+        let (owner, [laptop, phone], _, mut document) = open_shared_note().await;
+        phone.copy_tree(&parse_path("trip/note"), &parse_path("work/todo")).await.unwrap();
+        if is_shared {
+            phone.share_with("work", &owner.network.create_user().open_device().await, "work").await;
+        }
+        phone.remove_tree(&parse_path("trip/note")).await.unwrap();
+        assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+    }
+}
+
+#[tokio::test]
+async fn removal_of_a_removed_shared_file_removes_no_equal_file() {
+    let (_, [laptop, phone], _, mut document) = open_shared_note().await;
+    phone.copy_tree(&parse_path("trip/note"), &parse_path("backup")).await.unwrap();
+    phone.remove_tree(&parse_path("trip/note")).await.unwrap();
+    document.queue_removal().await.unwrap();
+    flush_all(&laptop).await;
+    assert_eq!(phone.read_files().await, ["backup=first", "template=first"]);
+}
+
+#[tokio::test]
+async fn edit_after_a_directory_move_out_of_a_shared_folder_changes_no_equal_sibling() {
+    let (_, [laptop, phone], _, _) = open_shared_note().await;
+    for path in ["trip/days/monday/index", "trip/days/tuesday/index"] {
+        phone.copy_tree(&parse_path("template"), &parse_path(path)).await.unwrap();
+    }
+    let mut document = open_document(&laptop, "trip/days/monday/index").await;
+    phone.rename_path("trip/days", "days").await;
+    assert_edit_refused([&laptop, &phone], &mut document, "trip/days/monday/index").await;
+}
+
+#[tokio::test]
+async fn edit_is_saved_after_a_move_out_of_a_shared_folder_and_back() {
+    let (_, [laptop, phone], _, mut document) = open_shared_note().await;
+    phone.rename_path("trip/note", "note").await;
+    phone.rename_path("note", "trip/note").await;
+    for text in ["second", "third"] {
+        save_text(&laptop, &mut document, text).await;
+        assert_eq!(phone.read_files().await, ["template=first", &format!("trip/note={text}")]);
+    }
+}
+
+#[tokio::test]
+async fn edit_fails_if_a_member_has_recreated_a_file_that_has_left_the_shared_folder() {
+    let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+    member.copy_tree(&parse_path("trip/note"), &parse_path("copy")).await.unwrap();
+    phone.rename_path("trip/note", "note").await;
+    member.copy_tree(&parse_path("copy"), &parse_path("trip/note")).await.unwrap();
+    assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+}
+
+#[tokio::test]
+async fn editor_that_opened_a_refused_edit_fails_after_that_is_discarded() {
+    let (_, [laptop, phone], _, mut document) = open_shared_note().await;
+    phone.rename_path("trip/note", "note").await;
+    assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+    let mut document = open_document(&laptop, "trip/note").await;
+    laptop.discard_queued_edits(&parse_path("trip/note")).await.unwrap();
+    assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+}
+
+#[tokio::test]
+async fn edit_fails_after_sync_has_moved_a_file_that_was_saved_again_unchanged() {
+    let (_, [laptop, phone], member) = create_devices().await;
+    let (directory, root) = (phone.device.get_path("local"), VaultPath::default());
+    phone.write_text("trip/plan", "plan").await;
+    phone.share_with("trip", &member, "trip").await;
+    let mut session = NamespaceSyncSession::new(&phone, &directory, &root, false);
+    session.run_sync().await.unwrap().into_result().unwrap();
+    phone.device.run_script("printf text > local/trip/note; touch -d 2020-01-01 local/trip/note");
+    session.run_sync().await.unwrap().into_result().unwrap();
+    let mut document = open_document(&laptop, "trip/note").await;
+    for text in ["text!", "text"] {
+        save_text(&laptop, &mut document, text).await;
+    }
+    refresh_all(&phone).await;
+    session.run_sync().await.unwrap().into_result().unwrap();
+    phone.device.run_script("mv local/trip/note local/note");
+    session.run_sync().await.unwrap().into_result().unwrap();
+    assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+}
+
+#[tokio::test]
+async fn edit_fails_after_a_move_out_of_a_folder_that_was_then_left_and_accepted_again() {
+    let (_, [laptop, phone], other) = create_devices().await;
+    other.write_text("trip/note", "first").await;
+    other.share_with("trip", &phone, "trip").await;
+    let mut document = open_document(&laptop, "trip/note").await;
+    phone.rename_path("trip/note", "note").await;
+    phone.remove_tree(&parse_path("trip")).await.unwrap();
+    other.share_with("trip", &phone, "trip").await;
+    refresh_all(&laptop).await;
+    assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+}
+
+#[tokio::test]
+async fn move_out_of_a_shared_folder_reports_a_file_that_was_saved_meanwhile() {
+    for is_saved in [false, true] {
+        let (_, [laptop, phone], _, mut document) = open_shared_note().await;
+        let (source, destination) = (parse_path("trip/note"), parse_path("note"));
+        if is_saved {
+            document.queue_contents("concurrent").await.unwrap();
+        }
+        let (report, _) = interleave(&phone, 0, phone.rename_tree(&source, &destination), flush_all(&laptop)).await;
+        let error = phone.check_source_removed(&source, &destination, &report.unwrap()).err();
+        assert_eq!(error.is_some_and(|error| error.to_string().contains("trip/note during the move")), is_saved);
+        assert_eq!(phone.read_files().await.contains(&"trip/note=concurrent".to_owned()), is_saved);
+    }
 }
