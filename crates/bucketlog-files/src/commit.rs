@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bucketlog_proof::Digest;
 use bucketlog_proof::random::generate_u64;
+use bucketlog_runtime::time::timeout;
 use futures::StreamExt;
 use tokio::sync::OwnedMutexGuard;
 
@@ -18,6 +20,8 @@ use super::{Conflict, EditId, Node, Timestamp, Vault, VaultPath};
 /// The most changes in a record. A commit of fewer becomes visible at once.
 #[doc(hidden)]
 pub const MAX_RECORD_CHANGES: usize = 250_000;
+/// How long a conditional commit waits for this handle's running appends. A full window of packs takes 10 s at 20 Mbit/s.
+const APPEND_DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A `base` is the [`super::Version::number`] that the change starts from, or `None` for a new path.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -148,43 +152,64 @@ impl Vault {
     }
 
     /// Like [`Self::commit_whole`], if the catalog `is_expected` at the record. Otherwise it returns `None`, and has
-    /// changed nothing.
+    /// changed nothing. Each change has the [`super::Version::edit`] of its write. A write with a base replaces the version
+    /// that `is_expected` has accepted.
     ///
-    /// A record has no effect if another entry precedes it. The last attempt lacks that condition, so that uploads cannot
-    /// block it, and its outcomes show a concurrent change.
+    /// A record has no effect if another entry precedes it, so each repeat first suspends this handle's other appends. If
+    /// those of other devices precede every attempt, it fails with `is_strict`. Otherwise the last record has no condition,
+    /// and its outcomes show a concurrent change.
     pub(super) async fn commit_whole_if(
         &self,
         extra: Vec<Operation>,
-        changes: Vec<Change>,
+        changes: Vec<(Change, Option<EditId>)>,
         id: EditId,
+        is_strict: bool,
         is_expected: impl Fn(&Catalog) -> bool,
     ) -> Result<Option<Commit>> {
-        let uploaded = locate_uploaded_chunks(&extra);
+        let (uploaded, (changes, edits)): (_, (Vec<_>, Vec<_>)) =
+            (locate_uploaded_chunks(&extra), changes.into_iter().unzip());
         self.check_reused_packs(&uploaded, &changes).await;
+        let mut commit = Commit { outcomes: vec![Outcome::ContentMissing; changes.len()], ..Commit::default() };
+        let (mut shared_guard, mut exclusive_guard) = (Some(self.0.append_lock.read().await), None);
         // An appended pack is not replayed, so the log size lacks it.
         if extra.iter().any(|operation| matches!(operation, Operation::IndexPack { .. })) {
             self.refresh().await?;
         }
-        let mut commit = Commit { outcomes: vec![Outcome::ContentMissing; changes.len()], ..Commit::default() };
         for attempt in 1..=MAX_ATTEMPTS {
+            let is_limited = is_strict || attempt < MAX_ATTEMPTS;
+            if attempt == 2 {
+                drop(shared_guard.take());
+                exclusive_guard = timeout(APPEND_DRAIN_TIMEOUT, self.0.append_lock.write()).await.ok();
+                self.refresh().await?;
+            } else if !is_limited {
+                drop(exclusive_guard.take());
+            }
             self.confirm_key().await?;
             let (batch, log_size) = {
                 let state = self.0.state.read();
                 if !is_expected(&state.catalog) {
                     return Ok(None);
                 }
-                let to_operation = |change: &Change| change.clone().into_operation(&state.catalog, &uploaded, None);
-                (changes.iter().map(to_operation).collect::<Option<Vec<_>>>(), state.log_size)
+                let to_operation = |(change, edit): (&Change, &Option<EditId>)| {
+                    let mut change = change.clone();
+                    if let Change::Write { path, base: base @ Some(_), .. } = &mut change {
+                        *base = state.catalog.get_current(path).map(|(version, _)| version.number);
+                    }
+                    change.into_operation(&state.catalog, &uploaded, *edit)
+                };
+                (changes.iter().zip(&edits).map(to_operation).collect::<Option<Vec<_>>>(), state.log_size)
             };
-            let Some(batch) = batch else { break };
-            let (batch, log_size) =
-                (batch.into_iter().enumerate().collect(), (attempt < MAX_ATTEMPTS).then_some(log_size));
+            let Some(batch) = batch else { return Ok(Some(commit)) };
+            let (batch, log_size) = (batch.into_iter().enumerate().collect(), is_limited.then_some(log_size));
             self.commit_batch(extra.clone(), batch, Some(id), log_size, &mut commit).await?;
-            if commit.outcomes.iter().any(|outcome| !matches!(outcome, Outcome::ContentMissing)) {
-                break;
+            if !is_limited || commit.outcomes.iter().any(|outcome| !matches!(outcome, Outcome::ContentMissing)) {
+                return Ok(Some(commit));
             }
         }
-        Ok(Some(commit))
+        match is_expected(&self.0.state.read().catalog) {
+            true => Err(FileError::ChangingFolder { path: VaultPath::default() }),
+            false => Ok(None),
+        }
     }
 
     /// Sets the outcomes of `batch`, whose items have an index into them. See [`Self::append_record_at`] for `log_size`.

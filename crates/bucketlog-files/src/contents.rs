@@ -242,7 +242,7 @@ impl Vault {
     /// Otherwise it returns `None`, and has changed nothing.
     pub(super) async fn commit_contents_if(
         &self,
-        FileWrite { path, base, id, modified, .. }: FileWrite<'_>,
+        FileWrite { path, id, modified, .. }: FileWrite<'_>,
         mode: u32,
         size: u64,
         upload: Upload<Digest>,
@@ -251,10 +251,11 @@ impl Vault {
         upload.refusal.map_or(Ok(()), |refusal| Err(FileError::clone(&refusal)))?;
         let content = Content::File { size, chunks: upload.outputs };
         let (content_id, expected_id) = (content.compute_id(), expected.map(|version| version.content_id));
+        let base = expected.map(|version| version.number);
         let change = Change::Write { path: path.clone(), base, node: Node { content, mode, modified } };
         let is_expected =
             |catalog: &Catalog| catalog.get_current(path).map(|(_, node)| node.content.compute_id()) == expected_id;
-        let commit = self.commit_whole_if(upload.operations, vec![change], id, is_expected).await?;
+        let commit = self.commit_whole_if(upload.operations, vec![(change, None)], id, true, is_expected).await?;
         commit.map(|commit| self.finish_write(commit, content_id)).transpose()
     }
 

@@ -83,7 +83,8 @@ pub enum FileError {
          `bucketlog share --request`, and then repeat this command"
     )]
     UnpaidShare { path: VaultPath, payer: bucketlog_proof::PublicKey },
-    /// Other devices changed the folder in each attempt to share or attach it. Its files are still in the vault.
+    /// Other devices changed the folder in each attempt to share or attach it, or to commit a conditional change. Its files
+    /// are still in the vault.
     #[error("another device keeps changing {path}; repeat the command when it has finished")]
     ChangingFolder { path: VaultPath },
     /// Other devices repeatedly moved or deleted chunks that the operation uses.

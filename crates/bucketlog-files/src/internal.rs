@@ -20,6 +20,9 @@ pub trait RemovalHooks: std::any::Any + Send + Sync {
     /// Runs after `root` is removed.
     fn finish_removal<'a>(&'a self, vault: &'a Vault, root: &'a VaultPath) -> BoxFuture<'a, ()>;
 
+    /// Runs after `root` is renamed or replaced.
+    fn finish_rename<'a>(&'a self, vault: &'a Vault, root: &'a VaultPath) -> BoxFuture<'a, ()>;
+
     /// Runs when `share` is opened, which is the bucket of `attachment` in `vault`. It gives that its own hooks.
     fn prepare_share(&self, vault: &Vault, share: &Vault, attachment: &Attachment);
 }

@@ -34,6 +34,9 @@ pub struct MoveConditions {
     pub source_version: u64,
     /// That of the destination, which is then replaced with all its descendants, or `None` if it does not exist.
     pub destination_version: Option<u64>,
+    /// If true, a copy within a bucket also depends on its source, and the call fails with [`FileError::ChangingFolder`]
+    /// while other devices keep extending the log. Otherwise its last record then has no condition.
+    pub is_strict: bool,
 }
 
 /// How a tree is renamed or copied.
@@ -65,8 +68,35 @@ impl Vault {
         check_destination(&self.0.state.read().catalog, path, false)?;
         let node = Node { content: Content::Directory, mode: NEW_DIRECTORY_MODE, modified: Timestamp::now() };
         let (change, id) = (Change::Write { path: path.clone(), base: None, node }, self.lock_next_edit(path).await);
-        let mut commit = self.commit_whole(Vec::new(), vec![change], *id).await?;
-        Ok(commit.outcomes.remove(0).into_result()?.expect("a write is never outdated"))
+        let is_free = |catalog: &Catalog| check_destination(catalog, path, false).is_ok();
+        if let Some(mut commit) = self.commit_whole_if(Vec::new(), vec![(change, None)], *id, false, is_free).await? {
+            let version = commit.outcomes.remove(0).into_result()?.expect("a write is never outdated");
+            let Some(conflict) = commit.conflicts.iter().find(|conflict| conflict.path == *path) else {
+                return Ok(version);
+            };
+            drop(id);
+            self.restore_displaced_file(conflict, version).await?;
+        }
+        check_destination(&self.0.state.read().catalog, path, false)?;
+        Err(FileError::ChangingFolder { path: path.clone() })
+    }
+
+    /// Moves the copy of `conflict` back to its path, if that is still the empty directory `version`.
+    async fn restore_displaced_file(&self, Conflict { path, copy }: &Conflict, version: u64) -> Result<()> {
+        let Some(file) = self.get_item(copy) else { return Ok(()) };
+        let changes = [
+            Change::Remove { path: path.clone(), base: version },
+            Change::Remove { path: copy.clone(), base: file.version },
+            Change::Write { path: path.clone(), base: None, node: Node::clone(&file.node) },
+        ];
+        let is_unchanged = |catalog: &Catalog| {
+            let has_only = |root: &VaultPath, number: u64| {
+                catalog.list_tree(root, None).is_ok_and(|items| matches!(&items[..], [item] if item.version == number))
+            };
+            has_only(path, version) && has_only(copy, file.version)
+        };
+        let (changes, id) = (changes.map(|change| (change, None)).into(), self.lock_next_edit(path).await);
+        self.commit_whole_if(Vec::new(), changes, *id, false, is_unchanged).await.map(drop)
     }
 
     /// Returns `None`, and changes nothing, unless the conditions of `options` hold.
@@ -95,6 +125,10 @@ impl Vault {
         let report = retry_after_collection(|| self.commit_tree(source, destination, options, *id)).await?;
         self.cache_saved_write().await;
         self.store_snapshot_if_due().await;
+        drop(id);
+        for (hooks, root) in removed_roots.iter().filter_map(|root| hooks.zip(*root)).filter(|_| report.is_some()) {
+            hooks.finish_rename(self, root).await;
+        }
         Ok(report)
     }
 
@@ -159,10 +193,13 @@ impl Vault {
             };
             catalog.list_tree(destination, None).unwrap_or_default() == replaced
                 && check_destination(catalog, destination, true).is_ok()
-                && (!options.is_rename || has_source())
+                && (!options.is_rename && !options.is_strict() || has_source())
         };
         let commit = match options.conditions {
-            Some(_) => self.commit_whole_if(operations, changes, id, is_unchanged).await?,
+            Some(_) => {
+                let changes = changes.into_iter().map(|change| (change, None)).collect();
+                self.commit_whole_if(operations, changes, id, options.is_strict(), is_unchanged).await?
+            }
             None => Some(self.commit_whole(operations, changes, id).await?),
         };
         let Some(commit) = commit else { return Ok(None) };
@@ -215,6 +252,10 @@ impl Vault {
 }
 
 impl MoveOptions {
+    pub fn is_strict(&self) -> bool {
+        self.conditions.is_some_and(|conditions| conditions.is_strict)
+    }
+
     pub fn replaces_destination(&self) -> bool {
         self.conditions.is_some_and(|conditions| conditions.destination_version.is_some())
     }

@@ -63,6 +63,8 @@ pub struct Shared {
     pub(crate) edit_paths: Mutex<EditPaths>,
     /// The last ID that this handle has used for each path, outside documents.
     pub(crate) editors: Mutex<BTreeMap<VaultPath, Arc<tokio::sync::Mutex<EditId>>>>,
+    /// Each append of a pack or record shares it, and the repeat of a conditional commit holds it exclusively.
+    pub(crate) append_lock: tokio::sync::RwLock<()>,
     /// The queued edits that this handle is saving. An entry is true once a primary has acknowledged its record.
     pub(crate) flushed_edits: tokio::sync::watch::Sender<BTreeMap<EditId, bool>>,
     /// The keyring of an empty log.
@@ -144,6 +146,7 @@ impl Vault {
             queue,
             edit_paths: Mutex::default(),
             editors: Mutex::default(),
+            append_lock: Default::default(),
             flushed_edits: Default::default(),
             options,
             signing_key: keys.signing_key().clone(),

@@ -174,6 +174,8 @@ impl Vault {
         operations: Vec<Operation>,
         log_size: Option<u64>,
     ) -> Result<(u64, Option<RecordOutcome>)> {
+        // With a `log_size`, the caller may hold the lock.
+        let _guard = if log_size.is_none() { Some(self.0.append_lock.read().await) } else { None };
         let mut record = Record { device: self.0.device, time: Timestamp::now(), operations };
         let edit = record.find_commit_id().map(|commit| commit.edit);
         let compress_record = move |shared: &Shared| {
@@ -210,6 +212,7 @@ impl Vault {
     /// A pack can wait for minutes behind others on a slow link. If `policy` changes meanwhile, the pack is withdrawn
     /// and encrypted again.
     pub(super) async fn append_pack(&self, body: &[u8], mut policy: watch::Receiver<Policy>) -> Result<u64> {
+        let _guard = self.0.append_lock.read().await;
         loop {
             policy.mark_unchanged();
             let blob = self.encrypt_entry(BodyKind::Pack, body).await?;

@@ -32,7 +32,11 @@ impl RemovalHooks for Hooks {
     }
 
     fn finish_removal<'a>(&'a self, files: &'a bucketlog_files::Vault, root: &'a VaultPath) -> BoxFuture<'a, ()> {
-        Box::pin(async move { Vault::from_parts(files.clone(), self.store.clone()).clear_put_state(root).await })
+        Box::pin(async move { Vault::from_parts(files.clone(), self.store.clone()).clear_put_state(root, false).await })
+    }
+
+    fn finish_rename<'a>(&'a self, files: &'a bucketlog_files::Vault, root: &'a VaultPath) -> BoxFuture<'a, ()> {
+        Box::pin(async move { Vault::from_parts(files.clone(), self.store.clone()).clear_put_state(root, true).await })
     }
 
     fn prepare_share(&self, _: &bucketlog_files::Vault, files: &bucketlog_files::Vault, attachment: &Attachment) {
@@ -53,7 +57,8 @@ impl Vault {
     }
 
     /// Makes the next `put` store `root` and the paths below it again, after this profile has removed them.
-    async fn clear_put_state(&self, root: &VaultPath) {
+    /// With `is_rename`, it affects only the trees in `root` that were the destination of a `put`.
+    async fn clear_put_state(&self, root: &VaultPath, is_rename: bool) {
         let root = root.clone();
         // The put state may be that of an unrelated log.
         if self.run_blocking(|shared| shared.tree_states.has_put_state()).await && self.record_lineage().await.is_err()
@@ -61,6 +66,6 @@ impl Vault {
             return;
         }
         // Otherwise that `put` lists the paths as outdated.
-        self.run_blocking(move |shared| shared.tree_states.clear_put_state(&root)).await.ok();
+        self.run_blocking(move |shared| shared.tree_states.clear_put_state(&root, is_rename)).await.ok();
     }
 }

@@ -7,10 +7,11 @@ use std::sync::atomic::Ordering;
 use bucketlog_proof::Digest;
 
 use crate::catalog::{Catalog, ChunkLocation};
-use crate::commit::{Change, MAX_RECORD_CHANGES, locate_uploaded_chunks};
+use crate::commit::{Change, MAX_RECORD_CHANGES, Outcome, locate_uploaded_chunks};
 use crate::error::{FileError, Result};
 use crate::packs::group_chunks;
 use crate::record::{CommitId, Operation};
+use crate::trees::{MoveOptions, check_destination};
 use crate::{Conflict, EditId, Node, Vault, VaultPath};
 
 /// The current paths of a tree, relative to its root.
@@ -41,7 +42,59 @@ impl Vault {
         expected: &Tree,
     ) -> Result<Option<(u64, Vec<Conflict>)>> {
         let changes = list_changes(root, current, expected)?;
-        let mut index = self.copy_missing_chunks(source, &changes).await?;
+        let index = self.copy_missing_chunks(source, &changes).await?;
+        self.append_changes(root, &changes, index).await
+    }
+
+    /// Like [`Self::mirror_tree`], for the destination of a rename or copy. With the conditions of `options`, it returns
+    /// `None`, and changes no path, unless the tree is still `current`.
+    pub(super) async fn replace_tree(
+        &self,
+        root: &VaultPath,
+        current: &Tree,
+        source: &Vault,
+        expected: &Tree,
+        options: MoveOptions,
+    ) -> Result<Option<(u64, Vec<Conflict>)>> {
+        let changes = match options.is_rename {
+            true => list_rewrites(root, current, expected)?,
+            false => list_changes(root, current, expected)?,
+        };
+        let index = self.copy_missing_chunks(source, &changes).await?;
+        if options.conditions.is_none() || changes.is_empty() {
+            let unchanged = || current.values().next().map(|item| (item.version, Vec::new()));
+            return Ok(Some(self.append_changes(root, &changes, index).await?.or_else(unchanged).unwrap_or_default()));
+        }
+        let (first_batch, rest) = changes.split_at(changes.len().min(MAX_RECORD_CHANGES));
+        let is_unchanged = |catalog: &Catalog| {
+            capture_tree(catalog, root) == *current && check_destination(catalog, root, true).is_ok()
+        };
+        let id = self.lock_next_edit(root).await;
+        let result = self.commit_whole_if(index, first_batch.to_vec(), *id, options.is_strict(), is_unchanged).await;
+        let (number, conflicts) = match (result, self.0.find_applied_edit(*id)) {
+            // A snapshot has replaced the record before its outcome was known.
+            (Err(FileError::ConcurrentCollection), Some(applied)) => (Some(applied.sequence), Vec::new()),
+            (result, _) => {
+                let Some(mut commit) = result? else { return Ok(None) };
+                let numbers: Vec<_> = commit.outcomes.drain(..).map(Outcome::into_result).collect::<Result<_>>()?;
+                (numbers.into_iter().flatten().next(), commit.conflicts)
+            }
+        };
+        drop(id);
+        let Some(number) = number else { return Ok(None) };
+        let (number, later_conflicts) =
+            self.append_changes(root, rest, Vec::new()).await?.unwrap_or((number, Vec::new()));
+        Ok(Some((number, [conflicts, later_conflicts].concat())))
+    }
+
+    /// Appends `changes` of the tree `root`, with the `index` of their upload. Returns the last record's number and the
+    /// conflicts, or `None` if there are no changes.
+    async fn append_changes(
+        &self,
+        root: &VaultPath,
+        changes: &[(Change, Option<EditId>)],
+        mut index: Vec<Operation>,
+    ) -> Result<Option<(u64, Vec<Conflict>)>> {
         let (uploaded, mut result) = (locate_uploaded_chunks(&index), None);
         for batch in changes.chunks(MAX_RECORD_CHANGES) {
             // With a commit ID, the record removes nothing if it cannot write.
@@ -122,6 +175,23 @@ pub(super) fn capture_tree(catalog: &Catalog, root: &VaultPath) -> Tree {
 pub(super) fn has_equal_nodes(left: &Tree, right: &Tree) -> bool {
     left.len() == right.len()
         && left.iter().zip(right).all(|(left, right)| (left.0, &left.1.node) == (right.0, &right.1.node))
+}
+
+/// Like [`list_changes`], but gives each path a new version, even if it has the expected contents. A concurrent rename in
+/// the other direction removes only the versions that it has copied, and so cannot remove the last copy.
+fn list_rewrites(root: &VaultPath, current: &Tree, expected: &Tree) -> Result<Vec<(Change, Option<EditId>)>> {
+    let (mut changes, to_target) = (Vec::new(), |path: &VaultPath| path.rebase(&VaultPath::default(), root));
+    for (path, stored) in current.iter().rev() {
+        // Replay ignores a write if the current version has the same or a later edit of its editor.
+        if expected.get(path).is_none_or(|item| item.edit.zip(stored.edit).is_some_and(|(a, b)| a.editor == b.editor)) {
+            changes.push((Change::Remove { path: to_target(path)?, base: stored.version }, None));
+        }
+    }
+    for (path, TreeItem { node, edit, .. }) in expected {
+        let base = current.get(path).map(|stored| stored.version);
+        changes.push((Change::Write { path: to_target(path)?, base, node: Node::clone(node) }, *edit));
+    }
+    Ok(changes)
 }
 
 /// Lists the removals, children first, and then the writes.

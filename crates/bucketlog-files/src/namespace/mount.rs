@@ -62,6 +62,7 @@ impl Mount {
     pub fn to_outer_error(&self, error: FileError) -> FileError {
         match error {
             FileError::NotFound { path } => FileError::NotFound { path: self.to_outer_path(&path) },
+            FileError::ChangingFolder { path } if path.is_root() => FileError::ChangingFolder { path: self.get_root() },
             FileError::ContentDeleted { path, version } => {
                 FileError::ContentDeleted { path: self.to_outer_path(&path), version: self.to_outer_number(version) }
             }

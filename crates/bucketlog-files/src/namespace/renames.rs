@@ -21,7 +21,7 @@ impl Namespace {
     /// nothing, unless `conditions` hold, or if another device changes one of the trees before that record. A file that
     /// replaces a file gets no wider mode than that had.
     ///
-    /// Between two buckets, and in a log that other entries keep extending, the report has such a change instead.
+    /// Between two buckets, the report has a change of the source instead. See also [`MoveConditions::is_strict`].
     pub async fn rename_tree_if(
         &self,
         source: &VaultPath,
@@ -119,6 +119,7 @@ impl Namespace {
             let conditions = options.conditions.map(|conditions| MoveConditions {
                 source_version: to_condition(conditions.source_version),
                 destination_version: conditions.destination_version.map(to_condition),
+                ..conditions
             });
             let report =
                 mount.vault.transfer_tree(&source, &destination, MoveOptions { conditions, ..options }).await?;
@@ -180,7 +181,9 @@ impl Namespace {
                 let mode = select_replacement_mode(&item.node, &replaced.node);
                 Arc::make_mut(&mut item.node).mode = mode;
             }
-            let report = copy_into_mount(&mount, &root, &current, from, &tree).await?;
+            let Some(report) = copy_into_mount(&mount, &root, &current, from, &tree, options).await? else {
+                return Ok(None);
+            };
             if options.is_rename {
                 mount.vault.record_move(source_location.clone(), mount.get_location(&root)).await?;
             }
@@ -190,6 +193,9 @@ impl Namespace {
         let Some(mut report) = result.map_err(|error| from.convert_replacement(error))? else { return Ok(None) };
         if options.is_rename {
             report.kept = remove_versions(from, source, tree).await.map_err(|error| from.to_outer_error(error))?;
+            if let Some(hooks) = from.vault.0.removal_hooks.get() {
+                hooks.finish_rename(&from.vault, &from.to_inner_path(source)).await;
+            }
         }
         Ok(Some(report))
     }
@@ -223,7 +229,9 @@ impl Namespace {
             let target = &attachment.path.rebase(source, destination)?;
             let (tree, from) = &self.capture_source(&attachment.path, false).await?;
             let copy_tree = |mount: Mount| async move {
-                copy_into_mount(&mount, &mount.to_inner_path(target), &Tree::new(), from, tree).await
+                let root = mount.to_inner_path(target);
+                let report = copy_into_mount(&mount, &root, &Tree::new(), from, tree, MoveOptions::default()).await?;
+                Ok(report.expect("there are no conditions"))
             };
             let result = self.route(target, None, copy_tree).await;
             report.path_count += result.map_err(|error| from.convert_replacement(error))?.path_count - 1;
@@ -265,19 +273,20 @@ impl Namespace {
     }
 }
 
-/// Replaces `current`, which is the tree `root` of `mount`, by the `tree` of `from`.
+/// Replaces `current`, which is the tree `root` of `mount`, by the `tree` of `from`. Returns `None` unless the conditions
+/// of `options` hold.
 async fn copy_into_mount(
     mount: &Mount,
     root: &VaultPath,
     current: &Tree,
     from: &Mount,
     tree: &Tree,
-) -> Result<MoveReport> {
-    let result = retry_after_collection(|| mount.vault.mirror_tree(root, current, &from.vault, tree)).await?;
-    let unchanged = || current.values().next().map(|item| (item.version, Vec::new()));
-    let (number, conflicts) = result.or_else(unchanged).unwrap_or_default();
+    options: MoveOptions,
+) -> Result<Option<MoveReport>> {
+    let result = retry_after_collection(|| mount.vault.replace_tree(root, current, &from.vault, tree, options)).await?;
+    let Some((number, conflicts)) = result else { return Ok(None) };
     let conflicts = conflicts.iter().map(|conflict| mount.to_outer_conflict(conflict)).collect();
-    Ok(MoveReport { version: mount.to_outer_number(number), path_count: tree.len(), kept: Vec::new(), conflicts })
+    Ok(Some(MoveReport { version: mount.to_outer_number(number), path_count: tree.len(), kept: Vec::new(), conflicts }))
 }
 
 /// Removes the versions of `tree`, which is at the outer path `root` in `mount`. Returns the outer paths that stay.

@@ -43,7 +43,7 @@ impl Namespace {
     /// Like [`Self::write_dated_stream`]. It returns `None`, and changes no path, unless `path` still has the contents of
     /// `base`, or without a `base` does not exist.
     ///
-    /// In a log that other entries keep extending, a write just before the record still becomes a conflict copy.
+    /// While other devices keep extending the log, it fails with [`FileError::ChangingFolder`], and changes no path.
     pub async fn write_stream_if(
         &self,
         path: &VaultPath,

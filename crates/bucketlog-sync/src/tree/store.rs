@@ -94,11 +94,13 @@ impl StateStore {
         self.contains(PUT_STATE_NAME).unwrap_or(false)
     }
 
-    pub fn clear_put_state(&self, root: &VaultPath) -> Result<()> {
+    pub fn clear_put_state(&self, root: &VaultPath, is_rename: bool) -> Result<()> {
         let (mut file, mut tree) = StateFile::load_put_state(self)?;
-        if tree.walk_tree(root).next().is_some() {
-            tree.clear_tree(root);
-            tree.mark_lost_bases(root);
+        for root in &if is_rename { tree.list_put_roots(root) } else { vec![root.clone()] } {
+            if tree.walk_tree(root).next().is_some() {
+                tree.clear_tree(root);
+                tree.mark_lost_bases(root);
+            }
         }
         file.save(&mut tree)
     }

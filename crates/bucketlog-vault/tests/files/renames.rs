@@ -362,3 +362,14 @@ async fn put_does_not_undo_a_rename_on_the_same_device() {
     device.put_path("source").await;
     assert_eq!(device.list_remote().await, ["archive", "archive/final", "source", "source/draft"]);
 }
+
+#[tokio::test]
+async fn put_stores_its_renamed_root_again_although_that_has_another_file() {
+    let device = TestBucket::new().open_device().await;
+    device.write_local("source/draft", "draft");
+    device.put_path("source").await;
+    rename_tree(&device, "source", "archive").await;
+    device.vault.create_directory(&parse_path("source/other")).await.unwrap();
+    device.put_path("source").await;
+    assert_eq!(device.list_remote().await, ["archive", "archive/draft", "source", "source/draft", "source/other"]);
+}

@@ -61,6 +61,8 @@ pub struct Control {
     pub allowed_append_count: Option<usize>,
     /// True if the others wait instead of failing.
     pub is_pausing: bool,
+    /// Its increment ends the wait of the appends that are paused.
+    pub release_count: usize,
     pub has_paused_append: bool,
     /// The bucket that replaces this one at the first append beyond `allowed_append_count`, which is refused.
     pub successor_index: Option<u32>,
@@ -173,8 +175,17 @@ impl MemoryLog {
     }
 
     pub fn pause_after(&self, append_count: usize) {
-        let control = Control { allowed_append_count: Some(append_count), is_pausing: true, ..Control::default() };
-        self.control.send_replace(control);
+        let (allowed_append_count, release_count) = (Some(append_count), self.control.borrow().release_count);
+        self.control.send_replace(Control {
+            allowed_append_count,
+            is_pausing: true,
+            release_count,
+            ..Control::default()
+        });
+    }
+
+    pub fn release_paused_appends(&self) {
+        self.control.send_modify(|control| control.release_count += 1);
     }
 
     pub async fn wait_until_paused(&self) {
@@ -209,7 +220,7 @@ impl MemoryLog {
 
     pub async fn admit_append(&self) -> Result<(), Error> {
         self.admit_request()?;
-        let (mut is_allowed, mut is_pausing) = (true, false);
+        let (mut is_allowed, mut is_pausing, release_count) = (true, false, self.control.borrow().release_count);
         self.control.send_modify(|control| {
             (is_allowed, is_pausing) = (control.allowed_append_count != Some(0), control.is_pausing);
             control.allowed_append_count = control.allowed_append_count.map(|count| count.saturating_sub(1));
@@ -221,7 +232,8 @@ impl MemoryLog {
         if !is_allowed && !is_pausing {
             return Err(create_outage_error());
         }
-        self.control.subscribe().wait_for(|control| is_allowed || !control.is_pausing).await.unwrap();
+        let is_released = |control: &Control| !control.is_pausing || control.release_count != release_count;
+        self.control.subscribe().wait_for(|control| is_allowed || is_released(control)).await.unwrap();
         Ok(())
     }
 }

@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context as _, Result, ensure};
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::header::{CONTENT_SECURITY_POLICY, RANGE, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::header::{CONTENT_SECURITY_POLICY, RANGE, RETRY_AFTER, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
@@ -141,7 +141,8 @@ async fn answer_request(server: Arc<Server>, request: Request) -> Response {
             }
             let message = format!("{:#}", anyhow::Error::from(error));
             print_diagnostic(&format!("warning: {description} failed: {message}"));
-            (status, message + "\n").into_response()
+            let retry_delay = (status == StatusCode::SERVICE_UNAVAILABLE).then_some([(RETRY_AFTER, "1")]);
+            (status, retry_delay, message + "\n").into_response()
         }
     }
 }

@@ -67,8 +67,10 @@ impl VaultRequest {
         if is_rename && is_shallow {
             return refuse_request(StatusCode::BAD_REQUEST, "MOVE needs Depth: infinity");
         }
-        let changed_roots = if is_rename { vec![destination, source] } else { vec![destination] };
-        let _guard = self.commit_queue.acquire_trees(&changed_roots).await;
+        let expects_source = self.preconditions.expects_contents(source);
+        let is_strict = expects_source || !may_overwrite || self.preconditions.expects_contents(destination);
+        let roots = if is_rename || expects_source { vec![destination, source] } else { vec![destination] };
+        let _guard = self.commit_queue.acquire_trees(&roots).await;
         for _ in 0..MAX_ATTEMPTS {
             let files = self.refresh_paths().await?;
             let item = self.get_item(&files)?;
@@ -81,7 +83,7 @@ impl VaultRequest {
                 return self.copy_directory_only(destination, replaced).await;
             }
             let destination_version = replaced.map(|replaced| replaced.version);
-            let conditions = MoveConditions { source_version: item.version, destination_version };
+            let conditions = MoveConditions { source_version: item.version, destination_version, is_strict };
             let report = if is_rename {
                 self.check_locks(source, WriteScope::TreeAndParent)?;
                 namespace.rename_tree_if(source, destination, conditions).await?
