@@ -1,7 +1,7 @@
 //! Decides what a primary stores while its disk is nearly full, and what it expects from peers whose disks are.
 
-use bucketlog_proof::SignedEntry;
 use bucketlog_proof::limits::MAX_ROUND_BYTES;
+use bucketlog_proof::{Checkpoint, HashedRange, SignedEntry, VerifiedCheckpoint};
 
 use super::Bucket;
 use super::admission::fits_deletion_reserve;
@@ -14,6 +14,8 @@ const ENTRY_OVERHEAD_BYTES: u64 = size_of::<SignedEntry>() as u64;
 /// A copy uses the second half of the deletion reserve only while this many times its rest is sure to fit. So of many copies
 /// that share it, those that are nearest to their deletions finish.
 const DELETION_RESERVE_FACTOR: u64 = 4;
+/// A range may also use that half if it had this many times the bytes that it stores, before its blobs were deleted.
+const DELETED_RANGE_FACTOR: u64 = 16;
 
 impl Bucket {
     pub(super) fn get_peer_disk_space(&self, context: &Context<impl Storage>, index: usize) -> DiskSpace {
@@ -45,15 +47,49 @@ impl Bucket {
         if storage.has_room(range_bytes) {
             return self.is_active() || storage.has_free_space();
         }
-        let Some(target) = self.phase.target().map(|target| &target.checkpoint) else { return false };
-        if !self.is_active() || target.live_byte_count >= self.checkpoint.live_byte_count {
-            return false;
-        }
+        let Some(target) = self.get_shrunk_target() else { return false };
         // This is only an upper bound, because a copy omits the blobs that are deleted by now.
         let max_blob_bytes = target.byte_count.saturating_sub(self.end.byte_count).min(target.live_byte_count);
         let max_bytes = count_stored_bytes(target.size.saturating_sub(self.end.frontier.size()), max_blob_bytes);
         (storage.has_rewrite_reserve() && storage.has_deletion_room(range_bytes))
             || storage.has_deletion_room(max_bytes.saturating_mul(DELETION_RESERVE_FACTOR))
+    }
+
+    /// Returns true if a range of `entry_count` entries is worth a fetch although its upper bound does not fit, because its
+    /// blobs may be deleted. After a range that was too large, that takes a further deletion.
+    pub(super) fn may_probe_range(&self, context: &Context<impl Storage>, entry_count: u64) -> bool {
+        self.get_shrunk_target().is_some_and(|target| count_deleted_bytes(target) > self.refused_deleted_bytes)
+            && context.storage.has_deletion_room(count_stored_bytes(entry_count, 0))
+    }
+
+    /// Returns true if the disk has room for the fetched `range` of the log up to `checkpoint`.
+    pub(super) fn admit_range(
+        &mut self,
+        context: &Context<impl Storage>,
+        range: &HashedRange,
+        checkpoint: &VerifiedCheckpoint,
+    ) -> bool {
+        let (size, entry_count) = (self.end.frontier.size(), range.entries.len() as u64);
+        let blob_bytes = range.entries.iter().map(|entry| entry.blob.len() as u64).sum();
+        if self.has_room_for_copy(context, entry_count, blob_bytes) {
+            self.refused_deleted_bytes = 0;
+            return true;
+        }
+        let Some(target) = self.get_shrunk_target().filter(|_| range.starts_at(size)) else { return false };
+        let Ok(end) = range.verify(checkpoint, size) else { return false };
+        let (stored_bytes, original_bytes) =
+            (count_stored_bytes(entry_count, blob_bytes), end.byte_count.saturating_sub(self.end.byte_count));
+        let is_admitted = context.storage.has_deletion_room(stored_bytes)
+            && (end.frontier.size() == target.size
+                || stored_bytes.saturating_mul(DELETED_RANGE_FACTOR) <= original_bytes);
+        self.refused_deleted_bytes = if is_admitted { 0 } else { count_deleted_bytes(target) };
+        is_admitted
+    }
+
+    /// Returns the target of this active primary's copy, if that has fewer live bytes than its own log.
+    fn get_shrunk_target(&self) -> Option<&Checkpoint> {
+        let target = self.phase.target().map(|target| &target.checkpoint);
+        target.filter(|target| self.is_active() && target.live_byte_count < self.checkpoint.live_byte_count)
     }
 
     /// Returns true if only a checkpoint that this primary lacks can show whether a copy would free space.
@@ -63,6 +99,10 @@ impl Bucket {
             && self.checkpoint.live_byte_count > 0
             && context.storage.has_deletion_room(0)
     }
+}
+
+fn count_deleted_bytes(checkpoint: &Checkpoint) -> u64 {
+    checkpoint.byte_count.saturating_sub(checkpoint.live_byte_count)
 }
 
 fn count_stored_bytes(entry_count: u64, blob_bytes: u64) -> u64 {

@@ -85,6 +85,7 @@ impl Bucket {
             early_proposals: Vec::new(),
             read_waiters: Vec::new(),
             catch_up: None,
+            refused_deleted_bytes: 0,
             handover: Default::default(),
             retention: Default::default(),
         };

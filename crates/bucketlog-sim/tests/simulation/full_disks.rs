@@ -126,6 +126,18 @@ fn full_provider_catches_up_only_if_that_frees_space_and_fits_its_reserve() {
 }
 
 #[test]
+fn full_provider_catches_up_once_the_blobs_that_exceed_its_reserve_are_deleted() {
+    let mut script = Script::start_honest();
+    script.save_blobs(10);
+    fill_disk(&mut script, B, Reserve::Deletions(2500));
+    script.save_blobs(3);
+    script.save_deletion(4..10);
+    assert_eq!(script.get_stored_counts(B), (10, 10));
+    script.save_deletion(10..13);
+    assert_eq!(script.get_stored_counts(B), (15, 4));
+}
+
+#[test]
 fn full_provider_stores_no_decided_proposal() {
     let mut script = Script::start_honest();
     fill_disk(&mut script, B, Reserve::None);

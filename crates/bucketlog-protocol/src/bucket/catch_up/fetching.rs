@@ -18,7 +18,8 @@ impl Bucket {
         let missing = self.get_missing_range();
         let (entry_count, blob_bytes) =
             (missing.entry_count.min(MAX_RANGE_ENTRIES), missing.byte_count.min(MAX_RANGE_BYTES as u64));
-        let has_room = self.has_room_for_copy(context, entry_count, blob_bytes);
+        let has_room =
+            self.has_room_for_copy(context, entry_count, blob_bytes) || self.may_probe_range(context, entry_count);
         let Some(catch_up) = self.catch_up.as_mut().filter(|_| has_room) else { return };
         let storage = &context.storage;
         let has_capacity = match (storage.has_free_space(), missing.is_long()) {

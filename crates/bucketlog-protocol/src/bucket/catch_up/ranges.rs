@@ -20,10 +20,7 @@ impl Bucket {
         let verified = self.verify_checkpoint(context, signed)?;
         self.apply_checkpoint(context, verified.signed().clone())?;
         // Other buckets may have used the space since the request.
-        let range = response.range.filter(|range| {
-            let blob_bytes = range.entries.iter().map(|entry| entry.blob.len() as u64).sum();
-            self.has_room_for_copy(context, range.entries.len() as u64, blob_bytes)
-        });
+        let range = response.range.filter(|range| self.admit_range(context, range, &verified));
         // The log may have grown since the request.
         let size = self.end.frontier.size();
         if let Some(range) = range.as_ref().filter(|range| Self::has_collapse(range)) {
