@@ -253,8 +253,11 @@ impl Vault {
         let (content_id, expected_id) = (content.compute_id(), expected.map(|version| version.content_id));
         let base = expected.map(|version| version.number);
         let change = Change::Write { path: path.clone(), base, node: Node { content, mode, modified } };
-        let is_expected =
-            |catalog: &Catalog| catalog.get_current(path).map(|(_, node)| node.content.compute_id()) == expected_id;
+        let is_expected = |catalog: &Catalog| {
+            let is_file = |path: VaultPath| catalog.get_current(&path).is_some() && !catalog.is_directory(&path);
+            catalog.get_current(path).map(|(_, node)| node.content.compute_id()) == expected_id
+                && !path.list_ancestors().skip(1).any(is_file)
+        };
         let commit = self.commit_whole_if(upload.operations, vec![(change, None)], id, true, is_expected).await?;
         commit.map(|commit| self.finish_write(commit, content_id)).transpose()
     }

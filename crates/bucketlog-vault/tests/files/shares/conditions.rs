@@ -319,3 +319,14 @@ async fn conditional_write_replaces_a_later_version_with_the_expected_contents()
     interleave(&owner, 0, write_stream, phone.write_text("file", "old")).await.0.unwrap().unwrap();
     assert_eq!(phone.read_files().await, ["file=new"]);
 }
+
+#[tokio::test]
+async fn conditional_write_displaces_no_concurrent_file_at_an_ancestor() {
+    let (user, owner, _) = create_users().await;
+    owner.write_text("other", "other").await;
+    let (phone, path) = (user.open_device().await, parse_path("parent/file"));
+    let write_stream = owner.write_stream_if(&path, futures::stream::iter([Ok("new".into())]), None, None, None);
+    let (result, _) = interleave(&owner, 0, write_stream, phone.write_text("parent", "phone")).await;
+    assert!(result.unwrap().is_none());
+    assert_eq!(phone.read_files().await, ["other=other", "parent=phone"]);
+}
