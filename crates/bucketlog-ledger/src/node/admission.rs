@@ -29,6 +29,8 @@ const MAX_READ_COUNT: usize = 8192;
 const MAX_BULK_PROPOSAL_COUNT: usize = 2;
 /// A transaction that has waited this long for its share of the log is refused, well before its sender's timeout.
 pub(super) const MAX_QUEUE_WAIT: Duration = Duration::from_secs(3);
+/// The signatures of this many submissions take less time than two switches between threads.
+const MAX_INLINE_SUBMISSION_COUNT: u32 = 4;
 /// The most threads for each kind of blocking work.
 const MAX_THREAD_COUNT: usize = 8;
 /// What a client's address is charged in advance. A read is charged its measured CPU time afterwards too.
@@ -124,6 +126,10 @@ impl Admission {
         let active_items = timeout(MAX_QUEUE_WAIT, acquire_permits(&queue.active_items, item_count)).await;
         let mut permits =
             vec![items, active_items.map_err(|_| self.refuse_call(OverloadCause::AppendQueue, limits.name))?];
+        let is_submission = is_provider && matches!(transaction.operation, Operation::SubmitRounds(_));
+        if is_submission && item_count <= MAX_INLINE_SUBMISSION_COUNT {
+            return Ok((Command::verify_with_genesis(&transaction, &genesis, &self.verifier)?, permits));
+        }
         let verifier = self.verifier.clone();
         let command = run_with_permit(acquire_permits(&queue.threads.0, 1).await, move || {
             Command::verify_with_genesis(&transaction, &genesis, &verifier)

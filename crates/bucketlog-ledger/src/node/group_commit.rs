@@ -20,7 +20,7 @@ pub struct GroupSpacing {
 
 impl GroupSpacing {
     pub const DEFAULT: Self =
-        Self { interval_per_transaction: Duration::from_micros(20), max_interval: Duration::from_millis(20) };
+        Self { interval_per_transaction: Duration::from_micros(4), max_interval: Duration::from_millis(20) };
     /// Each provider posts an anchor every second, and only the first after its start delays writes. See `journal/full-size-cost.md`.
     pub const ANCHORS: Self =
         Self { interval_per_transaction: Duration::from_millis(8), max_interval: Duration::from_millis(100) };
@@ -106,8 +106,8 @@ mod tests {
     async fn many_transactions_share_few_groups_and_few_transactions_do_not_wait() {
         let group_commit = GroupCommit::new(GroupSpacing::DEFAULT);
         assert_eq!(run_second(&group_commit, 1).await, (100, Duration::ZERO));
-        run_second(&group_commit, 50).await;
-        let (group_count, max_wait) = run_second(&group_commit, 50).await;
+        run_second(&group_commit, 250).await;
+        let (group_count, max_wait) = run_second(&group_commit, 250).await;
         assert!(
             group_count <= 51 && max_wait <= GroupSpacing::DEFAULT.max_interval,
             "{group_count} groups, waits of up to {max_wait:?}"
