@@ -104,16 +104,30 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn many_transactions_share_few_groups_and_few_transactions_do_not_wait() {
-        let group_commit = GroupCommit::new(GroupSpacing::DEFAULT);
+        let spacing = GroupSpacing { interval_per_transaction: Duration::from_micros(80), ..GroupSpacing::DEFAULT };
+        let group_commit = GroupCommit::new(spacing);
         assert_eq!(run_second(&group_commit, 1).await, (100, Duration::ZERO));
-        run_second(&group_commit, 250).await;
-        let (group_count, max_wait) = run_second(&group_commit, 250).await;
+        run_second(&group_commit, 30).await;
+        let (group_count, max_wait) = run_second(&group_commit, 30).await;
         assert!(
             group_count <= 51 && max_wait <= GroupSpacing::DEFAULT.max_interval,
             "{group_count} groups, waits of up to {max_wait:?}"
         );
         tokio::time::sleep(Duration::from_secs(60)).await;
         assert_eq!(run_second(&group_commit, 1).await, (100, Duration::ZERO));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn all_transactions_of_60_providers_wait_briefly_and_those_of_500_share_few_groups() {
+        for (provider_count, max_group_count, max_wait_ms) in [(60, 200, 3), (500, 51, 20)] {
+            let group_commit = GroupCommit::new(GroupSpacing::DEFAULT);
+            run_second(&group_commit, provider_count / 2).await;
+            let (group_count, max_wait) = run_second(&group_commit, provider_count / 2).await;
+            assert!(
+                group_count <= max_group_count && max_wait.as_millis() <= max_wait_ms,
+                "{provider_count} providers: {group_count} groups, waits of up to {max_wait:?}"
+            );
+        }
     }
 
     #[tokio::test(start_paused = true)]
