@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use bucketlog_proof::{Digest, ProviderId, RoundValue};
+use bucketlog_proof::{Credits, Digest, ProviderId, RoundValue};
 
 use crate::hedge_budget::HedgeBudget;
 use crate::timing::PeerDelay;
@@ -36,6 +36,11 @@ pub(crate) const SUMMARY_INTERVAL_US: u64 = 5_000;
 pub struct StragglerDetector(Arc<Mutex<DetectorState>>);
 
 impl StragglerDetector {
+    /// Limits the hedges to those that a share of the provider's income pays for.
+    pub fn set_income(&self, monthly_income: Credits, decision_fee: Credits) {
+        self.lock().hedge_budget.set_income(monthly_income, decision_fee);
+    }
+
     pub(crate) fn lock(&self) -> MutexGuard<'_, DetectorState> {
         self.0.lock().expect("no holder of the lock panics")
     }

@@ -1,26 +1,35 @@
 //! Exports the provider's finances, capacity and penalties, which only the ledger knows, as metrics.
+//! Its income also limits its hedges.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_proof::market::{Listing, MarketAnswer, MarketQuery};
 use bucketlog_proof::{Credits, ProviderStatus};
+use bucketlog_protocol::backoff::Backoff;
 use bucketlog_rpc::Metrics;
 use tokio::time::sleep;
 
 use crate::error::SessionError;
 use crate::session::Session;
 
-const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
+/// It starts again when the income has doubled, so that a new provider's budget for hedges keeps up with its buckets.
+const REFRESH_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
 
 /// During an outage of the ledger, the metrics keep their last values.
 pub(crate) async fn refresh_listing(session: Arc<Session>) -> Result<(), SessionError> {
+    let (mut backoff, mut previous_income) = (REFRESH_BACKOFF, Credits::ZERO);
     loop {
         let answer = session.node.ledger.query_market(&MarketQuery::Listing(session.id())).await;
         if let Ok(MarketAnswer::Listing(Some(listing))) = answer {
+            let income = listing.monthly_income;
+            session.shards.stragglers.set_income(income, session.node.genesis.market.decision_fee);
+            if income.0 / 2 > std::mem::replace(&mut previous_income, income).0 {
+                backoff = REFRESH_BACKOFF;
+            }
             *session.listing.lock() = Some(*listing);
         }
-        sleep(REFRESH_INTERVAL).await;
+        sleep(backoff.take_delay()).await;
     }
 }
 

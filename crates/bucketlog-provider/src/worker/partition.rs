@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use bucketlog_protocol::{Shard, StragglerDetector};
+use bucketlog_protocol::Shard;
 use bucketlog_store::Store;
 
 use super::connection_table::ConnectionTable;
@@ -31,7 +31,7 @@ pub(super) type MovedPartition = Box<(Partition, Shard<Store>)>;
 
 pub(super) fn create_partitions(session: &Session) -> io::Result<Vec<MovedPartition>> {
     let (node, inboxes) = (&session.node, &session.shards.inboxes);
-    let (verifier, stragglers) = (&session.shards.verifier, StragglerDetector::default());
+    let (verifier, stragglers) = (&session.shards.verifier, &session.shards.stragglers);
     let (config, windows) = (node.config.to_shard_config(node.genesis.window), &session.shards.windows);
     let create_partition = |(index, inbox): (usize, &Arc<Inbox>)| {
         let partition = Partition {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use bucketlog_proof::CachingVerifier;
 use bucketlog_protocol::CACHED_SIGNATURE_COUNT;
 use bucketlog_protocol::leader::get_shard_index;
-use bucketlog_protocol::{Input, SendWindows, ShardStatistics};
+use bucketlog_protocol::{Input, SendWindows, ShardStatistics, StragglerDetector};
 use bucketlog_rpc::provider::AppendResponse;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -33,6 +33,7 @@ pub(crate) struct ShardRouter {
     pub(super) inboxes: Vec<Arc<Inbox>>,
     pub verifier: Arc<CachingVerifier>,
     pub windows: SendWindows,
+    pub stragglers: StragglerDetector,
     task_capacity: Arc<Semaphore>,
     /// The sum of all inboxes' [`super::inbox::Delivery::connection_bytes`].
     pub(super) connection_bytes: AtomicUsize,
@@ -52,6 +53,7 @@ impl ShardRouter {
             inboxes: (0..shard_count).map(|_| Arc::default()).collect(),
             verifier: Arc::new(verifier.with_key_cache(CACHED_KEY_COUNT * cache_factor)),
             windows: SendWindows::default(),
+            stragglers: StragglerDetector::default(),
             task_capacity: Arc::new(Semaphore::new(MAX_TASK_BYTES)),
             connection_bytes: AtomicUsize::new(0),
             connection_weights: Mutex::new(vec![0; shard_count]),
