@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bucketlog_proof::WindowConfig;
 use bucketlog_protocol::api::{AppendReply, Refusal};
-use bucketlog_protocol::{Input, Message, ShardConfig};
+use bucketlog_protocol::{Input, Message, RequestToken, ShardConfig};
 use bucketlog_sim::Cluster;
 use bucketlog_sim::client::WriteOptions;
 use bucketlog_sim::packet::{Node, Packet};
@@ -143,6 +143,24 @@ fn straggler_does_not_make_a_client_upload_a_large_blob_again() {
         assert!(cluster.run_until(SECOND_US, |cluster| cluster.get_outcome(index).is_some()));
         assert_eq!(referral_count.get(), expected_count, "{byte_count} bytes");
     }
+}
+
+/// An expected failure: a client takes `CatchingUp` as proof that the primary has no copy. See
+/// `journal/bugs/deferring-primary-saves-refused-append.md`.
+#[test]
+#[should_panic(expected = "the refused entry is saved")]
+fn append_that_a_straggler_has_refused_is_not_saved() {
+    let mut cluster = start_cluster();
+    run_load(&mut cluster, 2, |cluster| delay_providers(cluster, 0..1, 30_000));
+    let referral_count = count_packets(&mut cluster, is_referral);
+    let bucket = cluster.env.topology.buckets.iter().find(|layout| layout.members.contains(&0)).unwrap().id;
+    let count_entries = |cluster: &Cluster| cluster.env.checker.get_history(&bucket).entries.len();
+    let (entry, earlier_count) = (cluster.create_entry(bucket), count_entries(&cluster));
+    let token = RequestToken { connection_id: 0, request_id: u64::MAX };
+    cluster.send_input(0, Input::Append { token, entry, authenticators: Default::default() });
+    cluster.run_for(SECOND_US);
+    assert_eq!(referral_count.get(), 1);
+    assert!(count_entries(&cluster) == earlier_count, "the refused entry is saved");
 }
 
 #[test]

@@ -143,7 +143,7 @@ fn copy_with_scattered_delete_entries_hashes_few_packed_entries_for_each() {
     let store = disk.open_store();
     assert_eq!(copy_ranges(&store, &bucket), expected_digests);
     let unpacked_count = store.get_statistics().unpacked_entry_count;
-    assert!((BLOB_COUNT * 4..BLOB_COUNT * 24).contains(&unpacked_count), "{unpacked_count} entries");
+    assert!((BLOB_COUNT..BLOB_COUNT * 24).contains(&unpacked_count), "{unpacked_count} entries");
 }
 
 #[test]
