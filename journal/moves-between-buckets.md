@@ -38,7 +38,6 @@ None was measured.
 - An edit that is sent while the move is running can still reach the folder. It stays there, as beside any rename, and the editor's later edits fail.
   Removing it was tried, and would lose it if another tab had just taken it from the queue. The later edits stay in the folder if that flush is interrupted.
 - A save before the move's removal keeps the file in the folder. `mv` says so, and the bindings' `rename_tree` fails.
-- An independent test saw a miss for a note that was created before its folder was open, if `gc` followed the move of its directory.
 - A file that `sync` finds both moved and changed has no equal copy, and counts as removed.
 - The search of other folders needs the removing device to be listed in the vault's policy or to have a version in the vault, and its clock not to lag behind the file's last save.
 - The edit is listed under the old path.

@@ -10,7 +10,7 @@ An independent model-run check read this change. It is justified, because the dr
 
 ## The transactions of an autosave
 
-`check_autosave_transaction_count` was looser for a time. It has its earlier text and its limit of 19 again, since [the fix](../bugs/autosave-needs-more-reads.md).
+`check_autosave_transaction_count` was looser for a time. It also requires 1 to 7 writes and at least one read, and has its limit of 19 again, since [the fix](../bugs/autosave-needs-more-reads.md).
 
 ## A late `rm`
 

@@ -16,8 +16,9 @@ from cluster_harness import Cluster, start_cluster, wait_until
 PACKAGE_DIRECTORY = Path(__file__).resolve().parents[3] / "bindings/npm"
 OFFLINE_NOTE_COUNT = 20
 LARGE_FILE_BYTES = 12 << 20
-# Up to 7 are writes. A receipt that arrives with its checkpoint saves one of those.
 MAX_AUTOSAVE_TRANSACTION_COUNT = 19
+# A receipt that arrives with its checkpoint saves a write.
+MAX_AUTOSAVE_WRITE_COUNT = 7
 GET_ERROR_KIND = "try {{ await ({}) }} catch (error) {{ return error instanceof sdk.BucketlogError && error.kind }}"
 RANDOM_BYTES = "Uint8Array.from({ length: 2 << 20 }, () => Math.random() * 256)"
 
@@ -158,24 +159,27 @@ def check_autosave_transaction_count(browser: Browser, cluster: Cluster) -> None
     script = """
       const note = await session.openDocument("note");
       const { transaction } = IDBDatabase.prototype;
-      let count = 0;
+      let count = [0, 0];
       IDBDatabase.prototype.transaction = function (...options) {
-        count += 1;
+        count[0] += 1;
+        count[1] += options[1] === "readwrite" ? 1 : 0;
         return transaction.apply(this, options);
       };
       const changes = session.watchDocuments("note").getReader();
       await changes.read();
       const counts = [];
       for (let index = 0; index < 21; index++) {
-        count = 0;
+        count = [0, 0];
         await note.setContents(`version ${index}`);
         while ((await changes.read()).value.changed[0].state !== "saved");
-        counts.push(count);
+        counts.push([...count]);
       }
       return counts;
     """
-    counts = sorted(cluster.open_session(browser).run_script(script))
-    assert counts[len(counts) // 2] <= MAX_AUTOSAVE_TRANSACTION_COUNT, counts
+    counts = cluster.open_session(browser).run_script(script)
+    transaction_count, write_count = (sorted(column)[len(counts) // 2] for column in zip(*counts, strict=True))
+    assert 0 < write_count <= MAX_AUTOSAVE_WRITE_COUNT, counts
+    assert write_count < transaction_count <= MAX_AUTOSAVE_TRANSACTION_COUNT, counts
 
 
 def check_session_lifetime(browser: Browser, cluster: Cluster) -> None:

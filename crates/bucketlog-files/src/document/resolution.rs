@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use bucketlog_proof::BucketId;
 use bucketlog_proof::bucket_index::get_first_index;
 
-use crate::catalog::{AppliedEdit, Catalog};
+use crate::catalog::{AppliedEdit, Catalog, PathRemoval};
 use crate::queue::{EditorState, Move, QueuedEdit};
 use crate::replica::Replica;
 use crate::vault::Shared;
@@ -143,6 +143,9 @@ impl Shared {
         }
         // Another process has seen more entries, or an import has rolled them back.
         let is_exact = has_history && (is_fresh || state.location.version <= last_number);
+        if state.location.version == UNKNOWN_VERSION {
+            state.removal = find_undated_removal(catalog, &state.location);
+        }
         state.location.version = match state.location.version {
             UNKNOWN_VERSION => estimate_version(catalog, &state).unwrap_or(last_number),
             version => version.min(last_number),
@@ -409,6 +412,15 @@ fn estimate_version(catalog: &Catalog, state: &EditorState) -> Option<u64> {
     let later = versions().filter(|version| later_times.contains(&version.time)).map(|version| version.number).min();
     let earlier = versions().map(|version| version.number).filter(|number| later.is_none_or(|later| *number < later));
     earlier.max().or_else(|| later?.checked_sub(1))
+}
+
+/// Returns the removal of a new file's missing ancestor, if a compaction has dropped the time that [`estimate_version`] needs.
+fn find_undated_removal(catalog: &Catalog, location: &Location) -> Option<PathRemoval> {
+    location.path.list_ancestors().skip(1).find_map(|root| {
+        let number = catalog.list_summaries(&root).pop().filter(|summary| summary.node.is_none())?.number;
+        let is_dated = catalog.get_versions(&root).iter().any(|version| version.number == number);
+        (!is_dated).then(|| PathRemoval { location: location.clone(), root, number })
+    })
 }
 
 /// Returns where the first of `moves` has copied the file of `state`, for a folder whose log cannot show the removal.

@@ -12,7 +12,9 @@
 use std::path::PathBuf;
 
 use bucketlog_proof::BucketId;
-use bucketlog_vault::files::{Document, GarbageOptions, NamespaceSyncSession, SaveState, StoredEntry, VaultPath};
+use bucketlog_vault::files::{
+    Document, GarbageOptions, Mount, NamespaceSyncSession, SaveState, StoredEntry, VaultPath,
+};
 
 use crate::queue::{read_files, restore_files};
 use crate::shares::interleave;
@@ -650,4 +652,23 @@ async fn move_out_of_a_shared_folder_reports_a_file_that_was_saved_meanwhile() {
         assert_eq!(error.is_some_and(|error| error.to_string().contains("trip/note during the move")), is_saved);
         assert_eq!(phone.read_files().await.contains(&"trip/note=concurrent".to_owned()), is_saved);
     }
+}
+
+#[tokio::test]
+async fn document_created_before_its_shared_folder_is_open_fails_after_a_collected_move() {
+    let (owner, [laptop, phone], member) = create_devices().await;
+    phone.write_text("trip/drafts/plan", "plan").await;
+    phone.share_with("trip", &member, "trip").await;
+    refresh_all(&laptop).await;
+    let laptop = owner.open_device_with(&owner.bucket.phrase, laptop.device.home).await;
+    laptop.vault().refresh().await.unwrap();
+    let mut document = laptop.create_document(&parse_path("trip/drafts/note"));
+    phone.rename_path("trip/drafts", "private").await;
+    let options = GarbageOptions { keep_count: Some(0), ..Default::default() };
+    let collect_garbage = |mount: Mount| {
+        let options = &options;
+        async move { mount.vault.collect_garbage(options).await }
+    };
+    phone.run_in_share(&phone.find_attachment(&parse_path("trip")).unwrap(), collect_garbage).await.unwrap();
+    assert_edit_refused([&laptop, &phone], &mut document, "trip/drafts/note").await;
 }

@@ -1,0 +1,12 @@
+# Members read an edit of a note that has left their folder
+
+Status: open. Rank 1. It was found by reading, during the design of [the check for moves](../moves-between-buckets.md#limits).
+
+**Symptom.** A note is open on one device. On another, its local file is moved out of the shared folder and changed before the next `sync`. The editor's next save restores the note in the folder.
+An edit that is sent during any other device's move can reach the folder too.
+
+**Cause.** No log links the two steps of such a move, and a changed file has no equal copy, so the move looks like a removal. An edit wins over a removal.
+
+**Not built.** Refusing every edit after a removal by one of the user's devices would close the first case. It would end that rule for plain removals too.
+
+**Test** `tests/known-bugs/1-bindings/members-read-edit-after-sync-moves-changed-note.py`, an expected failure. It shows the first case.
