@@ -1,4 +1,4 @@
-"""`sync` finds an open note both moved out of its shared folder and changed. CONTROL=1 leaves it unchanged."""
+"""`sync` finds an open note moved out of its shared folder, renamed and changed. CONTROL=1 leaves it unchanged."""
 
 import asyncio
 import importlib
@@ -51,9 +51,9 @@ async def run_scenario(cluster, phrase):
     await share_directory(cluster, laptop, "trip", "member")
     document, local = await laptop.open_document("trip/note"), cluster.directory / "local"
     cluster.run_cli("sync", local, profile="owner")
-    (local / "trip/note").rename(local / "note")
+    (local / "trip/note").rename(local / "diary")
     if not IS_CONTROL:
-        (local / "note").write_bytes(b"changed")
+        (local / "diary").write_bytes(b"changed")
     cluster.run_cli("sync", local, profile="owner")
     await document.set_contents(b"secret")
     try:

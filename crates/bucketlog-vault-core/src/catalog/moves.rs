@@ -7,7 +7,7 @@
 use std::collections::{HashMap, HashSet};
 
 use super::summary::hash_path;
-use super::{Catalog, ContentId, NodeSummary, PathRemoval, Version};
+use super::{Catalog, ContentId, NodeSummary, PathRemoval, Version, VersionSummary};
 use crate::{Content, Timestamp, VaultPath};
 
 /// The file system through which `sync` moves a file may round its time by this much.
@@ -91,7 +91,22 @@ impl Catalog {
             let mut nodes = summaries.filter_map(|summary| Some((summary.number, summary.node?)));
             nodes.any(|(number, node)| tree.list_equal_items(node).any(|item| is_copy(path, number, item)))
         };
-        self.versions.keys().any(has_copy) || self.has_deleted_copy(tree, range)
+        // `sync` may find a file both moved and changed.
+        let root_item = tree.items.values().flatten().find(|item| item.path.is_root());
+        let has_changed_copy = |path: &VaultPath| {
+            let mut previous = None;
+            self.list_summaries(path).into_iter().any(|VersionSummary { number, node, .. }| {
+                std::mem::replace(&mut previous, node).is_none()
+                    && node.is_some()
+                    && number >= range.min_number
+                    && self.find_version(path, number).is_some_and(|version| Some(version.device) == tree.device)
+                    && root_item.is_some_and(|item| is_copy(path, number, item))
+            })
+        };
+        let has_name = |path: &&VaultPath| path.name_bytes() == tree.root.name_bytes();
+        self.versions.keys().filter(has_name).any(has_changed_copy)
+            || self.versions.keys().any(has_copy)
+            || self.has_deleted_copy(tree, range)
     }
 
     /// Returns true if `own_device`, or the device that has removed `tree`, has written its root back unchanged.

@@ -627,6 +627,17 @@ async fn edit_fails_after_sync_has_moved_a_file_that_was_saved_again_unchanged()
 }
 
 #[tokio::test]
+async fn edit_fails_after_sync_has_found_its_file_both_moved_and_changed() {
+    let (_, [laptop, phone], _, mut document) = open_shared_note().await;
+    let directory = phone.device.get_path("local");
+    let mut session = NamespaceSyncSession::new(&phone, &directory, &VaultPath::default(), false);
+    session.run_sync().await.unwrap().into_result().unwrap();
+    phone.device.run_script("mv local/trip/note local/note; printf changed > local/note");
+    session.run_sync().await.unwrap().into_result().unwrap();
+    assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+}
+
+#[tokio::test]
 async fn edit_fails_after_a_move_out_of_a_folder_that_was_then_left_and_accepted_again() {
     let (_, [laptop, phone], other) = create_devices().await;
     other.write_text("trip/note", "first").await;
