@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use bucketlog_proof::WindowConfig;
 use bucketlog_protocol::api::{AppendReply, Refusal};
-use bucketlog_protocol::{Input, Message, RequestToken, ShardConfig};
+use bucketlog_protocol::{Input, Message, ShardConfig};
 use bucketlog_sim::Cluster;
 use bucketlog_sim::client::WriteOptions;
 use bucketlog_sim::packet::{Node, Packet};
@@ -156,10 +156,11 @@ fn append_that_a_straggler_has_refused_is_not_saved() {
     let bucket = cluster.env.topology.buckets.iter().find(|layout| layout.members.contains(&0)).unwrap().id;
     let count_entries = |cluster: &Cluster| cluster.env.checker.get_history(&bucket).entries.len();
     let (entry, earlier_count) = (cluster.create_entry(bucket), count_entries(&cluster));
-    let token = RequestToken { connection_id: 0, request_id: u64::MAX };
-    cluster.send_input(0, Input::Append { token, entry, authenticators: Default::default() });
+    // Only the first request arrives.
+    cluster.start_write(entry, WriteOptions { client: CLIENT_COUNT, first_provider: Some(0), ..Default::default() });
+    assert!(cluster.run_until(SECOND_US, |_| referral_count.get() == 1));
+    cluster.env.network.filter = Some(Box::new(|envelope| !matches!(envelope.packet, Packet::Append { .. })));
     cluster.run_for(SECOND_US);
-    assert_eq!(referral_count.get(), 1);
     assert!(count_entries(&cluster) == earlier_count, "the refused entry is saved");
 }
 
