@@ -22,6 +22,7 @@ If it is unrelated, the record is appended again. The fifth record of a request 
 
 At first every fifth record had no limit. Four clients of two servers incremented one file with `If-Match`, and 513 successes gave 499 increments. A condition on the file alone would need a new replay rule.
 The strict limit alone would let a server's own requests fail each other, so a repeat first waits for the handle's running appends, for at most 30 s, and holds back new ones.
+Afterwards the count was exact in three runs of 12 s on a debug build: 967 increments with two servers, 319 with one server beside seven other clients, and 229 with two servers beside those. Only the last had 503s, 10 of 885 requests.
 
 ## Costs, and what remains
 
