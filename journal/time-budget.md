@@ -206,6 +206,32 @@ In D1, one generator lost 5.4 cores, and its p99 was 4,780 ms. The other 23 had 
 
 Three times the capacity was not offered. With devices that is at least 360,000 writes/s, and these generators used 3.2 of their 8 cores for 120,000.
 
+## The third table
+
+This is the run with four providers stopped for half of the time, after [the work on slow primaries](stragglers.md#full-size), which describes its machines. It saved 40,016 writes/s. The limit is still about 5.3 ms.
+The setup ended after 92, 98 and 100 s on half, 90% and all of the generators, which started up to 33 s apart. The drain took 0.06, 0.07 and 0.08 s.
+
+| Phase of a write, ms | p50 | p99 | Mean of the slowest 1% | p50 of the 11% that the ledger decided |
+|---|--:|--:|--:|--:|
+| Client, until the SDK has the write | 0.4 | 4 | 1 | 0.4 |
+| Request | 1.2 | 12 | 8 | 1.2 |
+| Forwarding and retries | 0 | 9 | 4 | 0 |
+| Steps, each until its sync starts, and the wait for the bucket's previous round | 4.1 | 24 | 29 | 1.3 |
+| Syncs | 1.8 | 13 | 7 | 0.5 |
+| From each sync until its signed output | 0.7 | 5 | 3 | 0.2 |
+| Proposal | 1.3 | 27 | 8 | |
+| Vote | 1.3 | 8 | 3 | |
+| The first vote, and the wait before a submission | 0 | 24 | 24 | 14 |
+| From the submission until the decision | 0 | 29 | 14 | 19 |
+| Co-signing after that decision | 0 | 11 | 18 | 4.5 |
+| Reply | 1.3 | 13 | 4 | 1.2 |
+| **All** | **16** | **85** | **123** | **45** |
+
+Of its 3 cores, the mean provider's machine computed with 12%, made the provider's system calls with 5%, and sent through the tunnel and the kernel with 24%. It waited for the disk with 4%, for the hypervisor with 8%, and for packets with 47%.
+
+The last writes no longer have one cause. The five providers with the largest shares of them were the first recipient of 23%, against 73% for the slow ones in the second table. Most waited for a busy bucket's previous round, for a first
+vote from the faster of two slow followers, or for a slow follower's co-signature.
+
 ## What stands in the way of twice the limit
 
 | Figure | Against the limit | Obstacle | Measurement |
@@ -216,4 +242,4 @@ Three times the capacity was not offered. With devices that is at least 360,000 
 | The highest rate | A fifth | The provider's code takes 2.2 times its roofline, and [its profile is flat](write-path-costs.md#where-the-time-went). The tunnels take two thirds as much again. | At 464,000/s, the 517 µs of machine time per write were 229 in the provider, 150 in the tunnels and the kernel, 61 of steal time and 75 idle. |
 | Setup | 20 times | Not traced. The ledger's nodes are not short of CPU time. | In the first attempt they created 20,000 buckets a second with 0.7 of 4 cores each. |
 
-So the next change should be to the coordination, and not to the code's speed: a round that ends with two primaries and without the ledger's round trip, or leaders that move within a second. The first conflicts with [the promise of no conflicting roots](round-protocol.md).
+Those figures are of the second table. Rounds now leave a slow primary, and leaders move within a second. [What remains of the tail](stragglers.md#what-stands-in-the-way) is mostly the ledger's latency.
