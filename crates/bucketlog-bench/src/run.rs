@@ -106,7 +106,8 @@ async fn run_phases(
         providers,
         &plan.bucket_numbers,
         &plan.placement,
-        plan.common.seed,
+        // Otherwise the busiest buckets of all generators would have the same primaries.
+        plan.common.seed ^ (plan.bucket_numbers.first().copied().unwrap_or(0) << 8),
     )
     .await?;
     let bucket_creation_seconds = creation_start.elapsed().as_secs_f64();
