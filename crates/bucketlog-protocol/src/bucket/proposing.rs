@@ -83,7 +83,8 @@ impl Bucket {
         if context.usage.attempts.is_bulk() && self.is_lagging(context) {
             self.yield_leadership(context);
         }
-        if self.is_deferring_to_peers(context) {
+        // Uploading a large blob again costs more than this primary's delay, and a later entry must not overtake it.
+        if self.is_deferring_to_peers(context) && !self.queue.iter().any(|(_, queued)| is_bulk_entry(&queued.entry)) {
             self.refuse_waiting_appends(context);
         }
         let leader_index = self.select_leader(context);

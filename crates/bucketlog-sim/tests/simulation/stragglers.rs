@@ -132,6 +132,20 @@ fn recovered_provider_needs_no_ledger_and_leads_again() {
 }
 
 #[test]
+fn straggler_does_not_make_a_client_upload_a_large_blob_again() {
+    let mut cluster = start_cluster();
+    run_load(&mut cluster, 2, |cluster| delay_providers(cluster, 0..1, 30_000));
+    let referral_count = count_packets(&mut cluster, is_referral);
+    let bucket = cluster.env.topology.buckets.iter().find(|layout| layout.members.contains(&0)).unwrap().id;
+    for (client, byte_count, expected_count) in [(CLIENT_COUNT, 20_000, 0), (CLIENT_COUNT + 1, 100, 1)] {
+        let entry = cluster.create_large_entry(bucket, byte_count);
+        let index = cluster.start_write(entry, WriteOptions { client, first_provider: Some(0), ..Default::default() });
+        assert!(cluster.run_until(SECOND_US, |cluster| cluster.get_outcome(index).is_some()));
+        assert_eq!(referral_count.get(), expected_count, "{byte_count} bytes");
+    }
+}
+
+#[test]
 fn slowness_of_half_of_the_providers_sends_no_rounds_to_the_ledger() {
     let result = measure_lasting_fault(&mut start_cluster(), |cluster| delay_providers(cluster, 0..6, 60_000));
     assert!(result.decision_count <= 3, "{result:?}");
