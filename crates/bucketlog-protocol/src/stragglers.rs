@@ -170,14 +170,14 @@ impl DetectorState {
         let voters = self.peers.values().filter(|record| now_us < record.vote_expiry_us);
         let mut delays_us = Vec::from_iter(voters.filter_map(|record| record.delay.get_measured_us()));
         let max_count = delays_us.len() / PEERS_PER_STRAGGLER;
-        let distance_allowance_us = (max_count > 0).then(|| {
+        let distance_allowance_us = (max_count > 0 && !crate::is_disabled("detection")).then(|| {
             let index = delays_us.len() - max_count - 1;
             *delays_us.select_nth_unstable(index).1 * 3 / 2
         });
         let mut late = Vec::from_iter(self.peers.iter().filter(|(_, record)| now_us < record.straggler_expiry_us));
         late.sort_by(|(_, first), (_, second)| second.late_fraction.total_cmp(&first.late_fraction));
         let deferring = self.peers.iter().filter(|(_, record)| now_us < record.deferral_expiry_us);
-        let decision_delay_us = self.hedge_budget.decision_delay_us;
+        let decision_delay_us = self.hedge_budget.decision_delay_us * crate::get_tuning(3, 100) / 100;
         let get_wait_us = |record: &PeerRecord| ((1.0 - record.late_fraction) * decision_delay_us as f32) as u64;
         StragglerSummary {
             stragglers: late.into_iter().take(max_count).map(|(peer, record)| (*peer, get_wait_us(record))).collect(),

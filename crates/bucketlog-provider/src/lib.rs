@@ -40,3 +40,18 @@ pub use hook::{HookFactory, ShardHook};
 pub use node::run_provider;
 #[cfg(feature = "test-hooks")]
 pub use node::{run_provider_until, run_provider_with_hooks};
+
+/// Returns true if the environment variable `BUCKETLOG_DISABLED` names `change`.
+pub(crate) fn is_disabled(change: &str) -> bool {
+    static NAMES: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("BUCKETLOG_DISABLED").unwrap_or_default());
+    NAMES.contains(change)
+}
+
+/// Returns the number in the environment variable `BUCKETLOG_TUNING` at `index`, or else `default`.
+pub(crate) fn get_tuning(index: usize, default: u64) -> u64 {
+    static VALUES: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
+        std::env::var("BUCKETLOG_TUNING").unwrap_or_default().split(',').flat_map(str::parse).collect()
+    });
+    VALUES.get(index).copied().unwrap_or(default)
+}

@@ -124,6 +124,12 @@ impl Admission {
         let active_items = timeout(MAX_QUEUE_WAIT, acquire_permits(&queue.active_items, item_count)).await;
         let mut permits =
             vec![items, active_items.map_err(|_| self.refuse_call(OverloadCause::AppendQueue, limits.name))?];
+        if is_provider
+            && matches!(transaction.operation, Operation::SubmitRounds(_))
+            && u64::from(item_count) <= crate::get_tuning(2, 0)
+        {
+            return Ok((Command::verify_with_genesis(&transaction, &genesis, &self.verifier)?, permits));
+        }
         let verifier = self.verifier.clone();
         let command = run_with_permit(acquire_permits(&queue.threads.0, 1).await, move || {
             Command::verify_with_genesis(&transaction, &genesis, &verifier)

@@ -69,6 +69,9 @@ impl<T> State<T> {
     fn add_member(&mut self, member: T, now: Instant) -> Option<Instant> {
         let elapsed = now.saturating_duration_since(self.period_start);
         if elapsed >= SAMPLE_PERIOD {
+            if self.spacing.max_interval < Duration::from_millis(100) {
+                self.spacing.interval_per_transaction = Duration::from_micros(crate::get_tuning(1, 20));
+            }
             let interval = self.spacing.interval_per_transaction * std::mem::take(&mut self.transaction_count);
             self.interval = interval.mul_f64(SAMPLE_PERIOD.div_duration_f64(elapsed)).min(self.spacing.max_interval);
             self.period_start = now;

@@ -41,7 +41,11 @@ pub async fn watch_step_delay(node: &Node, replica: &Replica) -> io::Result<Infa
         let is_slow = is_slower_than_majority(delay_us, peer_indexes.map(get_peer_delay_us));
         slow_sample_count = if is_slow { slow_sample_count + 1 } else { 0 };
         let has_resigned = replica.resignation_time.lock().is_some_and(|time| time.elapsed() < RESIGNATION_INTERVAL);
-        if slow_sample_count >= MIN_SLOW_SAMPLE_COUNT && replica.is_leader() && !has_resigned {
+        if slow_sample_count >= MIN_SLOW_SAMPLE_COUNT
+            && replica.is_leader()
+            && !has_resigned
+            && !crate::is_disabled("resign")
+        {
             tracing::warn!(?delay, "the leader steps down, because it is much slower than the other nodes");
             resign_leadership(replica).await?;
         }

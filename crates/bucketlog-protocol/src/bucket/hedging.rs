@@ -28,7 +28,8 @@ impl Bucket {
         let deadline_us = now_us.max(sent_us + allowance_us) + context.timeouts.get_hedge_us();
         let probe = VoteProbe { proposal: value.proposal, deadline_us };
         detector.sample_followers(voter, peer.is_connected.then_some(other), probe, now_us);
-        let is_report_due = peer.straggler_wait_us.is_some() && detector.take_report(other, now_us);
+        let is_report_due =
+            peer.straggler_wait_us.is_some() && !crate::is_disabled("defer") && detector.take_report(other, now_us);
         drop(detector);
         if is_report_due {
             context.send_message(other, Message::ReportStraggler { bucket: self.id() });
@@ -72,6 +73,7 @@ impl Bucket {
         };
         let provider_count = context.peers.list_providers(|peer| peer.is_active).count();
         let is_hedged = context.is_ledger_live()
+            && !crate::is_disabled("hedge")
             && context.stragglers.lock().hedge_budget.take_hedge(value, provider_count, now_us);
         if let Some(round) = self.phase.round_mut() {
             (round.has_tried_hedge, round.needs_ledger) = (true, is_hedged);

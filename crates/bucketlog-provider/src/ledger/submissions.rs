@@ -62,8 +62,10 @@ pub(crate) async fn post_submissions(
             Err(error) => tracing::warn!(%error, "cannot submit rounds"),
         }
         batcher.record_duration(start_time.elapsed());
-        spent_until = spent_until.max(start_time) + TRANSACTION_INTERVAL;
-        if spent_until > Instant::now() + BURST_DURATION {
+        spent_until = spent_until.max(start_time) + Duration::from_millis(crate::get_tuning(0, 20));
+        if crate::is_disabled("burst") {
+            sleep_until(start_time + TRANSACTION_INTERVAL).await;
+        } else if spent_until > Instant::now() + BURST_DURATION {
             sleep_until(spent_until - BURST_DURATION).await;
         }
     }
