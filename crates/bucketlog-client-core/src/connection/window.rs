@@ -164,6 +164,16 @@ mod tests {
         assert!(window.window_bytes > 1 << 20, "{window:?}");
     }
 
+    /// An expected failure. See `journal/bugs/latency-increase-keeps-upload-window-minimal.md`.
+    #[test]
+    #[should_panic(expected = "the link's utilization is")]
+    fn window_recovers_after_the_round_trip_grows_slightly() {
+        let mut window = SendWindow::default();
+        simulate_upload(&mut window, 500_000, Duration::from_millis(10));
+        let (utilization, _) = simulate_upload(&mut window, 500_000, Duration::from_millis(150));
+        assert!(utilization > 0.8, "the link's utilization is {utilization}");
+    }
+
     #[test]
     fn window_recovers_after_the_round_trip_grows() {
         let mut window = SendWindow::default();

@@ -56,10 +56,19 @@ impl Vault {
         expected: &Tree,
         options: MoveOptions,
     ) -> Result<Option<(u64, Vec<Conflict>)>> {
-        let changes = match options.is_rename {
+        let mut changes = match options.is_rename {
             true => list_rewrites(root, current, expected)?,
             false => list_changes(root, current, expected)?,
         };
+        for (change, edit) in &mut changes {
+            // No editor continues in a copy. Replay would ignore the write of a rename whose edit a conflict copy includes.
+            let catalog = &self.0.state.read().catalog;
+            let is_included = |edit: &EditId| {
+                let mut copies = catalog.list_conflict_copies(change.path()).filter_map(|(_, copy)| copy.edit);
+                copies.any(|other| other.editor == edit.editor && other.index >= edit.index)
+            };
+            edit.take_if(|edit| !options.is_rename || is_included(edit));
+        }
         let index = self.copy_missing_chunks(source, &changes).await?;
         if options.conditions.is_none() || changes.is_empty() {
             let unchanged = || current.values().next().map(|item| (item.version, Vec::new()));

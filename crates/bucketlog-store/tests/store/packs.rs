@@ -128,7 +128,11 @@ fn copy_with_scattered_delete_entries_hashes_few_packed_entries_for_each() {
         sequences.chunks(ROUND_LENGTH).for_each(|_| bucket.save(&mut store, &[600; ROUND_LENGTH]));
         sequences.shuffle(&mut StdRng::seed_from_u64(1));
         for chunk in sequences.chunks(ROUND_LENGTH) {
-            let entries = chunk.iter().map(|&sequence| bucket.build_deletion(sequence..sequence + 1)).collect();
+            // Segments end by time too. One without deleted blobs would not be compacted, and so have no packs.
+            let filler_sequence = bucket.entries.len() as u64;
+            bucket.save(&mut store, &[64 << 10]);
+            let deleted = chunk.iter().chain([&filler_sequence]);
+            let entries = deleted.map(|&sequence| bucket.build_deletion(sequence..sequence + 1)).collect();
             bucket.vote_entries(&mut store, entries).unwrap();
             bucket.commit(&mut store).unwrap();
         }
@@ -143,7 +147,7 @@ fn copy_with_scattered_delete_entries_hashes_few_packed_entries_for_each() {
     let store = disk.open_store();
     assert_eq!(copy_ranges(&store, &bucket), expected_digests);
     let unpacked_count = store.get_statistics().unpacked_entry_count;
-    assert!((BLOB_COUNT..BLOB_COUNT * 24).contains(&unpacked_count), "{unpacked_count} entries");
+    assert!((BLOB_COUNT * 4..BLOB_COUNT * 24).contains(&unpacked_count), "{unpacked_count} entries");
 }
 
 #[test]

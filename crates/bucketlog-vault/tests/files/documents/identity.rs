@@ -13,7 +13,7 @@ use std::path::PathBuf;
 
 use bucketlog_proof::BucketId;
 use bucketlog_vault::files::{
-    Document, GarbageOptions, Mount, NamespaceSyncSession, SaveState, StoredEntry, VaultPath,
+    Document, GarbageOptions, Mount, MoveConditions, NamespaceSyncSession, SaveState, StoredEntry, VaultPath,
 };
 
 use crate::queue::{read_files, restore_files};
@@ -78,6 +78,42 @@ async fn private_edit_stays_private_after_a_shared_folder_has_taken_its_path() {
     save_text(&laptop, &mut document, "second").await;
     assert_eq!(member.read_files().await, [""; 0]);
     assert_eq!(phone.read_files().await, ["private/salaries=second"]);
+}
+
+#[tokio::test]
+async fn move_between_buckets_writes_its_destination_beside_a_conflict_copy_of_its_editor() {
+    let (_, [laptop, phone], member) = create_devices().await;
+    laptop.create_directory(&parse_path("team")).await.unwrap();
+    laptop.share_with("team", &member, "team").await;
+    let mut document = open_document(&laptop, "note").await;
+    save_text(&laptop, &mut document, "first").await;
+    phone.rename_path("note", "team/note").await;
+    let mut other_document = open_document(&phone, "note").await;
+    save_text(&laptop, &mut document, "second").await;
+    save_text(&phone, &mut other_document, "other").await;
+    phone.remove_tree(&parse_path("note")).await.unwrap();
+    let files = phone.read_files().await;
+    assert!(files.iter().any(|file| file.contains("conflict") && file.ends_with("=second")), "{files:?}");
+    phone.rename_path("team/note", "note").await;
+    let files = phone.read_files().await;
+    assert!(files.len() == 2 && files.contains(&"note=first".to_owned()), "{files:?}");
+}
+
+#[tokio::test]
+async fn copy_between_buckets_restores_an_earlier_edit() {
+    let (_, [laptop, _], member) = create_devices().await;
+    laptop.create_directory(&parse_path("team")).await.unwrap();
+    laptop.share_with("team", &member, "team").await;
+    let (mut document, [note, backup]) =
+        (open_document(&laptop, "note").await, ["note", "team/backup"].map(parse_path));
+    save_text(&laptop, &mut document, "good").await;
+    laptop.copy_tree(&note, &backup).await.unwrap();
+    save_text(&laptop, &mut document, "bad").await;
+    let [source_version, destination_version] = [&backup, &note].map(|path| laptop.get_item(path).unwrap().version);
+    let conditions =
+        MoveConditions { source_version, destination_version: Some(destination_version), is_strict: false };
+    laptop.copy_tree_if(&backup, &note, conditions).await.unwrap().unwrap();
+    assert_eq!(laptop.read_files().await, ["note=good", "team/backup=good"]);
 }
 
 #[tokio::test]
