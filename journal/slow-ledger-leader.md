@@ -40,4 +40,4 @@ new buckets each and four providers at half speed for 11 s. The hosts' noise cha
 
 Release 0.4 had 80 µs. The two changes of the second row were not timed separately. A shorter interval at the providers gains nothing, because the leader's CPU time for each transaction then limits it.
 
-**Shorter groups cost CPU time.** Where the ledger shares saturated cores with the providers, that slows all buckets; [the figures](stragglers.md#costs) show by how much. Separate machines are the real case, so I chose for them.
+**Shorter groups cost CPU time.** Where the ledger shares saturated cores with the providers, that [probably slows all buckets](stragglers.md#costs). Separate machines are the real case, so I chose for them.

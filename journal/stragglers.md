@@ -38,7 +38,8 @@ where the final one has [4](slow-ledger-leader.md#the-waits-for-batches). A cell
 | Is stopped for 50 ms of every 100 | 7.3, 8.5, 7.1; 56, 59, 73 | 7.5, 8.1, 14; 38, 26, **80** |
 | Takes 50 ms longer for each sync (the old figures are of the new build, switched off) | 95, 97, 95; 215, 214, 233 | 11, 11, 12; 48, 36, 40 |
 
-In the third run of the stopped provider, the other buckets' p99 was 72 ms too. Each change's own gain shows when only it is switched off:
+In the third run of the stopped provider, the other buckets' p99 was 72 ms too. Three later runs with the final settings had 7.8, 9.1, 8.1; 29, 30, 27 for the dead provider, and 10, 11, 9.8; 32, 58, 44 for 80 ms.
+Each change's own gain shows when only it is switched off:
 
 | Without | Fault | Without it | With it |
 |---|---|--:|--:|
@@ -101,5 +102,7 @@ Earlier builds on two other sets of machines gave these figures:
 | A refusal | A provider that defers [keeps an append that it has refused](bugs/deferring-primary-saves-refused-append.md). |
 | Three providers, 8,192 writes of 4 KiB in flight | 59,500, 55,500 and 56,900 writes/s at 179 to 192 µs each, against 59,500, 49,400 and 58,900 at 182 to 203 µs |
 | One client at a time: p50 | 2.08, 2.08 and 2.30 ms, against 2.10, 2.08 and 2.00 |
+| 60 providers that saturate one machine, without a fault: p99 | 54, 75 and 58 ms with the final settings, against 45, 75 and 56 |
+| The same with four faulty providers (P17): p99 of the other buckets | 119, **211** and **1,363** ms, against 129, 134 and 120. The machine waited 165 s for its host in the last run, and at most 22 s in the others. With groups of 20 µs it was 558, 120 and 529 ms against 157, 177 and 185, and the two bad runs again had the longest waits. So a cost is likely, and its size is unknown. The ledger's CPU time per write rose from 80 to 102 µs in the quietest run. |
 
 Three distant sites were checked only in the simulator, where no round needs the ledger.

@@ -22,5 +22,8 @@ so each attempt had the same small chance as any other, and they backed off for 
 
 **Second fix.** Once a receipt is 3 s old and its append is unsaved, the device connects without that backoff, and says so in its `ClientHello`. [A provider admits it whatever its load](../admission-controller.md#overdue-receipts).
 
+**A later failure.** On a very busy machine, the script lapsed 4 receipts while the generator had run out of descriptors. Each refused device then opened up to three connections at once.
+With [one handshake at a time](../shared-handshakes.md), four runs passed without that error. They had a less busy machine, so that cause is not proven.
+
 **Test.** `devices_with_receipts_of_a_failed_primary_are_admitted_during_an_overload`, `three_times_the_capacity_in_new_devices_costs_only_the_excess`, and
 [the script](../../tests/known-bugs/fixed/device-overload-lapses-receipts.py).
