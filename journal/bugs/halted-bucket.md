@@ -1,6 +1,6 @@
 # Equivocation and a disk loss halt buckets under generated load
 
-Status: open. Rank 3. Promises: B18, O1.
+Status: fixed for this equivocator. Rank 3. Promises: B18, O1.
 
 **Found by** an independent model-run test of the providers.
 
@@ -9,6 +9,6 @@ Status: open. Rank 3. Promises: B18, O1.
 **Cause.** The same faults as in [known-equivocator-and-disk-loss-halt](known-equivocator-and-disk-loss-halt.md), where the disks show a
 decided proposal that nobody holds.
 
-**Fix.** No safe one exists. That entry has the argument, and the result of a salvage.
+**Fix.** That entry has it, and the case that remains.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-protocol/known-equivocator-and-disk-loss-halt.py).
+**Test.** The same. The run halted no bucket in two repetitions with the fix.

@@ -40,6 +40,10 @@ pub(crate) enum WriterProof {
 }
 
 impl EntryCheck {
+    pub fn without_proof(id: Digest) -> Self {
+        Self { id, proof: None }
+    }
+
     pub fn id(&self) -> Digest {
         self.id
     }

@@ -23,6 +23,8 @@ pub enum Step {
     },
     CosignDirectly(usize, Value),
     CosignDecision(usize),
+    /// Yields to the ledger's decision, whose proposal it has rebuilt, whatever its ballot is.
+    RebuildDecision(usize),
     /// Stores the checkpoint of the current round.
     Advance(usize),
     Submit {
@@ -118,6 +120,9 @@ impl RoundModel {
                 }
             }
             if replica.recovery.is_none() && (replica.first_open_round..self.round_count).contains(&replica.round) {
+                if self.disk_loss_count > 0 && !state.holds_outcome(index, replica.round) {
+                    steps.push(Step::RebuildDecision(index));
+                }
                 for value in self.list_values() {
                     steps.push(Step::CosignDirectly(index, value));
                     self.list_arbitrary_offers(state, index, value, steps);
@@ -156,6 +161,11 @@ impl RoundModel {
             Step::CosignDirectly(index, value) => self.cosign_directly(&mut state, index, value)?,
             Step::CosignDecision(index) => {
                 state.rounds[usize::from(state.replicas[index].round)].cosignatures[index] = state.incarnations[index];
+            }
+            Step::RebuildDecision(index) => {
+                let record = &state.rounds[usize::from(state.replicas[index].round)];
+                let value = record.outcome.filter(|_| record.is_ledger_decided)?;
+                record_support(&mut state, index, value, SupportKind::Yield);
             }
             Step::Advance(index) => self.advance_round(&mut state, index),
             Step::Submit { round, value } => {
