@@ -1,17 +1,24 @@
-# An accepted ledger loss between a seal and its activation stalls the bucket
+# An accepted ledger loss between a seal and its activation stalled the bucket
 
-Status: open. Rank 3. Promises: M9, W5.
+Status: fixed. Rank 3. Promises: M9, W5.
 
 **Found by** the fix of [lost-open-migration-halts-bucket](lost-open-migration-halts-bucket.md).
 
 **Symptom.** The ledger stops after a seal and before the old primaries see the activation, which is usually under 100 ms. `ledger resume --accept-data-loss` then
-gives up the migration's request. No append is saved. By reading, that ends when the ledger's resumption times out after 24 hours, once for each lost epoch number.
+gives up the migration's request. No append was saved until the ledger's resumption timed out after 24 hours, once for each lost epoch number.
 
-**Cause.** The resumption reuses the lost epoch number, and a sealed primary ignores it.
+**Cause.** The resumption reuses the lost epoch number, and a sealed primary ignores it. It must: the lost records may have had an activation that only the new primaries read, and those may have saved writes since.
 
-**Fix.** None is safe. In one execution the lost records had no activation. In another they had one, which only the new primaries read, and those have since
-saved writes. The ledger and the old primaries have the same state in both. Resuming at once would fork the second, and prevent the new primaries from
-[restoring their epoch](lost-migration-strands-bucket.md). Only a signed renunciation by the destinations could tell the two apart, and the ledger no longer
-knows who they are.
+**Fix.** The ledger no longer knows the destinations, but the old primaries do. A provider whose activation is overdue looks the bucket up. If the ledger resumes with a number that is already used, and the provider's feed is current,
+it tells the old primaries that it has never been active in the lost epoch. With that report from all three primaries of the lost target, an old primary co-signs the first checkpoint of an unused epoch.
+On two such signatures the ledger reopens its resumption with that number. It still chooses between that and a [restoration](lost-migration-strands-bucket.md), so only one of them is activated.
 
-**Test.** [An expected failure](../../tests/known-bugs/3-protocol/lost-sealed-migration-stalls-bucket.py).
+**The same cause could fork a repair.** A first checkpoint does not name its primaries. If two old primaries were also in the lost target, their signatures for it activated the resumption with the reused number at once,
+although the lost epoch might have been active. The new test found this. Under version 5 of the rules, a resumption never has the number after the active epoch, which only a loss can give it.
+The ledger cannot recognize the reuse if it knows of an earlier, aborted attempt from the same epoch.
+
+**Wrong guesses.** A shorter timeout forks if the destinations are down for longer. Two reports do not suffice, because one may be a lie, and the liar and the third can co-sign. A destination that retired with its report would ignore a later restoration.
+
+**Cost.** One link message, and one lookup for each retry of an activation that is over 4 s late. The bucket still waits for the 24 hours while a destination is down or has lost its disk, now also after a lost repair.
+
+**Test.** `sealed_bucket_resumes_in_an_unused_epoch_after_the_ledger_has_lost_its_migration` and the two tests after it, which fail without the fix. The script of the report passes.

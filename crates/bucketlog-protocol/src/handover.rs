@@ -26,6 +26,8 @@ struct State {
     /// The next primaries' latest co-signatures in their epoch. One may arrive before this primary has the seal.
     cosignatures: [Option<(Checkpoint, StatementSignature)>; 3],
     is_submitted: bool,
+    /// Whether each primary of a lost migration's target has sent `ReportInactive`.
+    is_inactive: [bool; 3],
     /// How often in a row this joining primary has found its copy complete and unchanged.
     idle_count: u32,
     /// The log's size when the copy was last complete.
@@ -37,6 +39,8 @@ struct State {
 /// An attempt to activate the epoch after a seal.
 pub(crate) struct ActivationAttempt {
     pub is_retry: bool,
+    /// True once the activation has taken longer than the ledger's own resumption does.
+    pub is_overdue: bool,
 }
 
 impl Handover {
@@ -109,7 +113,14 @@ impl Handover {
         state.attempt_count += 1;
         state.retry_us = Some(now_us + timeouts.get_backoff_us(state.attempt_count));
         state.is_submitted = false;
-        Some(ActivationAttempt { is_retry: state.attempt_count > 1 })
+        Some(ActivationAttempt { is_retry: state.attempt_count > 1, is_overdue: state.attempt_count > 4 })
+    }
+
+    /// Records the `ReportInactive` of the next epoch's primary `next_index`. Returns true once all three have sent one.
+    pub fn record_inactive(&mut self, next_index: usize) -> bool {
+        let is_inactive = &mut self.0.get_or_insert_default().is_inactive;
+        is_inactive[next_index] = true;
+        *is_inactive == [true; 3]
     }
 
     /// Records a verified co-signature by the next epoch's primary `next_index`.

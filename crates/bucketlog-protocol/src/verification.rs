@@ -195,6 +195,7 @@ impl<'a, S: Storage> CheckBatch<'a, S> {
             | Message::Resolved { .. }
             | Message::ReportStraggler { .. }
             | Message::Defer { .. }
+            | Message::ReportInactive { .. }
             | Message::Ready { .. }
             | Message::Reserve { .. }
             | Message::Grant { .. } => {}

@@ -71,7 +71,11 @@ impl Outbox {
         queue.has_message = true;
         let push = |(message, transmission)| is_open && queue.encoder.push_message(message, transmission, now_us);
         let is_supported = |(message, _): &(&Message, _)| {
-            !self.has_previous_version || !matches!(message, Message::ReportStraggler { .. } | Message::Defer { .. })
+            !self.has_previous_version
+                || !matches!(
+                    message,
+                    Message::ReportStraggler { .. } | Message::Defer { .. } | Message::ReportInactive { .. }
+                )
         };
         messages.filter(is_supported).map(push).filter(|is_queued| !is_queued).count()
     }

@@ -40,6 +40,11 @@ impl Checker {
         }
     }
 
+    /// Permits a seal for the migration to `epoch`, which a test has opened without the ledger.
+    pub fn record_lost_migration(&mut self, bucket: &BucketId, epoch: u32) {
+        self.get_history_mut(bucket).lost_epoch = epoch;
+    }
+
     /// Checks that an honest provider confirms only a log that it durably holds.
     pub(super) fn check_migration_step(&self, step: &MigrationStep, durable: &Image) {
         let MigrationStep::Confirm { bucket, epoch } = step else { return };

@@ -24,6 +24,8 @@ pub struct History {
     /// The target of the open migration.
     pub target: Option<BucketRecord>,
     pub latest_epoch: u32,
+    /// The target epoch of a migration that the providers know and the ledger has lost, or 0.
+    pub(super) lost_epoch: u32,
     pub(super) collapsed_indexes: BTreeSet<usize>,
     policy: Policy,
     /// The version of the revocation of each device that the ledger has enrolled, or `u32::MAX`.
@@ -113,7 +115,7 @@ impl History {
         let previous_size = self.get_size(checkpoint.round - 1);
         assert!(previous_size.is_some(), "gap: no honest primary co-signed the round before {checkpoint:?}");
         let is_valid = if checkpoint.is_sealed {
-            previous_size == Some(log.len()) && self.latest_epoch > checkpoint.epoch
+            previous_size == Some(log.len()) && self.latest_epoch.max(self.lost_epoch) > checkpoint.epoch
         } else {
             previous_size < Some(log.len())
         };

@@ -18,7 +18,7 @@ const DELAYED_REPAIRS: Table<BucketId, u32> = Table::new(TableId::DelayedRepairs
 /// An owner cannot add destinations while this many former primaries await their release.
 const MAX_RETAINED_COUNT: usize = 12;
 /// The highest epoch that an owner may request, which leaves numbers for repairs and resumptions.
-const MAX_REQUESTED_EPOCH: u32 = u32::MAX / 2;
+pub(super) const MAX_REQUESTED_EPOCH: u32 = u32::MAX / 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MigrationRejection {

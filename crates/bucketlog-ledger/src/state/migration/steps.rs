@@ -5,6 +5,7 @@ use bucketlog_proof::{
     BucketId, BucketRecord, Canonical, MigrationRecord, MigrationStep, ProviderId, Record, RoundValue, SignedCheckpoint,
 };
 
+use super::requests::MAX_REQUESTED_EPOCH;
 use super::{Cause, Migration, PAST_EPOCHS, SEAL_TIMEOUT_MS};
 use crate::state::deadlines::Deadline;
 use crate::state::history::get_record;
@@ -29,6 +30,13 @@ impl<S: Store> Ledger<S> {
                     } else {
                         ledger.activate_epoch(migration, seal, first_checkpoint)?;
                     }
+                }
+                // `update_migration` opens the resumption again, in the epoch of `first_checkpoint`.
+                MigrationStep::Activate { seal, first_checkpoint }
+                    if ledger.is_later_resumption(migration, seal, first_checkpoint) =>
+                {
+                    ledger.abort_migration(migration, AbortReason::Cancelled);
+                    migration.row.latest_epoch = first_checkpoint.checkpoint.epoch - 1;
                 }
                 MigrationStep::PostSeal(seal) | MigrationStep::Activate { seal, .. } => {
                     ledger.record_seal(migration, seal);
@@ -76,11 +84,28 @@ impl<S: Store> Ledger<S> {
 
     fn is_activation(&self, migration: &Migration, seal: &SignedCheckpoint, first: &SignedCheckpoint) -> bool {
         let Some(target) = migration.get_target() else { return false };
-        is_seal_of(&migration.active, seal)
+        // A resumption without an aborted migration reuses the number of a lost one. The signatures are then those of its
+        // continuing primaries, and its epoch may have been active.
+        let is_epoch_reused = self.summary.rules >= RulesVersion::V5
+            && migration.row.open.is_some_and(|open| open.cause == Cause::Resumption)
+            && target.epoch == migration.active.epoch + 1;
+        !is_epoch_reused
+            && is_seal_of(&migration.active, seal)
             && seal.checkpoint.to_successor(target.epoch) == Some(first.checkpoint)
             && is_signed_by(&target, first)
             // A signer that has lost its disk since no longer holds the log.
             && first.signatures.iter().all(|item| self.check_incarnation(&item.signer, item.position.incarnation).is_ok())
+    }
+
+    /// Returns true if two active primaries resume in a later epoch than the open one, whose number the ledger had used
+    /// before an accepted loss.
+    fn is_later_resumption(&self, migration: &Migration, seal: &SignedCheckpoint, first: &SignedCheckpoint) -> bool {
+        self.summary.rules >= RulesVersion::V5
+            && migration.row.open.is_some_and(|open| open.cause == Cause::Resumption)
+            && (migration.row.latest_epoch + 1..=MAX_REQUESTED_EPOCH).contains(&first.checkpoint.epoch)
+            && is_seal_of(&migration.active, seal)
+            && seal.checkpoint.to_successor(first.checkpoint.epoch) == Some(first.checkpoint)
+            && is_signed_by(&migration.active, first)
     }
 
     pub(super) fn activate_epoch(

@@ -1,8 +1,8 @@
 //! A primary of the first epoch gets only those later records that a pruned feed has.
 
 use bucketlog_proof::{BucketRecord, MigrationRecord, Primaries};
-use bucketlog_protocol::Input;
 use bucketlog_protocol::storage::Role;
+use bucketlog_protocol::{Input, Message};
 
 use super::*;
 
@@ -102,5 +102,66 @@ fn migration_replaces_one_that_the_ledger_has_lost() {
         let mut script = open_lost_migration(lost_epoch);
         script.migrate_to(members);
         script.check_writes();
+    }
+}
+
+/// Has the bucket sealed for a migration to `members` in `epoch`, whose request the ledger has lost.
+fn seal_for_lost_migration(script: &mut Script, epoch: u32, members: [usize; 3]) {
+    let (source, target) = (build_record(script, 0, [X, A, B]), build_record(script, epoch, members));
+    script.env.checker.record_lost_migration(&source.bucket, epoch);
+    script.drop_packets(|envelope| matches!(envelope.packet, Packet::Migrate(_) | Packet::Locate(_)));
+    for index in (X..=E).filter(|index| *index <= B || members.contains(index)) {
+        script.send_input(index, Input::Migration(MigrationRecord::Opened { source, target }));
+    }
+    for _ in 0..SECOND_US / EXCHANGE_US {
+        (X..=B).for_each(|index| script.send_input(index, Input::Located(source, Some(Box::new(target)))));
+        script.run_for(EXCHANGE_US);
+    }
+    assert!(script.get_history().checkpoints.values().any(|checkpoint| checkpoint.is_sealed));
+    script.heal_network();
+}
+
+#[test]
+fn sealed_bucket_resumes_in_an_unused_epoch_after_the_ledger_has_lost_its_migration() {
+    for (lost_epoch, members) in [(1, [C, D, E]), (1, [A, B, C]), (1, [X, A, B]), (3, [A, C, D])] {
+        let mut script = Script::start_for_migration();
+        seal_for_lost_migration(&mut script, lost_epoch, members);
+        script.run_with_writes(SECOND_US);
+        script.check_writes();
+        assert_eq!(script.ledger.get_bucket(&script.bucket).record, build_record(&script, lost_epoch + 1, [X, A, B]));
+    }
+}
+
+#[test]
+fn sealed_bucket_resumes_with_a_dead_primary_and_a_restart_after_the_reports() {
+    let mut script = Script::start_for_migration();
+    seal_for_lost_migration(&mut script, 1, [A, C, D]);
+    script.cut_power(X);
+    script.run_until_sent(|envelope| {
+        matches!(&envelope.packet, Packet::Peer(Message::Cosign { checkpoint, .. }) if checkpoint.epoch == 2)
+    });
+    for index in [A, B] {
+        script.cut_power(index);
+        script.power_on(index);
+    }
+    script.run_with_writes(SECOND_US);
+    script.check_writes();
+}
+
+/// `C` and one other primary may have saved writes in the lost epoch.
+#[test]
+fn sealed_bucket_does_not_resume_while_one_destination_may_have_seen_a_lost_activation() {
+    let faults: [fn(&mut Script); 3] = [
+        |script| script.cut_power(C),
+        |script| script.lose_disk(C, Default::default()),
+        |script| script.providers[C].process.as_mut().unwrap().shard.set_ledger_late(true),
+    ];
+    for (apply_fault, members) in faults.into_iter().flat_map(|fault| [(fault, [C, D, E]), (fault, [A, B, C])]) {
+        let mut script = Script::start_for_migration();
+        seal_for_lost_migration(&mut script, 1, members);
+        apply_fault(&mut script);
+        script.run_for(60 * SECOND_US);
+        let entry = script.ledger.get_bucket(&script.bucket);
+        assert_eq!((entry.record.epoch, entry.migration.latest_epoch), (0, 1));
     }
 }
