@@ -10,7 +10,7 @@ Status: open. Rank 3. Found by an independent model-run test.
 
 **Expected:** the bucket saves writes, because the ledger or two witnesses have confirmed each disk.
 
-**Cause:** `WitnessState::permits_link` (`bucketlog-protocol/src/startup.rs`) refuses the link between A and B, because B keeps `announced_position` only in memory. That rule prevents a fork, and provider.md states it. But the guarantee does not have this condition, and `/health` does not show the missing link.
+**Cause:** `WitnessState::permits_link` (`bucketlog-protocol/src/startup.rs`) refuses the link between A and B, because B keeps `announced_position` only in memory. That rule prevents a fork, and provider.md states it. But the guarantee does not have this condition.
 
 **Same mistake:** a partition that separates A from B since B's last start has the same effect (not run).
 
@@ -23,6 +23,16 @@ only after B has read the ledger.
 A, which is cut off from B, anchors it. The ledger then fails for both, and A restarts on an old disk, which outdated witnesses confirm. C lies. With a link between A and B, the three would replace a write that an honest
 primary has anchored. Storing the announcements does not help, because B's old disk has old ones. B would have to learn A's last anchor, which only the ledger has.
 
-The guarantees now state this condition. `/health` still does not show the missing link.
+**Is that execution within the promises?** It has three faulty primaries, and with at most one no link rule is needed. But one guarantee goes further: no rollback replaces an anchored write, with old disks on all primaries and one that lies.
+The execution is within that, so the two guarantees conflict. The second one [does not hold either](two-backups-replace-saved-write.md), because B and C can replace the write through the ledger, without A.
+
+| Further option | Outcome |
+|---|---|
+| Link if the ledger has confirmed either end | A lying C gains nothing, since it could have used the ledger. But three honest primaries on old disks would fork in schedules in which they now wait, and the model finds them. A stall that ends with the outage does not justify that. |
+| B's clean stop posts a final position, which proves its disk current | B can start on witnesses afterwards, sign, and return to that disk. Forbidding such a start stalls more buckets than this bug. |
+| B votes with A in a bucket once the ledger has decided a round since B's start | It helps only buckets that took a write while A was down. |
+
+**What changed.** A's `/health` answers 503 and names B, after 10 s without the link. B reports nothing, because any registered provider could claim to be unconfirmed. `health_names_a_peer_that_accepts_no_link_until_the_ledger_returns` checks it.
+The guarantees were narrowed to exclude this case, and have their former wording again.
 
 **Test** `tests/known-bugs/3-protocol/witnessed-primary-has-no-link-to-restarted-peer.py`, an expected failure.

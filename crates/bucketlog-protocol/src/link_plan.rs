@@ -99,8 +99,12 @@ impl LinkPlan {
     }
 
     pub fn select_peers(&self) -> BTreeSet<ProviderId> {
-        let is_partner = |provider: &ProviderId| self.partners.as_ref().is_none_or(|set| set.contains(provider));
-        self.providers.keys().copied().filter(is_partner).chain(self.select_neighbors()).collect()
+        let partners = self.providers.keys().copied().filter(|provider| self.is_partner(provider));
+        partners.chain(self.select_neighbors()).collect()
+    }
+
+    pub fn is_partner(&self, provider: &ProviderId) -> bool {
+        self.partners.as_ref().is_none_or(|set| set.contains(provider))
     }
 
     /// Takes as many in each direction, so two providers that are up select each other. Others only fill the count.

@@ -7,7 +7,7 @@ use bucketlog_protocol::ShardStatistics;
 use bucketlog_rpc::{Admission, Metrics, Monitor};
 use parking_lot::Mutex;
 
-use crate::peer::describe_unreachability;
+use crate::peer::{describe_refused_links, describe_unreachability};
 use crate::session::Session;
 use crate::stall_detection::describe_stuck_buckets;
 
@@ -65,7 +65,8 @@ impl Monitor for ProviderMonitor {
 
     fn get_degradation(&self) -> Option<String> {
         let session = self.session.lock().upgrade()?;
-        let causes = [describe_stuck_buckets(&session.stuck_buckets.lock()), describe_unreachability(&session)];
+        let stuck_buckets = describe_stuck_buckets(&session.stuck_buckets.lock());
+        let causes = [stuck_buckets, describe_unreachability(&session), describe_refused_links(&session)];
         causes.into_iter().flatten().reduce(|first, second| format!("{first}; {second}"))
     }
 

@@ -25,6 +25,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 pub(super) const MAX_INBOUND_HANDSHAKES: usize = 4;
 const REDIAL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(50), MAX_REDIAL_DELAY);
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
+/// A refused link is reported after this long, like a stuck bucket.
+const REFUSAL_REPORT_DELAY: Duration = Duration::from_secs(10);
+const MAX_LISTED_PEERS: usize = 10;
 
 pub(super) struct Link {
     pub outbox: Arc<Outbox>,
@@ -97,6 +100,24 @@ async fn open_link(
     }
 }
 
+/// Names the peers that share a bucket with this provider, and cannot link to it until the ledger confirms its disk.
+///
+/// The peer reports nothing, because any registered provider could claim to be unconfirmed.
+pub(crate) fn describe_refused_links(session: &Session) -> Option<String> {
+    if session.ledger_confirmation.is_confirmed() {
+        return None;
+    }
+    let (plan, peers) = (session.peers.link_plan.lock(), session.peers.peers.read());
+    let is_refused = |peer: &&Arc<Peer>| {
+        let is_lasting = peer.first_refusal_time.lock().is_some_and(|time| time.elapsed() >= REFUSAL_REPORT_DELAY);
+        is_lasting && peer.link.borrow().is_none() && plan.is_partner(&peer.id)
+    };
+    let ids: Vec<_> = peers.values().filter(is_refused).map(|peer| peer.id).collect();
+    let heading = format!("{} peers accept no link until the ledger confirms this provider's disk", ids.len());
+    let add_line = |text, id| format!("{text}\nno link: {id}");
+    (!ids.is_empty()).then(|| ids.iter().take(MAX_LISTED_PEERS).fold(heading, add_line))
+}
+
 /// Exchanges `Hello`s, makes the link the current one, and passes it to a worker.
 async fn start_link(
     session: &Arc<Session>,
@@ -114,8 +135,10 @@ async fn start_link(
         return Err(io::Error::other("this provider lost disk state and is restarting"));
     }
     if !own_hello.witness.permits_link(&hello.witness) {
+        peer.first_refusal_time.lock().get_or_insert_with(Instant::now);
         return Err(io::Error::other("the ledger must first confirm the disk of one of the two providers"));
     }
+    *peer.first_refusal_time.lock() = None;
     let boot_id = hello.position.boot_id;
     *peer.announced_position.lock() = Some(hello.position);
     peer.has_confirmed_disk.store(true, Ordering::Release);

@@ -37,7 +37,7 @@ pub(crate) use self::fetch::{
     cancel_fetch, fetch_checkpoint, fetch_entries, fetch_entry, start_fetch, wait_until_overdue,
 };
 use self::link::Link;
-pub(crate) use self::link::accept_link;
+pub(crate) use self::link::{accept_link, describe_refused_links};
 use self::outbox::Outbox;
 pub(crate) use self::reachability::describe_unreachability;
 pub(crate) use self::selection::{start_partner_passes, track_partners, update_links};
@@ -82,6 +82,8 @@ struct Peer {
     has_confirmed_disk: AtomicBool,
     /// The position that the peer last announced in this session.
     announced_position: Mutex<Option<BatchPosition>>,
+    /// Since when every handshake has ended because neither provider is a witness of the other.
+    first_refusal_time: Mutex<Option<tokio::time::Instant>>,
     bulk: BulkClient,
     fetches: PeerFetches,
     audits: PeerAudits,
@@ -198,6 +200,7 @@ impl Peer {
             last_batch: Mutex::new(LastBatch::new(last_batch)),
             has_confirmed_disk: AtomicBool::new(false),
             announced_position: Mutex::default(),
+            first_refusal_time: Mutex::default(),
             bulk: BulkClient::default(),
             fetches: PeerFetches::default(),
             audits: PeerAudits::default(),

@@ -212,6 +212,32 @@ async fn witnesses_with_slow_connection_setup_confirm_a_disk() {
     assert_eq!(bucket.append_blob(&cluster.connect_provider(0), "after").await, 1);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn health_names_a_peer_that_accepts_no_link_until_the_ledger_returns() {
+    let mut cluster = Cluster::start().await;
+    let _witness = cluster.start_spare_provider(None).await;
+    let bucket = Bucket::create(&cluster).await;
+    bucket.append_blob(&cluster.connect_provider(0), "before").await;
+    cluster.wait_for_metric(0, "connected_peers", 3).await;
+    // The restart finds the witness only if its record is durable.
+    bucket.append_blob(&cluster.connect_provider(0), "synced").await;
+    cluster.wait_for_metric(0, "journal_unsynced_bytes", 0).await;
+    cluster.stop_provider(0);
+    cluster.stop_provider(1);
+    cluster.start_provider(1).await;
+    bucket.append_blob(&cluster.connect_provider(1), "confirmed by the ledger").await;
+    cluster.stop_ledger();
+    cluster.spawn_provider(0);
+    let expected = format!("no link: {}", cluster.keys[1].public_key());
+    let find_report = async || cluster.get_http(0, "/health").await.filter(|page| page.contains(&expected));
+    let page = wait_until("/health names provider 1", find_report).await;
+    assert!(page.starts_with("HTTP/1.0 503") && page.contains("1 peers accept no link"), "{page}");
+
+    cluster.start_ledger();
+    wait_until("provider 0 is healthy", async || cluster.is_ready(0).await.then_some(())).await;
+    assert_eq!(bucket.append_blob(&cluster.connect_provider(0), "after").await, 3);
+}
+
 /// Records the ledger time in the inputs of a shard's first step.
 struct FirstLedgerTime(Arc<OnceLock<Option<u64>>>);
 
