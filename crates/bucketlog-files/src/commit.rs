@@ -21,7 +21,7 @@ use super::{Conflict, EditId, Node, Timestamp, Vault, VaultPath};
 #[doc(hidden)]
 pub const MAX_RECORD_CHANGES: usize = 250_000;
 /// How long a conditional commit waits for this handle's running appends. A full window of packs takes 10 s at 20 Mbit/s.
-const APPEND_DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const APPEND_DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A `base` is the [`super::Version::number`] that the change starts from, or `None` for a new path.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -152,8 +152,8 @@ impl Vault {
     }
 
     /// Like [`Self::commit_whole`], if the catalog `is_expected` at the record. Otherwise it returns `None`, and has
-    /// changed nothing. Each change has the [`super::Version::edit`] of its write. A write with a base replaces the version
-    /// that `is_expected` has accepted.
+    /// changed nothing. Each change has the [`super::Version::edit`] of its write. With `is_strict`, a write with a base
+    /// replaces the version that `is_expected` has accepted.
     ///
     /// A record has no effect if another entry precedes it, so each repeat first suspends this handle's other appends. If
     /// those of other devices precede every attempt, it fails with `is_strict`. Otherwise the last record has no condition,
@@ -192,7 +192,7 @@ impl Vault {
                 }
                 let to_operation = |(change, edit): (&Change, &Option<EditId>)| {
                     let mut change = change.clone();
-                    if let Change::Write { path, base: base @ Some(_), .. } = &mut change {
+                    if is_strict && let Change::Write { path, base: base @ Some(_), .. } = &mut change {
                         *base = state.catalog.get_current(path).map(|(version, _)| version.number);
                     }
                     change.into_operation(&state.catalog, &uploaded, *edit)

@@ -5,13 +5,14 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 
 use bucketlog_proof::Digest;
+use bucketlog_runtime::time::timeout;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio_util::io::InspectWriter;
 
 use super::catalog::Catalog;
-use super::commit::{Change, Commit, CommitOptions};
+use super::commit::{APPEND_DRAIN_TIMEOUT, Change, Commit, CommitOptions};
 use super::envelope::{PACK_BYTES, compress_bytes};
 use super::error::{FileError, IoContext, MAX_ATTEMPTS, Result, retry_after_collection};
 use super::packs::{ClaimedChunks, PackBuilder, Upload, add_pack_overhead, fetch_free_bytes};
@@ -57,6 +58,9 @@ pub(super) struct FileWrite<'a> {
     /// If true, the write replaces the earlier ones of its editor without a conflict.
     pub is_document: bool,
     pub modified: Timestamp,
+    /// The log size at which the caller began to resolve `path`. With it, the write fails with
+    /// [`FileError::ConcurrentCollection`] if a later record has removed `path` or an ancestor.
+    pub resolved_size: Option<u64>,
 }
 
 impl Vault {
@@ -83,7 +87,7 @@ impl Vault {
     ) -> Result<WriteReport> {
         let id = self.lock_next_edit(path).await;
         let base = self.resolve_base(path, base).await?;
-        let write = FileWrite { path, base, id: *id, is_document: false, modified };
+        let write = FileWrite { path, base, id: *id, is_document: false, modified, resolved_size: None };
         let report = retry_after_collection(|| self.write_contents(write, &contents)).await?;
         self.cache_saved_write().await;
         Ok(report)
@@ -99,7 +103,7 @@ impl Vault {
     ) -> Result<Option<WriteReport>> {
         let id = self.lock_next_edit(path).await;
         let base = self.resolve_base(path, expected).await?;
-        let write = FileWrite { path, base, id: *id, is_document: false, modified };
+        let write = FileWrite { path, base, id: *id, is_document: false, modified, resolved_size: None };
         let report = retry_after_collection(|| async {
             if self.0.find_applied_edit(write.id).is_some() {
                 return self.write_contents(write, &contents).await.map(Some);
@@ -212,7 +216,7 @@ impl Vault {
     /// Appends the record of a file whose `size` bytes are the chunks of `upload`.
     pub(super) async fn commit_contents(
         &self,
-        FileWrite { path, base, id, is_document, modified }: FileWrite<'_>,
+        FileWrite { path, base, id, is_document, modified, resolved_size }: FileWrite<'_>,
         mode: u32,
         size: u64,
         upload: Upload<Digest>,
@@ -223,19 +227,41 @@ impl Vault {
         // The base is current, so a copy of that number is of another long name. An edit ID would remove it.
         let is_base_copy = |(_, copy): (_, &Version)| copy.source_number == base;
         let has_foreign_copy = self.0.state.read().catalog.list_conflict_copies(path).any(is_base_copy);
-        let options = CommitOptions {
-            id: Some(id),
-            version_edit: (is_document && !has_foreign_copy).then_some(id),
-            is_atomic: true,
-        };
-        let mut commit = self.commit_edit(upload.operations, vec![change.clone()], options).await?;
+        let version_edit = (is_document && !has_foreign_copy).then_some(id);
+        // After a refusal, the record has only the index of the saved packs.
+        let resolved_size = resolved_size.filter(|_| upload.refusal.is_none());
+        let mut commit =
+            self.commit_write(upload.operations, (change.clone(), version_edit), id, resolved_size).await?;
         // Replay has found no later commit of this key, so another writer has copied the editor's ID into a version.
         if commit.has_superseded_edit {
-            commit =
-                self.commit_edit(Vec::new(), vec![change], CommitOptions { version_edit: None, ..options }).await?;
+            commit = self.commit_write(Vec::new(), (change, None), id, resolved_size).await?;
         }
         upload.refusal.map_or(Ok(()), |refusal| Err(FileError::clone(&refusal)))?;
         self.finish_write(commit, content_id)
+    }
+
+    /// Appends `index` and one write with its [`Version::edit`]. See [`FileWrite::resolved_size`].
+    async fn commit_write(
+        &self,
+        index: Vec<Operation>,
+        (change, version_edit): (Change, Option<EditId>),
+        id: EditId,
+        resolved_size: Option<u64>,
+    ) -> Result<Commit> {
+        let Some(resolved_size) = resolved_size else {
+            let options = CommitOptions { id: Some(id), version_edit, is_atomic: true };
+            return self.commit_edit(index, vec![change], options).await;
+        };
+        // Of two concurrent records, the second would have no effect.
+        let _guard = timeout(APPEND_DRAIN_TIMEOUT, self.0.shared_edit_lock.lock()).await;
+        let (path, editor) = (change.path().clone(), id.bind_signer(&self.0.signing_key.public_key()).editor);
+        let is_expected = |catalog: &Catalog| {
+            catalog.list_removals(&path, resolved_size).is_empty()
+                && catalog.edits.get_last_edit(editor).is_none_or(|last| last.index < id.index)
+        };
+        let commit =
+            Box::pin(self.commit_whole_if(index, vec![(change, version_edit)], id, false, is_expected)).await?;
+        commit.ok_or(FileError::ConcurrentCollection)
     }
 
     /// Like [`Self::commit_contents`], if the path has the contents of `expected`, or without that does not exist.

@@ -130,8 +130,8 @@ impl Vault {
         let upload = self.upload_pack_stream(jobs.boxed(), true).await?;
         let (expected, base) = (base, self.resolve_base(path, base).await?);
         let (mode, id) = (self.select_file_mode(path)?, self.lock_next_edit(path).await);
-        let write =
-            FileWrite { path, base, id: *id, is_document: false, modified: modified.unwrap_or_else(Timestamp::now) };
+        let modified = modified.unwrap_or_else(Timestamp::now);
+        let write = FileWrite { path, base, id: *id, is_document: false, modified, resolved_size: None };
         let report = match is_conditional {
             true => self.commit_contents_if(write, mode, size, upload, expected).await?,
             false => Some(self.commit_contents(write, mode, size, upload).await?),

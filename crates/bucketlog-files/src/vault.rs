@@ -65,6 +65,8 @@ pub struct Shared {
     pub(crate) editors: Mutex<BTreeMap<VaultPath, Arc<tokio::sync::Mutex<EditId>>>>,
     /// Each append of a pack or record shares it, and the repeat of a conditional commit holds it exclusively.
     pub(crate) append_lock: tokio::sync::RwLock<()>,
+    /// Held during the conditional commit of a queued edit in a shared folder.
+    pub(crate) shared_edit_lock: tokio::sync::Mutex<()>,
     /// The queued edits that this handle is saving. An entry is true once a primary has acknowledged its record.
     pub(crate) flushed_edits: tokio::sync::watch::Sender<BTreeMap<EditId, bool>>,
     /// The keyring of an empty log.
@@ -147,6 +149,7 @@ impl Vault {
             edit_paths: Mutex::default(),
             editors: Mutex::default(),
             append_lock: Default::default(),
+            shared_edit_lock: Default::default(),
             flushed_edits: Default::default(),
             options,
             signing_key: keys.signing_key().clone(),

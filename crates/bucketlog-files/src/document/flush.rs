@@ -11,12 +11,11 @@ use tokio::sync::watch;
 use super::FlushedEdit;
 use super::listing::LocatedEdit;
 use super::resolution::{UNKNOWN_VERSION, find_unverified_destination};
-use crate::catalog::PathRemoval;
 use crate::commit::{Change, CommitOptions};
 use crate::contents::FileWrite;
 use crate::error::{FileError, Result, retry_after_collection};
 use crate::queue::{EditorState, Move, QueuedEdit};
-use crate::{Attachment, Conflict, EditId, Location, Namespace, Presence, Timestamp, Vault, VaultPath};
+use crate::{Attachment, Conflict, EditId, Location, Namespace, Timestamp, Vault, VaultPath};
 
 /// The most files whose edits are saved at once.
 const FLUSH_CONCURRENCY: usize = 8;
@@ -201,6 +200,7 @@ impl Vault {
 
     /// Makes one attempt to apply `edit`, unless it or a later edit of its editor is applied.
     async fn apply_edit(&self, edit: &QueuedEdit) -> Result<Option<Vec<Conflict>>> {
+        let resolved_size = self.0.get_share().map(|_| self.0.state.read().log_size);
         let Some(state) = self.relocate_editor(edit).await? else { return Ok(None) };
         if self.0.get_queue()?.has_predecessor(edit, &state).await? {
             return Ok(None);
@@ -222,16 +222,16 @@ impl Vault {
             )));
         }
         if let Some(removal) = &state.removal
-            && self.is_possible_move(&state, removal).boxed().await?
+            && self.is_possible_departure(&state.location.path, removal).boxed().await?
         {
             let path = self.0.to_outer_path(path);
             return Err(FileError::InvalidInput(format!(
-                "another device may have moved {path} out of its shared folder, so its edit is not saved for the members; \
-                 copy the edit's contents to another file, and discard it"
+                "one of your devices may have moved {path} out of its shared folder, or removed it, so its edit is not saved \
+                 for the members; copy the edit's contents to another file, and discard it"
             )));
         }
         let base = self.0.find_base(edit, &state);
-        let write = FileWrite { path, base, id: edit.id, is_document: true, modified: edit.modified };
+        let write = FileWrite { path, base, id: edit.id, is_document: true, modified: edit.modified, resolved_size };
         match self.write_contents(write, contents).await {
             Err(FileError::Attached { .. }) => Err(FileError::ConcurrentCollection),
             Err(error) => Err(error),
@@ -243,12 +243,13 @@ impl Vault {
     }
 
     /// Makes the editor's later edits fail if the version `number` of `edit` has restored a file that another device may just
-    /// have moved out of this shared folder. `state` precedes that version.
+    /// have moved out of this shared folder. Only the last attempt of [`Self::commit_whole_if`] can do that. `state`
+    /// precedes that version.
     async fn record_concurrent_move(&self, edit: &QueuedEdit, state: &EditorState, number: u64) -> Result<()> {
         let find_removal =
             || self.0.state.read().catalog.trace_path(&state.location, number.saturating_sub(1), |_| false).1;
         let Some(removal) = self.0.get_share().and_then(|_| find_removal()) else { return Ok(()) };
-        if !self.is_possible_move(state, &removal).await? {
+        if !self.is_possible_departure(&state.location.path, &removal).await? {
             return Ok(());
         }
         while let Some(mut state) = self.relocate_editor(edit).await? {
@@ -302,25 +303,6 @@ impl Vault {
                 edit.state = Some(state);
             }
         }
-    }
-
-    /// Returns true if `removal` may have been the second step of a move out of this shared folder. The answer is inferred from
-    /// equal contents, so it may only refuse an edit, and never select another file for it.
-    async fn is_possible_move(&self, state: &EditorState, removal: &PathRemoval) -> Result<bool> {
-        let scope = self.0.get_queue()?.scope.as_ref();
-        let Some(scope) = scope.filter(|scope| Some(scope.id) == removal.location.share) else { return Ok(false) };
-        let report_closure =
-            || FileError::InvalidInput(format!("the namespace of the shared folder {} is closed", scope.path));
-        let namespace = scope.namespace.upgrade().ok_or_else(report_closure)?;
-        self.refresh_history().await?;
-        let (tree, is_restored) = {
-            let catalog = &self.0.state.read().catalog;
-            let tree = catalog.describe_removal(removal);
-            let is_removed = state.location.presence == Presence::Removed;
-            let is_restored = is_removed && catalog.is_tree_restored(&tree, self.0.device);
-            (tree, is_restored)
-        };
-        Ok(!is_restored && namespace.has_possible_copy(scope.id, state, &tree).await?)
     }
 
     async fn apply_removal(&self, edit: &QueuedEdit, mut state: EditorState) -> Result<Option<Vec<Conflict>>> {

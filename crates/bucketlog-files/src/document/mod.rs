@@ -3,6 +3,7 @@
 //! An edit belongs to the file that its editor opened, not to a path. [`resolution`] finds that file, [`listing`] shows the
 //! queue without a request, and [`flush`] saves it.
 
+mod departure;
 mod flush;
 mod listing;
 mod prefetch;
@@ -128,9 +129,7 @@ impl Vault {
             let presence = if is_new { Presence::New } else { location.presence };
             let location = Location { presence, ..location };
             let mut state = self.0.open_editor(location, base);
-            if let Some(EditorState { open_time, vault_size, departure_size, .. }) = last.edit.state {
-                state = EditorState { open_time, vault_size, departure_size, ..state };
-            }
+            state.open_time = last.edit.state.as_ref().map_or(state.open_time, |earlier| earlier.open_time);
             let removal = last.removal.filter(|_| base.is_some());
             EditorState { is_base_pending: base.is_some(), predecessor: Some(last.key), removal, ..state }
         });

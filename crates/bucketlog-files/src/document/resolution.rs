@@ -38,12 +38,6 @@ struct Resolver<'a> {
 impl Shared {
     /// Returns the state of an editor that starts now.
     pub(super) fn open_editor(&self, location: Location, base: Option<ContentId>) -> EditorState {
-        let parent = self.queue.as_ref().and_then(|queue| queue.scope.as_ref()?.parent.upgrade());
-        let vault_size = parent.as_deref().unwrap_or(self).get_verified_size();
-        EditorState { vault_size, ..self.create_editor_state(location, base) }
-    }
-
-    fn create_editor_state(&self, location: Location, base: Option<ContentId>) -> EditorState {
         let (signers, predecessor) = (vec![self.signing_key.public_key()], None);
         EditorState {
             revision: 0,
@@ -55,8 +49,6 @@ impl Shared {
             signers,
             predecessor,
             open_time: Timestamp::now(),
-            vault_size: u64::MAX,
-            departure_size: 0,
             removal: None,
         }
     }
@@ -177,7 +169,7 @@ impl Shared {
             (None, Some(attachment)) => locate_in_share(attachment, &edit.path, UNKNOWN_VERSION),
             (None, None) => Location { share: None, path: edit.path.clone(), version, presence: Presence::New },
         };
-        let state = self.create_editor_state(location, edit.base);
+        let state = self.open_editor(location, edit.base);
         EditorState { is_base_pending: edit.base.is_some(), is_inferred: true, open_time: edit.modified, ..state }
     }
 }
@@ -224,9 +216,6 @@ impl<'a> Resolver<'a> {
             let destination = apply_move(item, &state.location)?;
             let removed = if state.location.presence == Presence::Stored { &state.location.path } else { &source.path };
             let next = self.list_summaries(removed).into_iter().find(|summary| summary.number > source.version)?;
-            if source.share.is_none() {
-                state.departure_size = source.version + 1;
-            }
             next.node.is_none().then_some(EditorState { location: destination, removal: None, ..state })
         };
         let mut later_moves = moves.iter().filter(|item| item.source.version >= state.location.version);

@@ -11,7 +11,6 @@ mod host;
 mod keys;
 mod locations;
 mod mount;
-mod moves;
 mod opening;
 mod reads;
 mod removal;
@@ -21,7 +20,7 @@ mod staging;
 mod writes;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bucketlog_client::Client;
@@ -51,10 +50,6 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub struct Namespace(Arc<Inner>);
 
-/// A reference that does not keep a [`Namespace`] open.
-#[derive(Clone)]
-pub(crate) struct WeakNamespace(Weak<Inner>);
-
 struct Inner {
     vault: Vault,
     keys: Keys,
@@ -70,12 +65,6 @@ pub struct Partial<T> {
     pub value: T,
     /// The path of each shared folder that has failed, and the cause.
     pub failures: Vec<(VaultPath, FileError)>,
-}
-
-impl WeakNamespace {
-    pub fn upgrade(&self) -> Option<Namespace> {
-        self.0.upgrade().map(Namespace)
-    }
 }
 
 impl<T> Partial<T> {
@@ -189,10 +178,6 @@ impl Namespace {
             mount.vault.close().await;
         }
         vault.close().await;
-    }
-
-    pub(crate) fn downgrade(&self) -> WeakNamespace {
-        WeakNamespace(Arc::downgrade(&self.0))
     }
 
     fn get_root_mount(&self) -> Mount {

@@ -65,6 +65,18 @@ impl Namespace {
         Ok(has_equal_nodes(&capture_tree(source).await?, &capture_tree(destination).await?))
     }
 
+    /// Fails if the rename of `report` was between two buckets and has kept a path of `source`, whose editors continue there.
+    #[doc(hidden)]
+    pub fn check_source_removed(&self, source: &VaultPath, destination: &VaultPath, report: &MoveReport) -> Result<()> {
+        match report.kept.last().filter(|_| self.find_attachment(source) != self.find_attachment(destination)) {
+            Some(path) => Err(FileError::InvalidInput(format!(
+                "another device has changed {path} during the move, so it has not moved; {destination} has a copy of \
+                 {source} from before that change"
+            ))),
+            None => Ok(()),
+        }
+    }
+
     async fn move_paths(
         &self,
         source: &VaultPath,

@@ -39,10 +39,6 @@ pub(crate) struct EditorState {
     pub predecessor: Option<String>,
     /// When the editor, or its first predecessor, was opened. It stands in for an unknown [`Location::version`].
     pub open_time: Timestamp,
-    /// The size of the vault's log that the device knew at that time.
-    pub vault_size: u64,
-    /// The size of the vault's log at which the file last moved out of it, or 0.
-    pub departure_size: u64,
     /// Another editor's removal of the file from a shared folder, which may be the second step of a move. The editor's
     /// next write resets it.
     pub removal: Option<PathRemoval>,

@@ -21,7 +21,6 @@ use tokio::sync::watch;
 pub(super) use self::editors::{EditorState, Move};
 use super::contents::compute_content_id;
 use super::error::{FileError, Result};
-use super::namespace::WeakNamespace;
 use super::record::hash_chunk;
 use super::vault::Shared;
 use super::{Attachment, ContentId, EditId, Namespace, Timestamp, VaultOptions, VaultPath};
@@ -58,7 +57,8 @@ pub(super) struct ShareScope {
     pub path: VaultPath,
     /// The vault that has the attachment.
     pub parent: Weak<Shared>,
-    pub namespace: WeakNamespace,
+    /// True if the user owns the folder.
+    pub is_own: bool,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -129,8 +129,8 @@ impl Queue {
     /// Returns the handle with which the shared folder `attachment` of `namespace` uses this queue.
     pub fn select_share(&self, namespace: &Namespace, attachment: &Attachment) -> Self {
         let (id, path) = (attachment.share.get_id(), attachment.path.clone());
-        let (parent, namespace) = (Arc::downgrade(&namespace.vault().0), namespace.downgrade());
-        Self { scope: Some(ShareScope { id, path, parent, namespace }), ..self.clone() }
+        let (parent, is_own) = (Arc::downgrade(&namespace.vault().0), namespace.is_own(attachment));
+        Self { scope: Some(ShareScope { id, path, parent, is_own }), ..self.clone() }
     }
 
     /// Adds `edit` durably after all queued edits of its path, in place of the earlier one of its editor.

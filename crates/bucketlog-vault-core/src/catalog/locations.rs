@@ -1,5 +1,7 @@
 //! Where a file is now. A path alone does not say that, because another file or a shared folder may have taken it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::BucketId;
 
@@ -102,6 +104,32 @@ impl Catalog {
             }
             location.version = removal;
         }
+    }
+
+    /// Lists the records from `min_number` on after which `path` or one of its ancestors had ceased to exist. A record that
+    /// replaces a path is not among them.
+    pub fn list_removals(&self, path: &VaultPath, min_number: u64) -> BTreeSet<u64> {
+        let list_numbers = |path: VaultPath| {
+            let mut transitions = self.list_transitions(&path);
+            transitions.retain(|(number, _)| *number >= min_number);
+            // The write of a record follows its removal.
+            let states = BTreeMap::from_iter(transitions);
+            states.into_iter().filter(|(_, exists)| !exists).map(|(number, _)| number)
+        };
+        path.list_ancestors().flat_map(list_numbers).collect()
+    }
+
+    /// Returns the last record that has written the root of `removal` back with the contents and a modification time that
+    /// it had before. It needs the history.
+    pub fn find_restoration(&self, removal: &PathRemoval) -> Option<u64> {
+        let content_id = self.find_removed_content_id(&removal.root, removal.number)?;
+        let summaries = self.list_summaries(&removal.root);
+        let nodes = summaries.iter().filter_map(|summary| Some((summary.number, summary.node?)));
+        let (earlier, later): (Vec<_>, Vec<_>) =
+            nodes.filter(|(_, node)| node.content_id == content_id).partition(|(number, _)| *number < removal.number);
+        let mut restorations = later.into_iter();
+        let restoration = restorations.rfind(|(_, node)| earlier.iter().any(|(_, old)| old.modified == node.modified));
+        restoration.map(|(number, _)| number)
     }
 
     /// Returns true if the current files show that [`Self::follow_path`] returns `location`.

@@ -1,6 +1,6 @@
 //! `share`, `mv`, `rm` and the history with shared folders, beside crashes and other devices.
 
-mod conditions;
+pub mod conditions;
 mod model;
 
 use std::pin::pin;
@@ -43,7 +43,7 @@ pub async fn interleave<First, Second>(
 }
 
 /// Restores each version that the history of the file `path` lists, by that path, and omits repetitions.
-async fn restore_versions(device: &UserDevice, path: &str) -> Vec<String> {
+pub async fn restore_versions(device: &UserDevice, path: &str) -> Vec<String> {
     let mut texts = Vec::new();
     for (_, version) in device.list_history(&parse_path(path)).await.unwrap().into_result().unwrap() {
         if version.node().is_some() {

@@ -17,7 +17,8 @@ use bucketlog_vault::files::{
 };
 
 use crate::queue::{read_files, restore_files};
-use crate::shares::interleave;
+use crate::shares::conditions::precede_appends;
+use crate::shares::{interleave, restore_versions};
 use crate::support::{TestBucket, parse_path};
 use crate::users::{TestNetwork, User, UserDevice};
 
@@ -513,18 +514,48 @@ async fn edit_fails_if_another_device_has_moved_its_file_to_another_folder_or_de
 }
 
 #[tokio::test]
-async fn edit_restores_a_shared_file_that_was_removed_and_not_moved() {
-    for is_removed_by_member in [false, true] {
-        let (_, [laptop, phone], member, mut document) = open_shared_note().await;
-        let (path, mut expected) = (parse_path("trip/note"), vec!["template=first", "trip/note=second"]);
-        if is_removed_by_member {
-            phone.copy_tree(&path, &parse_path("backup")).await.unwrap();
-            expected.insert(0, "backup=first");
+async fn edit_restores_a_shared_file_only_if_another_user_has_removed_it() {
+    for (is_owner, is_own_removal, is_collected) in itertools::iproduct!([true, false], [true, false], [true, false]) {
+        let (_, [laptop, phone], other) = create_devices().await;
+        let (owner, member, path) =
+            (if is_owner { &phone } else { &other }, if is_owner { &other } else { &phone }, parse_path("trip/note"));
+        owner.write_text("trip/note", "first").await;
+        owner.share_with("trip", member, "trip").await;
+        let mut document = open_document(&laptop, "trip/note").await;
+        phone.copy_tree(&path, &parse_path("backup")).await.unwrap();
+        (if is_own_removal { &phone } else { &other }).remove_tree(&path).await.unwrap();
+        if is_collected {
+            owner.collect_garbage(&GarbageOptions { keep_count: Some(0), ..Default::default() }).await.unwrap();
         }
-        (if is_removed_by_member { &member } else { &phone }).remove_tree(&path).await.unwrap();
-        save_text(&laptop, &mut document, "second").await;
-        assert_eq!(phone.read_files().await, expected);
+        if is_own_removal {
+            assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+        } else {
+            save_text(&laptop, &mut document, "second").await;
+            assert_eq!(phone.read_files().await, ["backup=first", "trip/note=second"]);
+        }
     }
+}
+
+#[tokio::test]
+async fn edit_fails_if_its_file_leaves_the_shared_folder_after_a_member_has_removed_and_restored_it() {
+    let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+    member.remove_tree(&parse_path("trip/note")).await.unwrap();
+    member.write_text("trip/note", "first").await;
+    phone.rename_path("trip/note", "note").await;
+    assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+}
+
+#[tokio::test]
+async fn edit_is_saved_after_another_device_has_replaced_its_shared_file() {
+    let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+    let source_version = phone.write_text("trip/temporary", "replaced").await;
+    let [source, destination] = ["trip/temporary", "trip/note"].map(parse_path);
+    let destination_version = Some(phone.get_item(&destination).unwrap().version);
+    let conditions = MoveConditions { source_version, destination_version, is_strict: false };
+    phone.rename_tree_if(&source, &destination, conditions).await.unwrap().unwrap();
+    save_text(&laptop, &mut document, "second").await;
+    let files = member.read_files().await;
+    assert!(files.len() == 2 && files[0] == "trip/note=second" && files[1].ends_with("=replaced"), "{files:?}");
 }
 
 #[tokio::test]
@@ -566,15 +597,45 @@ async fn rename_of_a_document_that_has_left_a_shared_folder_flushes_no_other_fol
 }
 
 #[tokio::test]
-async fn edit_that_is_in_flight_during_a_move_out_of_a_shared_folder_makes_the_later_edits_fail() {
+async fn edit_that_is_in_flight_during_a_move_out_of_a_shared_folder_fails() {
     let (_, [laptop, phone], member, mut document) = open_shared_note().await;
     save_text(&laptop, &mut document, "public").await;
     document.queue_contents("concurrent").await.unwrap();
     let (flushed, _) = interleave(&laptop, 0, laptop.flush_queue(), phone.rename_path("trip/note", "note")).await;
-    flushed.unwrap().into_iter().for_each(|edit| _ = edit.result.unwrap());
+    flushed.unwrap().remove(0).result.unwrap_err();
     assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
-    assert_eq!(phone.read_files().await, ["note=public", "template=first", "trip/note=concurrent"]);
-    assert_eq!(member.read_files().await, ["trip/note=concurrent"]);
+    assert_eq!(phone.read_files().await, ["note=public", "template=first"]);
+    assert_eq!(restore_versions(&member, "trip/note").await, ["first", "public"]);
+}
+
+#[tokio::test]
+async fn edit_in_a_shared_folder_is_saved_although_a_member_precedes_each_record() {
+    for moves_note in [false, true] {
+        let (_, [laptop, phone], member, mut document) = open_shared_note().await;
+        save_text(&laptop, &mut document, "public").await;
+        document.queue_contents("concurrent").await.unwrap();
+        let write_file = async |index: usize| match index {
+            // The fifth record has no condition.
+            4 if moves_note => _ = phone.rename_path("trip/note", "note").await,
+            _ => _ = member.write_text("trip/other", "other").await,
+        };
+        let flushed = precede_appends(&laptop, Box::pin(laptop.flush_queue()), write_file).await;
+        flushed.unwrap().remove(0).result.unwrap();
+        assert_eq!(member.read_files().await, ["trip/note=concurrent", "trip/other=other"]);
+        if moves_note {
+            assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn edit_in_a_shared_folder_keeps_a_version_that_precedes_its_record() {
+    let (_, [laptop, _], member, mut document) = open_shared_note().await;
+    save_text(&laptop, &mut document, "public").await;
+    document.queue_contents("laptop").await.unwrap();
+    interleave(&laptop, 0, flush_all(&laptop), member.write_text("trip/note", "member")).await;
+    let files = member.read_files().await;
+    assert!(files.len() == 2 && files[0] == "trip/note=laptop" && files[1].ends_with("=member"), "{files:?}");
 }
 
 #[tokio::test]
@@ -664,13 +725,16 @@ async fn edit_fails_after_sync_has_moved_a_file_that_was_saved_again_unchanged()
 
 #[tokio::test]
 async fn edit_fails_after_sync_has_found_its_file_both_moved_and_changed() {
-    let (_, [laptop, phone], _, mut document) = open_shared_note().await;
-    let directory = phone.device.get_path("local");
-    let mut session = NamespaceSyncSession::new(&phone, &directory, &VaultPath::default(), false);
-    session.run_sync().await.unwrap().into_result().unwrap();
-    phone.device.run_script("mv local/trip/note local/note; printf changed > local/note");
-    session.run_sync().await.unwrap().into_result().unwrap();
-    assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+    for (destination, is_same_device) in itertools::iproduct!(["local/note", "local/diary", "outside"], [false, true]) {
+        let (_, [laptop, phone], _, mut document) = open_shared_note().await;
+        let mover = if is_same_device { &laptop } else { &phone };
+        let directory = mover.device.get_path("local");
+        let mut session = NamespaceSyncSession::new(mover, &directory, &VaultPath::default(), false);
+        session.run_sync().await.unwrap().into_result().unwrap();
+        mover.device.run_script(&format!("mv local/trip/note {destination}; printf changed > {destination}"));
+        session.run_sync().await.unwrap().into_result().unwrap();
+        assert_edit_refused([&laptop, &phone], &mut document, "trip/note").await;
+    }
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::identity::{create_devices, flush_all, flush_without_reply, refresh_all};
+use crate::shares::interleave;
 use crate::support::parse_path;
 use crate::users::{User, UserDevice};
 
@@ -225,6 +226,41 @@ impl Model {
         Some(())
     }
 
+    /// Takes an open file out of its shared folder without a link, possibly while its edit is in flight. No version in the
+    /// folder may then have that edit or the next one, which must stay queued.
+    async fn withdraw_file(&mut self) -> Option<()> {
+        let is_open = |file: &File| file.editor.as_ref().is_some_and(|editor| editor.document.is_some());
+        let shared_names = Vec::from_iter(self.directories.iter().filter(|item| item.1.is_some()).map(|item| *item.0));
+        let index = self.select_file(|file| is_open(file) && shared_names.contains(&file.directory))?;
+        let device = self.files[index].editor.as_ref()?.device;
+        for device in [0, 1] {
+            self.complete_flush(device).await;
+            flush_all(&self.devices[device]).await;
+        }
+        self.files[index].saved_text.as_ref()?;
+        let (file, mover) = (self.files.remove(index), self.random.random_range(0..2));
+        let (path, is_in_flight) = (parse_path(&file.get_path()), mover != device && self.random.random_bool(0.5));
+        let (mut document, process) = (file.editor?.document?, &self.devices[device]);
+        println!("{mover} withdraws {path}, is_in_flight {is_in_flight}");
+        let remove_file = async { self.devices[mover].remove_tree(&path).await.unwrap() };
+        if is_in_flight {
+            document.queue_contents("secret in flight").await.unwrap();
+            interleave(process, 0, process.flush_queue(), remove_file).await.1.unwrap();
+        } else {
+            remove_file.await;
+        }
+        document.queue_contents("secret").await.unwrap();
+        let error = process.flush_queue().await.unwrap().pop().unwrap().result.unwrap_err();
+        assert!(error.to_string().contains("out of its shared folder"), "{error}");
+        assert_eq!(process.open_document(&path).await.unwrap().contents().unwrap(), "secret");
+        process.discard_queued_edits(&path).await.unwrap();
+        let history = self.member.list_history(&VaultPath::default()).await.unwrap().into_result().unwrap();
+        let sizes = history.iter().filter_map(|(_, version)| Some(version.node()?.size() as usize));
+        assert!(sizes.into_iter().all(|size| size != "secret in flight".len()), "the member has the edit");
+        self.check_files(process).await;
+        Some(())
+    }
+
     /// A rename may save its device's edits, so the model does that first.
     async fn complete_flush(&mut self, device: usize) {
         if !self.list_queued(device).is_empty() {
@@ -282,6 +318,15 @@ impl Model {
 
 #[tokio::test(start_paused = true)]
 async fn each_edit_is_saved_once_in_its_own_file() {
+    run_seeds(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_edit_reaches_a_shared_folder_that_its_file_has_left() {
+    run_seeds(true).await;
+}
+
+async fn run_seeds(withdraws_files: bool) {
     let seeds = std::env::var("EDIT_MODEL_SEEDS").unwrap_or("0..8".into());
     let (start, end) = seeds.split_once("..").unwrap();
     for seed in start.parse().unwrap()..end.parse().unwrap() {
@@ -289,8 +334,11 @@ async fn each_edit_is_saved_once_in_its_own_file() {
         let ((owner, devices, member), random) = (create_devices().await, StdRng::seed_from_u64(seed));
         let (files, directories, text_count) = Default::default();
         let mut model = Model { random, owner, devices: devices.into(), member, files, directories, text_count };
-        for _ in 0..STEP_COUNT {
+        for step_index in 0..STEP_COUNT {
             Box::pin(model.run_step()).await;
+            if withdraws_files && step_index % 8 == 7 {
+                Box::pin(model.withdraw_file()).await;
+            }
         }
         for device in [0, 0, 1, 1] {
             model.flush_device(device).await;

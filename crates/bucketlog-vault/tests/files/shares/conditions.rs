@@ -182,7 +182,7 @@ async fn conditional_write_has_no_effect_after_another_devices_write() {
 }
 
 /// Runs `first`, and before each of its appends `second` with the index of that append.
-async fn precede_appends<T>(device: &UserDevice, first: impl Future<Output = T>, second: impl AsyncFn(usize)) -> T {
+pub async fn precede_appends<T>(device: &UserDevice, first: impl Future<Output = T>, second: impl AsyncFn(usize)) -> T {
     let (log, mut first) = (&device.device.log, pin!(first));
     for index in 0.. {
         log.pause_after(0);
