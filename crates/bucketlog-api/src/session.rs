@@ -156,7 +156,7 @@ impl Session {
                 Err(error) => return Err(error.into()),
             }
         }
-        Ok(self.get_bucket().prove(number).await?.to_json())
+        self.prove_file_version("/", number).await
     }
 
     /// Like [`Self::prove_version`], for a version of `path`, which may be in a shared folder.

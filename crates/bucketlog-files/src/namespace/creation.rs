@@ -3,6 +3,8 @@
 //! The vault first records the share, so that any device can continue or cancel it. The files are then copied while the vault
 //! still holds them. One record finally attaches the share, unless the folder has changed since the copy.
 
+use std::ops::Range;
+
 use bucketlog_client::{Bucket, Error, InputError};
 use bucketlog_proof::bucket_index::{get_first_index, list_first_share_indexes};
 use bucketlog_proof::market::SignUpRequest;
@@ -94,14 +96,22 @@ impl Namespace {
             return host.delete_bucket(&share.access).await;
         }
         let (client, owner) = (self.get_client()?, self.get_identity());
-        let first_index = get_first_index(share.access.bucket_index);
-        for index in first_index..client.find_next_bucket_index(&owner, first_index).await? {
+        for index in self.list_bucket_indexes(share).await? {
             let bucket = bucketlog_proof::BucketId::derive(&owner, index);
             if !client.get_agreement(bucket).await?.is_closed {
                 client.delete_bucket(self.0.keys.signing_key(), bucket).await?;
             }
         }
         Ok(())
+    }
+
+    /// Returns the indexes of the buckets that the ledger has for the user's own `share`.
+    pub(super) async fn list_bucket_indexes(&self, share: &Share) -> Result<Range<u32>> {
+        let first_index = get_first_index(share.access.bucket_index);
+        if let ShareSource::Host(_) = &self.0.source {
+            return Ok(first_index..first_index + 1);
+        }
+        Ok(first_index..self.get_client()?.find_next_bucket_index(&self.get_identity(), first_index).await?)
     }
 
     /// Creates the bucket of `attachment` unless it exists, and gives the user's current devices access to it.

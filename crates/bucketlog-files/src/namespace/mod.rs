@@ -20,6 +20,7 @@ mod staging;
 mod writes;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,7 +37,7 @@ use self::opening::{ShareSlot, ShareSource};
 pub use self::sharing::{Member, OwnShare, ShareRevocation, ShareStatus};
 use crate::catalog::RENUMBERING_STEP;
 use crate::error::{FileError, Result};
-use crate::{Attachment, Keys, Progress, Vault, VaultPath};
+use crate::{Attachment, Item, Keys, Progress, Vault, VaultPath};
 
 /// The most shared folders that one operation uses at once.
 const SHARE_CONCURRENCY: usize = 16;
@@ -49,6 +50,9 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 /// in the vault.
 #[derive(Clone)]
 pub struct Namespace(Arc<Inner>);
+
+/// The numbers of the vault's versions at a path whose shared folder has had the same numbers before a move renumbered it.
+const DISPLACED_NUMBERS: Range<u64> = 2 * RENUMBERING_STEP..3 * RENUMBERING_STEP;
 
 struct Inner {
     vault: Vault,
@@ -106,7 +110,9 @@ impl Namespace {
         version: Option<u64>,
         operation: impl Fn(Mount) -> Operation,
     ) -> Result<T> {
-        let find_attachment = || self.find_attachment(path).filter(|item| self.is_share_version(item, version));
+        let is_displaced = version.is_some_and(|number| DISPLACED_NUMBERS.contains(&number));
+        let find_attachment =
+            || self.find_attachment(path).filter(|item| !is_displaced && self.is_share_version(item, version));
         if self.find_attachment(path).is_some() || version.is_some() {
             self.vault().refresh().await?;
         }
@@ -115,11 +121,14 @@ impl Namespace {
         } else if let Some(attachment) = self.find_attachment(path) {
             // Without the folder, the version is that of the file that had the path before `share`.
             self.load_share_changes(&attachment).await.ok();
-            if self.is_renumbered_version(&attachment, path, version).await {
+            if let Some(number) = version.filter(|_| !is_displaced)
+                && Box::pin(self.is_renumbered_version(&attachment, path, number)).await?
+            {
                 return self.run_in_share(&attachment, operation).await;
             }
         }
-        match (operation(self.get_root_mount()).await, find_attachment()) {
+        let version_offset = if is_displaced { DISPLACED_NUMBERS.start } else { 0 };
+        match (operation(Mount { version_offset, ..self.get_root_mount() }).await, find_attachment()) {
             (Err(_), Some(attachment)) => self.run_in_share(&attachment, operation).await,
             (result, _) => result,
         }
@@ -189,16 +198,38 @@ impl Namespace {
         version.is_none_or(|version| version >= self.get_version_offset(attachment))
     }
 
-    /// Returns true if `version` is a number that the folder had before a move renumbered it, and that names no state of
-    /// `path` in the vault.
-    async fn is_renumbered_version(&self, attachment: &Attachment, path: &VaultPath, version: Option<u64>) -> bool {
-        let earlier_offset = self.get_version_offset(attachment).checked_sub(RENUMBERING_STEP);
-        if earlier_offset.is_none() || version < earlier_offset {
-            return false;
+    /// Returns true if `number` is one that the folder had before a move renumbered it. It fails if that names a state of
+    /// `path` in both the folder and the vault.
+    async fn is_renumbered_version(&self, attachment: &Attachment, path: &VaultPath, number: u64) -> Result<bool> {
+        if self.get_earlier_offset(attachment).is_none_or(|offset| number < offset) {
+            return Ok(false);
         }
         // Since its last move, the vault has only the folder's empty directory.
-        self.vault().get_item(&attachment.path).is_some_and(|directory| Some(directory.version) <= version)
-            || matches!(Box::pin(self.vault().list_tree(path, version)).await, Err(FileError::NotFound { .. }))
+        if self.vault().get_item(&attachment.path).is_some_and(|directory| directory.version <= number)
+            || !has_file(self.vault().list_tree(path, Some(number)).await)?
+        {
+            return Ok(true);
+        }
+        let has_version = |mount: Mount| async move {
+            let (path, number) = (mount.to_inner_path(path), mount.to_inner_number(number));
+            Ok(number < mount.vault.refresh().await? && has_file(mount.vault.list_tree(&path, Some(number)).await)?)
+        };
+        match self.run_in_share(attachment, has_version).await {
+            Ok(false) | Err(FileError::ShareEnded { .. }) => Ok(false),
+            Ok(true) => Err(FileError::InvalidInput(format!(
+                "version {number} of {path} is ambiguous since the shared folder {} has moved there; use {} for the \
+                 folder's version, or {} for what had the path before",
+                attachment.path,
+                number + RENUMBERING_STEP,
+                number + DISPLACED_NUMBERS.start
+            ))),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns the version offset that `attachment` had before a move renumbered it, if one has.
+    fn get_earlier_offset(&self, attachment: &Attachment) -> Option<u64> {
+        self.get_version_offset(attachment).checked_sub(RENUMBERING_STEP)
     }
 
     fn get_version_offset(&self, attachment: &Attachment) -> u64 {
@@ -240,5 +271,14 @@ impl Namespace {
         let results = stream::iter(attachments).map(run_operation).buffered(SHARE_CONCURRENCY).boxed();
         let (value, failures) = itertools::Itertools::partition_result(results.collect::<Vec<_>>().await.into_iter());
         Partial { value, failures }
+    }
+}
+
+/// Returns true if the result of a listing has a file or link, or had one whose contents are deleted.
+fn has_file(listing: Result<Vec<Item>>) -> Result<bool> {
+    match listing {
+        Err(FileError::NotFound { .. }) => Ok(false),
+        Err(FileError::ContentDeleted { .. }) => Ok(true),
+        listing => Ok(listing?.iter().any(|item| !item.node.is_directory())),
     }
 }

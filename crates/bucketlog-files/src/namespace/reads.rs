@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{Mount, Namespace, Partial};
+use super::{DISPLACED_NUMBERS, Mount, Namespace, Partial};
 use crate::error::{FileError, Result};
 use crate::{FileStream, FileVersion, Item, VaultPath, Version, VersionState};
 
@@ -25,7 +25,10 @@ impl Namespace {
             return Ok(Partial { value: items, failures: Vec::new() });
         }
         let mut attachments = self.list_attachments(path);
-        if let Some(version) = version {
+        if let Some(mut version) = version {
+            if DISPLACED_NUMBERS.contains(&version) {
+                version -= DISPLACED_NUMBERS.start;
+            }
             attachments.retain(|attachment| attachment.number <= Some(version) && attachment.path != *path);
             let to_failure = |path: VaultPath| (path.clone(), FileError::UnversionedShare { path });
             let failures = attachments.into_iter().map(|attachment| to_failure(attachment.path)).collect();
@@ -59,6 +62,15 @@ impl Namespace {
             }
             _ => true,
         });
+        let displaced_mount = Mount { version_offset: DISPLACED_NUMBERS.start, ..self.get_root_mount() };
+        for entry in &mut history {
+            let attachment =
+                enclosing.as_ref().or_else(|| attachments.iter().find(|item| entry.0.is_within(&item.path)));
+            let earlier_offset = attachment.and_then(|attachment| self.get_earlier_offset(attachment));
+            if earlier_offset.is_some_and(|offset| entry.1.number >= offset) {
+                *entry = displaced_mount.to_outer_version(entry.clone());
+            }
+        }
         let list_share = |mount: Mount| async move {
             let root = if path.is_within(&mount.get_root()) { mount.to_inner_path(path) } else { VaultPath::default() };
             let versions = allow_absence(mount.vault.list_history(&root).await)?.into_iter().flatten();

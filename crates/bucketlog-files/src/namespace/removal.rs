@@ -1,10 +1,16 @@
 //! Removals, deletions and garbage collection. Each checks all buckets that it will change before it changes one.
 
+use std::collections::BTreeMap;
+
+use bucketlog_proof::BucketId;
+
 use super::creation::MAX_ATTEMPTS;
 use super::reads::allow_absence;
 use super::{Mount, Namespace};
+use crate::catalog::AttachmentChange;
 use crate::error::{FileError, Result};
-use crate::{Attachment, GarbageOptions, GarbageReport, VaultPath};
+use crate::record::Operation;
+use crate::{Attachment, GarbageOptions, GarbageReport, Item, Node, Share, Vault, VaultPath};
 
 /// The number of removed paths and the freed space, or `None` if the path had no version.
 type Deletion = Option<(usize, GarbageReport)>;
@@ -136,21 +142,28 @@ impl Namespace {
     /// Deletes a `path` that is in no shared folder. It may be one, or contain some.
     async fn delete_in_vault(&self, path: &VaultPath) -> Result<Deletion> {
         let vault = self.vault();
-        let removal = vault.prepare_removal(path, true).await?;
-        let (shares, copies) = (self.list_removed_shares(path)?, self.list_unfinished_copies(path));
-        // A folder stays visible until its bucket is deleted.
-        for attachment in shares.iter().filter(|attachment| attachment.number.is_some()) {
-            if self.is_own(attachment) {
-                self.delete_buckets(&attachment.share).await?;
-            }
+        let mut removal = vault.prepare_removal(path, true).await?;
+        let mut attached = self.list_removed_shares(path)?;
+        attached.retain(|attachment| attachment.number.is_some());
+        if let Some(attachment) = attached.iter().find(|attachment| self.is_own(attachment)) {
+            // Nothing changes during an outage of the ledger.
+            self.list_bucket_indexes(&attachment.share).await?;
+        }
+        // After this record no device can move the folders. Each one's directory stays until its bucket is deleted.
+        Box::pin(self.detach_shares(&attached)).await?;
+        for attachment in &attached {
             vault.discard_queued_tree(&attachment.path).await?;
         }
-        let result = allow_absence(vault.commit_removal(&removal, &shares).await)?;
-        self.delete_cancelled_buckets(&shares).await?;
-        // An import may have created another bucket since the first deletion.
-        for attachment in shares.iter().filter(|attachment| attachment.number.is_some() && self.is_own(attachment)) {
+        for attachment in self.list_undeleted_shares(path, &attached) {
             self.delete_buckets(&attachment.share).await?;
         }
+        if !attached.is_empty() {
+            removal = vault.prepare_removal(path, true).await?;
+        }
+        let (mut shares, copies) = (self.list_removed_shares(path)?, self.list_unfinished_copies(path));
+        shares.retain(|attachment| attachment.number.is_none());
+        let result = allow_absence(vault.commit_removal(&removal, &shares).await)?;
+        self.delete_cancelled_buckets(&shares).await?;
         let result = result.ok_or_else(|| FileError::NotFound { path: path.clone() });
         let mut deletion = allow_absence(vault.finish_deletion(path, result).await)?;
         for attachment in copies {
@@ -158,6 +171,73 @@ impl Namespace {
             deletion = add_deletions(deletion, (report != GarbageReport::default()).then_some((0, report)));
         }
         Ok(deletion)
+    }
+
+    /// Replaces each of the attached `shares` by an empty directory. It fails if another device has moved one, which stays.
+    async fn detach_shares(&self, shares: &[Attachment]) -> Result<()> {
+        let (vault, Some(first)) = (self.vault(), shares.first()) else { return Ok(()) };
+        let report_move = |source: &VaultPath, destination: &VaultPath| {
+            FileError::InvalidInput(format!(
+                "another device has moved the shared folder {source} to {destination} meanwhile, so it is not deleted"
+            ))
+        };
+        for attempt in 1..=MAX_ATTEMPTS {
+            vault.confirm_key().await?;
+            let log_size = vault.refresh().await?;
+            let (mut operations, mut removals) = (Vec::new(), Vec::new());
+            for Attachment { share, path, .. } in shares {
+                let Some(current) = self.find_share_attachment(share) else { continue };
+                if current.path != *path {
+                    return Err(report_move(path, &current.path));
+                }
+                removals.push((operations.len(), current));
+                operations.extend(vault.list_detach_operations(share, path));
+            }
+            if operations.is_empty() {
+                return Ok(());
+            }
+            // The last attempt has no condition, so that another device's upload cannot block it.
+            let outcome = match vault.append_record_at(operations, (attempt < MAX_ATTEMPTS).then_some(log_size)).await {
+                Err(error) if error.is_quota_exceeded() && vault.delete_reserves().await? => continue,
+                result => result?.1,
+            };
+            let Some(outcome) = outcome else { continue };
+            let mut result = Ok(());
+            for (_, Attachment { share, path, .. }) in
+                removals.iter().filter(|item| !outcome.rejected_indexes.contains(&item.0))
+            {
+                let former = self.list_former_shares().remove(&share.get_id());
+                if let Some(moved) = former.filter(|former| former.path != *path) {
+                    self.attach_empty_directory(share, &moved.path, true).await?;
+                    result = Err(report_move(path, &moved.path));
+                }
+            }
+            return result;
+        }
+        Err(FileError::ChangingFolder { path: first.path.clone() })
+    }
+
+    /// Lists the user's folders that the vault no longer has, and that are among `detached` or whose directory in the tree
+    /// `root` shows that their deletion was interrupted. It needs the history.
+    fn list_undeleted_shares(&self, root: &VaultPath, detached: &[Attachment]) -> Vec<Attachment> {
+        let is_undeleted = |former: &Attachment| {
+            detached.iter().any(|other| other.share.get_id() == former.share.get_id())
+                || former.path.is_within(root) && self.vault().0.state.read().catalog.is_placeholder(&former.path)
+        };
+        self.list_former_shares().into_values().filter(|former| self.is_own(former) && is_undeleted(former)).collect()
+    }
+
+    /// Returns the last attachment of each share that the vault no longer has, by its ID.
+    fn list_former_shares(&self) -> BTreeMap<BucketId, Attachment> {
+        let attachments = &self.vault().0.state.read().catalog.attachments;
+        let former = attachments.list_former().map(|former| (former.share.get_id(), former.clone()));
+        former.filter(|(id, _)| attachments.get_share(id).is_none()).collect()
+    }
+
+    /// Returns the attachment of `share` as of the last refresh.
+    pub(super) fn find_share_attachment(&self, share: &Share) -> Option<Attachment> {
+        let attachments = &self.vault().0.state.read().catalog.attachments;
+        attachments.get_share(&share.get_id()).filter(|attachment| attachment.number.is_some()).cloned()
     }
 
     /// Deletes a descendant `path` of the folder `attachment`, and the vault's versions of its files.
@@ -198,6 +278,21 @@ impl Namespace {
             shares.retain(|share| !share.path.is_within(root) && paths().any(|path| path.is_within(&share.path)));
         }
         shares
+    }
+}
+
+impl Vault {
+    /// Returns the operations that replace `share`, which is attached at `path`, by an empty directory.
+    fn list_detach_operations(&self, share: &Share, path: &VaultPath) -> impl Iterator<Item = Operation> + use<> {
+        let removal = AttachmentChange::Remove { id: share.get_id(), is_attached: true };
+        let write = self.get_item(path).map(|Item { path, node, .. }| Operation::Write {
+            path,
+            base: None,
+            node: Node::clone(&node),
+            locations: Vec::new(),
+            edit: None,
+        });
+        [Operation::ChangeAttachment(removal)].into_iter().chain(write)
     }
 }
 

@@ -97,6 +97,14 @@ impl Namespace {
                 // Another device has shared, moved or removed a folder, so the paths are in other buckets.
                 Err(FileError::Attached { .. } | FileError::NotFound { .. }) if attachments != list_attachments() => {}
                 Ok(Some(report)) if is_rename => {
+                    if let Some(removed) =
+                        attachments[0].1.iter().find(|item| self.find_share_attachment(&item.share).is_none())
+                    {
+                        return Err(FileError::InvalidInput(format!(
+                            "another device has removed the shared folder {} meanwhile, so {destination} lacks its files",
+                            removed.path
+                        )));
+                    }
                     return Box::pin(self.finish_rename(source, destination, &tree, log_size, report)).await.map(Some);
                 }
                 Ok(Some(report)) => return Box::pin(self.copy_shares(source, destination, report)).await.map(Some),

@@ -66,8 +66,7 @@ impl Namespace {
         }
         if is_current {
             share.cache_saved_write().await;
-            let (id, tree_hash) = (get_share_id(&mount), staging.source.tree_hash);
-            self.change_attachments([AttachmentChange::Attach { id, path, tree_hash }]).await?;
+            self.attach_copy(&mount, &staging.source).await?;
         }
         let attachment = self.find_attached_share(&mount)?;
         // Another device has attached the bucket, possibly without some of the files that this one has uploaded.
@@ -76,6 +75,49 @@ impl Namespace {
             collect_unfinished(share).await?;
         }
         Ok(attachment)
+    }
+
+    /// Attaches the bucket of `mount`, which has the files of `source`, unless the vault's directory has other versions.
+    ///
+    /// Replay compares only the contents. If a file leaves and returns, another device may remove its copy in between.
+    async fn attach_copy(&self, mount: &Mount, source: &Source) -> Result<()> {
+        let (vault, id, path) = (self.vault(), get_share_id(mount), mount.get_root());
+        let change = AttachmentChange::Attach { id, path, tree_hash: source.tree_hash };
+        for attempt in 1..=MAX_ATTEMPTS {
+            vault.confirm_key().await?;
+            vault.refresh().await?;
+            let log_size = {
+                let state = vault.0.state.read();
+                if find_source(&state.catalog, mount).as_ref() != Some(source) {
+                    break;
+                }
+                // The last attempt has no condition, so that another device's upload cannot block it.
+                (attempt < MAX_ATTEMPTS).then_some(state.log_size)
+            };
+            let operations = vec![Operation::ChangeAttachment(change.clone())];
+            if let (number, Some(outcome)) = vault.append_record_at(operations, log_size).await? {
+                vault.cache_saved_write().await;
+                if log_size.is_none() && outcome.rejected_indexes.is_empty() {
+                    self.copy_returned_files(mount, source, number).await?;
+                }
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies the files of `source` that got another version before the `Attach` record `number`, and that the folder lacks.
+    async fn copy_returned_files(&self, mount: &Mount, source: &Source, number: u64) -> Result<()> {
+        let (vault, share, root) = (self.vault(), &mount.vault, VaultPath::default());
+        share.refresh().await?;
+        let (current, mut returned) = (share.capture_tree(&root), source.tree.clone());
+        returned.retain(|path, item| {
+            let catalog = &vault.0.state.read().catalog;
+            let mut versions = catalog.get_versions(&mount.to_outer_path(path)).iter();
+            versions.any(|version| item.version < version.number && version.number < number)
+                && current.get(path).is_none_or(|copy| copy.node.content != item.node.content)
+        });
+        share.mirror_tree(&root, &Tree::new(), vault, &returned).await.map(drop)
     }
 
     /// Deletes from the bucket of the unfinished share `attachment` all contents that its directory no longer has.
@@ -101,14 +143,10 @@ impl Namespace {
         }
     }
 
-    /// Returns `None` if the share of `mount` is attached or cancelled, or another one is attached in its place.
+    /// Like [`find_source`], in the fresh vault.
     async fn fetch_source(&self, mount: &Mount) -> Result<Option<Source>> {
         self.vault().refresh().await?;
-        let (path, catalog) = (mount.get_root(), &self.vault().0.state.read().catalog);
-        let is_pending = catalog.attachments.get_share(&get_share_id(mount)).is_some_and(|item| item.number.is_none())
-            && catalog.attachments.find_enclosing(&path).is_none_or(|other| other.path != path);
-        Ok(is_pending
-            .then(|| Source { tree: capture_tree(catalog, &path), tree_hash: catalog.hash_descendants(&path) }))
+        Ok(find_source(&self.vault().0.state.read().catalog, mount))
     }
 
     /// Returns the share of `mount` if it is attached, or else the one in its place. Fails if the share is cancelled.
@@ -199,6 +237,14 @@ impl<'a> Staging<'a> {
             }
         }
     }
+}
+
+/// Returns `None` if the share of `mount` is attached or cancelled, or another one is attached in its place.
+fn find_source(catalog: &Catalog, mount: &Mount) -> Option<Source> {
+    let path = mount.get_root();
+    let is_pending = catalog.attachments.get_share(&get_share_id(mount)).is_some_and(|item| item.number.is_none())
+        && catalog.attachments.find_enclosing(&path).is_none_or(|other| other.path != path);
+    is_pending.then(|| Source { tree: capture_tree(catalog, &path), tree_hash: catalog.hash_descendants(&path) })
 }
 
 fn get_share_id(mount: &Mount) -> BucketId {

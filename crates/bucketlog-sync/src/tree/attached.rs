@@ -4,7 +4,7 @@
 //! path. It performs no I/O.
 
 use bucketlog_files::{Attachment, FileError, VaultPath};
-use bucketlog_vault_core::catalog::{Catalog, VersionSummary};
+use bucketlog_vault_core::catalog::Catalog;
 
 use super::Command;
 use super::bases::has_content;
@@ -30,13 +30,6 @@ pub(super) fn is_attachment_record(remote: &Catalog, number: u64) -> bool {
     attachments.any(|attachment| attachment.number == Some(number))
 }
 
-/// Returns true if `path` is the directory that `Namespace::leave_folder` has created, and is still empty. It needs the history.
-fn is_placeholder(remote: &Catalog, path: &VaultPath) -> bool {
-    let Some((version, node)) = remote.get_current(path) else { return false };
-    let is_removal = |summary: &VersionSummary| summary.number == version.write_number && summary.node.is_none();
-    node.is_directory() && !remote.has_children(path) && remote.list_summaries(path).iter().any(is_removal)
-}
-
 impl Trees {
     /// Leaves out the folders that have been shared since the scan. Their files would otherwise count as removed.
     pub fn skip_attached_paths(&mut self, remote: &Catalog) {
@@ -57,7 +50,12 @@ impl Trees {
         for Attachment { share, path, .. } in remote.attachments.list_former() {
             let (id, root) = (share.get_id(), Ord::max(&pass_root, path));
             let is_left = !shared.files.is_own_share(share) && remote.attachments.get_share(&id).is_none();
-            if !is_left || !root.is_within(&pass_root) || !root.is_within(path) || !is_placeholder(remote, path) {
+            if !is_left
+                || !root.is_within(&pass_root)
+                || !root.is_within(path)
+                || !remote.is_placeholder(path)
+                || remote.has_children(path)
+            {
                 continue;
             }
             let synced = &self.state.tree;

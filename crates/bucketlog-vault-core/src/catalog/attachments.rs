@@ -177,6 +177,13 @@ impl Catalog {
         self.attachments.find_enclosing(path).is_some()
     }
 
+    /// Returns true if `path` is a directory whose record has also removed that path, as the one that a detached shared
+    /// folder leaves. It needs the history.
+    pub fn is_placeholder(&self, path: &VaultPath) -> bool {
+        let Some((version, node)) = self.get_current(path) else { return false };
+        node.is_directory() && self.list_transitions(path).contains(&(version.write_number, false))
+    }
+
     /// Lists the origin of each current or former share that `is_own`. It needs the history.
     pub(super) fn list_share_origins(&self, is_own: impl Fn(&Share) -> bool) -> Vec<ShareOrigin<'_>> {
         let mut origins = BTreeMap::new();

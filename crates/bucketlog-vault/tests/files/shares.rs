@@ -3,6 +3,7 @@
 pub mod conditions;
 mod model;
 
+use std::cell::Cell;
 use std::pin::pin;
 
 use bucketlog_proof::Policy;
@@ -10,6 +11,7 @@ use bucketlog_vault::files::{Attachment, FileError, GarbageOptions};
 use bucketlog_vault::{Keys, RecoveryPhrase};
 use bucketlog_vault_core::catalog::AttachmentChange;
 
+use self::conditions::precede_appends;
 use crate::support::{MIB, generate_bytes, parse_path};
 use crate::users::{TestNetwork, User, UserDevice};
 
@@ -287,6 +289,98 @@ async fn removal_beside_share_leaves_no_file() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn folder_has_the_files_that_left_and_returned_during_share() {
+    for is_busy in [false, true] {
+        for return_index in 0.. {
+            let (user, desktop, _) = create_users().await;
+            for path in ["trip/plan", "trip/map"] {
+                desktop.write_text(path, path).await;
+            }
+            let (laptop, path, has_returned) = (user.open_device().await, parse_path("trip"), Cell::new(false));
+            let change_vault = async |index: usize| {
+                if is_busy {
+                    laptop.write_text("other", "other").await;
+                }
+                if index == return_index {
+                    laptop.rename_path("trip", "away").await;
+                    laptop.write_text("trip/temporary", "temporary").await;
+                    laptop.delete_tree(&parse_path("trip/temporary")).await.unwrap();
+                    for name in ["plan", "map"] {
+                        laptop.rename_path(&format!("away/{name}"), &format!("trip/{name}")).await;
+                    }
+                    has_returned.set(true);
+                }
+            };
+            precede_appends(&desktop, Box::pin(desktop.create_share(&path)), change_vault).await.unwrap();
+            let mut files = user.open_device().await.read_files().await;
+            files.retain(|file| file != "other=other");
+            assert_eq!(files, ["trip/map=trip/map", "trip/plan=trip/plan"], "{is_busy} {return_index}");
+            if !has_returned.get() {
+                assert!(return_index > 3);
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_keeps_a_folder_that_has_been_moved() {
+    // The 16th record has no condition.
+    let moves = (0..4).map(|index| (index, false)).chain([(15, true)]);
+    for ((move_index, is_busy), root) in itertools::iproduct!(moves, ["parent", "parent/trip"]) {
+        let (user, desktop, member) = create_users().await;
+        desktop.write_text("parent/trip/plan", "plan").await;
+        let (attachment, laptop) = (desktop.share_with("parent/trip", &member, "trip").await, user.open_device().await);
+        let is_moved = Cell::new(false);
+        let move_folder = async |index: usize| {
+            if index == move_index && laptop.read_text("parent/trip/plan", None).await.is_ok() {
+                laptop.rename_path("parent/trip", "journey").await;
+                is_moved.set(true);
+            } else if is_busy && index < move_index {
+                laptop.write_text("other", "other").await;
+            }
+        };
+        let result = precede_appends(&desktop, Box::pin(desktop.delete_tree(&parse_path(root))), move_folder).await;
+        let case = format!("{root} {move_index}: {result:?}");
+        assert_eq!(desktop.count_share_bytes(&attachment).is_some(), is_moved.get(), "{case}");
+        assert_eq!(result.is_err_and(|error| error.to_string().contains("is not deleted")), is_moved.get(), "{case}");
+        let text = user.open_device().await.read_text("journey/plan", None).await.ok();
+        assert_eq!(text.as_deref(), is_moved.get().then_some("plan"), "{case}");
+    }
+}
+
+#[tokio::test]
+async fn move_of_a_folder_that_has_just_been_deleted_fails() {
+    let (user, desktop, member) = create_users().await;
+    desktop.write_text("trip/plan", "plan").await;
+    desktop.share_with("trip", &member, "trip").await;
+    let (laptop, [source, destination]) = (user.open_device().await, ["trip", "journey"].map(parse_path));
+    let (result, _) =
+        interleave(&laptop, 0, laptop.rename_tree(&source, &destination), desktop.delete_tree(&source)).await;
+    assert!(result.unwrap_err().to_string().contains("has removed the shared folder trip"));
+}
+
+#[tokio::test]
+async fn interrupted_deletion_of_a_folder_leaves_its_directory_and_can_be_repeated() {
+    for index in 0.. {
+        let (user, desktop, member) = create_users().await;
+        desktop.write_text("parent/trip/plan", "plan").await;
+        let (attachment, path) = (desktop.share_with("parent/trip", &member, "trip").await, parse_path("parent"));
+        desktop.device.log.fail_after(index);
+        if desktop.delete_tree(&path).await.is_ok() {
+            return assert!(index > 2);
+        }
+        let laptop = user.open_device().await;
+        laptop.vault().refresh().await.unwrap();
+        if laptop.count_share_bytes(&attachment).is_some() {
+            assert!(laptop.get_item(&attachment.path).is_some(), "{index}");
+            laptop.delete_tree(&path).await.unwrap();
+            assert_eq!((laptop.count_share_bytes(&attachment), laptop.get_item(&path)), (None, None), "{index}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn removal_of_a_parent_continues_after_an_unavailable_folder() {
     let (user, owner, member) = create_users().await;
@@ -489,7 +583,12 @@ async fn folder_is_renumbered_only_at_a_path_with_earlier_versions() {
     owner.rename_path("new", "trip").await;
     owner.collect_garbage(&GarbageOptions::default()).await.unwrap();
     let device = user.open_device().await;
-    for (index, number) in numbers.into_iter().enumerate() {
+    for (index, mut number) in numbers.into_iter().enumerate() {
+        if let Err(error) = device.read_text("trip/plan", Some(number)).await {
+            // The folder has had the same number.
+            number += 2_000_000_000;
+            assert!(error.to_string().contains(&format!("{number} for what had the path")), "{error}");
+        }
         assert_eq!(device.read_text("trip/plan", Some(number)).await.unwrap(), index.to_string());
         let local = device.device.get_path(&format!("restored {index}"));
         device.run_get(&parse_path("trip"), &local, Some(number)).await.unwrap().into_result().unwrap();
@@ -497,4 +596,35 @@ async fn folder_is_renumbered_only_at_a_path_with_earlier_versions() {
     }
     assert!(restore_versions(&device, "trip/plan").await.ends_with(&["7", "shared 0", "shared 1"].map(String::from)));
     assert_eq!(restore_versions(&member, "trip/plan").await, ["private", "shared 0", "shared 1"]);
+}
+
+#[tokio::test]
+async fn number_that_a_folder_and_a_removed_file_have_had_restores_neither() {
+    for is_owner in [true, false] {
+        let (_, owner, member) = create_users().await;
+        owner.write_text("draft/plan", "first").await;
+        owner.share_with("draft", &member, "draft").await;
+        let (device, mut shared, mut private) = (if is_owner { &owner } else { &member }, Vec::new(), Vec::new());
+        for index in 0..12 {
+            shared.push(device.write_text("draft/plan", &format!("shared {index}")).await);
+            private.push(device.write_text("trip/plan", &format!("private {index}")).await);
+        }
+        device.remove_tree(&parse_path("trip")).await.unwrap();
+        device.rename_path("draft", "trip").await;
+        let (index, number) = shared.into_iter().enumerate().find(|(_, number)| private.contains(number)).unwrap();
+        let error = device.read_text("trip/plan", Some(number)).await.unwrap_err();
+        assert!(error.to_string().contains("is ambiguous"), "{error}");
+        let (local, root) = (device.device.get_path("restored"), parse_path("trip"));
+        assert!(device.run_get(&root, &local, Some(number)).await.is_err() && !local.exists());
+
+        let text = device.read_text("trip/plan", Some(number + 1_000_000_000)).await.unwrap();
+        assert_eq!(text, format!("shared {index}"));
+        let texts = restore_versions(device, "trip/plan").await;
+        let list_texts = |prefix| Vec::from_iter((0..12).map(|index| format!("{prefix} {index}")));
+        assert!(texts.windows(12).any(|texts| texts == list_texts("private")), "{texts:?}");
+        assert!(texts.ends_with(&list_texts("shared")), "{texts:?}");
+        // The listed numbers keep their meaning after the folder has left the path.
+        device.rename_path("trip", "journey").await;
+        assert_eq!(device.read_text("trip/plan", Some(private[3] + 2_000_000_000)).await.unwrap(), "private 3");
+    }
 }
