@@ -3,13 +3,16 @@
 //! A *foreign* base has a [`Base::origin`]: its item belongs to another bucket, or to a directory that had the folder's
 //! path. It performs no I/O.
 
+use std::collections::BTreeSet;
+
 use bucketlog_files::{Attachment, FileError, VaultPath};
 use bucketlog_vault_core::catalog::Catalog;
+use itertools::iproduct;
 
 use super::Command;
 use super::bases::has_content;
 use super::pass::Trees;
-use super::synced::Base;
+use super::synced::{Base, Intent};
 use crate::SkipReason;
 use crate::vault::Shared;
 
@@ -28,6 +31,25 @@ pub(super) fn list_attached_paths(remote: &Catalog, root: &VaultPath, version: O
 pub(super) fn is_attachment_record(remote: &Catalog, number: u64) -> bool {
     let mut attachments = remote.attachments.list_shares().chain(remote.attachments.list_former());
     attachments.any(|attachment| attachment.number == Some(number))
+}
+
+/// Lists the other folders that have had the path of the shared folder of `shared`, or a path above or below it.
+pub(super) fn list_former_folders(shared: &Shared) -> Vec<Attachment> {
+    let Some(Attachment { share, path, .. }) = &shared.scope.attachment else { return Vec::new() };
+    let vault = shared.get_root_vault();
+    let attachments = &vault.0.state.read().catalog.attachments;
+    let overlapping =
+        attachments.list_former().filter(|other| other.path.is_within(path) || path.is_within(&other.path));
+    overlapping.filter(|other| other.share.get_id() != share.get_id()).cloned().collect()
+}
+
+/// Returns true if a pass has compared the vault's `path` up to `first_unsynced_version`, and no bucket had it then. A local
+/// directory there is from after that pass. It needs the history.
+pub(super) fn was_absent(remote: &Catalog, path: &VaultPath, first_unsynced_version: u64) -> bool {
+    let last_synced = remote.list_summaries(path).into_iter().rfind(|summary| summary.number < first_unsynced_version);
+    first_unsynced_version > 0
+        && last_synced.is_none_or(|summary| summary.node.is_none())
+        && remote.attachments.list_former().all(|former| former.path == *path || !path.is_within(&former.path))
 }
 
 impl Trees {
@@ -71,30 +93,53 @@ impl Trees {
         }
     }
 
-    /// In a shared folder, gives a foreign base to each unknown item of the new or copied trees `roots` whose path another
-    /// folder has had. It may be part of an old copy of that one, whose history this user may be unable to read.
-    pub fn mark_possible_copies(&mut self, remote: &Catalog, shared: &Shared, roots: &[VaultPath]) {
-        let Some(attachment) = shared.scope.attachment.as_ref().filter(|_| !roots.is_empty()) else { return };
-        let former_roots: Vec<_> = {
-            let vault = shared.get_root_vault();
-            let attachments = &vault.0.state.read().catalog.attachments;
-            let others = attachments.list_former().filter(|other| other.share.get_id() != attachment.share.get_id());
-            let to_inner_root = |other: &Attachment| match other.path.is_within(&attachment.path) {
-                true => Some(other.path.strip_prefix(&attachment.path)),
-                false => attachment.path.is_within(&other.path).then(VaultPath::default),
-            };
-            others.filter_map(to_inner_root).collect()
-        };
-        let is_below = |path: &VaultPath, roots: &[VaultPath]| roots.iter().any(|root| path.is_within(root));
-        for (path, item) in self.local.items.iter().filter(|(path, _)| !path.is_root()) {
-            if is_below(path, &former_roots)
-                && is_below(path, roots)
-                && self.state.tree.get_base(path).is_none()
-                && remote.get_current(path).is_none_or(|(_, node)| node.content != item.node.content)
+    /// In the vault, gives [`Intent::NewDirectory`] to the directories of shared folders, except those below `copies`.
+    pub fn mark_new_directories(&mut self, remote: &Catalog, copies: &BTreeSet<VaultPath>) {
+        for Attachment { path, .. } in remote.attachments.list_within(&self.local.mapping.remote) {
+            let synced = &mut self.state.tree;
+            let is_copy =
+                |path: VaultPath| copies.contains(&path) || synced.get_intent(&path) == Some(&Intent::Compare);
+            if matches!(self.local.get_skip_reason(path), Some(SkipReason::SharedFolder(_)))
+                && synced.has_history
+                && synced.walk_tree(path).next().is_none()
+                && !path.list_ancestors().any(is_copy)
+                && was_absent(remote, path, synced.get_first_unsynced_version(path))
             {
-                self.state.tree.set_base(path, Some(Base::for_foreign_addition()));
+                synced.set_intent(path, Some(Intent::NewDirectory));
             }
         }
+    }
+
+    /// In a shared folder, gives a foreign base to each unknown item of the new or copied trees `roots` that may be an old
+    /// copy of another folder that has had its path: that folder has had one of the tree's paths, or cannot be read.
+    pub fn mark_possible_copies(&mut self, remote: &Catalog, shared: &Shared, roots: &[VaultPath]) {
+        let Some(attachment) = shared.scope.attachment.as_ref().filter(|_| !roots.is_empty()) else { return };
+        for (former, root) in iproduct!(list_former_folders(shared), roots) {
+            let items = Vec::from_iter(self.local.items.iter().filter_map(|(path, item)| {
+                let outer_path = path.add_prefix(&attachment.path);
+                let is_covered = !path.is_root() && path.is_within(root) && outer_path.is_within(&former.path);
+                is_covered.then(|| (path, item, outer_path.strip_prefix(&former.path)))
+            }));
+            let is_unrelated = self.former_folders.get(&former.share.get_id()).is_some_and(|vault| {
+                let catalog = &vault.0.state.read().catalog;
+                items.iter().all(|(.., former_path)| catalog.list_summaries(former_path).is_empty())
+            });
+            for (path, item, _) in items.into_iter().filter(|_| !is_unrelated) {
+                if self.state.tree.get_base(path).is_none()
+                    && remote.get_current(path).is_none_or(|(_, node)| node.content != item.node.content)
+                {
+                    self.state.tree.set_base(path, Some(Base::for_possible_copy()));
+                }
+            }
+        }
+    }
+
+    /// Reverses [`Self::mark_possible_copies`] for the tree of the pass.
+    pub fn unmark_possible_copies(&mut self) {
+        let (synced, root) = (&mut self.state.tree, &self.local.mapping.remote);
+        let is_marked = |(_, base): &(&VaultPath, &Base)| **base == Base::for_possible_copy();
+        let paths = Vec::from_iter(synced.walk_bases(root).filter(is_marked).map(|(path, _)| path.clone()));
+        paths.iter().for_each(|path| synced.set_base(path, None));
     }
 
     /// In a shared folder, fails each edit and addition at or below a foreign base, and cancels each removal there.

@@ -28,6 +28,7 @@ pub(super) fn resolve_intents(remote: &Catalog, local: &LocalTree, synced: &mut 
             | Intent::ConfirmRename { .. }
             | Intent::RestoreRemoteMode(_)
             | Intent::ConfirmRemoval
+            | Intent::NewDirectory
             | Intent::RestoredVersion(_) => continue,
             Intent::Upload { base, node } => {
                 let to_base = |version| Base {

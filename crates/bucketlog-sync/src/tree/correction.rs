@@ -31,8 +31,10 @@ impl Trees {
             self.skip_attached_paths(remote);
         }
         let mut unsynced_roots = self.state.tree.list_unsynced_roots(&root);
+        unsynced_roots.retain(|root| !self.state.new_directories.contains(root));
         // This comes first, because another disk shows nothing about the intents below it.
         let mut copies = self.find_copies(remote)?;
+        self.mark_new_directories(remote, &copies);
         self.remove_ignored_bases();
         self.remove_departed_bases(&shared.tree_states);
         self.remove_interrupted_relocation(shared)?;
@@ -79,7 +81,8 @@ impl Trees {
                 if !nested_copies.is_empty() {
                     compare_copies(synced, &nested_copies);
                 }
-                unsynced_roots.extend(copies.into_iter().chain(nested_copies));
+                let copies = copies.into_iter().chain(nested_copies);
+                unsynced_roots.extend(copies.filter(|root| !self.state.new_directories.contains(root)));
                 resolve_missing_paths(remote, local, synced, self.command);
             }
             // `skip_foreign_changes` needs the bases.
@@ -93,11 +96,9 @@ impl Trees {
             _ => {}
         }
         // A first `sync` to a tree that does not exist stores everything.
-        if !is_put_state
-            && self.command != Command::GetVersion
-            && (has_remote_tree || synced.get_base(&local.mapping.remote).is_some())
+        if self.command != Command::GetVersion && (has_remote_tree || synced.get_base(&local.mapping.remote).is_some())
         {
-            recover_lost_bases(remote, local, synced);
+            recover_lost_bases(remote, local, synced, is_put_state);
         }
         if matches!(self.command, Command::Put | Command::Sync) {
             synced.end_marks(local);
@@ -107,6 +108,8 @@ impl Trees {
             let is_nested = shared.scope.removal_filter.as_ref().is_some_and(|filter| filter.lock().is_required);
             if self.command != Command::Put || is_nested {
                 self.mark_possible_copies(remote, shared, &unsynced_roots);
+            } else {
+                self.unmark_possible_copies();
             }
             self.skip_foreign_changes(remote);
         } else if self.command == Command::Sync && !local.is_complete() {

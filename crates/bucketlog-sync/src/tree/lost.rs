@@ -1,5 +1,5 @@
-//! The put state loses bases to `rm` and to other sources. Its next `put` stores those items again. A directory that
-//! takes its bases from there finds the lost ones in the history. It performs no I/O.
+//! The put state loses bases to `rm` and to other sources. Its next `put` stores those items again, unless
+//! their paths have later contents. A directory that takes its bases from there finds the lost ones in the history. It performs no I/O.
 
 use std::collections::BTreeSet;
 
@@ -60,10 +60,15 @@ impl SyncedTree {
 /// Gives each marked item the last version with its contents and time as its base.
 ///
 /// Equal contents suffice for the version of the last pass, and for a later one that is removed. Such an item may have
-/// been touched or just been added, so no removal applies to it.
-pub(super) fn recover_lost_bases(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree) {
+/// been touched or just been added, so no removal applies to it. The put state recovers only the bases of the files whose
+/// path has other contents again, which `put` must not replace.
+pub(super) fn recover_lost_bases(remote: &Catalog, local: &LocalTree, synced: &mut SyncedTree, is_put_state: bool) {
     for (path, item) in &local.items {
-        if !synced.has_lost_base(path) || synced.get_intent(path).is_some() {
+        let is_replaced = || {
+            !item.node.is_directory()
+                && remote.get_current(path).is_some_and(|(_, node)| node.content != item.node.content)
+        };
+        if !synced.has_lost_base(path) || synced.get_intent(path).is_some() || is_put_state && !is_replaced() {
             continue;
         }
         let summaries = remote.list_summaries(path);

@@ -31,6 +31,11 @@ impl Base {
         let origin = Some(Box::new(BaseOrigin { share: None, version: 0 }));
         Self { origin, ..Self::for_other_bucket(ContentId([0; 8])) }
     }
+
+    /// Like [`Self::for_foreign_addition`], for an item of a directory that only may be another folder's copy.
+    pub fn for_possible_copy() -> Self {
+        Self { content_id: ContentId([u8::MAX; 8]), ..Self::for_foreign_addition() }
+    }
 }
 
 /// Returns the states of the tree `local`. `find_origin` is called for each base that belongs to the bucket of `synced`.

@@ -6,11 +6,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bucketlog_files::internal::{IoContext, Result};
-use bucketlog_files::{ContentId, FileError, VaultPath};
+use bucketlog_files::{ContentId, FileError, Mount, VaultPath};
+use bucketlog_proof::BucketId;
+use futures::FutureExt;
 use itertools::{EitherOrBoth, merge_join_by};
 use parking_lot::Mutex;
 
-use super::attached::list_attached_paths;
+use super::attached::{list_attached_paths, list_former_folders};
 use super::bases::has_content;
 use super::migration::{describes_log, find_other_bucket_file, find_version_1_file, migrate_state};
 use super::moved::MovedStates;
@@ -19,7 +21,7 @@ use super::read::ReadMode;
 use super::relocation::list_sources;
 use super::state::SyncState;
 use super::subtree::Subtrees;
-use super::synced::PathState;
+use super::synced::{Intent, PathState};
 use super::{Command, SyncReport};
 use crate::local::{Displacer, LocalItem, LocalTree, PathMapping, Selection, StagingDirectory, UnflushedPaths};
 use crate::vault::Shared;
@@ -50,6 +52,8 @@ pub(super) struct Trees {
     pub state: SyncState,
     /// In a relocation, the states that this one takes over.
     pub moved_states: MovedStates,
+    /// In a shared folder's first pass, those of [`list_former_folders`] that can be read, with their histories.
+    pub former_folders: BTreeMap<BucketId, bucketlog_files::Vault>,
     pub report: SyncReport,
     /// The first error of an upload or download.
     pub error: Option<FileError>,
@@ -77,9 +81,9 @@ impl Pass {
             return Ok(state);
         }
         drop(state);
-        let failures = vault.relocate_bases(sources, &mapping.remote, command).await?;
+        let (failures, new_directories) = vault.relocate_bases(sources, &mapping.remote, command).await?;
         let mut state = Self::open_bucket_state(vault, command, mapping, is_directory).await?;
-        state.relocation_failures = failures;
+        (state.relocation_failures, state.new_directories) = (failures, new_directories);
         Ok(state)
     }
 
@@ -166,6 +170,7 @@ impl Pass {
                 known_ignore_files,
                 state,
                 moved_states: MovedStates::new(),
+                former_folders: BTreeMap::new(),
                 report,
                 error: None,
                 cancellation_refusal: None,
@@ -205,7 +210,29 @@ impl Pass {
         }
         let paths = self.run_step(|trees, shared| trees.list_files_to_hash(shared)).await?;
         self.read_files(paths, ReadMode::Hash).await?;
+        self.load_former_folders().boxed().await;
         self.run_step(|trees, shared| trees.correct_bases(shared)).await
+    }
+
+    /// Sets [`Trees::former_folders`], if a tree that was never compared has local items.
+    async fn load_former_folders(&self) {
+        let ids = BTreeSet::from_iter(list_former_folders(&self.vault.0).iter().map(|former| former.share.get_id()));
+        let is_needed = !ids.is_empty() && {
+            let Trees { local, state, .. } = &*self.trees.lock();
+            let (synced, root) = (&state.tree, &local.mapping.remote);
+            let is_uncompared = !synced.list_unsynced_roots(root).is_empty()
+                || synced.walk_tree(root).any(|(_, state)| state.intent.as_deref() == Some(&Intent::Compare));
+            local.items.len() > 1 && !local.is_complete() && is_uncompared
+        };
+        let Some(namespace) = self.vault.0.scope.namespace.as_ref().filter(|_| is_needed) else { return };
+        for attachment in namespace.list_attachments(&VaultPath::default()) {
+            let load_history = |mount: Mount| async move { mount.vault.refresh_history().await.map(|_| mount.vault) };
+            if ids.contains(&attachment.share.get_id())
+                && let Ok(vault) = namespace.run_in_share(&attachment, load_history).await
+            {
+                self.trees.lock().former_folders.insert(attachment.share.get_id(), vault);
+            }
+        }
     }
 
     /// The catalog is fresh, so this needs no further checkpoint.

@@ -13,13 +13,13 @@ use bucketlog_proof::BucketId;
 use futures::FutureExt;
 
 use super::Command;
-use super::attached::list_attached_paths;
+use super::attached::{list_attached_paths, was_absent};
 use super::disks::{has_files, is_replaced_directory};
 use super::moved::{MovedStates, export_states};
 use super::pass::{Pass, Trees};
 use super::state::SyncState;
 use super::store::StateStore;
-use super::synced::{Base, BaseOrigin, SyncedTree, Update};
+use super::synced::{Base, BaseOrigin, Intent, SyncedTree, Update};
 use crate::Vault;
 use crate::local::{DirectoryId, IgnoreRules, LocalTree, PathMapping, Selection};
 use crate::vault::Shared;
@@ -43,6 +43,8 @@ struct Export {
     store: StateStore,
     /// The trees that stay in the source's put state, because they were stored from another directory.
     retained_roots: BTreeSet<VaultPath>,
+    /// True if the tree has or would get [`Intent::NewDirectory`].
+    is_new_directory: bool,
 }
 
 /// Lists the sources for a pass of `command` over `mapping`, whose state is `state`. The latest ones come first.
@@ -107,26 +109,28 @@ pub(super) fn list_sources(
 }
 
 impl Vault {
-    /// Relocates the bases of `sources` for a pass of `command` at `root`. Returns the trees below `root` that have failed.
+    /// Relocates the bases of `sources` for a pass of `command` at `root`. Returns the trees below `root` that have failed,
+    /// and the [`SyncState::new_directories`].
     pub(super) async fn relocate_bases(
         &self,
         sources: Vec<Source>,
         root: &VaultPath,
         command: Command,
-    ) -> Result<Vec<(VaultPath, FileError)>> {
-        let mut failures = Vec::new();
+    ) -> Result<(Vec<(VaultPath, FileError)>, Vec<VaultPath>)> {
+        let (mut failures, mut new_directories) = (Vec::new(), Vec::new());
         for source in sources {
             match self.relocate_tree(&source, command).boxed().await {
                 Err(error) if source.destination == *root || source.share.is_none() => return Err(error),
                 Err(error) => failures.push((source.destination, error)),
-                Ok(()) => {}
+                Ok(is_new_directory) => new_directories.extend(is_new_directory.then_some(source.destination)),
             }
         }
-        Ok(failures)
+        Ok((failures, new_directories))
     }
 
-    async fn relocate_tree(&self, source: &Source, command: Command) -> Result<()> {
-        let Export { states, store, retained_roots } = self.export_source(source, command).await?;
+    /// Returns [`Export::is_new_directory`].
+    async fn relocate_tree(&self, source: &Source, command: Command) -> Result<bool> {
+        let Export { states, store, retained_roots, is_new_directory } = self.export_source(source, command).await?;
         let PathMapping { local, remote: root } = source.mapping.clone();
         let move_state =
             |(path, state): (VaultPath, _)| (path.strip_prefix(&root).add_prefix(&source.destination), state);
@@ -154,7 +158,7 @@ impl Vault {
             state.tree.copy_tree(&SyncedTree::default(), &root);
             state.tree.lower_first_unsynced_version(&root, 0);
             retained_roots.iter().for_each(|root| state.tree.copy_tree(&retained, root));
-            state.save()
+            state.save().map(|()| is_new_directory)
         })
         .await
     }
@@ -192,6 +196,10 @@ impl Vault {
         destination: Option<(BucketId, VaultPath)>,
     ) -> Result<Export> {
         let pass = self.start_relocation(command, source.mapping.clone()).await?;
+        let (intent, first_unsynced_version) = {
+            let (synced, root) = (&pass.trees.lock().state.tree, &source.mapping.remote);
+            (synced.get_intent(root).cloned(), synced.get_first_unsynced_version(root))
+        };
         let (is_same_source, is_same_directory, mut retained_roots) = pass.run_step(Trees::prepare_export).await?;
         pass.prepare_trees().await?;
         Ok(pass
@@ -212,7 +220,12 @@ impl Vault {
                 if !is_same_source {
                     retained_roots.extend(remove_foreign_states(&mut states, destination.map(|(id, _)| id)));
                 }
-                Export { states, store: StateStore::clone(&shared.tree_states), retained_roots }
+                let is_unmarked =
+                    || intent.is_none() && was_absent(catalog, &trees.local.mapping.remote, first_unsynced_version);
+                let is_new_directory = is_same_source
+                    && shared.get_share_id().is_none()
+                    && (intent == Some(Intent::NewDirectory) || is_unmarked());
+                Export { states, store: StateStore::clone(&shared.tree_states), retained_roots, is_new_directory }
             })
             .await)
     }
@@ -314,7 +327,7 @@ fn export_stored_states(shared: &Shared, source: Source, id: BucketId, command: 
     states.retain(|path, _| local.items.contains_key(path) || !local.is_known_absent(path, false));
     let destination = shared.get_share_id().filter(|_| !state.is_same_source());
     let retained_roots = remove_foreign_states(&mut states, destination);
-    Ok(Export { states, store, retained_roots })
+    Ok(Export { states, store, retained_roots, is_new_directory: false })
 }
 
 /// Removes the states that would be foreign in the shared folder `destination`, and returns their paths.

@@ -143,6 +143,8 @@ pub(super) struct SyncState {
     pub is_new: bool,
     /// The trees whose bases are still in another bucket's state, and which the pass must leave out.
     pub relocation_failures: Vec<(VaultPath, FileError)>,
+    /// The trees that a relocation has just found to have [`Intent::NewDirectory`].
+    pub new_directories: Vec<VaultPath>,
     file: StateFile,
     /// Local paths whose changes the tree describes, and that may not be durable.
     unflushed_paths: UnflushedPaths,
@@ -213,6 +215,7 @@ impl SyncState {
                 unflushed_paths: UnflushedPaths::default(),
                 pass_stage: PassStage::default(),
                 relocation_failures: Vec::new(),
+                new_directories: Vec::new(),
             });
         }
         // A nested target leaves the source in the put state, so that a rebuild still replaces it.
@@ -569,6 +572,7 @@ impl SyncState {
             unflushed_paths: UnflushedPaths::default(),
             pass_stage: PassStage::default(),
             relocation_failures: Vec::new(),
+            new_directories: Vec::new(),
         })
     }
 }

@@ -170,6 +170,8 @@ pub(super) enum Intent {
     ConfirmRemoval,
     /// `get --version` has written these contents, so a later `get` replaces them without a conflict copy.
     RestoredVersion(ContentId),
+    /// The user has created this directory since the last pass, and a shared folder has its path. It is no copy of another.
+    NewDirectory,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

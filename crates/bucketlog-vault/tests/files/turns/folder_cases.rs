@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bucketlog_vault::files::{NamespaceSyncSession, SkipReason};
+use bucketlog_vault::files::{MoveConditions, NamespaceSyncSession, SkipReason};
 use itertools::iproduct;
 
 use crate::support::parse_path;
@@ -327,6 +327,86 @@ async fn old_copy_of_one_folder_stays_out_of_the_next_folder_at_its_path() {
         new.device.run_script("cd home/client; rm -r contract invoices; printf later > later");
         new.sync_tree("home").await;
         assert_eq!(other.read_files().await, ["second/contract=second", "second/later=later"], "{command}");
+    }
+}
+
+/// Returns a user's devices, and the owner of a folder that has taken the path `home/trip` from one with `photos/old`.
+async fn reuse_path(is_left: bool) -> (User, [UserDevice; 3]) {
+    let (user, [laptop, desktop, friend]) = create_devices(&["note=note"]).await;
+    friend.write_text("first/photos/old", "first").await;
+    friend.share_with("first", &desktop, "home/trip").await;
+    laptop.sync_tree("home").await;
+    match is_left {
+        true => _ = desktop.remove_tree(&parse_path("home/trip")).await.unwrap(),
+        false => _ = desktop.rename_path("home/trip", "home/archive").await,
+    }
+    laptop.sync_tree("home").await;
+    let other = user.network.create_user().open_device().await;
+    other.write_text("second/plan", "second").await;
+    other.share_with("second", &desktop, "home/trip").await;
+    (user, [laptop, desktop, other])
+}
+
+#[tokio::test]
+async fn new_directory_of_a_synchronized_one_enters_a_folder_at_a_reused_path() {
+    for (is_left, root, command) in iproduct!([false, true], ["home", "home/trip"], ["sync", "put"]) {
+        let (_, [laptop, _, other]) = reuse_path(is_left).await;
+        laptop.device.write_local("home/trip/photos/new", "new");
+        let (local, remote) = (laptop.device.get_path(root), parse_path(root));
+        if command == "put" {
+            laptop.run_put(&local, &remote).await.unwrap().into_result().unwrap();
+        }
+        assert_eq!(list_failures(&laptop, root).await, [""; 0], "{is_left} {root} {command}");
+        assert_eq!(other.read_files().await, ["second/photos/new=new", "second/plan=second"]);
+    }
+}
+
+#[tokio::test]
+async fn first_sync_at_a_reused_path_fails_only_for_a_possible_copy_and_until_put() {
+    for (is_left, name) in iproduct!([false, true], ["photos", "maps"]) {
+        let (user, [_, _, other]) = reuse_path(is_left).await;
+        let (device, root) = (user.open_device().await, format!("home/trip/{name}"));
+        device.device.write_local(&format!("{root}/new"), "new");
+        if is_left || name == "photos" {
+            for _ in 0..2 {
+                assert!(!device.run_sync(&root, &root).await.is_ok_and(|transfer| transfer.error.is_none()));
+                assert_eq!(other.read_files().await, ["second/plan=second"]);
+            }
+            device.run_put(&device.device.get_path(&root), &parse_path(&root)).await.unwrap().into_result().unwrap();
+        }
+        device.sync_tree(&root).await;
+        assert_eq!(other.read_files().await, [&format!("second/{name}/new=new"), "second/plan=second"]);
+    }
+}
+
+#[tokio::test]
+async fn put_of_an_unchanged_file_keeps_a_save_through_a_temporary_file() {
+    for (directory, method) in iproduct!(["home", "home/trip"], ["replace", "rename", "remove"]) {
+        let (_, [laptop, desktop, member]) = create_devices(&["trip/plan=plan"]).await;
+        desktop.share_with("home/trip", &member, "trip").await;
+        let [path, temporary] = ["note", "temporary"].map(|name| format!("{directory}/{name}"));
+        laptop.device.write_local("source", "old");
+        let (local, remote) = (laptop.device.get_path("source"), parse_path(&path));
+        laptop.run_put(&local, &remote).await.unwrap().into_result().unwrap();
+        match method {
+            "replace" => {
+                let source_version = laptop.write_text(&temporary, "new").await;
+                let destination_version = laptop.get_item(&remote).map(|item| item.version);
+                let conditions = MoveConditions { source_version, destination_version, is_strict: false };
+                laptop.rename_tree_if(&parse_path(&temporary), &remote, conditions).await.unwrap().unwrap();
+            }
+            "rename" => _ = laptop.rename_path(&path, &temporary).await,
+            _ => _ = laptop.remove_tree(&remote).await.unwrap(),
+        }
+        if method != "replace" {
+            laptop.write_text(&path, "new").await;
+        }
+        let expected = desktop.read_files().await;
+        for _ in 0..2 {
+            let report = laptop.run_put(&local, &remote).await.unwrap().into_result().unwrap();
+            assert_eq!(desktop.read_files().await, expected, "{directory} {method}");
+            assert_eq!(report.skipped[0].reason, SkipReason::Outdated);
+        }
     }
 }
 
