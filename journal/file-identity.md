@@ -15,10 +15,11 @@ if every file that the source ever had has moved. It loads the history when it b
 files other numbers would make their noted numbers restore the folder's contents. The writer of `Attach` therefore records a new offset only if the path has colliding versions. Release 0.4
 ignores that operation, and drops the offset from its snapshots. Versions that 0.4 has hidden return at the folder's next `mv`.
 At first the new offset of a `mv` was its record's number, so the old and new numbers of the folder overlapped, and a noted number restored an earlier version. A `mv` now adds 10^9, once.
-An old number goes to the folder if it is not below the move's record, or if the vault had no such path then. The folder's log size would give shorter numbers, but needs the folder online and races with its writers.
+An old number goes to the folder if it is not below the move's record, or if the vault had no such path then. One that both had is refused, and the vault's versions there get 2 × 10^9 added. The folder's log size would give shorter numbers, but needs the folder online and races with its writers.
 
 **The copy of `share`.** A check before the append leaves a window for a suspended process, and a commit ID binds only one device. The expiry of release 0.3, which 0.4 also
 applies, makes a record conditional on being the next entry. `accept` and the update of a share use it for 15 attempts, and then append without it, so that an upload cannot block them.
+So do [`Attach`](bugs/share-omits-files-that-left-and-returned.md) and [the deletion of a folder](bugs/rm-deletes-folder-that-has-just-moved.md), which check the last attempt afterwards.
 
 ## Costs
 
@@ -27,11 +28,8 @@ during which the directory must not change. `rm` of a file in an unfinished shar
 
 ## Limits
 
-- After a renumbering, an old number of the folder selects the vault's removed file if that had the same path at that number. `prove_file_version` follows the same rule.
 - A member's `gc` can drop a rename in the folder. The owner's versions from before `share` then stay under the file's earlier name.
 - A directory link of 0.4 looks complete if the only other files had been removed before, so `rm` still takes their versions.
-- `Attach` compares contents. If it is saved late, after the directory has left and returned unchanged while `rm` pruned the copy, the folder lacks files that only the vault's history has.
-- `rm` deletes a folder that another device moves out of the tree between the check and the deletion of its bucket.
 
 ## Evidence
 

@@ -6,7 +6,7 @@ A move between buckets is a copy in one log and a removal in the other. An edito
 
 ## Options
 
-The last two were built.
+The last three were built.
 
 | Option | Result |
 |---|---|
@@ -14,30 +14,39 @@ The last two were built.
 | A mark on the removal in the folder | The same gaps, and any member can forge it. |
 | No edit restores a removed file in a folder | It breaks the rule that an edit wins over a removal. |
 | Recognize the copy, and follow it | Commits 92a08167 and 791db348. Equal contents do not identify a file, so edits [reached other files and other members](bugs/edit-of-removed-shared-note-goes-to-unrelated-file.md), and removals removed them. |
-| **Recognize a possible copy, and fail** | Chosen. An inferred match never redirects a write or a removal. |
+| Recognize a possible copy, and fail | Commit 33640290. It compared contents, times and names in all of the user's buckets, and [missed a file that had kept none](bugs/members-read-edit-after-sync-moves-changed-note.md). |
+| **Fail unless another user has removed the file** | Chosen. The log proves each entry's author, so nothing is inferred and no other bucket is read. |
 
-A version in another bucket is a possible copy if the removing device has written it, and it has the removed file's contents and one of the modification times that those had, or is a new file with its name. It must also be later than the file in the folder, or it could be that file's source, such as a template.
-Two logs have no common order, so either of two facts counts: the editor's device did not know the version when it opened the file, or the version's record is dated later than the removed one's. The first needs no clock. The second covers a device whose cache
-of the folder was older than that of the vault. Versions from before `share`, or before the file's last move out of the vault, never count.
+The check covers each removal of the file or an ancestor since the editor's last version, because a member may remove and restore a file before the user moves it. A record that replaces the file is no removal.
+An author counts as another user only while the folder's policy lists its key. The device ID in a record is not used, because any writer can state any.
 
-The first design assumed that a wrong match reaches only a private file, whose history stays. That was wrong: the editor then followed that file through `share`, and empty files and templates match all the time.
+The editor's state keeps the removal until its next write, so that neither a cancelled removal nor a second editor skips the check. The edit is saved at its own path if the user has written the file back unchanged.
 
-The editor's state keeps the removal until its next write, so that neither a cancelled removal nor a second editor skips the check. The edit is saved at its own path if the removing device, or its own, has written the file back unchanged.
+## An edit that is in flight
+
+Each flush starts from a fresh checkpoint, so no text that was typed after the move's end is ever sent. An earlier text could still be saved just after the removal, and restore the file.
+
+| Option | Result |
+|---|---|
+| Remove the restored file | Tried. It loses the edit if another tab has just taken it from the queue, and the history keeps the text. |
+| A replay rule that rejects a write of a removed path | It needs no repeats. Release 0.4 would apply that write, so the members' catalogs would differ. |
+| The record expires unless it is the next entry, in every attempt | A member's upload would stop all autosaves in the folder. |
+| **It expires in four of five attempts** | Chosen. All releases apply that rule. |
 
 ## Costs
 
 None was measured.
 
-- A save in a shared folder takes one more round trip. Members can read a record that has no effect, so a condition in the record would not do.
-- An edit that restores a file in a folder needs the vault and its history. If one of the user's devices has removed the file, it also needs all other shared folders.
-- Format 5 of the queue, which is not released, has four more fields per editor.
-- The user must copy the text of a refused edit and discard it. That also happens after a plain removal, if the removing device had written an equal file, such as a backup, or one with its name.
+- A save in a shared folder takes one more round trip. A handle saves a folder's edits one at a time instead of eight, and each suspends the handle's own uploads if one of their packs precedes it.
+- While another device uploads to the folder, a save takes five records, each with the note's text of up to 64 KiB.
+- An edit that restores a file in a folder needs that folder's history, and reads the entry of each removal.
+- The user must copy the text of a refused edit and discard it. That happens after every removal by the user's own devices. It also happens after another user's, if that user has been removed or has
+  changed keys since, the folder has been imported, or the removal's entry was deleted over 7 days ago.
 
 ## Limits
 
-- An edit that is sent while the move is running can still reach the folder. It stays there, as beside any rename, and the editor's later edits fail.
-  Removing it was tried, and would lose it if another tab had just taken it from the queue. The later edits stay in the folder if that flush is interrupted.
+- A record that has no effect stays in the log until the next `rm` or `gc`, and members have its key. Its text precedes the end of the move.
+- If the move ends during the fifth attempt, that edit restores the file, and the editor's later edits fail. They stay in the folder if that flush is interrupted.
 - A save before the move's removal keeps the file in the folder. `mv` says so, and the bindings' `rename_tree` fails.
-- A file that `sync` finds moved, renamed and changed counts as removed.
-- The search of other folders needs the removing device to be listed in the vault's policy or to have a version in the vault, and its clock not to lag behind the file's last save.
+- If a new file has taken the path by the next `sync`, the move looks like an edit of that path.
 - The edit is listed under the old path.

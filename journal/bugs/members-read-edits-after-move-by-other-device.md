@@ -8,4 +8,4 @@ It was a known limit of [the edit queue](../edit-identity.md). A phone moved `tr
 Each flush in a folder starts from a fresh checkpoint. [The design](../moves-between-buckets.md) has the options, the costs and the limits.
 
 **Tests.** In `documents::identity`: `edit_fails_after_a_move_by_another_device_out_of_a_shared_folder`, `edit_fails_after_a_move_out_of_a_shared_folder_that_another_device_has_synchronized` and
-`edit_fails_if_another_device_has_moved_its_file_to_another_folder_or_deleted_the_copy`. `edit_restores_a_shared_file_that_was_removed_and_not_moved` is their control.
+`edit_fails_if_another_device_has_moved_its_file_to_another_folder_or_deleted_the_copy`. `edit_restores_a_shared_file_only_if_another_user_has_removed_it` is their control.

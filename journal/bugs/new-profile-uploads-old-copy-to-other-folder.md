@@ -5,7 +5,7 @@ It was found by reading, during a fix of the sync state. Folder A had left its p
 **Cause.** A new profile has no bases for A. It infers those of a copy only from the vault's history and from B's.
 
 **Fix.** In the first pass over a tree of a folder, or over a copy of one, `mark_possible_copies` gives a foreign base to each item that B does not know, if another folder has had its path. Such an item fails until the user moves it or names it in a `put`.
-Comparing with A's history was not built: the user may have left A, and an edited file equals no version.
+[A later fix](new-file-fails-in-folder-at-reused-path.md) exempts the directories that cannot be a copy of A.
 
 **Cost.** At a path that two folders have had, the new and changed files of a copy of B fail too. A `put` whose destination is in the folder is not checked.
 

@@ -7,3 +7,12 @@ fails, stays queued with its text, and changes no file.
 - `edit_fails_after_a_move_out_of_a_shared_folder_that_another_device_has_synchronized`
 - `edit_that_is_in_flight_during_a_move_out_of_a_shared_folder_makes_the_later_edits_fail`
 - `document_created_before_its_shared_folder_is_open_follows_a_rename_in_it`, in one of its four cases
+
+The check by the removal's author, and the refusal of ambiguous version numbers, changed four more.
+
+| Test | Change |
+|---|---|
+| `edit_restores_a_shared_file_that_was_removed_and_not_moved` | It is now `edit_restores_a_shared_file_only_if_another_user_has_removed_it`. After the user's own removal it requires a refusal, and no longer a restored file. It adds a member's editor and a collection. |
+| `edit_that_is_in_flight_during_a_move_out_of_a_shared_folder_makes_the_later_edits_fail` | Its successor `..._fails` also requires that the edit in flight has no effect. `edit_in_a_shared_folder_is_saved_although_a_member_precedes_each_record` keeps the earlier assertion for the fifth attempt. |
+| `edit_fails_after_sync_has_found_its_file_both_moved_and_changed` | It has five more cases. |
+| `shares::folder_is_renumbered_only_at_a_path_with_earlier_versions` | A private file's old number may be refused as ambiguous. The number in that message must then restore the same text. |
