@@ -184,3 +184,47 @@ tests:
           - exp_labels: {job: bucketlog-nodes, severity: warning}
             exp_annotations:
               summary: Over 1% of the saves take more than a second. The /health page names a limit that the provider has reached.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_journal_disk_available_bytes{job="bucketlog-nodes"}', values: '1000000000000+0x39 1073741824+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogJournalDiskLow}
+      - eval_time: 79m
+        alertname: BucketlogJournalDiskLow
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: critical}
+            exp_annotations:
+              summary: data_directory has less than twice the default min_free_bytes. Free space before the provider refuses writes.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_failed_disks{job="bucketlog-nodes"}', values: '0+0x39 1+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogDiskFailed}
+      - eval_time: 79m
+        alertname: BucketlogDiskFailed
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: critical}
+            exp_annotations:
+              summary: A disk fails or does not answer. Check its mount, or replace it.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_bulk_disk_errors_total{job="bucketlog-nodes"}', values: '0+0x39 1+1x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogBulkDiskErrors}
+      - eval_time: 79m
+        alertname: BucketlogBulkDiskErrors
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: warning}
+            exp_annotations:
+              summary: A bulk disk has failed a read or a write. Replace it if that continues.
+  - interval: 1m
+    input_series:
+      - {series: 'bucketlog_damaged_ranges{job="bucketlog-nodes"}', values: '0+0x39 1+0x40'}
+    alert_rule_test:
+      - {eval_time: 39m, alertname: BucketlogRepairUnfinished}
+      - eval_time: 79m
+        alertname: BucketlogRepairUnfinished
+        exp_alerts:
+          - exp_labels: {job: bucketlog-nodes, severity: warning}
+            exp_annotations:
+              summary: A repair or a check of the journal has not finished. Keep the other primaries of its buckets running.

@@ -32,6 +32,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: At this rate the disks are full within two days. Add a disk, or lower the offered capacity.
+      - alert: BucketlogJournalDiskLow
+        expr: bucketlog_journal_disk_available_bytes < 2 * 2^30
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: data_directory has less than twice the default min_free_bytes. Free space before the provider refuses writes.
+      - alert: BucketlogDiskFailed
+        expr: bucketlog_failed_disks > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A disk fails or does not answer. Check its mount, or replace it.
+      - alert: BucketlogBulkDiskErrors
+        expr: increase(bucketlog_bulk_disk_errors_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A bulk disk has failed a read or a write. Replace it if that continues.
+      - alert: BucketlogRepairUnfinished
+        expr: bucketlog_damaged_ranges > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: A repair or a check of the journal has not finished. Keep the other primaries of its buckets running.
       - alert: BucketlogDataDamaged
         expr: increase(bucketlog_damaged_entries_total[1h]) > 0
         labels: {severity: warning}
