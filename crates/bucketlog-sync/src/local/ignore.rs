@@ -250,6 +250,10 @@ pub(crate) fn load_ignore_file(path: &Path) -> io::Result<Gitignore> {
 
 pub(crate) fn parse_ignore_file(bytes: &[u8]) -> io::Result<Gitignore> {
     let text = str::from_utf8(bytes).map_err(io::Error::other)?;
+    // ASCII text in UTF-16 without a byte order mark is valid UTF-8, and its rules would match no name.
+    if text.contains('\0') {
+        return Err(io::Error::other("it contains a NUL byte, as UTF-16 text does; save it as UTF-8"));
+    }
     parse_rules(text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r')))
 }
 
@@ -290,6 +294,14 @@ fn parse_rules<'a>(lines: impl Iterator<Item = &'a str>) -> io::Result<Gitignore
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn rules_in_utf16_without_a_byte_order_mark_are_rejected() {
+        for to_bytes in [u16::to_le_bytes, u16::to_be_bytes] {
+            let bytes = Vec::from_iter("secret.txt\r\n".encode_utf16().flat_map(to_bytes));
+            assert!(parse_ignore_file(&bytes).unwrap_err().to_string().contains("save it as UTF-8"));
+        }
+    }
 
     #[test]
     fn rules_are_loaded_no_earlier_than_the_end_of_a_save() {
