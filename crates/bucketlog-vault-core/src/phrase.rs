@@ -6,6 +6,8 @@ use std::str::FromStr;
 use bip39::{Language, Mnemonic};
 use bucketlog_proof::random::generate_bytes;
 
+use crate::recovery_key::TEXT_PREFIX;
+
 const WORD_COUNT: usize = 24;
 
 /// 24 English words that encode 256 random bits and a checksum.
@@ -21,6 +23,10 @@ pub enum PhraseError {
     UnknownWord { position: usize },
     #[error("the recovery phrase's checksum is invalid; check each word and their order")]
     Checksum,
+    #[error(
+        "this is a recovery key, and not a recovery phrase; it needs its password, as in `init --recover --password-file`"
+    )]
+    RecoveryKey,
 }
 
 impl RecoveryPhrase {
@@ -48,6 +54,9 @@ impl FromStr for RecoveryPhrase {
 
     fn from_str(text: &str) -> Result<Self, PhraseError> {
         let text = text.to_lowercase();
+        if text.contains(TEXT_PREFIX) {
+            return Err(PhraseError::RecoveryKey);
+        }
         let words: Vec<&str> =
             text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty()).collect();
         if words.len() != WORD_COUNT {
@@ -79,6 +88,12 @@ pub(crate) fn normalize_text(text: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn recovery_key_is_reported_as_one() {
+        let key = crate::RecoveryKey::create(&RecoveryPhrase::generate(), "correct horse battery").unwrap();
+        assert_eq!(format!("{key}\n").parse::<RecoveryPhrase>(), Err(PhraseError::RecoveryKey));
+    }
 
     #[test]
     fn parsing_ignores_case_separators_and_numbering() {

@@ -11,7 +11,7 @@ use crate::phrase::normalize_text;
 use crate::{BlobCipher, ENVELOPE_OVERHEAD_BYTES, RecoveryPhrase};
 
 /// The version fixes the parameters of the password hash, so a stored key cannot make a device use weaker ones.
-const TEXT_PREFIX: &str = "bucketlog-recovery-1-";
+pub(crate) const TEXT_PREFIX: &str = "bucketlog-recovery-1-";
 const MEMORY_KIB: u32 = 64 << 10;
 const PASS_COUNT: u32 = 3;
 const LANE_COUNT: u32 = 4;

@@ -186,8 +186,8 @@ pub fn check_archive(
     let is_known_network = accesses[1].is_some() || genesis.is_some_and(|genesis| genesis.network_id() == network);
     let access = accesses.into_iter().flatten().find(|access| access.owner == owner).with_context(|| {
         format!(
-            "{} belongs to key {owner:.12}, which is not that of this recovery phrase; pass a new --profile \
-             directory, and the archive's phrase on stdin",
+            "{} belongs to key {owner:.12}, which is another user's; a profile that has a key ignores stdin, so pass a \
+             new --profile directory, and the archive's phrase on stdin",
             path.display()
         )
     })?;

@@ -56,7 +56,12 @@ fn archive_and_phrase_restore_the_data_offline_and_on_another_network() {
     assert_eq!(offline.get_stdout(&["read", "4", "--archive", "damaged"], phrase.as_bytes()), blobs[4]);
 
     let other_cluster = TestCluster::start_minimal();
-    other_cluster.create_owner().user.assert_failure(&["import", file], b"", 1, "not that of this recovery phrase");
+    other_cluster.create_owner().user.assert_failure(
+        &["import", file],
+        b"",
+        1,
+        "a profile that has a key ignores stdin",
+    );
     let importer = other_cluster.create_user();
     importer.get_stdout(&["import", file], phrase.as_bytes());
     assert_eq!(importer.get_json(&["import", file])["resumed_count"], 6);
