@@ -10,6 +10,8 @@ Status: fixed. Rank 2.
 
 **Fix.** The browser records the selected providers before the move, and removes the record after it. While it exists, the app says that the move is unfinished, and offers to finish it. It does not resume by itself, which could undo a later move by another device.
 
-**Still open.** Other devices do not have the record, so they list only the providers of the vault. Audit names those of each notebook.
+Other devices do not have that record. `listProviders` therefore also returns the shared folders that each provider stores, and Storage names them.
 
-**Test.** `check_interrupted_move` in `check_notes_interactions.py`.
+**Cost.** `listProviders` makes one more ledger request, and one for each of the user's shared folders.
+
+**Test.** `check_interrupted_move` and `check_providers_of_a_notebook` in `check_notes_interactions.py`. The second failed without the fix. It compares the list with an audit's providers, and does not interrupt a move.

@@ -10,6 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** While a notebook's note is open in a visible tab, the app calls `listShares` at once and every 5 s. An ended notebook gets a notice, and its notes are read-only and marked "Not shared". Export says what it leaves out.
 
-**Cost.** Each poll is one fresh read of the vault and of each shared folder. An offline start does not know that a share has ended.
+**Cost.** Each poll is one fresh read of the vault and of each shared folder. An offline start uses [the last result](notes-read-only-notebook-accepts-edits.md).
 
 **Test.** `check_removed_member` in `check_notes_interactions.py`.

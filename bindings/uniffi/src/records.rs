@@ -145,6 +145,7 @@ struct ProviderInfo {
     id: String,
     operator: String,
     is_primary: bool,
+    folders: Vec<String>,
     is_healthy: bool,
 }
 

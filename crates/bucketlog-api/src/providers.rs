@@ -10,10 +10,21 @@ impl Session {
     pub async fn list_providers(&self) -> Result<Vec<ProviderInfo>> {
         let bucket = self.get_bucket();
         let (record, providers) = tokio::try_join!(bucket.refresh_record(), bucket.client().list_providers())?;
+        let mut folders = Vec::new();
+        for share in self.get_namespace().list_own_shares(true).await? {
+            if let Some(path) = share.path {
+                folders.push((path.to_string(), share.bucket.refresh_record().await?.primaries));
+            }
+        }
+        let list_folders = |provider: &ProviderId| {
+            let stored = folders.iter().filter(|(_, primaries)| primaries.0.contains(provider));
+            stored.map(|(path, _)| path.clone()).collect()
+        };
         let describe_provider = |provider: bucketlog_client::ProviderInfo| ProviderInfo {
             id: provider.record.provider.to_string(),
             operator: provider.record.operator.to_string(),
             is_primary: record.primaries.0.contains(&provider.record.provider),
+            folders: list_folders(&provider.record.provider),
             is_healthy: provider.is_healthy,
         };
         Ok(providers.into_iter().map(describe_provider).collect())

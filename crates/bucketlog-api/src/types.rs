@@ -223,6 +223,8 @@ pub struct ProviderInfo {
     pub operator: String,
     /// True if it stores the session's bucket.
     pub is_primary: bool,
+    /// The paths of the user's own shared folders that it stores. An unfinished move leaves them on other providers.
+    pub folders: Vec<String>,
     /// False while it is offline, or avoided because it failed or was late.
     pub is_healthy: bool,
 }

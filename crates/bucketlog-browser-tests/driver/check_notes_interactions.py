@@ -29,11 +29,11 @@ def submit_title(page: Page, title: str) -> None:
     page.keyboard.press("Enter")
 
 
-def open_note(page: Page, title: str, expected_text: str) -> Locator:
+def open_note(page: Page, title: str, expected_text: str, expected_state: str = "Saved") -> Locator:
     find_note(page, title).click()
     expect(page.locator("#title")).to_have_text(title)
     expect(page.locator("#text")).to_have_value(expected_text)
-    expect(page.locator("#state")).to_have_text("Saved")
+    expect(page.locator("#state")).to_have_text(expected_state)
     return page.locator("#text")
 
 
@@ -61,33 +61,36 @@ def get_other_identity(app: App) -> str:
     return str(app.cluster.get_json("--profile", "other", "identity")["identity"])
 
 
-def create_invitation(owner: Page, name: str, identity: str) -> str:
+def create_invitation(owner: Page, name: str, identity: str, is_read_only: bool = False) -> str:
     """Shares a new notebook with the note `name`/Plan."""
     create_note(owner, f"{name}/Plan", "shared")
     click_button(owner, "Sharing")
     owner.locator("#shared-name").fill(name)
     owner.locator("#member").fill(identity)
+    owner.locator("#read-only").set_checked(is_read_only)
     click_button(owner, "Create the invitation")
-    expect(owner.locator("#shares")).to_contain_text(f"{name} · {identity[:12]} can edit")
+    expect(owner.locator("#shares")).to_contain_text(
+        f"{name} · {identity[:12]} can {'read' if is_read_only else 'edit'}"
+    )
     invitation = owner.locator("#new-invitation").input_value()
     owner.keyboard.press("Escape")
     return invitation
 
 
 @contextlib.contextmanager
-def share_notebook(browser: Browser, owner: Page, name: str) -> Iterator[Page]:
+def share_notebook(browser: Browser, owner: Page, name: str, is_read_only: bool = False) -> Iterator[Page]:
     """Yields the page of a new user, who has the note `name`/Plan open."""
     with browser.start_other_browser() as other_browser:
         member = open_app(other_browser).page
         sign_up(member)
         click_button(member, "Sharing")
-        invitation = create_invitation(owner, name, member.locator("#identity").inner_text())
+        invitation = create_invitation(owner, name, member.locator("#identity").inner_text(), is_read_only)
         member.locator("#invitation").fill(invitation)
         member.locator("#accepted-name").fill(name)
         click_button(member, "Accept")
         expect(member.locator("#sharing-result")).to_contain_text("Added")
         member.keyboard.press("Escape")
-        open_note(member, f"{name}/Plan", "shared")
+        open_note(member, f"{name}/Plan", "shared", "Read-only" if is_read_only else "Saved")
         yield member
 
 
@@ -151,6 +154,8 @@ def check_conflict_notice(app: App, browser: Browser, page: Page) -> None:
     click_button(page.locator("#alerts"), "Open")
     expect(text_area).to_have_value("saved paragraph")
     expect(page.locator("#alerts")).not_to_contain_text("Draft (conflict ")
+    click_button(page, "History")
+    expect(page.locator("#versions")).to_contain_text("· unknown ·")
 
 
 def check_first_keystrokes(app: App, browser: Browser, page: Page) -> None:
@@ -204,6 +209,68 @@ def check_removed_member(app: App, browser: Browser, page: Page) -> None:
             member.reload()
         click_button(member, "Storage")
         expect(member.locator("#storage")).to_contain_text("leaves out the notebooks that other users share with you")
+
+
+def check_read_only_notebook(app: App, browser: Browser, page: Page) -> None:
+    with share_notebook(browser, page, "Manual", is_read_only=True) as member:
+        expect(member.locator("#text")).not_to_be_editable()
+        submit_title(member, "Manual/New")
+        expect(member.locator("#alerts")).to_contain_text("You cannot change the notebook")
+        app.cluster.set_online(False)
+        try:
+            member.reload()
+            expect(member.locator("#state")).to_have_text("Read-only")
+            expect(member.locator("#text")).not_to_be_editable()
+        finally:
+            app.cluster.set_online(True)
+
+
+def check_title_of_a_removed_note(app: App, browser: Browser, page: Page) -> None:
+    create_note(page, "Reused", "old text")
+    page.locator("#attachment-input").set_input_files({"name": "old.txt", "mimeType": "text/plain", "buffer": b"x"})
+    expect(page.locator("#attachments")).to_contain_text("old.txt")
+    click_button(page, "Remove note")
+    expect(find_note(page, "Reused")).to_have_count(0)
+    page.evaluate("() => { confirm = (question) => (window.question = question) !== undefined; }")
+    create_note(page, "Reused", "new text")
+    assert "A removed note had this title" in page.evaluate("window.question ?? ''")
+    click_button(page, "History")
+    rows = page.locator("#versions li")
+    expect(rows.last).to_contain_text("of a removed note")
+    expect(rows.first).not_to_contain_text("of a removed note")
+
+
+def check_dialog_messages(app: App, browser: Browser, page: Page) -> None:
+    errors = page.locator("#storage .errors")
+    click_button(page, "Storage")
+    expect(page.locator("#bucket-id")).to_have_text(app.cluster.get_json("head")["bucket"])
+    page.get_by_role("checkbox", checked=True).first.uncheck()
+    click_button(page, "Move")
+    expect(errors).to_contain_text("Select 3 providers")
+    click_and_read = "(button) => { button.click(); return document.getElementById('audit-results').textContent; }"
+    assert "Checking" in page.locator("#audit").evaluate(click_and_read)
+    expect(page.locator("#audit-results")).to_contain_text("passed")
+    expect(errors).to_be_empty()
+    page.keyboard.press("Escape")
+    app.cluster.set_online(False)
+    try:
+        click_button(page, "Storage")
+        expect(errors.locator("span")).to_have_text("No connection to the providers. Try again later.")
+    finally:
+        app.cluster.set_online(True)
+
+
+def check_providers_of_a_notebook(app: App, browser: Browser, page: Page) -> None:
+    """After another device's unfinished move, only this list shows where a notebook is."""
+    create_invitation(page, "Behind", get_other_identity(app))
+    click_button(page, "Storage")
+    rows = page.locator("#providers li").filter(has_text="has “Behind”")
+    expect(rows).to_have_count(3)
+    listed_ids = {row.get_by_role("checkbox").input_value()[:12] for row in rows.all()}
+    click_button(page, "Audit")
+    audited = page.locator("#audit-results li").filter(has_text="for notes/Behind")
+    expect(audited).to_have_count(3)
+    assert {text.split()[0] for text in audited.all_inner_texts()} == listed_ids
 
 
 def check_interrupted_move(app: App, browser: Browser, page: Page) -> None:
@@ -287,6 +354,29 @@ def check_failed_sign_up(app: App, browser: Browser, page: Page) -> None:
                 expect(page.locator("#alerts")).to_contain_text("injected failure")
                 page.reload()
         expect(page.locator("#workspace")).to_be_visible()
+
+
+def check_known_bug_signed_out_device_stays_enrolled(app: App, browser: Browser, page: Page) -> None:
+    """An expected failure: journal/bugs/notes-signed-out-device-stays-enrolled.md."""
+    with browser.start_other_browser() as other_browser:
+        page = open_app(other_browser).page
+        phrase = sign_up(page)
+        click_button(page, "Storage")
+        click_button(page, "Sign out")
+        page.locator("#phrase").fill(phrase)
+        page.get_by_role("button", name="Sign in", exact=True).click()
+        click_button(page, "Devices")
+        expect(page.locator("#device-list")).to_contain_text("this device")
+        assert page.locator("#device-list li").count() != 1, "the bug is fixed, so expect one device"
+
+
+def check_known_bug_recovery_key_needs_no_login(app: App, browser: Browser, page: Page) -> None:
+    """An expected failure: journal/bugs/notes-server-gives-recovery-key-without-login.md."""
+    path = "/recovery-key?user=stranger"
+    assert page.evaluate("async (path) => (await fetch(path, { method: 'POST', body: 'key' })).ok", path)
+    with browser.start_other_browser() as other_browser:
+        is_served = open_app(other_browser).page.evaluate("async (path) => (await fetch(path)).ok", path)
+        assert is_served, "the bug is fixed, so expect a refusal"
 
 
 def check_sign_out_during_an_upload(app: App, browser: Browser, page: Page) -> None:

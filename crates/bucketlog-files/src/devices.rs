@@ -54,8 +54,11 @@ pub(crate) struct Admitted {
 }
 
 /// Returns the name of the one of `devices` whose versions have the [`crate::Version::device`] `device_id`, or else the
-/// first 8 digits of the writer's key. Any writer can state any ID.
+/// first 8 digits of the writer's key. Any writer can state any ID. A conflict copy has the ID 0.
 pub fn get_writer_name(devices: &[DeviceInfo], device_id: u64) -> String {
+    if device_id == 0 {
+        return "unknown".to_owned();
+    }
     let prefix = (device_id >> u32::BITS) as u32;
     let device = devices.iter().find(|device| get_device_prefix(&device.key) == prefix);
     device.map_or_else(|| format!("{prefix:08x}"), |device| device.name.to_string())

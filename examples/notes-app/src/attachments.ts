@@ -5,7 +5,7 @@ import { addSignOutHandler } from "./account.js";
 import { bindButton, createButton, createRow, describeError, getElement, showError, updateChildren } from "./dom.js";
 import { downloadFile } from "./downloads.js";
 import { watchListing } from "./listing.js";
-import { getAttachmentPrefix } from "./paths.js";
+import { getAttachmentPrefix, getTitle } from "./paths.js";
 
 function createAttachmentRow(session: Session, path: string, name: string): HTMLElement {
   const downloadAttachment = async (): Promise<void> => downloadFile(name, (await session.openFile(path)).stream);
@@ -18,16 +18,16 @@ function createAttachmentRow(session: Session, path: string, name: string): HTML
 }
 
 /** A file that has the name of an earlier attachment is kept beside it. */
-async function uploadFile(session: Session, prefix: string, file: File): Promise<void> {
+async function uploadFile(session: Session, notePath: string, file: File): Promise<void> {
   const controller = new AbortController();
   addSignOutHandler(() => controller.abort());
   const row = createRow(
-    `Uploading ${file.name}`,
+    `Uploading ${file.name} to ${getTitle(notePath)}`,
     createButton("Cancel", () => controller.abort()),
   );
   getElement("uploads", HTMLElement).append(row);
   try {
-    await session.writeFile(prefix + file.name, file, undefined, controller.signal);
+    await session.writeFile(getAttachmentPrefix(notePath) + file.name, file, undefined, controller.signal);
   } catch (error) {
     if (!controller.signal.aborted) {
       showError(`${file.name} is not attached: ${describeError(error)}`);
@@ -37,24 +37,30 @@ async function uploadFile(session: Session, prefix: string, file: File): Promise
   }
 }
 
-/** Returns the function that shows the attachments of a note. */
-export function bindAttachments(session: Session): (notePath: string | undefined) => void {
+interface AttachmentList {
+  showAttachments: (notePath: string | undefined) => void;
+  countAttachments: (notePath: string) => number;
+}
+
+export function bindAttachments(session: Session): AttachmentList {
   const input = getElement("attachment-input", HTMLInputElement);
   let attachments: DocumentInfo[] = [];
   let rows = new Map<string, HTMLElement>();
-  let prefix: string | undefined;
+  let openPath: string | undefined;
 
+  const listPaths = (notePath: string): string[] =>
+    attachments.map(({ path }) => path).filter((path) => path.startsWith(getAttachmentPrefix(notePath)));
   const showRows = (): void => {
-    const paths = attachments.map(({ path }) => path).filter((path) => prefix !== undefined && path.startsWith(prefix));
+    const [paths, prefix] = openPath === undefined ? [[], ""] : [listPaths(openPath), getAttachmentPrefix(openPath)];
     rows = new Map(
-      paths.map((path) => [path, rows.get(path) ?? createAttachmentRow(session, path, path.slice(prefix?.length))]),
+      paths.map((path) => [path, rows.get(path) ?? createAttachmentRow(session, path, path.slice(prefix.length))]),
     );
     updateChildren(getElement("attachments", HTMLElement), [...rows.values()]);
   };
 
   bindButton("attach", () => input.click());
   input.onchange = () => {
-    [...(input.files ?? [])].forEach((file) => prefix !== undefined && void uploadFile(session, prefix, file));
+    [...(input.files ?? [])].forEach((file) => openPath !== undefined && void uploadFile(session, openPath, file));
     input.value = "";
   };
   addEventListener(
@@ -65,8 +71,11 @@ export function bindAttachments(session: Session): (notePath: string | undefined
     attachments = documents;
     showRows();
   });
-  return (notePath) => {
-    prefix = notePath === undefined ? undefined : getAttachmentPrefix(notePath);
-    showRows();
+  return {
+    showAttachments: (notePath) => {
+      openPath = notePath;
+      showRows();
+    },
+    countAttachments: (notePath) => listPaths(notePath).length,
   };
 }

@@ -1,7 +1,7 @@
 // The dialog that lists, pairs and revokes the user's devices.
 
 import type { Device, Session } from "bucketlog";
-import { bindButton, createButton, createRow, getElement } from "./dom.js";
+import { bindButton, checkOnline, createButton, createRow, getElement } from "./dom.js";
 
 export function bindDeviceDialog(session: Session): void {
   const dialog = getElement("devices", HTMLDialogElement);
@@ -29,6 +29,7 @@ export function bindDeviceDialog(session: Session): void {
   bindButton("open-devices", async () => {
     result.textContent = "";
     dialog.showModal();
+    checkOnline();
     await showDevices();
   });
   bindButton("start-pairing", async () => {

@@ -1,5 +1,9 @@
 // Builds elements from text only, so that markup in a note, a name or an error stays text.
 
+import { BucketlogError } from "bucketlog";
+
+const NO_CONNECTION = "No connection to the providers. Try again later.";
+
 export function getElement<T extends HTMLElement>(id: string, type: new () => T): T {
   const element = document.getElementById(id);
   if (!(element instanceof type)) {
@@ -22,7 +26,19 @@ export function createElement<K extends keyof HTMLElementTagNameMap>(
 }
 
 export function describeError(error: unknown): string {
+  if (error instanceof BucketlogError && error.kind === "unavailable") {
+    // Its message lists provider IDs and transport errors.
+    console.warn(error);
+    return NO_CONNECTION;
+  }
   return error instanceof Error ? error.message : String(error);
+}
+
+/** Throws at once in a browser that is offline, where a request would wait for its timeout. */
+export function checkOnline(): void {
+  if (!navigator.onLine) {
+    throw new Error(NO_CONNECTION);
+  }
 }
 
 /** Shows `error` until the user dismisses it. It replaces the previous one. */
@@ -34,16 +50,21 @@ export function showError(error: unknown): void {
   (document.querySelector("dialog[open] .errors") ?? getElement("alerts", HTMLElement)).append(alert);
 }
 
+/** The error of the last failed action, which the next action outdates. */
+let actionAlert: Element | null = null;
+
 /** Runs `action` while `button` is marked busy, and shows its error. A disabled button would lose the focus. */
 export async function runAction(button: HTMLElement, action: () => unknown): Promise<void> {
   if (button.ariaBusy === "true") {
     return;
   }
   button.ariaBusy = "true";
+  actionAlert?.remove();
   try {
     await action();
   } catch (error) {
     showError(error);
+    actionAlert = document.querySelector(".alert.dismissible");
   } finally {
     button.ariaBusy = null;
   }

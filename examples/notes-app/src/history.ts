@@ -1,7 +1,7 @@
 // The saved versions of a note, with their proofs.
 
 import { BucketlogError, type Session, type VersionInfo } from "bucketlog";
-import { bindButton, createButton, createRow, getElement } from "./dom.js";
+import { bindButton, checkOnline, createButton, createRow, getElement } from "./dom.js";
 import { downloadFile } from "./downloads.js";
 import type { Editor } from "./editor.js";
 
@@ -17,6 +17,7 @@ async function readText(session: Session, { path, number }: VersionInfo): Promis
 
 /** Shows nothing if `isSelected` returns false once the versions are listed. */
 export async function showHistory(session: Session, editor: Editor, isSelected: () => boolean): Promise<void> {
+  checkOnline();
   const { path } = editor;
   const dialog = getElement("history", HTMLDialogElement);
   const list = getElement("versions", HTMLElement);
@@ -30,6 +31,7 @@ export async function showHistory(session: Session, editor: Editor, isSelected: 
     return;
   }
   const versions = history.filter((version) => version.path === path && version.kind === "file").reverse();
+  const removal = history.findLast((version) => version.path === path && version.kind === "removed");
 
   const createVersionRow = (version: VersionInfo): HTMLElement => {
     const downloadProof = async (): Promise<void> =>
@@ -43,7 +45,12 @@ export async function showHistory(session: Session, editor: Editor, isSelected: 
       }
     };
     const description = `${new Date(version.timeMs).toLocaleString()} · ${version.deviceName} · ${version.byteCount.toLocaleString()} bytes`;
-    const row = createRow(description, createButton("Proof", downloadProof), createButton("Restore", restoreVersion));
+    const remark = removal !== undefined && version.number < removal.number ? " · of a removed note" : "";
+    const row = createRow(
+      description + remark,
+      createButton("Proof", downloadProof),
+      createButton("Restore", restoreVersion),
+    );
     return row;
   };
   const showPage = (): void => {

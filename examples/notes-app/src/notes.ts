@@ -7,7 +7,7 @@ import { bindButton, bindForm, createElement, getElement, showError, updateChild
 import { Editor } from "./editor.js";
 import { showHistory } from "./history.js";
 import { watchListing } from "./listing.js";
-import { showConflictNotice, showEndedNotice, watchEndedShares } from "./notices.js";
+import { type LockedNotebooks, showConflictNotice, showEndedNotice, watchLockedNotebooks } from "./notices.js";
 import {
   checkNewNotePath,
   getSelectedPath,
@@ -19,11 +19,14 @@ import {
   toNotePath,
 } from "./paths.js";
 
-const STATE_LABELS: Record<SaveState | "ended", [string, string]> = {
+type Restriction = "ended" | "read-only";
+
+const STATE_LABELS: Record<SaveState | Restriction, [string, string]> = {
   unsaved: ["Unsaved", "The last edit is only in this browser."],
   acknowledged: ["Acknowledged", "A provider has signed a promise to save the last edit within 30 seconds."],
   saved: ["Saved", "A majority of the providers have signed for this text."],
   ended: ["Not shared", "The notebook is no longer shared with you, so this text may be outdated."],
+  "read-only": ["Read-only", "The notebook's owner lets you read this note, but not edit it."],
 };
 
 interface NoteRow {
@@ -32,8 +35,8 @@ interface NoteRow {
   badge: HTMLElement;
 }
 
-function showState(badge: HTMLElement, saveState: SaveState, isEnded: boolean): void {
-  const state = isEnded && saveState === "saved" ? "ended" : saveState;
+function showState(badge: HTMLElement, saveState: SaveState, restriction: Restriction | undefined): void {
+  const state = saveState === "saved" ? (restriction ?? saveState) : saveState;
   // A screen reader announces each assignment.
   if (badge.dataset.state !== state) {
     badge.dataset.state = state;
@@ -57,16 +60,24 @@ function createNoteRow(path: string, selectNote: () => void): NoteRow {
 
 export function bindNotes(session: Session): void {
   const titleInput = getElement("new-title", HTMLInputElement);
-  const showAttachments = bindAttachments(session);
+  const { showAttachments, countAttachments } = bindAttachments(session);
   let notes: DocumentInfo[] = [];
-  let endedPaths: string[] = [];
+  let locked: LockedNotebooks = { endedPaths: [], readOnlyPaths: [] };
   let rows = new Map<string, NoteRow>();
   let editor: Editor | undefined;
   /** It also has the previous editors, until their text is stored. */
   const editors = new Set<Editor>();
   let lastSwitch = Promise.resolve();
 
-  const isEnded = (notePath: string): boolean => endedPaths.some((path) => notePath.startsWith(`${path}/`));
+  const getRestriction = (notePath: string): Restriction | undefined => {
+    const hasNote = (path: string): boolean => notePath.startsWith(`${path}/`);
+    return locked.endedPaths.some(hasNote) ? "ended" : locked.readOnlyPaths.some(hasNote) ? "read-only" : undefined;
+  };
+  const checkWritable = (notePath: string): void => {
+    if (getRestriction(notePath) !== undefined) {
+      throw new Error(`You cannot change the notebook of “${getTitle(notePath)}”.`);
+    }
+  };
 
   const showNotes = (): void => {
     const previousRows = rows;
@@ -75,7 +86,7 @@ export function bindNotes(session: Session): void {
       const row = previousRows.get(path) ?? createNoteRow(path, () => selectNote(path));
       row.link.ariaCurrent = path === editor?.path ? "page" : null;
       row.link.style.textDecoration = contentId === undefined ? "line-through" : "";
-      showState(row.badge, path === editor?.path && editor.hasUnstoredText ? "unsaved" : state, isEnded(path));
+      showState(row.badge, path === editor?.path && editor.hasUnstoredText ? "unsaved" : state, getRestriction(path));
       rows.set(path, row);
     }
     updateChildren(
@@ -88,20 +99,20 @@ export function bindNotes(session: Session): void {
 
   const showEditorState = (): void => {
     if (editor?.state !== undefined) {
-      editor.setLocked(isEnded(editor.path));
-      showState(getElement("state", HTMLElement), editor.state, isEnded(editor.path));
+      editor.setLocked(getRestriction(editor.path) !== undefined);
+      showState(getElement("state", HTMLElement), editor.state, getRestriction(editor.path));
     } else if (editor !== undefined && editor.path === getSelectedPath()) {
       location.replace("#");
     }
     showNotes();
   };
 
-  const pollShares = watchEndedShares(
+  const pollShares = watchLockedNotebooks(
     session,
     () => editor !== undefined && isInNotebook(editor.path),
-    (paths) => {
-      endedPaths = paths;
-      showEndedNotice(paths);
+    (notebooks) => {
+      locked = notebooks;
+      showEndedNotice(notebooks.endedPaths);
       showEditorState();
     },
   );
@@ -175,6 +186,13 @@ export function bindNotes(session: Session): void {
   bindForm("new-note", () => {
     const path = toNotePath(titleInput.value.trim());
     checkNewNotePath(path, listPaths());
+    if (!listPaths().includes(path)) {
+      checkWritable(path);
+      const question = "A removed note had this title, and its attachments remain. Continue that note?";
+      if (countAttachments(path) > 0 && !confirm(question)) {
+        return;
+      }
+    }
     // It throws if the SDK refuses the path, and stores nothing.
     session.createDocument(path).free();
     titleInput.value = "";
@@ -182,6 +200,7 @@ export function bindNotes(session: Session): void {
     editor?.textArea.focus();
   });
   bindButton("remove-note", async () => {
+    checkWritable(editor?.path ?? "");
     if (editor && confirm(`Remove ${getTitle(editor.path)}? Its history and attachments stay.`)) {
       await editor.removeNote();
     }

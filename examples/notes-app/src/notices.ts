@@ -1,11 +1,18 @@
 // The notices about notes that are not what they seem: conflict copies, and notebooks that are no longer shared.
 
-import type { Session } from "bucketlog";
+import type { Grant, Session, ShareInfo } from "bucketlog";
+import { addSignOutHandler } from "./account.js";
 import { setAlert } from "./alerts.js";
 import { createButton } from "./dom.js";
 import { getTitle, isConflictCopy, toFragment } from "./paths.js";
 
 const SHARE_POLL_INTERVAL_MS = 5000;
+
+/** The notebooks in which the user cannot save an edit. */
+export interface LockedNotebooks {
+  endedPaths: string[];
+  readOnlyPaths: string[];
+}
 
 /** Names the conflict copies of `openPath` among `paths`. */
 export function showConflictNotice(openPath: string | undefined, paths: readonly string[]): void {
@@ -23,24 +30,43 @@ export function showEndedNotice(endedPaths: readonly string[]): void {
 }
 
 /**
- * Calls `reportPaths` with the notebooks to which the user has lost access. The session's status does not have them, so
- * it polls while `isNeeded` returns true. Returns the function that polls at once.
+ * Calls `reportNotebooks` with the last known result, which an offline start needs, and with each new one. The session's
+ * status does not have them, so it polls while `isNeeded` returns true. Returns the function that polls at once.
  */
-export function watchEndedShares(
+export function watchLockedNotebooks(
   session: Session,
   isNeeded: () => boolean,
-  reportPaths: (endedPaths: string[]) => void,
+  reportNotebooks: (notebooks: LockedNotebooks) => void,
 ): () => void {
-  let endedPaths: string[] = [];
+  const storageKey = `locked-notebooks-${session.getIdentity()}`;
+  const stored = JSON.parse(localStorage.getItem(storageKey) ?? "null") as LockedNotebooks | null;
+  let locked = stored ?? { endedPaths: [], readOnlyPaths: [] };
   let isPolling = false;
+  addSignOutHandler(() => localStorage.removeItem(storageKey));
+  queueMicrotask(() => reportNotebooks(locked));
   const updatePaths = async (): Promise<void> => {
-    endedPaths = (await session.listShares())
-      .filter(({ path, state }) => state === "ended" || (state === "unavailable" && endedPaths.includes(path)))
-      .map(({ path }) => path);
-    reportPaths(endedPaths);
+    const shares = await session.listShares();
+    const listPaths = (previousPaths: string[], isLocked: (share: ShareInfo) => boolean): string[] =>
+      shares
+        .filter((share) => (share.state === "unavailable" ? previousPaths.includes(share.path) : isLocked(share)))
+        .map(({ path }) => path);
+    const isReader = ({ key, access }: Grant): boolean => key === session.getIdentity() && access === "read";
+    locked = {
+      endedPaths: listPaths(locked.endedPaths, ({ state }) => state === "ended"),
+      readOnlyPaths: listPaths(locked.readOnlyPaths, ({ members }) => members.some(isReader)),
+    };
+    reportNotebooks(locked);
+    if (!session.getStatus().isClosed) {
+      localStorage.setItem(storageKey, JSON.stringify(locked));
+    }
   };
   const pollShares = (): void => {
-    if (!isPolling && !document.hidden && !session.getStatus().isClosed && (isNeeded() || endedPaths.length > 0)) {
+    if (
+      !isPolling &&
+      !document.hidden &&
+      !session.getStatus().isClosed &&
+      (isNeeded() || locked.endedPaths.length > 0)
+    ) {
       isPolling = true;
       // The session reports a lost connection itself.
       void updatePaths()

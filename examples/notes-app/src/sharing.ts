@@ -2,7 +2,16 @@
 
 import { type Access, BucketlogError, type Grant, type Session, type ShareInfo } from "bucketlog";
 import { callServer } from "./account.js";
-import { bindButton, bindForm, createButton, createElement, createRow, getElement, getValue } from "./dom.js";
+import {
+  bindButton,
+  bindForm,
+  checkOnline,
+  createButton,
+  createElement,
+  createRow,
+  getElement,
+  getValue,
+} from "./dom.js";
 import { checkNotebookPath, NOTES_ROOT } from "./paths.js";
 
 const ACCESS_LABELS: Record<Access, string> = {
@@ -79,6 +88,7 @@ export function bindSharingDialog(session: Session): void {
     result.textContent = "";
     invitation.hidden = true;
     getElement("sharing", HTMLDialogElement).showModal();
+    checkOnline();
     await showShares();
   });
   bindForm("share", async () => {
@@ -94,6 +104,7 @@ export function bindSharingDialog(session: Session): void {
     const owner = await session.acceptShare(getValue("invitation"), getPath("accepted-name"));
     getElement("accept", HTMLFormElement).reset();
     result.textContent = `Added the notebook. Its owner, who can read all that you write there, is ${owner}.`;
+    result.scrollIntoView({ block: "nearest" });
     await showShares();
   });
 }

@@ -3,8 +3,9 @@
 import { type AuditResult, BucketlogError, type ProviderInfo, type Session } from "bucketlog";
 import { signOut } from "./account.js";
 import { setAlert } from "./alerts.js";
-import { bindButton, createButton, createElement, createRow, getElement } from "./dom.js";
+import { bindButton, checkOnline, createButton, createElement, createRow, getElement } from "./dom.js";
 import { createDownloadButton, downloadFile } from "./downloads.js";
+import { getTitle } from "./paths.js";
 
 const UNFINISHED_MOVE =
   "The move to other providers is unfinished, so some notes or notebooks may still be with the old ones.";
@@ -13,9 +14,10 @@ function shortenId(id: string): string {
   return id.slice(0, 12);
 }
 
-function createProviderRow({ id, isPrimary, isHealthy }: ProviderInfo): HTMLElement {
+function createProviderRow({ id, isPrimary, folders, isHealthy }: ProviderInfo): HTMLElement {
   const checkbox = Object.assign(createElement("input"), { type: "checkbox", value: id, checked: isPrimary });
-  const remarks = `${isPrimary ? " · has your notes" : ""}${isHealthy ? "" : " · recently unreachable"}`;
+  const notebooks = folders.map((path) => ` · has “${getTitle(path)}”`).join("");
+  const remarks = `${isPrimary ? " · has your notes" : ""}${notebooks}${isHealthy ? "" : " · recently unreachable"}`;
   return createElement("li", createElement("label", checkbox, createElement("code", shortenId(id)), remarks));
 }
 
@@ -49,6 +51,7 @@ export function bindStorageDialog(session: Session): void {
   // The page moves the vault and then each notebook, so the providers' IDs stay under this key until the last has moved.
   const moveKey = `unfinished-move-${session.getIdentity()}`;
   const moveResult = getElement("move-result", HTMLElement);
+  const auditResults = getElement("audit-results", HTMLElement);
   let isMoving = false;
 
   const showUnfinishedMove = (): void => {
@@ -69,6 +72,7 @@ export function bindStorageDialog(session: Session): void {
       if (localStorage.getItem(moveKey) === ids.join()) {
         localStorage.removeItem(moveKey);
       }
+      auditResults.replaceChildren();
       await showProviders();
       const button = proof === undefined ? "" : createDownloadButton("Proof of the move", "continuity.json", proof);
       moveResult.replaceChildren("Your notes are with the selected providers. ", button);
@@ -99,7 +103,9 @@ export function bindStorageDialog(session: Session): void {
   addEventListener("storage", ({ key }) => key === moveKey && showUnfinishedMove());
 
   bindButton("open-storage", async () => {
+    getElement("bucket-id", HTMLElement).textContent = session.getBucketId();
     getElement("storage", HTMLDialogElement).showModal();
+    checkOnline();
     await showProviders();
   });
   for (const goal of ["cheapest", "fastest"] as const) {
@@ -120,9 +126,13 @@ export function bindStorageDialog(session: Session): void {
     await moveNotes(ids);
   });
   bindButton("audit", async () => {
-    const list = getElement("audit-results", HTMLElement);
-    list.replaceChildren();
-    list.replaceChildren(...(await session.auditProviders()).map(createAuditRow));
+    let results: AuditResult[] = [];
+    auditResults.replaceChildren(createRow("Checking. A provider that does not answer can take a few minutes."));
+    try {
+      results = await session.auditProviders();
+    } finally {
+      auditResults.replaceChildren(...results.map(createAuditRow));
+    }
   });
   bindButton("export", async () => downloadFile("notes.archive", await session.exportArchive()));
   bindButton("sign-out", async () => {
@@ -131,7 +141,7 @@ export function bindStorageDialog(session: Session): void {
       unsavedCount > 0 ? `${unsavedCount} unsaved notes stay in this browser until you sign in again. ` : "";
     if (
       confirm(
-        `${warning}Uploads in progress are cancelled. To sign in again, you need another device, your password or the recovery phrase. Sign out?`,
+        `${warning}Uploads in progress are cancelled. This browser stays in Devices until you revoke it there. To sign in again, you need another device, your password or the recovery phrase. Sign out?`,
       )
     ) {
       signOut();
