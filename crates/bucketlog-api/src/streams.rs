@@ -81,7 +81,7 @@ impl Session {
     /// and `bucketlog import`. Queued edits are not in it. It is complete and verified only if the reader reaches its end.
     pub async fn export_archive(&self) -> Result<ByteReader> {
         let shares = async {
-            let shares = self.get_namespace().list_own_shares(false).await.map_err(FileError::into_client_error)?;
+            let shares = self.get_namespace().list_exported_shares().await.map_err(FileError::into_client_error)?;
             Ok(shares.into_iter().map(|share| (share.access.bucket_index, share.bucket)).collect())
         };
         let chunks = self.get_bucket().stream_with_shares(shares).await?;

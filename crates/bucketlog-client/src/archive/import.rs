@@ -202,9 +202,8 @@ impl Client {
             let max_cost = options.max_cost.map(|max_cost| max_cost.saturating_sub(paid));
             Box::pin(self.create_bucket_within_limit(owner, index, primaries, max_cost)).await
         };
-        for index in self.find_lost_indexes(archive, &owner.account_key(), &options).await? {
-            // The archive's primaries may still hold the log, so others would start a second one under its ID.
-            cost += match create_bucket(index, archive.summary().primaries, cost).await {
+        for (index, primaries) in Box::pin(self.list_lost_buckets(archive, owner, &options)).await? {
+            cost += match create_bucket(index, primaries, cost).await {
                 Err(Error::LedgerRejected(_)) if options.is_rollback => {
                     create_bucket(index, self.select_primaries().await?, cost).await?.1
                 }
@@ -350,6 +349,29 @@ impl Client {
         }
         let archive = &Box::pin(self.select_authentic_entries(archive, owner, &options)).await?;
         self.build_plan(archive, self.inspect_predecessor(archive, owner, &options).await?.as_ref(), &options).await
+    }
+
+    /// Returns the index and the primaries of each of [`Self::find_lost_indexes`]. Those primaries may still hold the log, so
+    /// others would start a second one under its ID.
+    async fn list_lost_buckets(
+        &self,
+        archive: &Archive,
+        owner: &SigningKey,
+        options: &ImportOptions,
+    ) -> Result<Vec<(u32, Primaries)>, Error> {
+        let mut buckets = Vec::new();
+        for index in self.find_lost_indexes(archive, &owner.account_key(), options).await? {
+            let bucket = BucketId::derive(&owner.account_key(), index);
+            let primaries = match self.open_bucket(bucket, owner).await {
+                _ if bucket == archive.id() => archive.summary().primaries,
+                Ok(stored) => stored.record().primaries,
+                Err(Error::BucketNotFound { .. }) if options.is_rollback => archive.summary().primaries,
+                Err(Error::BucketNotFound { .. }) => return Err(InputError::UnknownLostBucket { index }.into()),
+                Err(error) => return Err(error),
+            };
+            buckets.push((index, primaries));
+        }
+        Ok(buckets)
     }
 
     /// Returns `owner`'s indexes up to that of the archive's bucket whose creation the ledger has lost.

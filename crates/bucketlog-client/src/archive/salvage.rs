@@ -265,7 +265,7 @@ impl Copies {
 
 impl Bucket {
     /// Returns true if an intact primary and the ledger show that no entry is saved. It needs the owner's key, but no majority.
-    pub(crate) async fn is_known_empty(&self) -> bool {
+    pub async fn is_known_empty(&self) -> bool {
         let Ok((mut copies, _)) = Copies::connect_copies(self).await else { return false };
         let head = Checkpoint::initial(self.id());
         copies.is_intact_head(&head).await && copies.read_log_end().await.is_ok_and(|(_, round)| round.is_log_empty())

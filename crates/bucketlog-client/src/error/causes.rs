@@ -164,6 +164,11 @@ pub enum InputError {
     BucketReplaced { bucket_index: u32 },
     #[error("bucket {bucket:.12} holds an unfinished import; repeat that import to finish it")]
     UnfinishedImport { bucket: BucketId },
+    #[error(
+        "the ledger has lost the owner's bucket {index}, and this device does not know its providers; import on the device \
+         that made the earlier imports, or with --roll-back if there is none"
+    )]
+    UnknownLostBucket { index: u32 },
     #[error("bucket {bucket:.12} is deleted, and cannot become the current one")]
     DeletedTarget { bucket: BucketId },
     #[error("the current bucket {bucket:.12} {conflict}")]

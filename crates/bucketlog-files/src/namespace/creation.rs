@@ -19,6 +19,8 @@ use crate::{Attachment, BucketAccess, Share, VaultPath};
 
 /// How often a step is repeated because another device has changed the folder or the shares meanwhile.
 pub(super) const MAX_ATTEMPTS: usize = 16;
+/// The search for an owner's folders ends at [`MAX_SHARE_COUNT`] indexes that the ledger lacks, so fewer are reserved.
+const MAX_RESERVED_FORMER_COUNT: usize = MAX_SHARE_COUNT / 2;
 /// A bound on the records and snapshots of one path, besides its name.
 const PATH_METADATA_BYTES: u64 = 512;
 
@@ -33,6 +35,10 @@ impl Namespace {
             return Ok(attachment);
         }
         self.prepare_bucket(&attachment).await?;
+        // The ledger may have lost an earlier folder's bucket with this index. The repeat then selects another.
+        if self.get_client().is_ok() && self.has_members(&attachment).await? {
+            return Box::pin(self.create_share(path)).await;
+        }
         for _ in 0..MAX_ATTEMPTS {
             match self.run_in_share(&attachment, |mount| self.move_files(mount)).await {
                 Ok(None) | Err(FileError::ConcurrentCollection) => {}
@@ -233,7 +239,11 @@ impl Namespace {
             }
             self.vault().get_item(path).ok_or_else(|| FileError::NotFound { path: path.clone() })?;
             self.check_share_count()?;
+            // The primaries keep a former folder's log or its deletion, even if the ledger has lost the bucket.
+            let former = Vec::from_iter(self.vault().0.state.read().catalog.attachments.list_former().cloned());
+            let former = former.into_iter().rev().filter(|attachment| self.is_own(attachment));
             let own = self.vault().list_shares().into_iter().filter(|attachment| self.is_own(attachment));
+            let own = own.chain(former.take(MAX_RESERVED_FORMER_COUNT));
             let reserved = Vec::from_iter(own.map(|attachment| get_first_index(attachment.share.access.bucket_index)));
             let bucket_index = self.find_unused_index(&reserved).await?;
             let to_error =

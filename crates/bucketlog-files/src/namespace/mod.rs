@@ -10,6 +10,7 @@ mod documents;
 mod host;
 mod keys;
 mod locations;
+mod lost_shares;
 mod mount;
 mod opening;
 mod reads;

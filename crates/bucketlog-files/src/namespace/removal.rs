@@ -149,6 +149,7 @@ impl Namespace {
             // Nothing changes during an outage of the ledger.
             self.list_bucket_indexes(&attachment.share).await?;
         }
+        self.check_deletable_shares(&attached).await?;
         // After this record no device can move the folders. Each one's directory stays until its bucket is deleted.
         Box::pin(self.detach_shares(&attached)).await?;
         for attachment in &attached {

@@ -3,7 +3,7 @@
 mod revocation;
 
 use bucketlog_client::Bucket;
-use bucketlog_proof::bucket_index::is_share_index;
+use bucketlog_proof::bucket_index::{get_first_index, is_share_index};
 use bucketlog_proof::devices::DeviceOperation;
 use bucketlog_proof::policy::KeyAccess;
 use bucketlog_proof::{BucketId, PublicKey};
@@ -180,18 +180,24 @@ impl Namespace {
     /// Lists the buckets of the user's own shared folders, for exports, audits, renewals and migrations.
     ///
     /// The ledger has the list, so the vault may be lost. Without the ledger it is the vault's, which with `allows_cache`
-    /// may be the cached one.
+    /// may be the cached one. The cached vault also supplies the buckets that the ledger has lost.
     pub async fn list_own_shares(&self, allows_cache: bool) -> Result<Vec<OwnShare>> {
         let client = self.get_client()?;
         if self.check_own_vault().is_err() {
             return Ok(Vec::new());
         }
-        let list_attached = || {
-            let shares = self.vault().list_shares().into_iter();
-            shares.filter(|attachment| self.is_own(attachment) && attachment.number.is_some())
-        };
+        let list_attached = || self.list_own_attachments().into_iter();
         let indexes = match timeout(LEDGER_TIMEOUT, client.list_share_indexes(&self.get_identity())).await {
-            Ok(Ok(indexes)) => indexes,
+            Ok(Ok(mut indexes)) => {
+                for attachment in list_attached() {
+                    let index = attachment.share.access.bucket_index;
+                    if !indexes.contains(&index) && self.find_lost_bucket(&attachment).await?.is_some() {
+                        indexes.retain(|other| get_first_index(*other) != get_first_index(index));
+                        indexes.push(index);
+                    }
+                }
+                indexes
+            }
             _ => {
                 match allows_cache {
                     true => drop(timeout(LEDGER_TIMEOUT, self.vault().refresh()).await),

@@ -92,12 +92,16 @@ async fn list_exported_shares(
     options: ExportOptions,
 ) -> Result<Vec<OwnShare>, Error> {
     let (Session { keys, profile, network, .. }, client) = (session, session.bucket.client());
-    let mut shares = namespace.list_own_shares(options.is_salvage).await.map_err(FileError::into_client_error)?;
     let is_pinned = profile.is_pinned(network);
+    let shares = match options.is_salvage || is_pinned || options.allows_lost_entries {
+        true => namespace.list_own_shares(options.is_salvage).await,
+        false => namespace.list_exported_shares().await,
+    };
+    let mut shares = shares.map_err(FileError::into_client_error)?;
     let attachments = match salvage {
         _ if keys.owner_key() != session.access.owner => return Ok(shares),
         Some(archive) => list_archived_shares(&archive, keys).await?,
-        None if is_pinned => list_attached_shares(namespace, keys).await?,
+        None if is_pinned || options.allows_lost_entries => list_attached_shares(namespace, keys).await?,
         None => return Ok(shares),
     };
     for Attachment { share: Share { access, .. }, path, .. } in attachments {
@@ -109,7 +113,7 @@ async fn list_exported_shares(
             continue;
         }
         let agreement = timeout(LEDGER_TIMEOUT, client.get_agreement(access.bucket())).await;
-        if matches!(agreement, Ok(Ok(Agreement { is_closed: true, .. }) | Err(Error::BucketNotFound { .. }))) {
+        if matches!(agreement, Ok(Ok(Agreement { is_closed: true, .. }))) {
             continue;
         }
         match client.open_bucket(access.bucket(), keys.signing_key()).await {
@@ -126,7 +130,14 @@ async fn list_exported_shares(
             }
         }
     }
-    Ok(shares)
+    // A salvage takes no empty copy for an empty bucket, such as that of a `share` that was only requested.
+    let mut exported = Vec::new();
+    for share in shares {
+        if !(options.is_salvage && share.path.is_none() && share.bucket.is_known_empty().await) {
+            exported.push(share);
+        }
+    }
+    Ok(exported)
 }
 
 /// Lists the own shared folders that the vault in `archive` has attached, as far as its metadata is readable.

@@ -6,6 +6,7 @@ mod devices;
 mod forged_tails;
 mod interruptions;
 mod late_writes;
+mod ledger_loss;
 mod ledger_proxy;
 mod mixed_releases;
 mod model;

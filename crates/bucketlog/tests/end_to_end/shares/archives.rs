@@ -155,3 +155,20 @@ fn unfinished_share_continues_after_an_import() {
     alice.share_folder("Trip", &bob, "Trip", &[]);
     assert_eq!(bob.list_remote_files("Trip"), ["Trip/plan"]);
 }
+
+#[test]
+fn salvage_omits_the_empty_bucket_of_a_requested_folder() {
+    let cluster = TestCluster::start_minimal();
+    let (company, alice) = (cluster.create_user(), cluster.create_user());
+    let create_bucket = |arguments: &[&str]| {
+        let request = alice.get_stdout(&[arguments, &["--request"]].concat(), b"");
+        company.get_stdout(&["account", "--key-file", "company.key", "create-buckets", "-"], &request);
+    };
+    company.get_json(&["account", "--key-file", "company.key"]);
+    create_bucket(&["init"]);
+    alice.get_json(&["init"]);
+    alice.put_text("Trip/plan", "first");
+    create_bucket(&["share", "Trip"]);
+    assert_eq!(alice.get_json(&["export", "rest.archive", "--salvage"])["shares"], json!([]));
+    assert_eq!(alice.get_stdout(&["--archive", "rest.archive", "get", "Trip/plan", "-"], b""), b"first");
+}

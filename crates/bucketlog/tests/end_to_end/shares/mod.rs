@@ -15,7 +15,7 @@ use crate::files::RunningCommand;
 use crate::harness::{User, list_files};
 
 impl User {
-    fn get_identity(&self) -> String {
+    pub(crate) fn get_identity(&self) -> String {
         self.get_json(&["identity"])["identity"].as_str().unwrap().to_owned()
     }
 
