@@ -348,6 +348,23 @@ fn only_one_of_the_requests_with_the_same_precondition_succeeds() {
 }
 
 #[test]
+fn upload_fails_if_another_device_has_made_its_precondition_false() {
+    let cluster = TestCluster::start_minimal();
+    let owner = cluster.create_owner();
+    let (server, other) = (&Server::start(&owner.user, &[]), cluster.recover_user(&owner.phrase));
+    let tag = server.send_request("PUT /file", "", b"excluded").get_header("etag").to_owned();
+    for header in [format!("If-None-Match: {tag}"), format!("If: (Not [{tag}])")] {
+        assert_eq!(server.send_request("PUT /file", "", b"old").status, 204);
+        let upload = server.start_upload("/file", &format!("{header}\r\n"));
+        other.put_text("file", "excluded");
+        assert_eq!(finish_upload(upload), 412, "{header}");
+    }
+    let upload = server.start_upload("/file", "If-Match: *\r\n");
+    other.get_json(&["rm", "--keep-history", "file"]);
+    assert_eq!((finish_upload(upload), server.get_status("GET /file", "")), (412, 404));
+}
+
+#[test]
 fn lock_binds_running_uploads_and_ends_with_its_token() {
     let cluster = TestCluster::start_minimal();
     let user = cluster.create_owner().user;

@@ -53,17 +53,16 @@ impl Preconditions {
         })
     }
 
-    /// Returns true if the client expects certain contents at `path`, or none.
+    /// Returns true if a change of the contents at `path` can make a precondition false.
     pub fn expects_contents(&self, path: &VaultPath) -> bool {
-        let is_entity_tag =
-            |(condition, expected): &(Condition, bool)| *expected && matches!(condition, Condition::EntityTag(_));
         let has_entity_tag = |list: &ConditionList| {
-            list.path.as_ref().is_none_or(|tagged| tagged == path) && list.conditions.iter().any(is_entity_tag)
+            list.path.as_ref().is_none_or(|tagged| tagged == path)
+                && list.conditions.iter().any(|(condition, _)| matches!(condition, Condition::EntityTag(_)))
         };
-        self.if_match.iter().flatten().any(|tag| tag != "*")
-            || self.if_none_match.iter().flatten().any(|tag| tag == "*")
+        self.if_match.is_some()
+            || self.if_none_match.is_some()
             || self.if_unmodified_since.is_some()
-            || !self.lists.is_empty() && self.lists.iter().all(has_entity_tag)
+            || self.lists.iter().any(has_entity_tag)
     }
 
     /// Lists the tokens that the request submits.
