@@ -16,4 +16,6 @@ users' folders would have named a delegate whose secret is lost.
 
 Four gaps of this fix have [their own entry](revocation-proofs-after-accepted-loss.md).
 
+**Cost.** The ledger has a new kind of record, which providers of 0.4 [cannot read](revocation-stops-feed-of-old-providers.md). Each primary of that bucket stores its proof. That was not measured.
+
 **Tests.** `providers_restore_a_revocation_that_an_accepted_loss_gave_up`, and the ledger's `restored_revocation_applies_only_if_the_ledger_has_lost_it`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** From rules 5, an address change is complete only if a configuration has signed that address.
 
+**Cost.** [The design](../ledger-accepted-loss.md#cost) lists the costs.
+
 **Test.** `address_that_was_edited_in_every_file_is_published`.

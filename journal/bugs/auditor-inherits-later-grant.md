@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** A grant to a key separates it from the member whose delegate it was. The same holds for a new member's two keys.
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** `grant_to_a_delegate_gives_its_member_nothing` in `bucketlog-proof`.

@@ -10,4 +10,6 @@ The median of 21 autosaves fell from 33 transactions to 13.
 
 The number of requests is unchanged. Caching the three values in the process was not built, because other tabs change them without a notification. The time of an autosave was not measured.
 
+**Cost.** A write to the browser's store can wait for a transaction of up to 16 reads. That was not measured.
+
 **Test.** The same check, with its limit of 19 again.

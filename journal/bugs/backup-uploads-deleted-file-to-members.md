@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** A directory that is new to the folder is first compared with the vault's history. Its outdated files go to `.bucketlog-kept`, although the vault may have them. See [the design](../sync-bases-between-buckets.md).
 
+**Cost.** [The design](../sync-bases-between-buckets.md#costs) lists the costs.
+
 **Test.** `turns::folder_cases::outdated_directories_give_the_members_nothing`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** The acceptance appends the latest configuration and its roster to the log. See [the design](../ledger-accepted-loss.md).
 
+**Cost.** [The design](../ledger-accepted-loss.md#cost) lists the costs.
+
 **Test.** `backup_with_one_consent_resumes_after_all_nodes_were_replaced`.

@@ -18,3 +18,5 @@ a permanently full provider block the repair again.
 
 **Fix.** A repair tries a full, cheap destination again for `repair_delay_ms`. The test is `repair_retries_a_cheap_destination_for_the_repair_delay_before_it_takes_an_expensive_one`.
 [plan-changes.md](../plan-changes.md) has the options.
+
+**Cost.** A bucket whose only cheap replacement stays full has two copies for up to twice `repair_delay_ms`.

@@ -8,4 +8,6 @@ Status: fixed. Rank 4. It was never released.
 
 **Fix.** If it has a cached copy, it receives the whole body before it answers.
 
+**Cost.** If the service worker has a cached copy, the page gets a response only after its whole body has arrived. That was not measured.
+
 **Test.** That check failed once without the fix. It reaches the case only by a race, and no test forces it.

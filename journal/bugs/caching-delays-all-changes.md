@@ -6,4 +6,6 @@ An independent model-run test found this. A new browser reported no change until
 
 **Fix.** The two run concurrently. See [session-polling.md](../session-polling.md).
 
+**Cost.** A session searches for files to cache about once a second, beside its exchange of changes. That was not measured.
+
 **Test.** No test of `cargo test` shows it.

@@ -10,4 +10,6 @@ Status: fixed. Rank 4.
 
 **Fix.** A node that reports its retirement has the state `retired`, and nothing waits for it. A node that `ledger init --join` created still needs a manual start.
 
+**Cost.** None.
+
 **Test.** `local_cluster_restarts_after_the_removal_of_a_ledger_node`.

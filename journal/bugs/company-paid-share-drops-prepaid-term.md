@@ -8,4 +8,6 @@
 
 **Fix.** The sign-up buys the vault's prepaid term, and `share` moves no file before the folder has it. See [derived buckets](../derived-buckets.md).
 
+**Cost.** `share` makes further requests to the ledger, and fails until the company has paid a request for the folder. That was not measured.
+
 **Test.** `requested_folder_gets_the_prepaid_term_and_the_current_delegation_of_its_vault`.

@@ -8,4 +8,6 @@
 
 **Fix.** `share` reads the vault's status after it has created the bucket, so either it or the other command sees the change.
 
+**Cost.** `share` reads the vault's status once more, and the other command lists the folders again. That was not measured.
+
 **Test.** `manager_and_fund_reach_a_folder_that_is_shared_or_imported_while_they_run`.

@@ -8,4 +8,6 @@ Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Fix** Each attempt takes the version that the condition has accepted as its base.
 
+**Cost.** None.
+
 **Test** `conditional_write_replaces_a_later_version_with_the_expected_contents` in `tests/files/shares/conditions.rs`.

@@ -8,4 +8,6 @@ Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Fix** With a precondition, both include the source. Two buckets have no common commit, so between those only the queue of one server does.
 
+**Cost.** [The design](../webdav-commits.md#costs-and-what-remains) lists the costs.
+
 **Test** `strict_move_has_no_effect_after_a_change_of_its_source_or_of_another_buckets_destination` in `tests/files/shares/conditions.rs`.

@@ -8,4 +8,6 @@ Status: fixed. Rank 2. Found by an independent model-run test. It was a regressi
 
 **Fix.** A copy has no edit ID.
 
+**Cost.** None.
+
 **Test.** `copy_between_buckets_restores_an_earlier_edit`. No independent test has checked the fix.

@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** A node syncs `raft/log/committed` before it publishes a roster, and its report omits the rosters before that. `resume --accept-data-loss` can also leave a joint roster without its removed nodes.
 
+**Cost.** A ledger node makes one more sync for each roster. That was not measured.
+
 **Test.** `restart_after_a_complete_change_needs_no_removed_node`.

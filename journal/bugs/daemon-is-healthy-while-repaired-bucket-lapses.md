@@ -8,4 +8,6 @@
 
 **Fix.** After each pass it reads the agreements of the buckets that fell short, and reports them. See [renewals by a common date](../renewal-order.md).
 
+**Cost.** Each pass reads the agreements of the buckets that fell short. That was not measured.
+
 **Test.** `daemon_names_a_bucket_whose_renewals_fall_short_and_counts_an_unaccepted_one`.

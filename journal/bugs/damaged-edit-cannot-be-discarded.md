@@ -6,4 +6,6 @@ An independent model-run test found this. It was reported under `/`, and every l
 
 **Fix.** Discarding `/` removes the damaged edits.
 
+**Cost.** None.
+
 **Test.** `documents::identity::discard_of_the_root_drops_only_the_damaged_edits`.

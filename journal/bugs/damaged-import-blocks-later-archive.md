@@ -11,4 +11,6 @@ bucket has an entry "that the archive lacks". It advises an export of the damage
 
 **Fix.** Nodes [refuse d96856e](../release-refusal.md), so `block_version_2_collection` is deleted.
 
+**Cost.** [The design](../release-refusal.md#cost) lists the costs.
+
 **Test.** `import_without_some_file_metadata_appends_nothing_that_blocks_a_later_archive` failed with the released program.

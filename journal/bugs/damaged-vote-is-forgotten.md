@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** The store remembers each damaged vote, and checks the journal from it on when the round has ended.
 
+**Cost.** [The design](../durable-checks.md#costs) lists the costs.
+
 **Test.** `recoveries::damage_to_the_blob_of_an_open_round_is_repaired_after_that_round`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** A member's delegate is part of its grant, which has [recorded authors](../complete-revocation.md#the-owners-buckets).
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** `devices::delegated_access::key_that_a_device_has_granted_as_a_delegate_is_revoked`, and `devices::model::stolen_device`.

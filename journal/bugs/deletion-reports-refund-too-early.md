@@ -9,4 +9,6 @@ The first guess was that the reports took longer than the 5 s of that wait. A ru
 
 **Fix.** Both calls wait. The command then asks the ledger, and says whether the refund is complete.
 
+**Cost.** The command can take up to 5 s longer, and makes one more query.
+
 **Test.** The same test, unchanged, reaches the missing wait only by a race. `deletion_says_that_its_refund_waits_for_the_reports_of_stopped_primaries` covers the message.

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** A rebuild that finds the disk full makes the markers durable, deletes the discarded index, and starts again.
 
+**Cost.** On a full disk, the rebuild starts over once, and the discarded index is deleted before the start is confirmed.
+
 **Test.** `spill::rebuild_uses_the_space_of_the_discarded_index`.

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** The activation deletes one spare file if `disks` or `truncated-logs` lacks space. A store with one disk has no spare file, so adding its first bulk disk still needs a few free blocks.
 
+**Cost.** Such a start uses up one spare file.
+
 **Test.** `spill::bulk_disk_can_be_added_or_removed_while_the_data_directory_is_full`.

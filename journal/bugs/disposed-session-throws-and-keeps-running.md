@@ -6,4 +6,6 @@ An independent model-run test found it. A `using` block ended while `waitForStat
 
 **Fix.** `free` and `Symbol.dispose` close a session at once, and free any of the four classes after its last pending call.
 
+**Cost.** None.
+
 **Test.** `check_session_lifetime` in `check_package.py`

@@ -7,4 +7,6 @@ The edit was still assigned to the folder, so the vault's `flush_tree` missed it
 a removed tree has such an edit. That costs one listing of the stored moves for each removal or rename, and a read of the queue
 if there is a move. If the folder has an outage, the removal fails. An edit that fails for another reason stays queued.
 
+**Cost.** A removal or rename lists the stored moves, and fails if the edit's folder has an outage. That was not measured.
+
 Test: `documents::identity::removal_and_rename_cover_the_edit_of_a_document_that_has_left_a_shared_folder` in bucketlog-vault.

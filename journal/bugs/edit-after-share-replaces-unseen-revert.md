@@ -6,4 +6,6 @@ An independent model-run test found this. No conflict copy remained.
 
 **Fix.** The editor's state carries its last saved contents into the folder. See [edit-identity.md](../edit-identity.md).
 
+**Cost.** Queued edits have format 5, which release 0.4 does not save. [The design](../edit-identity.md#costs) lists the other costs.
+
 **Test.** `documents::identity::edit_after_share_keeps_an_unseen_revert`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 3.
 
 **Fix.** Nodes prefer a signed copy, and callers keep one to report. Without one, the leader has the same keys signed again with the edited addresses.
 
+**Cost.** [The design](../ledger-accepted-loss.md#cost) lists the costs.
+
 **Test.** `address_that_was_edited_before_an_accepted_loss_is_published`.

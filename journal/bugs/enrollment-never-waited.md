@@ -9,4 +9,6 @@ the feeds lagged, as they do for a few seconds after an accepted loss.
 
 **Fix.** It matches that error, and waits for up to 10 s while a primary refuses the key. A silent primary still delays it by at most 2 s. The wrong guess was that the wait was too short: lengthening it alone left 19 failures in 128.
 
+**Cost.** An enrollment can take up to 10 s longer while a primary's feed lags.
+
 **Test.** The same test, unchanged, then passed 128 of 128 such runs. It reaches the case only by a race.

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** A file system with under 32 free inodes has no free space, unless it reports no total.
 
+**Cost.** A disk with under 32 free inodes takes no new writes.
+
 **Test.** `disk_is_full_without_free_inodes_unless_it_reports_no_total` covers the rule. Only the report's script covers a real file system.

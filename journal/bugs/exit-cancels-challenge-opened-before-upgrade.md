@@ -8,4 +8,6 @@
 
 **Fix.** The adoption of version 5 of the rules adds them for all running and queued challenges.
 
+**Cost.** The adoption of version 5 of the rules reads every provider's running and queued challenges once. That was not measured.
+
 **Test.** `running_and_queued_challenges_of_earlier_rules_postpone_an_exit`.

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** The cursor is gone, and the installed files alone show the coverage. See [the coverage of footers](../footer-coverage.md).
 
+**Cost.** [The design](../footer-coverage.md#costs) lists the costs.
+
 **Test.** `recoveries::footer_counts_as_protected_only_once_a_bulk_disk_has_it`.

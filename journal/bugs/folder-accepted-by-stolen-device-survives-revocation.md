@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** `accept` [records that on the ledger](../complete-revocation.md#managers-and-accepted-folders), and `--with-enrolled` leaves every other folder.
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** `devices::members::revocation_leaves_only_the_folders_that_the_device_has_accepted`.

@@ -8,4 +8,6 @@ Status: fixed. Rank 3.
 
 **Fix.** Each lookup of a bucket's current epoch makes its primaries partners. They stay partners while the provider stores a proposal of that bucket.
 
+**Cost.** A former primary keeps its links to the new set while it stores a proposal of that bucket.
+
 **Test.** `former_primary_keeps_the_current_primaries_as_partners_while_it_holds_receipts` in `link_plan.rs`.

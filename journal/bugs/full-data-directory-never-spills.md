@@ -11,4 +11,6 @@ Status: fixed. Rank 3. Found by an independent model-run test.
 **Fix.** Each proposal and range [must fit](../full-disks.md) with its size. With a bulk disk, `min_free_bytes` is at least 8 MiB, so that blobs move before a range no longer fits.
 A directory that is already full to its last byte still needs a few MiB from its operator.
 
+**Cost.** With a bulk disk, `min_free_bytes` is at least 8 MiB. [The design](../full-disks.md#limits) lists the other costs.
+
 **Test.** `room_counts_the_requested_and_the_unsynced_bytes`, `full_provider_stores_no_decided_proposal`, and `tests/known-bugs/fixed/full-data-directory-never-spills.py`.

@@ -8,4 +8,6 @@ Status: fixed, within [limits](../full-disks.md#limits). Rank 3. Found by an ind
 
 **Fix.** It catches up for as long as it votes, and [uses the deletion reserve](../full-disks.md) for a bucket that has shrunk.
 
+**Cost.** [The design](../full-disks.md#limits) lists the costs. A refused range costs its download of up to 2 MiB.
+
 **Test.** `provider_that_still_votes_for_blobs_also_catches_up` and `full_provider_catches_up_only_if_that_frees_space_and_fits_its_reserve`.

@@ -8,4 +8,6 @@ Status: fixed. Rank 3. Found by an independent model-run test.
 
 **Fix** The provider fetches a range and judges it by its real size. See [full disks](../full-disks.md).
 
+**Cost.** [The design](../full-disks.md#limits) lists the costs. A refused range costs its download of up to 2 MiB.
+
 **Test** `full_provider_catches_up_once_the_blobs_that_exceed_its_reserve_are_deleted` in `tests/simulation/full_disks.rs`.

@@ -6,4 +6,6 @@ An independent model-run test found it. A page kept a `VaultDocument` and no ref
 
 **Fix.** The npm package keeps each session until `close`. In Python and Kotlin, a `Document` keeps its session, and `build.sh` makes the generated `destroy` of Kotlin call `endSession`, so that a `use` block still ends one.
 
+**Cost.** A session of the npm package that is never closed keeps running until its page ends.
+
 **Tests.** `check_session_lifetime` in `check_package.py`, and `check_unreferenced_session` in `check_python.py`.

@@ -6,4 +6,6 @@ An independent model-run test found it, as a regression of [counting both bucket
 
 **Fix.** A version of the vault with the contents of the file's oldest version in the folder does not count.
 
+**Cost.** None.
+
 **Test.** `shares::collection_counts_the_copy_of_share_and_its_original_as_one_version`

@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** A relocation scans the whole tree. See [the design](../sync-bases-between-buckets.md).
 
+**Cost.** [The design](../sync-bases-between-buckets.md#costs) lists the costs.
+
 **Test.** `turns::folder_cases::get_keeps_the_bases_of_a_deleted_folder`.

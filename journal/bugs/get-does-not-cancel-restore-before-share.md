@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** The bases move to the vault for the restore, and back with its intents. A cancelled version that the folder lacks goes to `.bucketlog-kept`. See [the design](../sync-bases-between-buckets.md).
 
+**Cost.** [The design](../sync-bases-between-buckets.md#costs) lists the costs.
+
 **Test.** `turns::folder_cases::restore_from_before_share_is_an_edit_until_get_cancels_it`.

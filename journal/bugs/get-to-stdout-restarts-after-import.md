@@ -6,4 +6,6 @@ An independent model-run test found this. Stdout had a part of one version and t
 
 **Fix.** The first write to stdout is recorded, and a command is never repeated after it.
 
+**Cost.** A `get` to stdout that meets an import fails, and must be repeated.
+
 **Test.** `replacement::contents::get_to_stdout_does_not_start_again_after_an_import`.

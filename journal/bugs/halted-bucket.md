@@ -11,4 +11,6 @@ decided proposal that nobody holds.
 
 **Fix.** That entry has it, and the case that remains.
 
+**Cost.** That of [known-equivocator-and-disk-loss-halt](known-equivocator-and-disk-loss-halt.md).
+
 **Test.** The same. The run halted no bucket in two repetitions with the fix.

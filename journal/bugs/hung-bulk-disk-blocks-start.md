@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** They run on a thread, and the start is refused after 30 s with the directory's name. A disk that hangs only later in the start still blocks it.
 
+**Cost.** A start uses one more thread for each extra directory, and refuses a disk that takes over 30 s to answer.
+
 **Test.** `disks::tests::directory_whose_read_hangs_is_not_responding`.

@@ -6,4 +6,6 @@ An independent model-run test found this. It listed the old bucket without an er
 
 **Fix.** That error ends the wait too.
 
+**Cost.** None.
+
 **Test.** `queue::wait_ends_when_a_failed_head_names_a_successor`.

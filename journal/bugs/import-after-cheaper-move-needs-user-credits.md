@@ -8,4 +8,6 @@
 
 **Fix.** In a bucket that another account has created, the import demands only what the accounts have bought. See [derived buckets](../derived-buckets.md).
 
+**Cost.** An import makes up to three more queries of the ledger. That was not measured.
+
 **Test.** The script of the report. No test of `cargo test` has the two moves.

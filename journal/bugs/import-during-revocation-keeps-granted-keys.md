@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** One policy entry now logs the revocation and removes the grants, so an import copies both or neither.
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** The report's script. No test of `cargo test` has this timing.

@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** The [appointments](../complete-revocation.md#managers-and-accepted-folders) are per owner. The revocation covers an unfinished import too, and the import reads the source again after its copy.
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** `devices::delegated_access::manager_keeps_its_appointer_in_a_request_that_differs_from_the_vault`.

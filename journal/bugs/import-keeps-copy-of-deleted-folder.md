@@ -8,4 +8,6 @@ An independent model-run test found it. Both commands exited 0, and a `detached`
 
 **Limit.** If the command that would find the bucket is killed first, `shares` lists it as `detached`.
 
+**Cost.** An import refreshes the vault after each folder, and `rm` repeats the deletion of its folders' buckets. That was not measured.
+
 **Tests.** `shares::import_deletes_the_bucket_of_a_share_only_after_its_removal` covers the check, and `tests/known-bugs/fixed/import-keeps-copy-of-deleted-folder.py` the race.

@@ -7,4 +7,6 @@ bucket refused.
 
 **Fix.** `recover_share` asks the ledger again before it reports the end of the access.
 
+**Cost.** Such a refusal takes one more request to the ledger. That was not measured.
+
 **Test.** No test shows this race, and the fix is unconfirmed.

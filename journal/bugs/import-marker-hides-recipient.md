@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** Each change of a policy starts from the grants that are in force, and so drops the marker and its keys.
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** `devices::delegated_access::key_behind_an_import_marker_decrypts_no_later_file`, and `devices::model::stolen_device`.

@@ -8,4 +8,6 @@
 
 **Fix.** Under version 5 of the rules, each bucket has its own allowance for those steps.
 
+**Cost.** It changes the ledger's rules, from version 5, and adds no request.
+
 **Test.** `owner_pays_no_fee_for_the_steps_of_an_import_of_many_buckets`.

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** After a failed read no parity is written, and the scrub tries again. A repair never writes a page of fillers, which parity of release 0.4 may contain, and replaces that parity.
 
+**Cost.** A table whose read has failed has no parity until the next scrub.
+
 **Test.** `index::parity::tests`, and the simulation in `recoveries.rs`, of whose first 200 seeds four showed it.

@@ -6,4 +6,6 @@ The setup of an older regression script showed it, after [a profile stopped gett
 
 **Fix.** With `--use-phrase`, it reads the phrase of the profile's user from stdin, and does not store it.
 
+**Cost.** None.
+
 **Test.** `profiles::init_with_the_phrase_creates_the_users_bucket_on_another_network`

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** It replaces a journal that has its marker and has never been activated.
 
+**Cost.** None.
+
 **Test.** `lost_disks::restored_journal_has_every_log_after_a_power_loss_at_any_step`.

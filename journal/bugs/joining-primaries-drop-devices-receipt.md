@@ -8,4 +8,6 @@ Status: fixed. Rank 3.
 
 **Fix.** See [unknown-ledger-state.md](../unknown-ledger-state.md).
 
+**Cost.** [The design](../unknown-ledger-state.md#cost) lists the costs.
+
 **Test.** `joining_primaries_neither_refuse_a_device_nor_cancel_its_receipt` in `bucketlog-sim/tests/simulation/migration/devices.rs`.

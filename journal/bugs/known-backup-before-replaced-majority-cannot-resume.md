@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** A majority of the latest signed configuration suffices, because the acceptance appends its roster without an election. See [the design](../ledger-accepted-loss.md).
 
+**Cost.** [The design](../ledger-accepted-loss.md#cost) lists the costs.
+
 **Test.** `backup_resumes_after_a_majority_of_its_nodes_was_replaced`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** Such a file goes to `.bucketlog-kept`, also in a real backup.
 
+**Cost.** None.
+
 **Test.** `turns::directory_cases::directory_without_bases_uploads_no_deleted_contents`.

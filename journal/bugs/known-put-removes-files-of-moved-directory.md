@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** An absent directory loses its bases if `sync` last used the same inode at another path. Before that `sync`, the profile cannot know of the move.
 
+**Cost.** For an absent directory, a pass also reads the profile's list of synchronized directories. That was not measured.
+
 **Test.** `turns::directory_cases::directory_that_is_synchronized_at_a_new_path_is_not_removed`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 3.
 
 **Fix.** Providers report it every second of an outage, so the acceptance adopts it at once. If no provider runs and no node has the current file, the window remains, and a second `resume` ends the stop. See [the design](../ledger-accepted-loss.md).
 
+**Cost.** [The design](../ledger-accepted-loss.md#cost) lists the costs.
+
 **Test.** `providers_tell_a_stopped_ledger_of_the_change_that_it_has_lost`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** The ledger lists each owner's [appointments](../complete-revocation.md#managers-and-accepted-folders), and the revocation checks all of the owner's buckets against them.
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** `devices::delegated_access::manager_is_removed_only_with_the_device_that_appointed_it`, and `devices::model::stolen_device`.

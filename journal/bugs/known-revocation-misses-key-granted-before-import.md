@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** An import copies the [recorded authors](../complete-revocation.md#the-owners-buckets).
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** `devices::delegated_access::grants_keep_their_granter_across_imports_and_a_rollback`.

@@ -12,4 +12,6 @@ It omits them if a majority lacks them, and otherwise requires `--roll-back`.
 
 **Not fixed.** Offline, on another network, or with `--roll-back` after the loss of every copy, nothing distinguishes a forged salvage from a real one. The output says that such entries are unconfirmed.
 
+**Cost.** If the owner has ever revoked a device, an import compares the unconfirmed entries with the buckets, and may need `--roll-back`. Verification rejects a fresh archive with such entries. That was not measured.
+
 **Tests.** `replacement::forged_tails::import_copies_no_entry_that_a_revoked_device_has_added` and `only_the_owner_can_add_unconfirmed_entries`.

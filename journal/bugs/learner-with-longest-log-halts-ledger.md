@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** Only voters' logs count, and the command waits for a node that has just answered. See [the design](../ledger-accepted-loss.md).
 
+**Cost.** [The design](../ledger-accepted-loss.md#cost) lists the costs.
+
 **Test.** The model's liveness property, and `bound_from_a_learners_log_prevents_every_election`.

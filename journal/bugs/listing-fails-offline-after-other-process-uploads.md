@@ -6,4 +6,6 @@ An independent model-run test found this. The cache was neither new nor damaged.
 
 **Fix.** Offline it follows the cached link instead.
 
+**Cost.** None.
+
 **Test.** `queue::listing_works_offline_after_another_process_has_stored_a_large_file`.

@@ -8,4 +8,6 @@
 
 **Fix.** While a bucket costs more than the limit, a renewal keeps a reserve. See [lapsed plans](../lapsed-plans.md).
 
+**Cost.** Under version 5 of the rules, a renewal can leave up to a fifth of the requested term unspent.
+
 **Test.** `bucket_that_fits_the_payers_plan_stays_writable_whatever_plans_its_owner_buys` (60 seeds of 330 days). `term_recovers_after_a_long_stay_at_higher_prices` covers a move.

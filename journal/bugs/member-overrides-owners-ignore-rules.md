@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** A file in the folder cannot include what a file outside it ignores. That also applies to the owner's own `!` rules there. A guest of a whole vault is not covered: it can edit every ignore file in the vault, and its `!` rules still override the files above the synchronized directory.
 
+**Cost.** The owner's own `!` rules in a shared folder no longer include what an outer file ignores.
+
 **Test.** `turns::folder_cases::member_cannot_include_what_a_parent_ignores`.

@@ -6,4 +6,6 @@ An independent model-run test found it. The editor had saved the same contents a
 
 **Fix.** The time of each version with the removed contents counts, and the search starts at the first attachment. A new note checks a missing ancestor's removal whose time is gone.
 
+**Cost.** [The design](../moves-between-buckets.md#costs) lists the costs.
+
 **Tests.** In `documents::identity`: `edit_fails_after_sync_has_moved_a_file_that_was_saved_again_unchanged`, `document_created_before_its_shared_folder_is_open_fails_after_a_collected_move` and `edit_fails_after_a_move_out_of_a_folder_that_was_then_left_and_accepted_again`.

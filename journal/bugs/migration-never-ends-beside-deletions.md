@@ -20,7 +20,7 @@ The table shows a copy of 40,000 blobs and their shuffled delete entries from on
 | With outlines | 1,350,697 | 5.3 s, in one run |
 | **Also with the changes to ranges** | 768,199 | 3.8, 5.1 and 8.5 s |
 
-In a fourth run of the last build, compaction had left most delete entries unpacked, so it is omitted. The test now uses one segment, which is packed as a whole.
+In a fourth run of the last build, compaction had left most delete entries unpacked, so it is omitted. Each round of deletions in the test now also deletes a blob of 64 KiB, so that every segment is compacted and packed, even one that ends by time.
 With the report's script and debug builds, the copy lacked 482,000 entries after 60 s before the fix, and the bucket moved in 24 s after it.
 
 **Rejected.** A larger cache of unpacked entries takes 350 bytes for each, and only moves the limit. Ranges without proofs of deletion would change the protocol.

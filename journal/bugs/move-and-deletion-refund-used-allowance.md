@@ -13,4 +13,6 @@ A lower plan, a second move, or a purchase after a price cut refunded those cred
 
 **Fix.** The move records that difference as a debt to the leaving primaries, which every later refund or saving pays first. [plan-changes.md](../plan-changes.md#a-move-to-lower-write-prices) has the options.
 
+**Cost.** The ledger stores a debt for such a bucket, from version 5 of its rules. That was not measured.
+
 **Test.** `each_refund_after_a_move_to_free_writes_first_pays_for_the_bytes_written_in_advance` and the two tests after it, in the ledger's `tests/market/plans.rs`.

@@ -8,4 +8,6 @@ Status: fixed. Rank 1. Found by an independent model-run test.
 
 **Fix.** A move omits the ID if such a conflict copy exists. That is checked before the record is appended, so an edit of the same editor that becomes a conflict copy in between can still hide an unconditional move.
 
+**Cost.** None.
+
 **Test.** `move_between_buckets_writes_its_destination_beside_a_conflict_copy_of_its_editor`. No independent test has checked the fix.

@@ -8,4 +8,6 @@ Status: fixed. Rank 3.
 
 **Fix.** See [unknown-ledger-state.md](../unknown-ledger-state.md).
 
+**Cost.** [The design](../unknown-ledger-state.md#cost) lists the costs.
+
 **Test.** `primary_without_the_latest_devices_or_limits_follows_both_peers_in_a_ledger_outage` in `bucketlog-sim/tests/simulation/migration/devices.rs`.

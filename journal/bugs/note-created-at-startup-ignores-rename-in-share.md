@@ -9,4 +9,6 @@ The first edit was saved as `trip/drafts/note`.
 
 **Limit.** It compares clocks. Another device's rename is missed if its clock lags by more than the time since `create_document`.
 
+**Cost.** [The design](../moves-between-buckets.md#costs) lists the costs.
+
 **Test.** `documents::identity::document_created_before_its_shared_folder_is_open_follows_a_rename_in_it`

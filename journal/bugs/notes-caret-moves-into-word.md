@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** `caret.ts` maps the offset to the most similar line, and then to a column. One common prefix and suffix of the whole text would not do, because changes on both sides of the caret enclose it.
 
+**Cost.** None.
+
 **Test.** `check_caret_after_a_remote_edit` in `check_notes_interactions.py`.

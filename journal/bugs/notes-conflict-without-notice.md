@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** While the open note has conflict copies, a notice names them and opens one. It follows from the listing, so it survives a reload.
 
+**Cost.** None.
+
 **Test.** `check_conflict_notice` in `check_notes_interactions.py`.

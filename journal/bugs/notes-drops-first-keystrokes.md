@@ -10,4 +10,6 @@ Status: fixed. Rank 3.
 
 **Fix.** The new text area gets the focus in the event that selects the note. Text that is typed before the note is loaded goes to its start, where the caret opens.
 
+**Cost.** None.
+
 **Test.** `check_first_keystrokes` in `check_notes_interactions.py`.

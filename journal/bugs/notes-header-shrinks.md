@@ -10,4 +10,6 @@ Status: fixed. Rank 3.
 
 **Fix.** It keeps its height.
 
+**Cost.** None.
+
 **Test.** `check_header_beside_many_notes` in `check_notes_interactions.py`.

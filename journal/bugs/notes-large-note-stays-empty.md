@@ -10,4 +10,6 @@ Status: fixed. Rank 3.
 
 **Fix.** The editor says that the text is missing, and retries every 2 s.
 
+**Cost.** Such an editor repeats its read every 2 s.
+
 **Test.** `check_large_note_after_an_outage` in `check_notes_interactions.py`.

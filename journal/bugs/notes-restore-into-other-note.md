@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** A switch closes the dialog, a late response opens none, and a version is restored only through its own open editor.
 
+**Cost.** None.
+
 **Test.** `check_restore_after_a_switch` in `check_notes_interactions.py`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** The API refuses `.`. The app also refuses it, and any name that has neither a note nor an earlier share.
 
+**Cost.** Sharing first lists the notebook's notes.
+
 **Test.** `check_refused_shares` in `check_notes_interactions.py`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 3.
 
 **Fix.** It refuses both, and keeps the title in its field.
 
+**Cost.** None.
+
 **Test.** `check_refused_names` in `check_notes_interactions.py`.

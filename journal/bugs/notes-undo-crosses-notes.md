@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** Each editor creates its own text area.
 
+**Cost.** None.
+
 **Test.** `check_undo_in_another_note` in `check_notes_interactions.py`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** A moved base records its bucket, and a change at or below a base of another bucket fails. See [the design](../sync-bases-between-buckets.md).
 
+**Cost.** [The design](../sync-bases-between-buckets.md#costs) lists the costs.
+
 **Test.** `turns::folder_cases::edits_of_one_folder_stay_out_of_the_next_folder_at_its_path`.

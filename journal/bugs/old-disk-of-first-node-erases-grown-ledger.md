@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** The others ignore a log that lacks a signed configuration. The node stops leading when it learns of one, keeps its files in `corrupt-*/`, and rejoins. With an old genesis file it still answers until then. See [the design](../ledger-accepted-loss.md).
 
+**Cost.** [The design](../ledger-accepted-loss.md#cost) lists the costs.
+
 **Test.** `first_node_sets_aside_the_history_that_it_started_from_an_old_disk` and `ledger_stops_once_a_caller_proves_that_all_its_disks_are_old`.

@@ -6,6 +6,8 @@ Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Cause** The copy skipped a destination that already had the contents, so each move removed the version on which the other relied.
 
-**Fix** A rename between buckets gives each path of its destination a new version. A move removes only the versions that it has copied, so one of the two removals is outdated. The repeat of an interrupted rename now costs one more record.
+**Fix** A rename between buckets gives each path of its destination a new version. A move removes only the versions that it has copied, so one of the two removals is outdated.
+
+**Cost.** The repeat of an interrupted rename between buckets takes one more record.
 
 **Test** `opposite_renames_between_buckets_leave_a_file` in `tests/files/shares/conditions.rs`.

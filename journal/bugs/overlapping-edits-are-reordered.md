@@ -6,4 +6,6 @@ An independent model-run test found this. An older text was saved last.
 
 **Fix.** The application's thread polls such a call once before it is spawned.
 
+**Cost.** None.
+
 **Test.** `check_order` in bindings/uniffi/tests/check_python.py.

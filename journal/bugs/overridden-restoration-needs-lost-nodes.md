@@ -10,4 +10,6 @@ Status: fixed. Rank 3.
 
 **Fix.** Heads use the committed configuration, which also replaces a known one that it has overridden. See [the design](../ledger-accepted-loss.md).
 
+**Cost.** [The design](../ledger-accepted-loss.md#cost) lists the costs.
+
 **Test.** `ledger_that_overrides_a_restoration_needs_only_its_own_nodes`.

@@ -8,4 +8,6 @@ Status: fixed. Rank 4.
 
 **Fix.** Since `58456af7`, the summary calls such a key "a device of the owner, or another user", so it no longer makes a false claim. The original reproduction passes.
 
+**Cost.** None.
+
 **Test.** None was added for this report.

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** It does so if a footer covers any of it.
 
+**Cost.** None.
+
 **Test.** `recoveries::missing_segment_that_footers_cover_in_part_is_rewritten`.

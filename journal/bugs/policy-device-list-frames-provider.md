@@ -12,4 +12,6 @@ Comparing the list with the ledger's current version would not do, because the o
 
 The same mistake was possible with a high version that does list the device: a later revocation on the ledger then dropped its entries, and no checkpoint showed that. A revocation now counts as logged only if the policy's list omits the key.
 
+**Cost.** A dispute's finding has a new variant, and the ledger stores one more row for each device, from version 5 of its rules.
+
 **Test.** `list_of_devices_cancels_the_receipt_of_a_device_that_it_omits_after_its_enrollment` in `bucketlog-ledger/tests/disputes/receipts.rs`.

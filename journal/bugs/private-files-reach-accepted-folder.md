@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** A base enters a folder only if `Catalog::follow_path` leads its version there. See [the design](../sync-bases-between-buckets.md).
 
+**Cost.** [The design](../sync-bases-between-buckets.md#costs) lists the costs.
+
 **Test.** `turns::folder_cases::private_changes_stay_out_of_an_accepted_folder`.

@@ -18,4 +18,6 @@ Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Fix** A rename keeps the bases, so `put` treats it like one on another device. A `put` whose own root was renamed still stores that again.
 
+**Cost.** None.
+
 **Test** `put_does_not_undo_a_rename_on_the_same_device` in `tests/files/renames.rs`.

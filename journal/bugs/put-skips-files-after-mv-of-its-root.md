@@ -8,4 +8,6 @@ Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Fix** A rename drops the bases of each `put` destination in the renamed tree, also between buckets, and keeps the others.
 
+**Cost.** A rename also updates the stored state of `put`. That was not measured.
+
 **Test** `put_stores_its_renamed_root_again_although_that_has_another_file` in `tests/files/renames.rs`.

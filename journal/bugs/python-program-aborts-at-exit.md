@@ -6,4 +6,6 @@ An independent model-run test found this. It was killed by SIGABRT after its las
 
 **Fix.** An `atexit` handler waits for the running callbacks.
 
+**Cost.** Each completion of a call takes a read lock, and the interpreter's exit waits for the running callbacks. That was not measured.
+
 **Test.** No test in the repository shows this race.

@@ -8,4 +8,6 @@ Status: fixed. Rank 3. It was never released.
 
 **Fix.** An empty range is not stored. The check that follows covers the unreadable bytes.
 
+**Cost.** None.
+
 **Test.** `read_error_at_the_end_of_a_checked_range_requests_the_next_check` never ended without the fix.

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** The lock falls back to a read-only descriptor. The activation ignores a bulk disk's write errors unless it must remove a replaced segment. An `EIO` for `disk-id` still refuses the start, because the disk's identity is then unknown.
 
+**Cost.** None.
+
 **Test.** `spill::read_only_bulk_disk_prevents_no_start`. Only the report's script covers the lock, which needs a read-only mount.

@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 A client whose latest checkpoint precedes the grant still accepts such a receipt. The ledger cannot tell that case from a revocation that the owner has undone, because policy entries have no trusted time.
 
+**Cost.** A retry that gets an old receipt ignores it, and so cannot dispute it.
+
 **Test.** `receipt_of_a_round_that_was_finished_before_the_append_is_not_accepted` in `bucketlog-client/tests/sdk/receipts.rs`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** Removals wait for the uploads of all buckets. See [the design](../sync-bases-between-buckets.md).
 
+**Cost.** [The design](../sync-bases-between-buckets.md#costs) lists the costs.
+
 **Test.** `turns::folder_cases::file_that_moves_into_a_failing_bucket_stays_stored`.

@@ -8,3 +8,5 @@
 - **Test:** `refused_uploads_do_not_restart_the_timeout` in `bucketlog-client-core`.
 
 An append that waits in its connection behind others that are being saved still outlasts its timeout, as documented.
+
+**Cost.** An append whose attempts are refused reaches its timeout sooner.

@@ -8,4 +8,6 @@ Status: fixed. Rank 3.
 
 **Fix.** See [unknown-ledger-state.md](../unknown-ledger-state.md).
 
+**Cost.** [The design](../unknown-ledger-state.md#cost) lists the costs.
+
 **Test.** `rejoining_primary_keeps_the_receipt_of_a_device` in `bucketlog-sim/tests/simulation/migration/devices.rs`.

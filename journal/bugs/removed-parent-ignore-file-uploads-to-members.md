@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** Before it removes an ignore file, it scans the shared folders below that.
 
+**Cost.** The removal of an ignore file takes a scan of the shared folders below it. That was not measured.
+
 **Test.** `turns::folder_cases::removed_ignore_file_stays_while_a_folder_needs_it`.

@@ -8,4 +8,6 @@ Status: fixed. Rank 3.
 
 **Fix.** It searches 65,536 rounds whenever the log has had a policy. A revocation later than that, and a quota that was full only after the first 256 rounds of a log without a policy, still have no defense.
 
+**Cost.** The answer to such a dispute can read 65,536 rounds in place of 256. That was not measured.
+
 **Test.** `tests/known-bugs/fixed/repeated-grant-frames-provider.py`.

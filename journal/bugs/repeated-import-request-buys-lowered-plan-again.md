@@ -8,4 +8,6 @@
 
 **Fix.** A request buys nothing for a committed import, and no plan after the first epoch.
 
+**Cost.** A repeated request takes one more query of the ledger. That was not measured.
+
 **Test.** `repeated_import_request_names_the_same_bucket_and_costs_nothing`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 3.
 
 **Fix.** It scans again after it has removed a staging directory.
 
+**Cost.** The first pass after a killed one scans twice. That was not measured.
+
 **Test.** `turns::directory_cases::pass_that_removes_abandoned_links_fails_no_file`.

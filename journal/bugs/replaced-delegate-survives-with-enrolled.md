@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** A member's change keeps the grant's [recorded authors](../complete-revocation.md#the-owners-buckets).
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** `no_sequence_of_policies_attributes_a_stolen_devices_grant_to_others` in `bucketlog-proof`.

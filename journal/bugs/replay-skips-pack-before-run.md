@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** Replay first extends the log with the runs and packs that follow. A check of a pack also locates each of its entries that still has its own row, which repairs stores of release 0.4 from their peers.
 
+**Cost.** The check of a pack reads the index rows of its entries. That was not measured.
+
 **Test.** `recoveries::replay_applies_a_pack_whose_last_updates_are_collapsed`.

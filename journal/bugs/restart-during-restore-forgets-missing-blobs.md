@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** A restore is followed by a check of the whole journal, whose cursor is stored. See [durable checks](../durable-checks.md).
 
+**Cost.** [The design](../durable-checks.md#costs) lists the costs.
+
 **Test.** `recoveries::restart_during_the_recovery_after_a_restore_forgets_no_missing_blob`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 3.
 
 **Fix.** A starting node takes the configuration from the entries that it knows to be committed, and also tries the addresses of later entries.
 
+**Cost.** [The design](../ledger-accepted-loss.md#cost) lists the costs.
+
 **Test.** `changed_address_survives_a_restart_of_all_nodes`.

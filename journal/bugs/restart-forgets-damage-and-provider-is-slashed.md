@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** The pending checks are journaled when they change. A bulk segment's damage also outlasts an outage of its disk. See [durable checks](../durable-checks.md).
 
+**Cost.** [The design](../durable-checks.md#costs) lists the costs.
+
 **Test.** `recoveries::restart_forgets_no_damage_that_a_read_has_found`.

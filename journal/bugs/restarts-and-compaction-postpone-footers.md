@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** All earlier records are due 5 s after a start. A check now waits only while compaction replaces a file. See [the coverage of footers](../footer-coverage.md).
 
+**Cost.** [The design](../footer-coverage.md#costs) lists the costs.
+
 **Test.** `recoveries::frequent_restarts_do_not_postpone_the_footers_of_a_busy_store` and `compaction::footers_are_written_while_a_compaction_is_blocked`. The large store was not measured again.

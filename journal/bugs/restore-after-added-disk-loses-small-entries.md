@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** A footer's name records whether it has entries, and any other footer is written again. See [the coverage of footers](../footer-coverage.md). The check of the whole journal finds what a restore lacks, also in a store that release 0.4 has restored.
 
+**Cost.** [The design](../footer-coverage.md#costs) lists the costs.
+
 **Test.** `recoveries::restore_after_an_added_disk_needs_no_peer_for_small_entries`, `fixtures::footers_of_release_4_get_their_entries` and `fixtures::store_of_release_4_finds_the_entries_that_its_restore_has_omitted`.

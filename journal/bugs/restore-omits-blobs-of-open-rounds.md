@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** The whole journal is checked. See [durable checks](../durable-checks.md).
 
+**Cost.** [The design](../durable-checks.md#costs) lists the costs.
+
 **Test.** `recoveries::restore_copies_the_blobs_of_rounds_that_were_open_during_a_move`.

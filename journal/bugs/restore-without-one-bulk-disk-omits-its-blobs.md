@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** The whole journal is checked. See [durable checks](../durable-checks.md).
 
+**Cost.** [The design](../durable-checks.md#costs) lists the costs.
+
 **Test.** `recoveries::restore_without_one_bulk_disk_copies_all_of_its_blobs`, and the simulation in that file.

@@ -21,4 +21,6 @@ Until the change begins, the operators can override it with their own change.
 
 The case without a majority was [fixed later](known-backup-before-replaced-majority-cannot-resume.md).
 
+**Cost.** `resume` waits for up to a minute, and the ledger's log has a new command. [The later design](../ledger-accepted-loss.md#cost) has further costs. That was not measured.
+
 **Test.** [The script](../../tests/known-bugs/fixed/resume-undoes-change-of-nodes.py), which failed before, and `restoration_of_two_lost_changes_*`.

@@ -6,4 +6,6 @@ An independent model-run test found this. Two calls failed in an outage, and the
 
 **Fix.** The key is derived from the phrase and a nonce, which stays in the store until the call succeeds or the ledger rejects the key.
 
+**Cost.** An enrollment makes two more durable writes to the local store. That was not measured.
+
 **Test.** `profiles::repeated_enrollment_adds_one_device_with_every_folder`.

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** A disk with this store's ID and only compacted segments is used again. Those segments are quarantined, because the journal has continued without them.
 
+**Cost.** The quarantined segments keep their space on that disk.
+
 **Test.** `spill::removed_disk_with_spilled_segments_can_return`.

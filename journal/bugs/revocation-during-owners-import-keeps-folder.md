@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** Only a refused read counts as that. After a refused entry, the revocation reads the policy again, and follows the successor.
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** The report's script. No test of `cargo test` has this timing.

@@ -10,4 +10,6 @@ Status: fixed. Rank 4.
 
 **Fix.** A device of release 0.4 counts as the appointer of every such manager, except for the payer of the owner's first bucket.
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** `devices::upgrade::grants_of_release_0_4_work_until_a_revocation_removes_those_without_authors`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** It lists the [registered members](../complete-revocation.md#folders-of-other-users) on the ledger. For folders of release 0.4, it also reads the replaced vaults.
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** `devices::members::revocation_covers_a_folder_that_a_rollback_has_dropped`, and `devices::upgrade`.

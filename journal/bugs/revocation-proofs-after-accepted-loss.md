@@ -14,4 +14,6 @@ Status: fixed before a release, with the limits below. Rank 1.
 **Limits.** The wait is a fixed time, because the ledger cannot wait for records that it does not know of, and an untrusted provider must not be able to extend it. A device acts again while all primaries
 with its proof are down. A revocation under release 0.4 has a proof only after the bucket's next migration or the owner's next revocation.
 
+**Cost.** After an accepted loss, owners' transactions wait for 15 s. Each new epoch of an owner with a revocation appends one more record, whose proof its primaries store. That was not measured.
+
 **Tests.** `later_primaries_without_lookups_restore_a_revocation`, `owners_wait_for_the_providers_after_an_accepted_loss` and `restored_revocation_replaces_the_group_key_of_a_device_whose_enrollment_is_lost`.

@@ -12,4 +12,6 @@ folder only from `accept`. The folder's primaries do not follow the member's dev
 
 **Fix.** The owner registers each member on the ledger, so a revocation finds the folder. [The design](../complete-revocation.md#folders-of-other-users) has the options.
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** `devices::members::revocation_covers_an_invitation_that_is_not_accepted_yet`.

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** A check records exactly the ranges at which it has failed, and compaction gives up only those. At any other it stops and requests a check. See [durable checks](../durable-checks.md).
 
+**Cost.** [The design](../durable-checks.md#costs) lists the costs.
+
 **Test.** `recoveries::rewrite_of_a_repaired_segment_keeps_the_blobs_whose_reads_fail_meanwhile`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 3.
 
 **Fix.** A relay reads it before each call of the ledger, and a provider every second of an outage.
 
+**Cost.** A relay reads the file before each call of the ledger, and a provider once a second in an outage. That was not measured.
+
 **Test.** `running_provider_and_relay_read_a_replaced_genesis_file`.

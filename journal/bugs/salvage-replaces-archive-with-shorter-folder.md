@@ -6,4 +6,6 @@ An independent model-run test found this. `export --salvage --allow-missing` fro
 
 **Fix.** `FinishedArchive::commit` applies the same rule to each folder of the existing file. Only a fresh export that has listed the folders may omit one, so `export_archive`, which lists none, no longer replaces a file that has any.
 
+**Cost.** An export over an existing file opens that file's folders, and can refuse to replace it. That was not measured.
+
 **Test.** `archive_shares::salvage_replaces_no_archive_with_a_longer_folder`.

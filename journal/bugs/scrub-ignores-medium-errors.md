@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** It also accepts the other codes with which the block layer and the file systems report unreadable data.
 
+**Cost.** None.
+
 **Test.** `read_errors::scrub_finds_a_bad_sector_with_any_error_of_the_device`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 3.
 
 **Fix.** The group key of [registered members](../complete-revocation.md#folders-of-other-users) claims the grant without that limit.
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** `devices::members::revocation_replaces_a_delegate_that_the_device_has_chosen_and_has_used_up`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** A relocation opens the source like any pass. See [the design](../sync-bases-between-buckets.md).
 
+**Cost.** [The design](../sync-bases-between-buckets.md#costs) lists the costs.
+
 **Test.** `turns::folder_cases::outdated_directories_give_the_members_nothing`.

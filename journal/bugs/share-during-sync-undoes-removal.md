@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** A record that attaches a folder keeps the base.
 
+**Cost.** [The design](../sync-bases-between-buckets.md#costs) lists the costs.
+
 **Test.** `turns::folder_cases::share_during_an_upload_keeps_its_removal`.

@@ -8,4 +8,6 @@
 
 **Fix.** It selects others if one of them cannot take the folder's plan.
 
+**Cost.** A request reads the listings of the vault's three providers. That was not measured.
+
 **Test.** The script of the report. No test of `cargo test` covers it.

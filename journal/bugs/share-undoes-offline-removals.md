@@ -10,4 +10,6 @@ Status: fixed. Rank 2.
 
 **Fix.** The directory's identity counts too. An unchanged file remains the evidence on a disk without IDs. See [the design](../sync-bases-between-buckets.md).
 
+**Cost.** [The design](../sync-bases-between-buckets.md#costs) lists the costs.
+
 **Test.** `turns::folder_cases::share_keeps_offline_removals_unless_the_directory_was_deleted`.

@@ -8,4 +8,6 @@
 
 **Fix.** Both reject it, the ledger from version 5 of its rules on. A rejection names the owner's bucket also if a device has signed the request.
 
+**Cost.** It changes the ledger's rules, from version 5, and adds no request.
+
 **Test.** `repeated_creation_of_a_deleted_bucket_is_rejected`.

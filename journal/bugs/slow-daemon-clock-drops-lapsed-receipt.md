@@ -8,4 +8,6 @@
 
 **Fix.** The daemon takes a receipt's age from the ledger's clock.
 
+**Cost.** Each attempt asks the ledger for its time. That was not measured.
+
 **Test.** The script of the report, which needs a shifted clock.

@@ -9,4 +9,6 @@ Stalled appends also kept their connection's budget.
 
 **Fix.** Stalled buckets have [their own budget](../stalled-buckets.md), and give up their requests.
 
+**Cost.** [The design](../stalled-buckets.md#limits) lists the costs.
+
 **Test.** `rounds_that_one_peer_ignores_in_a_ledger_outage_block_no_other_bucket`, `full_disk_in_a_ledger_outage_blocks_no_other_bucket` and `peer_that_fails_with_the_ledger_blocks_no_other_bucket`.

@@ -8,4 +8,6 @@
 
 **Fix.** The ledger stores from when it has recorded payments, and `account statement` starts there and says so. Version 4 of the rules did not store its adoption, so its first recorded day stands for that.
 
+**Cost.** The adoption of version 5 of the rules scans the recorded days once. A statement takes one more query, which is new in the protocol. That was not measured.
+
 **Test.** `statements_start_with_the_first_day_that_the_ledger_has_recorded`.

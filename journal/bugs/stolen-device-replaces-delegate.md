@@ -12,4 +12,6 @@ refuse a former member's, so the revoking device takes the share for ended.
 
 **Fix.** The ledger sends a member's current group key to the folder's primaries, and that key may [claim the grant](../complete-revocation.md#folders-of-other-users) from any delegate.
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** `devices::members::revocation_replaces_a_delegate_that_the_device_has_chosen_and_has_used_up`.

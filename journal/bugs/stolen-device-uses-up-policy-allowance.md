@@ -10,4 +10,6 @@ Status: fixed. Rank 4.
 
 **Fix.** The limit does not apply to the first policy that names the ledger's new group key, which no device can predict, or to one that removes a granted key. Neither may add a key, so their number is bounded.
 
+**Cost.** A primary decodes a policy entry that exceeds the limit. Release 0.4 still refuses that entry. That was not measured.
+
 **Test.** `devices::delegated_access::bucket_over_its_entry_limit_accepts_revocations`.

@@ -8,4 +8,6 @@ Status: fixed. Rank 3. It was never released.
 
 **Fix.** A command takes that lock only if a file lacks the version. Commands that change the profile's bucket or device key still wait for each other without a timeout.
 
+**Cost.** None.
+
 **Test.** `current_profile_opens_while_a_suspended_process_holds_its_lock` failed without the fix.

@@ -6,4 +6,6 @@ An independent model-run test found this. The folder's bucket became the vault's
 
 **Fix.** It replaces the current bucket of the target's own lineage. `switch` and `init --recover` reject a folder's index.
 
+**Cost.** None.
+
 **Test.** `archive_shares::switch_undoes_and_redoes_the_roll_back_of_a_folder`.

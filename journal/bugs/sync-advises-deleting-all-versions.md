@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** All three name it.
 
+**Cost.** None.
+
 **Test.** `turns::folder_cases::file_that_moves_into_a_failing_bucket_stays_stored` checks the first.

@@ -8,4 +8,6 @@ An independent model-run test found it. `--with-enrolled` leaves every folder th
 
 A first attempt did that for every folder that the user had left. `turns::folders` failed, because an edit wins over a member's own `rm`. So the record now tells the two apart.
 
+**Cost.** The revocation's record has one more operation. `sync` fails for such a tree until `accept` is repeated.
+
 **Test.** `turns::folder_cases::changes_of_a_left_folder_wait_for_a_repeated_accept`

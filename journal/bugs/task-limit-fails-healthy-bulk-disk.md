@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** A read runs on the calling thread if no other can start. A lack of descriptors, threads or memory is no error of the disk.
 
+**Cost.** A read on the calling thread has no timeout.
+
 **Test.** `bulk_faults::lack_of_descriptors_is_no_outage_of_a_bulk_disk`. Only the report's script covers the task limit.

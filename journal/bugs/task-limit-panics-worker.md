@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** The worker verifies that part itself.
 
+**Cost.** None.
+
 **Test.** `verification::tests::job_runs_although_its_thread_cannot_start`.

@@ -10,4 +10,6 @@ Status: fixed.
 
 **Fix.** A pack without signatures takes its log back to a signed checkpoint, as an update does.
 
+**Cost.** None.
+
 **Test.** `recoveries::log_that_ends_with_a_pack_without_signatures_goes_back_to_a_signed_checkpoint`.

@@ -8,4 +8,6 @@ Status: fixed. Rank 3. Found by an independent model-run test.
 
 **Fix.** Stalled buckets have [their own budget](../stalled-buckets.md), and peers [announce a full disk](../full-disks.md). The report's script passes with the first alone.
 
+**Cost.** [The design](../stalled-buckets.md#limits) lists the costs.
+
 **Test.** `rounds_that_two_peers_ignore_block_no_other_bucket` and `two_full_disks_block_no_other_bucket`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** It waits for the nodes of the latest known configuration if no log has that. See [the design](../ledger-accepted-loss.md).
 
+**Cost.** [The design](../ledger-accepted-loss.md#cost) lists the costs.
+
 **Test.** `old_disks_wait_for_the_nodes_of_the_known_configuration`, and `consecutive_changes_*` in the model.

@@ -8,4 +8,6 @@ Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Fix** Both use `commit_whole_if`, and a conditional `PUT` fails if an ancestor has become a file. See [WebDAV commits](../webdav-commits.md).
 
+**Cost.** [The design](../webdav-commits.md#costs-and-what-remains) lists the costs.
+
 **Test** `new_directory_displaces_no_concurrent_file` and `strict_move_has_no_effect_after_a_change_of_its_source_or_of_another_buckets_destination` in `tests/files/shares/conditions.rs`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 A former primary can therefore no longer save the entry of a device that was revoked meanwhile. Its dispute ends with the exemption `lost_proof`. One faulty primary can still help a revoked device until the log has the revocation.
 
+**Cost.** A former primary can no longer have the entry of a revoked device saved.
+
 **Test.** `only_a_primary_can_forward_the_entry_of_a_revoked_device` in `bucketlog-sim/tests/simulation/migration/devices.rs`.

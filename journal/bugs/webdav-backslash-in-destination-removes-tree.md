@@ -10,4 +10,6 @@ Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Fix** Only the server parses `Destination` now, and it answers 400 to a literal backslash or `#`. See [the design](../webdav-commits.md).
 
+**Cost.** [The design](../webdav-commits.md#costs-and-what-remains) lists the costs.
+
 **Test** `refused_request_changes_no_file` in `tests/end_to_end/webdav.rs`.

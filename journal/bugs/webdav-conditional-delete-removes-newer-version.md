@@ -18,4 +18,6 @@ Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Fix** `DELETE`, `MOVE` and `COPY` commit on the condition that the versions that they have checked are current, and otherwise repeat their checks. The server orders its own requests for overlapping trees. See [the design](../webdav-commits.md).
 
+**Cost.** [The design](../webdav-commits.md#costs-and-what-remains) lists the costs.
+
 **Test** `only_one_of_the_requests_with_the_same_precondition_succeeds` in `tests/end_to_end/webdav.rs`.

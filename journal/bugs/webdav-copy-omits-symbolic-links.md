@@ -18,4 +18,6 @@ Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Fix** A `COPY` is one call of `Namespace::copy_tree_if`. See [the design](../webdav-commits.md).
 
+**Cost.** [The design](../webdav-commits.md#costs-and-what-remains) lists the costs.
+
 **Test** `copy_and_move_replace_their_destination_in_one_record` in `tests/end_to_end/webdav.rs`.

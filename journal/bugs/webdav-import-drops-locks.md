@@ -18,4 +18,6 @@ Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Fix** `WebDavOptions` holds the lock table, as it holds the listener. See [the design](../webdav-commits.md).
 
+**Cost.** [The design](../webdav-commits.md#costs-and-what-remains) lists the costs.
+
 **Test** `server_follows_an_import_and_ends_writes_with_a_revocation` in `tests/end_to_end/webdav.rs`.

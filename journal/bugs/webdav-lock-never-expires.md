@@ -20,4 +20,6 @@ Similar public reports: owncloud/ocis 7561, photoprism/photoprism 5736.
 
 **Fix** `LockTable` replaces `MemLs` and ends each lock at its deadline. A lock without a requested timeout gets 10 minutes. See [the design](../webdav-commits.md).
 
+**Cost.** [The design](../webdav-commits.md#costs-and-what-remains) lists the costs.
+
 **Test** `lock_binds_running_uploads_and_ends_with_its_token` in `tests/end_to_end/webdav.rs`.

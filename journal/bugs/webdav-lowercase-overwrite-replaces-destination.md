@@ -18,4 +18,6 @@ Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Fix** The value is accepted in either case, and any other gets 400.
 
+**Cost.** None.
+
 **Test** `encoded_paths_and_unusual_headers_have_their_standard_meaning` in `tests/end_to_end/webdav.rs`.

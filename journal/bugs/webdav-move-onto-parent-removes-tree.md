@@ -20,4 +20,6 @@ Similar public report: dotCMS/core 22536.
 
 **Fix** `parse_uri` decodes the path as the library does.
 
+**Cost.** None.
+
 **Test** `encoded_paths_and_unusual_headers_have_their_standard_meaning` in `tests/end_to_end/webdav.rs`.

@@ -18,4 +18,6 @@ Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Fix** The record of a `MOVE` has no effect if another entry precedes it, so the server starts again and moves the edit too. A path that still stays, between two buckets or in the last attempt, is listed in a 207. See [the design](../webdav-commits.md).
 
+**Cost.** [The design](../webdav-commits.md#costs-and-what-remains) lists the costs.
+
 **Test** `conditional_move_has_no_effect_after_another_devices_change` in `tests/files/shares/conditions.rs`.

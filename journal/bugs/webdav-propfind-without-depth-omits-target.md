@@ -18,4 +18,6 @@ Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Fix** A missing `Depth` means 1, which keeps the earlier listing and adds its target.
 
+**Cost.** None.
+
 **Test** `encoded_paths_and_unusual_headers_have_their_standard_meaning` in `tests/end_to_end/webdav.rs`.

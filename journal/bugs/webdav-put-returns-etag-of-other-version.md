@@ -18,4 +18,6 @@ Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Fix** The `ETag` comes from the write's report. `Last-Modified` is omitted if the catalog already has a later version. See [the design](../webdav-commits.md).
 
+**Cost.** [The design](../webdav-commits.md#costs-and-what-remains) lists the costs.
+
 **Test** `tests/known-bugs/fixed/webdav-put-returns-etag-of-other-version.py`.

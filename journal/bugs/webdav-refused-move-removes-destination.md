@@ -26,4 +26,6 @@ Similar public reports: keeweb/keeweb 1305, dotCMS/core 22536.
 
 **Fix** `Namespace::rename_tree_if` checks access first, and replaces the destination in the record that writes it. A `DELETE` of a tree with one of the user's own shared folders gets 403 and changes nothing. See [the design](../webdav-commits.md).
 
+**Cost.** [The design](../webdav-commits.md#costs-and-what-remains) lists the costs.
+
 **Test** `refused_request_changes_no_file` in `tests/end_to_end/webdav.rs`.

@@ -18,4 +18,6 @@ Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Fix** The server reads the body itself, and ends the upload with an error at the first excess byte. See [the design](../webdav-commits.md).
 
+**Cost.** [The design](../webdav-commits.md#costs-and-what-remains) lists the costs.
+
 **Test** `refused_request_changes_no_file` in `tests/end_to_end/webdav.rs`.

@@ -18,4 +18,6 @@ Status: fixed. Rank 2. Found by an independent model-run test.
 
 **Fix** The server evaluates `If` itself. A token is true only while its lock exists, and a malformed header gets 400. See [the design](../webdav-commits.md).
 
+**Cost.** [The design](../webdav-commits.md#costs-and-what-remains) lists the costs.
+
 **Test** `lock_binds_running_uploads_and_ends_with_its_token` in `tests/end_to_end/webdav.rs`.

@@ -18,4 +18,6 @@ Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Fix** A `PUT` repeats its checks at the body's end, and a `LOCK` of an overlapping tree waits from then until the commit has ended. `MOVE`, `COPY` and `DELETE` exclude such a `LOCK` throughout. See [the design](../webdav-commits.md).
 
+**Cost.** [The design](../webdav-commits.md#costs-and-what-remains) lists the costs.
+
 **Test** `lock_binds_running_uploads_and_ends_with_its_token` in `tests/end_to_end/webdav.rs`.

@@ -18,4 +18,6 @@ Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Fix** A file with the default mode takes the mode of the file that it replaces, and any other keeps only the permissions of group and others that both have. A client that first removes or renames the old file in a request of its own still creates a new file with mode 644. See [the design](../webdav-commits.md).
 
+**Cost.** [The design](../webdav-commits.md#costs-and-what-remains) lists the costs.
+
 **Test** `replacing_a_file_widens_the_mode_of_neither_file` in `tests/files/shares/conditions.rs`.

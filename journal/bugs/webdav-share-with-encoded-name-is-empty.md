@@ -20,4 +20,6 @@ Similar public reports: stalwartlabs/stalwart 2036, nextcloud/server 5208.
 
 **Fix** `parse_uri` decodes the path as the library does. An unopened folder still lists as empty, so each request must refresh the right one.
 
+**Cost.** None.
+
 **Test** `encoded_paths_and_unusual_headers_have_their_standard_meaning` in `tests/end_to_end/webdav.rs`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 4.
 
 **Fix.** Grants have [recorded authors](../complete-revocation.md#the-owners-buckets).
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** `devices::delegated_access::grants_keep_their_granter_after_the_replaced_bucket_is_deleted`.

@@ -13,4 +13,6 @@ Status: fixed before a release. Rank 1.
 
 [Recorded authors and appointments](../complete-revocation.md) have since replaced the first three fixes.
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Tests.** `devices::delegated_access`, and the ledger's `device_cannot_use_up_the_delegation_versions`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 1.
 
 **Fix.** A device whose ancestor is unlisted counts as a descendant, unless it was enrolled before the named device. By reading, a stolen device could also give its name to a descendant and revoke itself, so such a name is now refused as ambiguous.
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** `later_device_with_an_unlisted_ancestor_counts_as_a_descendant` and `name_that_a_revoked_ancestor_also_has_is_ambiguous` in `bucketlog-files`.

@@ -10,4 +10,6 @@ Status: fixed. Rank 4.
 
 **Fix.** It follows the [appointments](../complete-revocation.md#managers-and-accepted-folders).
 
+**Cost.** [The design](../complete-revocation.md#costs) lists the costs.
+
 **Test.** The report's script.

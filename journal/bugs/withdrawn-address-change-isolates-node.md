@@ -10,4 +10,6 @@ Status: fixed. Rank 3.
 
 **Fix.** A proposed address is tried beside the signed one, and only while it is listed.
 
+**Cost.** [The design](../ledger-accepted-loss.md#cost) lists the costs.
+
 **Test.** `mistyped_address_isolates_no_node`.

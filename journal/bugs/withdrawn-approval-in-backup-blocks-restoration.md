@@ -10,4 +10,6 @@ Status: fixed. Rank 3.
 
 **Fix.** An acceptance ends the consents of a change that has not begun. See [the design](../ledger-accepted-loss.md).
 
+**Cost.** [The design](../ledger-accepted-loss.md#cost) lists the costs.
+
 **Test.** `backup_with_a_withdrawn_approval_resumes_with_the_later_nodes`.
