@@ -25,7 +25,7 @@ so each attempt had the same small chance as any other, and they backed off for 
 **A later failure.** On a very busy machine, the script lapsed 4 receipts while the generator had run out of descriptors. Each refused device then opened up to three connections at once.
 With [one handshake at a time](../shared-handshakes.md), four runs passed without that error. They had a less busy machine, so that cause is not proven.
 
-**Cost.** An overloaded provider refuses new devices, and a write under load gets its receipt only with its checkpoint. The `ClientHello` has a new marker. [The cost of refused devices](../device-backlog.md) has the measurements.
+**Cost.** An overloaded provider refuses new devices, and a write under load gets its receipt only with its checkpoint. A device with an overdue receipt offers one more ALPN name. [The cost of refused devices](../device-backlog.md) has the measurements.
 
 **Test.** `devices_with_receipts_of_a_failed_primary_are_admitted_during_an_overload`, `three_times_the_capacity_in_new_devices_costs_only_the_excess`, and
 [the script](../../tests/known-bugs/fixed/device-overload-lapses-receipts.py).
