@@ -8,6 +8,6 @@ Status: fixed. Rank 1.
 
 **Fix.** They apply from version 5.
 
-**Cost.** None.
+**Cost.** The ledger's rules have one more version.
 
 **Test.** `logs_of_version_4_give_their_released_states_and_continue_under_the_latest_rules` in `bucketlog-ledger/tests/replay.rs`. Its fixture was recorded with `d1672916` from the first 1,500 commands of 344 ledgers of that release's tests, and it compares every row of the state.
