@@ -27,6 +27,14 @@ const FIRST_PART_BYTES: u64 = 1 << 10;
 /// Two TCP segments.
 const MIN_PART_BYTES: u64 = 2_800;
 const MAX_PART_BYTES: u64 = 256 << 10;
+/// A smaller window means a slow link, or a round trip that has grown beyond the target delay. A probe tells which.
+const SMALL_WINDOW_BYTES: u64 = MAX_PART_COUNT * MIN_PART_BYTES;
+/// The least and the most parts of a small window between two probes. A probe is like the first part, and is sent alone.
+const PROBE_INTERVALS: (u32, u32) = (8, 512);
+/// A probe also measures a loss or the queue of other connections. So it raises the target delay only to this multiple of
+/// its own, of which at most `MAX_PROBED_DELAY` counts.
+const PROBED_DELAY_FACTOR: f64 = 1.5;
+const MAX_PROBED_DELAY: Duration = Duration::from_millis(800);
 
 #[derive(Debug)]
 pub(crate) struct SendWindow {
@@ -36,6 +44,9 @@ pub(crate) struct SendWindow {
     parts: VecDeque<Part>,
     /// The shortest delay of an acknowledgement since the window was last at its minimum.
     base_delay: Duration,
+    /// The parts that a small window has had acknowledged since the latest probe, and the number that causes the next.
+    small_part_count: u32,
+    probe_interval: u32,
 }
 
 #[derive(Debug)]
@@ -45,18 +56,29 @@ struct Part {
     /// The unacknowledged bytes up to `end` when it was sent.
     flight_bytes: u64,
     sent_at: Duration,
+    is_probe: bool,
 }
 
 impl Default for SendWindow {
     fn default() -> Self {
-        let (parts, base_delay) = (VecDeque::new(), Duration::MAX);
-        Self { window_bytes: INITIAL_WINDOW_BYTES, sent_bytes: 0, acknowledged_bytes: 0, parts, base_delay }
+        Self {
+            window_bytes: INITIAL_WINDOW_BYTES,
+            sent_bytes: 0,
+            acknowledged_bytes: 0,
+            parts: VecDeque::new(),
+            base_delay: Duration::MAX,
+            small_part_count: 0,
+            probe_interval: PROBE_INTERVALS.0,
+        }
     }
 }
 
 impl SendWindow {
     /// Returns the most chunk bytes to write now, which may be 0.
     pub fn get_part_length(&self) -> usize {
+        if self.is_probe_due() {
+            return if self.parts.is_empty() { FIRST_PART_BYTES as usize } else { 0 };
+        }
         let free_bytes = self.window_bytes.saturating_sub(self.sent_bytes - self.acknowledged_bytes);
         // The first part is short, so that its delay is close to the round trip.
         let part_bytes = if self.sent_bytes == 0 { FIRST_PART_BYTES } else { get_part_bytes(self.window_bytes) };
@@ -72,7 +94,7 @@ impl SendWindow {
     pub fn record_write(&mut self, total_bytes: u64, now: Duration) {
         if total_bytes > std::mem::replace(&mut self.sent_bytes, total_bytes) {
             let flight_bytes = total_bytes - self.acknowledged_bytes;
-            self.parts.push_back(Part { end: total_bytes, flight_bytes, sent_at: now });
+            self.parts.push_back(Part { end: total_bytes, flight_bytes, sent_at: now, is_probe: self.is_probe_due() });
         }
     }
 
@@ -80,9 +102,30 @@ impl SendWindow {
     pub fn record_acknowledgement(&mut self, total_bytes: u64, now: Duration) -> u64 {
         let total_bytes = total_bytes.clamp(self.acknowledged_bytes, self.sent_bytes);
         while let Some(part) = self.parts.pop_front_if(|part| part.end <= total_bytes) {
-            self.resize_window(part.flight_bytes, (now - part.sent_at).max(Duration::from_micros(1)));
+            let delay = (now - part.sent_at).max(Duration::from_micros(1));
+            if part.is_probe {
+                self.record_probe(delay);
+                continue;
+            }
+            self.resize_window(part.flight_bytes, delay);
+            if self.window_bytes < SMALL_WINDOW_BYTES {
+                self.small_part_count += 1;
+            } else {
+                (self.small_part_count, self.probe_interval) = (0, PROBE_INTERVALS.0);
+            }
         }
         total_bytes - std::mem::replace(&mut self.acknowledged_bytes, total_bytes)
+    }
+
+    fn is_probe_due(&self) -> bool {
+        self.small_part_count >= self.probe_interval
+    }
+
+    fn record_probe(&mut self, delay: Duration) {
+        let target_delay = delay.min(MAX_PROBED_DELAY).mul_f64(PROBED_DELAY_FACTOR);
+        let base_delay = DELAY_FACTOR_UNIT.mul_f64(target_delay.div_duration_f64(DELAY_FACTOR_UNIT).sqrt());
+        self.base_delay = delay.min(self.base_delay.max(base_delay));
+        (self.small_part_count, self.probe_interval) = (0, (4 * self.probe_interval).min(PROBE_INTERVALS.1));
     }
 
     fn resize_window(&mut self, flight_bytes: u64, delay: Duration) {
@@ -164,14 +207,24 @@ mod tests {
         assert!(window.window_bytes > 1 << 20, "{window:?}");
     }
 
-    /// An expected failure. See `journal/bugs/latency-increase-keeps-upload-window-minimal.md`.
     #[test]
-    #[should_panic(expected = "the link's utilization is")]
     fn window_recovers_after_the_round_trip_grows_slightly() {
         let mut window = SendWindow::default();
         simulate_upload(&mut window, 500_000, Duration::from_millis(10));
         let (utilization, _) = simulate_upload(&mut window, 500_000, Duration::from_millis(150));
         assert!(utilization > 0.8, "the link's utilization is {utilization}");
+    }
+
+    #[test]
+    fn window_recovers_after_any_increase_of_a_short_round_trip() {
+        for first_ms in (0..=80).step_by(20) {
+            for second_ms in (first_ms..=800).step_by(20) {
+                let mut window = SendWindow::default();
+                simulate_upload(&mut window, 500_000, Duration::from_millis(first_ms));
+                let (utilization, _) = simulate_upload(&mut window, 500_000, Duration::from_millis(second_ms));
+                assert!(utilization > 0.7, "from {first_ms} to {second_ms} ms, the utilization is {utilization}");
+            }
+        }
     }
 
     #[test]
