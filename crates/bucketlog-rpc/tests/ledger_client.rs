@@ -7,13 +7,15 @@ use std::time::Duration;
 use bucketlog_proof::market::MarketConfig;
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{
-    BucketId, Digest, Genesis, LedgerNode, NetworkId, Operation, ProviderId, ProviderRecord, PublicKey, Record,
-    RecordProof, RoundValue, SigningKey, Transaction,
+    AnchorRecord, BatchPosition, BucketId, Digest, Genesis, LedgerNode, NetworkId, Operation, ProviderId,
+    ProviderRecord, PublicKey, Record, RecordProof, RoundValue, SigningKey, Transaction, encode,
 };
 use bucketlog_rpc::ledger::{
     BucketEntry, FeedBatch, FeedRecord, LedgerStatus, Outcome, ProviderEntry, create_ledger_server,
 };
-use bucketlog_rpc::{LedgerClient, LedgerError, LedgerService, Routes, TlsIdentity, bind_listener, serve};
+use bucketlog_rpc::{
+    LedgerClient, LedgerError, LedgerService, Routes, TlsIdentity, bind_listener, connect, proto, serve,
+};
 use futures::stream::{self, BoxStream, StreamExt};
 
 const BUCKET: BucketId = BucketId([1; 32]);
@@ -218,6 +220,28 @@ async fn rejection_is_final_and_printable() {
     let (client, nodes) = start_nodes(&[Behavior::Reject]);
     assert_eq!(client.prove_record(0).await, Err(LedgerError::Rejected("invalid request".into())));
     assert_eq!(nodes[0].call_count.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn anchor_of_a_provider_that_cannot_read_the_feed_is_rejected() {
+    let (identity, key) = (TlsIdentity::generate(NetworkId([0; 32])), SigningKey::generate());
+    let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+    let channel = connect(&identity, &listener.local_addr().unwrap().to_string(), identity.public_key());
+    let node = Arc::new(ScriptedNode { behavior: Behavior::Leader, call_count: AtomicUsize::new(0) });
+    tokio::spawn(async move { serve(&listener, &identity, Routes::new(create_ledger_server(node))).await });
+    let submit_as_release_0_4 = async |transaction: &Transaction| {
+        let request = proto::SubmitRequest { transaction: encode(transaction).into(), ..Default::default() };
+        let result = proto::ledger_client::LedgerClient::new(channel.clone()).submit(request).await;
+        result.map(drop).map_err(LedgerError::from)
+    };
+    let position = BatchPosition { incarnation: 0, boot_id: 0, journal_sequence: 0 };
+    let record = AnchorRecord { provider: key.public_key(), position, checkpoint_count: 0, root: Digest([0; 32]) };
+    let anchor = Transaction::sign(Operation::PostAnchor(record), &key, &NetworkId([0; 32]));
+
+    let result = submit_as_release_0_4(&anchor).await;
+    assert!(matches!(&result, Err(LedgerError::Rejected(reason)) if reason.contains("upgrade it")), "{result:?}");
+    assert_eq!(submit_as_release_0_4(&sign_transaction()).await, Ok(()));
+    assert_eq!(start_nodes(&[Behavior::Leader]).0.submit(&anchor).await, Ok(Outcome::Applied));
 }
 
 #[tokio::test]

@@ -112,7 +112,8 @@ impl LedgerClient {
 
     pub async fn submit(&self, transaction: &Transaction) -> Result<Outcome, LedgerError> {
         let send = |mut node: NodeClient, transaction| {
-            let request = proto::SubmitRequest { transaction, unreachable_index: self.get_unreachable_index() };
+            let unreachable_index = self.get_unreachable_index();
+            let request = proto::SubmitRequest { transaction, unreachable_index, feed_version: super::FEED_VERSION };
             async move { node.submit(request).await }
         };
         let response = self.call_nodes(Target::Leader, Fetch::BeforeReturning, encode_bytes(transaction), send).await?;

@@ -26,6 +26,9 @@ pub use membership_file::MembershipFile;
 #[cfg(not(target_family = "wasm"))]
 pub use server::{LedgerService, create_ledger_server};
 
+/// Grows with each release whose feed has records that the previous one cannot decode. Release 0.4 has 0.
+const FEED_VERSION: u32 = 1;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum LedgerError {
     /// Only a single node returns this. [`LedgerClient`] follows the redirect.

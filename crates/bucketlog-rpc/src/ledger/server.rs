@@ -10,8 +10,8 @@ use bucketlog_proof::error::check_limit;
 use bucketlog_proof::lookup::MAX_PROGRESS_QUERIES;
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{
-    BucketId, BucketLookup, Digest, Membership, ProgressQuery, ProviderId, ProviderRecord, Record, RecordProof,
-    SignedProgress, Transaction, decode,
+    BucketId, BucketLookup, Digest, Membership, Operation, ProgressQuery, ProviderId, ProviderRecord, Record,
+    RecordProof, SignedProgress, Transaction, decode,
 };
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, StreamExt};
@@ -22,8 +22,8 @@ use tonic::{Request, Response, Status};
 
 use super::membership::MEMBERSHIP_KEY;
 use super::{
-    AuditStatus, BucketEntry, FeedBatch, FeedRecord, LedgerError, LedgerStatus, MembershipStatus, Outcome,
-    ProviderEntry,
+    AuditStatus, BucketEntry, FEED_VERSION, FeedBatch, FeedRecord, LedgerError, LedgerStatus, MembershipStatus,
+    Outcome, ProviderEntry,
 };
 use crate::proto::ledger_server::{Ledger, LedgerServer};
 use crate::wire::encode_list;
@@ -31,6 +31,8 @@ use crate::{ConnectionBudget, Wire, encode_bytes, proto};
 
 /// The largest encoded transaction. It holds the most items that any operation allows.
 const MAX_TRANSACTION_BYTES: usize = 4 << 20;
+const OUTDATED_PROVIDER_MESSAGE: &str = "this provider is too old to read the ledger's feed, and counts as offline; \
+                                         upgrade it to a release after Bucketlog 0.4";
 
 /// One ledger node. A node that cannot answer returns [`LedgerError::NotLeader`].
 ///
@@ -192,8 +194,13 @@ impl<S: LedgerService> Ledger for Adapter<S> {
 
     async fn submit(&self, request: Request<proto::SubmitRequest>) -> Reply<proto::SubmitResponse> {
         let service = self.select_service(&request)?;
-        let proto::SubmitRequest { transaction, unreachable_index } = request.get_ref();
-        let outcome = service.submit_or_forward(decode_argument(transaction)?, *unreachable_index).await?;
+        let proto::SubmitRequest { transaction, unreachable_index, feed_version } = request.get_ref();
+        let transaction: Transaction = decode_argument(transaction)?;
+        // A provider logs this rejection, unlike one of its feed. It then counts as offline, and gets no new bucket.
+        if *feed_version < FEED_VERSION && matches!(transaction.operation, Operation::PostAnchor(_)) {
+            return Err(LedgerError::Rejected(OUTDATED_PROVIDER_MESSAGE.into()).into());
+        }
+        let outcome = service.submit_or_forward(transaction, *unreachable_index).await?;
         Ok(Response::new(outcome.into_proto()))
     }
 
