@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bucketlog_client_core::{Answer, CheckpointUpdate, OperationError};
-use bucketlog_proof::market::LimitError;
-use bucketlog_proof::{EntryHeader, Receipt};
+use bucketlog_proof::market::{LimitError, MarketAnswer, MarketQuery};
+use bucketlog_proof::{BucketId, EntryHeader, Receipt};
 use bucketlog_protocol::api::Refusal;
+use bucketlog_runtime::time::timeout;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::AppendObserver;
 use crate::client::Shared;
 use crate::disputes::watch_receipt;
+use crate::optional_requests::OPTIONAL_REQUEST_TIMEOUT;
 use crate::state::{BucketState, Change, ClockReading, HeldReceipt};
 use crate::{Error, KeptReceipt, Saved, StoreError, UnavailableCause};
 
@@ -102,7 +104,33 @@ impl Job {
     }
 
     /// Delivers `result` once `update` and the append's receipts are durable.
+    ///
+    /// Primaries judge an entry by the last limits that they know. If the ledger has higher ones, their refusal is not final.
     pub fn accept_result(
+        mut self,
+        result: Result<Answer, OperationError>,
+        update: Option<CheckpointUpdate>,
+        shared: &Arc<Shared>,
+    ) {
+        let Err(
+            OperationError::Refused(Refusal::Limit(limit))
+            | OperationError::UnconfirmedRefusal { refusal: Refusal::Limit(limit), .. },
+        ) = result
+        else {
+            return self.finish_append(result, update, shared);
+        };
+        let task_shared = shared.clone();
+        shared.spawn_task(async move {
+            if !is_limit_outdated(&task_shared, self.bucket.id, limit).await {
+                return self.finish_append(result, update, &task_shared);
+            }
+            self.watch_receipts(&task_shared);
+            let error = UnavailableCause::OutdatedLimits { bucket: self.bucket.id }.into();
+            self.deliver_when_stored(Err(error), update, None, &task_shared);
+        });
+    }
+
+    fn finish_append(
         mut self,
         result: Result<Answer, OperationError>,
         update: Option<CheckpointUpdate>,
@@ -142,6 +170,16 @@ impl Job {
                 UnavailableCause::AppendTimeout { timeout, failures }
             })),
         };
+        self.deliver_when_stored(result, update, release, shared);
+    }
+
+    fn deliver_when_stored(
+        self,
+        result: Result<Saved, Error>,
+        update: Option<CheckpointUpdate>,
+        release: Option<Change>,
+        shared: &Arc<Shared>,
+    ) {
         let caller = self.caller;
         shared.store_update(&self.bucket, update, release, move |stored| {
             caller.lock().deliver_result(result.and_then(|saved| match stored {
@@ -152,6 +190,21 @@ impl Job {
             }));
         });
     }
+}
+
+/// Returns true if the ledger answers in time, and has raised the limit that `error` names.
+async fn is_limit_outdated(shared: &Shared, bucket: BucketId, error: LimitError) -> bool {
+    let (ledger, query) = (shared.get_ledger(), MarketQuery::Agreement(bucket));
+    let answer = timeout(OPTIONAL_REQUEST_TIMEOUT, ledger.query_market(&query)).await;
+    let Ok(Ok(MarketAnswer::Agreement(Some(agreement)))) = answer else { return false };
+    !agreement.is_closed
+        && match error {
+            LimitError::Unpaid => agreement.is_paid(),
+            LimitError::QuotaExceeded { quota_bytes } => agreement.limits.quota_bytes > quota_bytes,
+            LimitError::WriteLimitExceeded { write_limit_bytes } => {
+                agreement.limits.write_limit_bytes > write_limit_bytes
+            }
+        }
 }
 
 impl Caller {

@@ -18,6 +18,10 @@ pub enum UnavailableCause {
     /// Two primaries refuse the write. A third one may hold it, and would save it once `refusal` no longer applies.
     #[error("two primaries refuse the write, and provider {provider:.12} has not confirmed that: {refusal}")]
     UnconfirmedRefusal { refusal: Refusal, provider: ProviderId },
+    #[error(
+        "the primaries of bucket {bucket:.12} have not yet received its higher limits from the ledger; do not pay again"
+    )]
+    OutdatedLimits { bucket: BucketId },
     #[error("no verified answer for bucket {bucket:.12} within {timeout:?}{failures:#}")]
     ReadTimeout { bucket: BucketId, timeout: Duration, failures: ProviderFailures },
     /// Requests to named providers failed.
