@@ -99,7 +99,7 @@ Earlier builds on two other sets of machines gave these figures:
 | Ledger load on machines with noisy hosts | 11% to 17% of the rounds are submitted. Their fees are at most a tenth of a provider's income. On one idle machine, at most 0.01% were. |
 | Time with two copies | A hedged write has two copies when it is saved. The third follows by the straggler's delay. With large blobs, one provider was behind in up to 464 buckets. |
 | Deprioritization | Hedges count as absences, so a provider that stays slow is deprioritized after about 20 s. |
-| A refusal | A provider that defers [keeps an append that it has refused](bugs/deferring-primary-saves-refused-append.md). |
+| A refusal | A provider that defers keeps an append that it has refused, which [needed a new refusal](bugs/deferring-primary-saves-refused-append.md). |
 | Three providers, 8,192 writes of 4 KiB in flight | 59,500, 55,500 and 56,900 writes/s at 179 to 192 µs each, against 59,500, 49,400 and 58,900 at 182 to 203 µs |
 | One client at a time: p50 | 2.08, 2.08 and 2.30 ms, against 2.10, 2.08 and 2.00 |
 | 60 providers that saturate one machine, without a fault: p99 | 54, 75 and 58 ms with the final settings, against 45, 75 and 56 |

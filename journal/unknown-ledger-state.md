@@ -27,11 +27,11 @@ The simulator now reports a feed that lags by 450 ms, and every seed asserts tha
 | Keep the last list of devices when a provider rejoins. | It would serve reads to a device that was revoked in between. |
 | Send the list to a migration's target from its opening on. | It covers joining primaries only, and a pruned feed would need it twice. |
 | Take the agreement that follows an activation as the sign that the list has arrived. | A bucket need not have an agreement. The primary instead waits for the end of the step that has the activation, and marks the feed as behind before it applies a partial batch. |
-| Answer a client's entry beyond the limits with `CatchingUp` too. | This was built, and undone: in a ledger outage, `sync` and `rm` no longer learned that a vault was full. [The false refusal](bugs/cut-off-primaries-refuse-paid-write.md) is the lesser bug, and stays open. |
+| Answer a client's entry beyond the limits with `CatchingUp` too. | This was built, and undone: in a ledger outage, `sync` and `rm` no longer learned that a vault was full. [The false refusal](bugs/cut-off-primaries-refuse-paid-write.md) is the lesser bug. The client now asks the ledger. |
 | Refuse a read with `CatchingUp` at once. | This was built first. A feed counts as behind for its first 450 ms, so four tests of a provider that had just started got no final refusal. |
 
 ## Cost
 
 While a bucket's primaries have no ledger, a stranger and a revoked guest get a timeout, exit code 4, in place of a refusal. A healthy write does no further work.
 
-A feed that is connected to a lagging ledger node still looks current. The client's rule that two primaries must refuse for 1 s remains the only protection there.
+A feed that lacks the latest records can still look current, so a refusal now [waits for the ledger's confirmation](bugs/feed-that-looks-current-refuses-new-device.md).

@@ -13,7 +13,6 @@ with the cause `UnconfirmedRefusal`. A primary that the client cannot connect to
 
 **Cost.** Beside a primary that takes requests and does not answer, such a refusal takes 4 s instead of 1 s, and counts as worth retrying.
 
-**Limits.** A dishonest primary can refuse an entry, keep it, and submit it after a grant. An honest one that is behind or slow can answer `CatchingUp` for an entry that it has queued by outdated rights. It drops the entry
-when it catches up, unless the rights have been restored by then. The client takes that answer as a refusal, because a primary that lags for days would otherwise make every refusal unconfirmed.
+**Limits.** A dishonest primary can refuse an entry, keep it, and submit it after a grant. An honest one that keeps an entry [now says so](deferring-primary-saves-refused-append.md).
 
 **Test.** `refusal_by_two_primaries_is_unconfirmed_while_the_third_may_hold_the_entry`.

@@ -72,7 +72,6 @@ These came up later, and are not settled.
 
 | Lead | State |
 |---|---|
-| `bucketlog-sim run --devices` fails 7 of 3,000 seeds, such as 1123, with a false refusal. | In two traces, all three primaries refused a device within 10 ms of its enrollment. It was not tried on real processes. |
 | With a new ledger beside providers of 0.4, against the order of the upgrade, buckets stalled and receipts were not honored. | Seen once. One bucket that had moved to such providers returned an empty policy. |
 | Appends of large blobs outlive their timeout in an overload. | Up to 61 s with a timeout of 15 s, and all were saved. The progress of earlier uploads postpones the timeout by design. |
 | The simulator's connections survive a provider's restart, and lose requests silently. | Some writes then take 14 s after an outage of 1 s. TCP would reset such a connection. |

@@ -20,7 +20,7 @@ impl Session {
         }
         match current.vault.share_file_key().await {
             // A full or unpaid bucket accepts a policy but no key entry.
-            Err(error) if error.is_refusal() => {
+            Err(error) if error.is_refused_by_majority() => {
                 Ok(format!("{invitation}{FILE_KEYS_SEPARATOR}{}", hex::encode(current.vault.seal_file_keys().await?)))
             }
             result => Ok(result.map(|()| invitation.to_string())?),

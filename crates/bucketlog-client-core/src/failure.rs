@@ -165,7 +165,7 @@ impl FailureLog {
             Failure::Refused(Refusal::Unauthorized | Refusal::Fenced) => {
                 (unauthorized_at.unwrap_or(now), unauthorized_at.or(Some(now)))
             }
-            Failure::Refused(Refusal::CatchingUp) => (now, unauthorized_at),
+            Failure::Refused(Refusal::CatchingUp | Refusal::Queued { is_stalled: false, .. }) => (now, unauthorized_at),
             _ => (now, None),
         };
         let first_seen_at = previous

@@ -151,6 +151,22 @@ impl FileError {
         matches!(self, Self::Client(bucketlog_client::Error::Refused { .. }))
     }
 
+    /// Like [`Self::is_refusal`], for an entry that may harmlessly be saved later by a primary that does not answer.
+    pub fn is_refused_by_majority(&self) -> bool {
+        self.get_majority_refusal().is_some()
+    }
+
+    fn get_majority_refusal(&self) -> Option<&bucketlog_client::Refusal> {
+        use bucketlog_client::{Error, UnavailableCause};
+        match self {
+            Self::Client(
+                Error::Refused { refusal, .. }
+                | Error::Unavailable(UnavailableCause::UnconfirmedRefusal { refusal, .. }),
+            ) => Some(refusal),
+            _ => None,
+        }
+    }
+
     /// Returns the SDK's error that this is, or else one that wraps it.
     pub fn into_client_error(self) -> bucketlog_client::Error {
         match self {
@@ -167,11 +183,10 @@ impl FileError {
         )
     }
 
-    /// Returns true if the bucket is full.
+    /// Returns true if the bucket is full. A primary that does not answer may save the entry once there is room.
     pub fn is_quota_exceeded(&self) -> bool {
-        use bucketlog_client::{Error, Refusal};
         use bucketlog_proof::market::LimitError;
-        matches!(self, Self::Client(Error::Refused { refusal: Refusal::Limit(LimitError::QuotaExceeded { .. }), .. }))
+        matches!(self.get_majority_refusal(), Some(bucketlog_client::Refusal::Limit(LimitError::QuotaExceeded { .. })))
     }
 }
 

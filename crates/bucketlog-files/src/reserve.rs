@@ -37,9 +37,10 @@ impl Vault {
         let room_bytes = fetch_free_bytes(self.clone()).await.saturating_sub(2 * MAX_HEADER_BYTES as u64);
         match room_bytes.min(missing_bytes as u64) as usize {
             ..MIN_RESERVE_BYTES => Ok(()),
-            length => {
-                self.append_reserve(length).await.or_else(|error| if error.is_refusal() { Ok(()) } else { Err(error) })
-            }
+            length => self
+                .append_reserve(length)
+                .await
+                .or_else(|error| if error.is_refused_by_majority() { Ok(()) } else { Err(error) }),
         }
     }
 

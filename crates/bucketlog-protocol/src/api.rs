@@ -64,6 +64,13 @@ pub enum Refusal {
     Fenced,
     #[error("the writer has withdrawn this write ID, so the blob needs a new one")]
     Withdrawn,
+    /// The provider has queued the entry, and has ended only the request. Each of `holders` may save the entry until it
+    /// has refused it. They include the provider itself unless it has dropped its copy.
+    #[error(
+        "the provider has queued the entry, which may still be saved{}",
+        if *is_stalled { ", but cannot reach enough primaries; retry later" } else { "; retry at another primary" }
+    )]
+    Queued { holders: Vec<bucketlog_proof::ProviderId>, is_stalled: bool },
 }
 
 /// A primary's request for the entries that it lacks.

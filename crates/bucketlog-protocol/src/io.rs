@@ -3,8 +3,8 @@
 use bucketlog_proof::market::{AgreementRecord, Limits};
 use bucketlog_proof::recovery::BucketClaim;
 use bucketlog_proof::{
-    Authenticators, BucketId, BucketRecord, HashedRange, MigrationRecord, MigrationStep, ProviderId, ProviderRecord,
-    RoundValue, SignedCheckpoint, SignedEntry, Submission,
+    Authenticators, BucketId, BucketRecord, Entry, HashedRange, MigrationRecord, MigrationStep, ProviderId,
+    ProviderRecord, RoundValue, SignedCheckpoint, SignedEntry, Submission,
 };
 
 use crate::Message;
@@ -25,6 +25,15 @@ pub struct Now {
 pub struct RequestToken {
     pub connection_id: u64,
     pub request_id: u64,
+}
+
+/// The refusal of an append, which a record that the feed has yet to deliver would make false.
+#[derive(Clone, Debug)]
+pub struct UnconfirmedRefusal {
+    pub(crate) token: RequestToken,
+    /// Its blob is empty unless it is a policy.
+    pub(crate) entry: Entry,
+    pub(crate) refusal: Refusal,
 }
 
 /// An input that names a bucket goes to the shard that owns the bucket. Other inputs go to every shard.
@@ -102,6 +111,11 @@ pub enum Input {
     /// A bucket's paid limits, from the ledger's feed. The latest record applies.
     Agreement(AgreementRecord),
     Devices(bucketlog_proof::devices::DeviceRecord),
+    /// The answer to [`Output::ConfirmFeed`]. `is_confirmed` is false if the ledger or the feed has timed out.
+    FeedConfirmed {
+        refusal: Box<UnconfirmedRefusal>,
+        is_confirmed: bool,
+    },
     /// A ledger decision, from the feed or from the answer to a submission.
     Decision(RoundValue),
     /// The ledger has accepted this [`Output::Claim`].
@@ -124,6 +138,7 @@ impl Input {
             Self::Migration(record) => Some(record.bucket()),
             Self::Agreement(record) => Some(record.bucket),
             Self::Devices(record) => Some(record.bucket),
+            Self::FeedConfirmed { refusal, .. } => Some(refusal.entry.header.bucket),
             Self::Claimed(claim) => Some(claim.bucket),
             Self::Decision(value) => Some(value.bucket),
             Self::PeerLink { .. }
@@ -175,6 +190,9 @@ pub enum Output {
     /// Asks the ledger for a bucket's active epoch, as an [`Input::Located`]. The answer for a closed bucket is its
     /// [`MigrationRecord::Closed`]. The driver may drop it.
     Locate(BucketId),
+    /// Asks the ledger for the size of its history, and answers with [`Input::FeedConfirmed`] once the feed's records below
+    /// that size are applied. The driver must answer.
+    ConfirmFeed(Box<UnconfirmedRefusal>),
     /// A new checkpoint of `bucket` is readable, or the provider has left the bucket.
     Committed {
         bucket: BucketId,

@@ -26,7 +26,9 @@ use x509_parser::nom::Parser;
 use x509_parser::oid_registry::Oid;
 
 /// The ALPN name that selects device frames instead of HTTP/2.
-pub(crate) const DEVICE_PROTOCOL: &[u8] = b"bucketlog-device/2";
+pub(crate) const DEVICE_PROTOCOL: &[u8] = b"bucketlog-device/3";
+/// That of release 0.4. Its responses are a subset of today's.
+pub(crate) const PREVIOUS_DEVICE_PROTOCOL: &[u8] = b"bucketlog-device/2";
 /// A device offers this ALPN name too while it has an overdue receipt, and overload then does not refuse it. No server
 /// selects it.
 pub(crate) const RECEIPT_HINT: &[u8] = b"bucketlog-receipt";

@@ -11,7 +11,7 @@ use bucketlog_protocol::relay::{RelayInput, RelayOutput};
 use bucketlog_protocol::storage::JournalSequence;
 use bucketlog_protocol::{
     DiskSpace, Identity, Input, Now, Output, RequestToken, SendWindows, Shard, ShardConfig, ShardGroup, Storage,
-    StragglerDetector,
+    StragglerDetector, UnconfirmedRefusal,
 };
 
 use crate::disk::{JournalRecord, SharedDisk};
@@ -26,8 +26,17 @@ use crate::topology::derive_link_secret;
 /// The delay from which a provider knows that its feed lacks records.
 const FEED_TIMEOUT_MS: u64 = 450;
 
+const FEED_CONFIRMATION_TIMEOUT_US: u64 = 3_000_000;
 const FETCH_TIMEOUT_US: u64 = 2_000_000;
 const STORAGE_ERROR: &str = "the simulated disk returns no error";
+
+/// An [`Output::ConfirmFeed`] that has no answer yet.
+struct FeedConfirmation {
+    refusal: Box<UnconfirmedRefusal>,
+    /// `None` until the process has reached the ledger.
+    history_size: Option<u64>,
+    deadline_us: u64,
+}
 
 struct Fetch {
     peer: ProviderId,
@@ -66,6 +75,7 @@ pub struct Process {
     /// The journal record of the latest `FeedStep::Save`.
     feed_sequence: JournalSequence,
     is_feed_late: bool,
+    feed_confirmations: Vec<FeedConfirmation>,
     /// The end of the journal when the process started.
     start_sequence: JournalSequence,
     /// The durable sequence number at the shard's latest step.
@@ -122,6 +132,7 @@ impl Process {
             feed_steps: VecDeque::new(),
             feed_sequence: 0,
             is_feed_late: false,
+            feed_confirmations: Vec::new(),
             start_sequence: image.sequence,
             stepped_sequence: 0,
         }
@@ -177,6 +188,8 @@ impl Process {
             self.inputs.push(Input::LedgerLink { is_connected: can_reach_ledger });
             self.inputs.extend(can_reach_ledger.then(|| Input::LedgerTime { time_ms: env.get_unix_ms(0) }));
         }
+        let expired = self.feed_confirmations.extract_if(.., |item| item.deadline_us <= env.now_us);
+        self.inputs.extend(expired.map(|item| Input::FeedConfirmed { refusal: item.refusal, is_confirmed: false }));
         self.inputs.extend(self.downlink.iter_mut().flat_map(|downlink| downlink.poll_inputs(env.now_us)));
         let expired = self.fetches.extract_if(.., |_, fetch| fetch.deadline_us <= env.now_us);
         self.inputs.extend(expired.map(|(_, Fetch { peer, request, .. })| Input::Fetched {
@@ -227,6 +240,10 @@ impl Process {
                 FeedStep::Sync => {}
             }
         }
+        let confirmed = self
+            .feed_confirmations
+            .extract_if(.., |item| *item.history_size.get_or_insert(ledger.get_history_size()) <= self.feed_cursor);
+        self.inputs.extend(confirmed.map(|item| Input::FeedConfirmed { refusal: item.refusal, is_confirmed: true }));
     }
 
     /// Steps the shard if its interface calls for that, and returns the packets to send.
@@ -412,6 +429,12 @@ impl Process {
             Output::Migrate(step) => Some((Node::Ledger, Packet::Migrate(step), 0)),
             Output::Claim(claim) => Some((Node::Ledger, Packet::Claim { incarnation: self.incarnation, claim }, 0)),
             Output::Locate(bucket) => Some((Node::Ledger, Packet::Locate(bucket), 0)),
+            Output::ConfirmFeed(refusal) => {
+                let deadline_us = env.now_us + FEED_CONFIRMATION_TIMEOUT_US;
+                self.feed_confirmations.push(FeedConfirmation { refusal, history_size: None, deadline_us });
+                env.schedule_event(1, Event::Provider(self.index, ProviderEvent::Feed));
+                None
+            }
             Output::Committed { .. } => None,
         }
     }

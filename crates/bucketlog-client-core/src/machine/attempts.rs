@@ -83,7 +83,10 @@ impl ClientCore {
                 return Ok(());
             }
             self.cancel_attempts(operation, |_, _| true);
+            // A former primary transfers the entries that it has proposed.
+            let unanswered = std::mem::take(&mut operation.retries.failures.unanswered);
             operation.retries = Retries::default();
+            operation.retries.failures.unanswered = unanswered;
             if operation.get_class() == RequestClass::Read {
                 operation.progress_at = self.now;
             }
@@ -292,7 +295,17 @@ impl ClientCore {
             self.statistics.invalid_reply_count += 1;
             self.providers[provider_index].health.record_fault(Fault::Degraded, self.now);
         }
-        if failure == Failure::Refused(Refusal::CatchingUp) && operation.get_class() == RequestClass::Append {
+        let is_referral = match &failure {
+            Failure::Refused(Refusal::Queued { holders, is_stalled }) => {
+                let candidates = operation.list_candidates().iter().map(|index| self.providers[*index].id);
+                for peer in Vec::from_iter(candidates.filter(|id| *id != provider && holders.contains(id))) {
+                    operation.record_entry_copy(peer, self.now);
+                }
+                holders.contains(&provider) && !is_stalled
+            }
+            failure => *failure == Failure::Refused(Refusal::CatchingUp),
+        };
+        if is_referral && operation.get_class() == RequestClass::Append {
             self.providers[provider_index].health.record_referral(self.now);
         }
         let now = self.now;
@@ -304,7 +317,13 @@ impl ClientCore {
             throttle.record_refusal(now);
             is_paced = throttle.is_pacing() && overload.cause != OverloadCause::Disk;
         }
-        if matches!(failure, Failure::Unreachable(_) | Failure::Refused(Refusal::NoQuorum | Refusal::CatchingUp)) {
+        if is_referral
+            || matches!(
+                failure,
+                Failure::Unreachable(_)
+                    | Failure::Refused(Refusal::NoQuorum | Refusal::Queued { is_stalled: true, .. })
+            )
+        {
             self.detect_outage(operation, provider_index, matches!(failure, Failure::Unreachable(_)));
         }
         self.check_epoch_after_failure(operation, provider_index, &failure);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bucketlog_client::*;
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
 use bucketlog_proof::policy::GrantOrigin;
-use bucketlog_proof::{BucketRequest, Policy, PublicKey};
+use bucketlog_proof::{BucketRequest, Policy, ProviderId, PublicKey};
 use tokio::sync::mpsc;
 
 use crate::mock::*;
@@ -95,23 +95,31 @@ async fn paused_leader_is_avoided_until_it_recovers() {
 
 #[tokio::test]
 async fn refusal_by_two_primaries_is_unconfirmed_while_the_third_may_hold_the_entry() {
-    let check_refusal = async |third| {
+    let check_refusal = async |get_third: fn(ProviderId) -> Behavior| {
         let world = World::start();
         let bucket = world.open_bucket(LONG_TIMEOUT).await;
         world.set_all_behaviors(Behavior::Refusing(Refusal::Unauthorized));
-        world.set_behavior(1, third);
+        world.set_behavior(1, get_third(world.get_provider_id(1)));
         let (refusal, provider) = (Refusal::Unauthorized, world.get_provider_id(1));
         let expected = Error::Unavailable(UnavailableCause::UnconfirmedRefusal { refusal, provider });
         let result = bucket.append(build_blob(0)).await;
         assert_eq!(result, Err(expected));
     };
-    let behaviors = [Behavior::Down, Behavior::Paused, Behavior::Withholding, Behavior::Refusing(Refusal::NoQuorum)];
+    let behaviors: [fn(ProviderId) -> Behavior; _] = [
+        |_| Behavior::Down,
+        |_| Behavior::Paused,
+        |_| Behavior::Withholding,
+        |id| Behavior::Refusing(Refusal::Queued { holders: vec![id], is_stalled: true }),
+        |id| Behavior::Refusing(Refusal::Queued { holders: vec![id], is_stalled: false }),
+    ];
     futures::future::join_all(behaviors.map(check_refusal)).await;
 }
 
 #[tokio::test]
 async fn refusal_by_two_primaries_is_final() {
-    for third in [Refusal::Unauthorized, Refusal::CatchingUp, Refusal::Overloaded].map(Behavior::Refusing) {
+    for third in
+        [Refusal::Unauthorized, Refusal::CatchingUp, Refusal::Overloaded, Refusal::NoQuorum].map(Behavior::Refusing)
+    {
         let world = World::start();
         let bucket = world.open_bucket(LONG_TIMEOUT).await;
         world.set_all_behaviors(Behavior::Refusing(Refusal::Unauthorized));

@@ -82,7 +82,7 @@ impl Namespace {
             let invitation = invitation.map_err(convert_invitation_error)?;
             match vault.share_file_key().await {
                 // A full or unpaid bucket accepts a policy but no key entry.
-                Err(error) if error.is_refusal() => {
+                Err(error) if error.is_refused_by_majority() => {
                     Ok(format!("{invitation}{FILE_KEYS_SEPARATOR}{}", hex::encode(vault.seal_file_keys().await?)))
                 }
                 result => result.map(|()| invitation.to_string()),
@@ -233,7 +233,7 @@ impl Namespace {
             }
             match vault.share_file_key().await {
                 // A read-only member, or any user of a full bucket, appends no key entry.
-                Err(error) if error.is_refusal() && vault.refresh().await.is_ok() => {
+                Err(error) if error.is_refused_by_majority() && vault.refresh().await.is_ok() => {
                     let Attachment { share, path, .. } = attachment;
                     let share = Share { file_keys: vault.seal_file_keys().await?.into(), ..share };
                     self.change_attachments([AttachmentChange::Add { share, path }]).await.map(drop)

@@ -1,6 +1,6 @@
 //! Accepts entries from clients and peers into a bucket's queue.
 
-use bucketlog_proof::{Authenticators, Digest, EntryHeader, EntryKind, ProviderId, SignedEntry, VerifyError};
+use bucketlog_proof::{Authenticators, Digest, Entry, EntryHeader, EntryKind, ProviderId, SignedEntry, VerifyError};
 
 use super::Bucket;
 use super::validation::{BlobEvidence, LogStatus};
@@ -30,7 +30,7 @@ enum Origin {
 enum Admission {
     Queued,
     Duplicate { sequence: u64 },
-    Refused(Refusal),
+    Refused(Refusal, Entry),
 }
 
 impl Bucket {
@@ -48,7 +48,7 @@ impl Bucket {
                 let reply = self.prove_saved(context, sequence)?;
                 context.send_reply(token, self.withhold_if_fenced(kind, reply));
             }
-            Admission::Refused(refusal) => context.refuse_append(token, refusal),
+            Admission::Refused(refusal, entry) => self.refuse_request(context, token, (check.id(), entry), refusal),
         }
         Ok(())
     }
@@ -72,17 +72,18 @@ impl Bucket {
         for (index, (entry, check)) in entries.into_iter().zip(checks).enumerate() {
             let authenticators = authenticators.get(index).copied().unwrap_or_default();
             match self.admit_entry(context, *check, entry, authenticators, origin)? {
-                Admission::Refused(Refusal::Invalid(_)) => {
+                Admission::Refused(Refusal::Invalid(_), _) => {
                     context.statistics.invalid_message_count += 1;
                     break;
                 }
                 Admission::Duplicate { .. }
                 | Admission::Refused(
                     Refusal::Unauthorized | Refusal::Limit(_) | Refusal::Expired { .. } | Refusal::Withdrawn,
+                    _,
                 ) => {
                     resolved_ids.push(check.id());
                 }
-                Admission::Queued | Admission::Refused(_) => {}
+                Admission::Queued | Admission::Refused(..) => {}
             }
         }
         // A primary sees the outcome in its own log.
@@ -127,17 +128,14 @@ impl Bucket {
         authenticators: Authenticators,
         origin: Origin,
     ) -> Result<Admission, StorageError> {
+        let refuse = |refusal| Admission::Refused(refusal, entry.entry.clone());
         if let Some(refusal) = self.get_membership_refusal() {
-            return Ok(Admission::Refused(refusal));
+            return Ok(refuse(refusal));
         }
         let id = check.id();
         // The ID covers only the header, so a repeated entry may have another blob or signature.
-        let find_forgery = || {
-            self.verify_entry(context, &entry, check, BlobEvidence::Signature)
-                .err()
-                .map(to_refusal)
-                .map(Admission::Refused)
-        };
+        let find_forgery =
+            || self.verify_entry(context, &entry, check, BlobEvidence::Signature).err().map(to_refusal).map(refuse);
         if let Some(queued) = self.queue.get(&id) {
             if queued.entry != entry
                 && let Some(refusal) = find_forgery()
@@ -147,14 +145,14 @@ impl Bucket {
         } else {
             match self.find_in_log(context, &entry.entry.header, &id)? {
                 LogStatus::Saved { sequence } => return Ok(find_forgery().unwrap_or(Admission::Duplicate { sequence })),
-                LogStatus::Withdrawn => return Ok(find_forgery().unwrap_or(Admission::Refused(Refusal::Withdrawn))),
+                LogStatus::Withdrawn => return Ok(find_forgery().unwrap_or_else(|| refuse(Refusal::Withdrawn))),
                 LogStatus::Absent => {}
             }
             if let Err(refusal) = self.check_admission(context, &entry, check, origin) {
-                return Ok(Admission::Refused(refusal));
+                return Ok(refuse(refusal));
             }
             if self.is_invalid_collapse(context, &entry.entry)? {
-                return Ok(Admission::Refused(Refusal::Unauthorized));
+                return Ok(refuse(Refusal::Unauthorized));
             }
         }
         self.queue.acquire_capacity(&mut context.spare_queues);
@@ -249,10 +247,12 @@ impl Bucket {
 
     fn add_waiter(&mut self, context: &mut Context<impl Storage>, id: &Digest, token: RequestToken) {
         let Some(queued) = self.queue.get_mut(id).filter(|queued| !queued.tokens.contains(&token)) else { return };
-        if queued.tokens.len() == MAX_TOKENS_PER_ENTRY {
-            context.refuse_append(queued.tokens.remove(0), Refusal::Overloaded);
-        }
+        let displaced =
+            (queued.tokens.len() == MAX_TOKENS_PER_ENTRY).then(|| (queued.tokens.remove(0), queued.is_forwarded));
         queued.tokens.push(token);
+        if let Some((token, is_forwarded)) = displaced {
+            context.refuse_append(token, self.get_waiter_refuser(context).name_holders(is_forwarded, true));
+        }
     }
 }
 

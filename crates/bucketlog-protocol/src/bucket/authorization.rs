@@ -58,8 +58,8 @@ impl Bucket {
     /// Removes the entries from the queue that no round may contain. One that has a receipt is not given up while its
     /// authorization is unknown: an active primary keeps it on disk, and any other provider transfers it.
     pub(super) fn refuse_unauthorized_entries(&mut self, context: &mut Context<impl Storage>) {
-        let mut queue = std::mem::take(&mut self.queue);
-        queue.retain(|_, queued| {
+        let (mut queue, refuser) = (std::mem::take(&mut self.queue), self.get_waiter_refuser(context));
+        queue.retain(|id, queued| {
             let entry = &queued.entry.entry;
             if self.is_authorized(entry) {
                 return true;
@@ -68,10 +68,12 @@ impl Bucket {
                 if !self.is_active() {
                     return true;
                 }
-                self.retention.defer_entry();
+                self.retention.defer_entry(*id);
+                refuser.refuse_kept_entry(context, queued);
+            } else {
+                let refusal = self.get_authorization_refusal(context, &entry.header);
+                refuser.refuse_dropped_entry(context, queued, &refusal);
             }
-            let refusal = self.get_authorization_refusal(context, &entry.header);
-            queued.tokens.iter().for_each(|token| context.refuse_append(*token, refusal.clone()));
             false
         });
         self.queue = queue;

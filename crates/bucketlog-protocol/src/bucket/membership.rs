@@ -163,7 +163,12 @@ impl Bucket {
 
     /// Ends the provider's part in the bucket. It keeps its copy until the ledger releases it.
     fn retire(&mut self, context: &mut Context<impl Storage>) {
+        let refuser = self.get_waiter_refuser(context);
         for queued in self.queue.values_mut() {
+            if queued.is_promised {
+                refuser.refuse_kept_entry(context, queued);
+                queued.tokens.clear();
+            }
             queued.tokens.drain(..).for_each(|token| context.refuse_append(token, Refusal::Moved));
         }
         self.queue.retain(|_, queued| queued.is_promised);

@@ -243,8 +243,10 @@ impl Bucket {
     /// Sends the waiting clients to another primary. Their entries stay queued, so a client that reaches no other one still
     /// gets them saved.
     fn refuse_waiting_appends(&mut self, context: &mut Context<impl Storage>) {
+        let refuser = self.get_waiter_refuser(context);
         for queued in self.queue.values_mut() {
-            queued.tokens.drain(..).for_each(|token| context.refuse_append(token, Refusal::CatchingUp));
+            refuser.refuse_kept_entry(context, queued);
+            queued.tokens.clear();
             queued.is_delegated = false;
         }
     }
@@ -361,10 +363,11 @@ impl Bucket {
             let has_recent_round =
                 self.leadership.last_round.is_some_and(|(_, time_us)| !is_expired(time_us, context.now_us()));
             let refusal = if has_recent_round { Refusal::Overloaded } else { Refusal::NoQuorum };
+            let refuser = self.get_waiter_refuser(context).with_stall(!has_recent_round);
             self.queue.retain(|_, queued| {
                 let is_kept = queued.is_promised || !is_expired(queued.arrival_us, context.now_us());
                 if !is_kept {
-                    queued.tokens.iter().for_each(|token| context.refuse_append(*token, refusal.clone()));
+                    refuser.refuse_dropped_entry(context, queued, &refusal);
                 }
                 is_kept
             });

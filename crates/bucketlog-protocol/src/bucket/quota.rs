@@ -81,13 +81,15 @@ impl Bucket {
         {
             return;
         }
-        let is_final = self.has_current_ledger_state(context);
-        self.queue.retain(|_, queued| {
+        let (is_final, refuser) = (self.has_current_ledger_state(context), self.get_waiter_refuser(context));
+        self.queue.retain(|id, queued| {
             let Err(error) = { allowance }.add_entry(&queued.entry.entry) else { return true };
             if queued.is_promised && !is_final {
-                self.retention.defer_entry();
+                self.retention.defer_entry(*id);
+                refuser.refuse_kept_entry(context, queued);
+            } else {
+                refuser.refuse_dropped_entry(context, queued, &error.into());
             }
-            queued.tokens.iter().for_each(|token| context.refuse_append(*token, error.into()));
             false
         });
     }

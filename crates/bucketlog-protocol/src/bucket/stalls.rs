@@ -9,7 +9,6 @@ use foldhash::HashMap;
 
 use super::Bucket;
 use super::phase::Phase;
-use crate::api::Refusal;
 use crate::context::{Context, Usage};
 use crate::timing::STALLED_RETRY_COUNT;
 use crate::{ShardConfig, Storage};
@@ -99,8 +98,10 @@ impl Bucket {
         self.stall = stall.map(Box::new);
         if self.stall.is_some() && context.usage.stalled.has_reached_fraction(&context.config, REQUEST_RELEASE_DIVISOR)
         {
+            let refuser = self.get_waiter_refuser(context).with_stall(true);
             for queued in self.queue.values_mut() {
-                queued.tokens.drain(..).for_each(|token| context.refuse_append(token, Refusal::NoQuorum));
+                refuser.refuse_kept_entry(context, queued);
+                queued.tokens.clear();
             }
         }
     }

@@ -7,6 +7,7 @@
 
 mod frames;
 mod reads;
+mod version_2;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::audit::ChallengeAnswer;

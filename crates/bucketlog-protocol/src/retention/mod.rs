@@ -21,8 +21,8 @@ pub(crate) struct ReceiptRetention(Option<Box<State>>);
 struct State {
     /// The entries of this primary's proposals that lost their rounds, while any of them is queued or deferred.
     lost_proposals: Vec<StagedId>,
-    /// True if limits or devices that may be outdated have removed entries of `lost_proposals` from the queue.
-    has_deferred_entries: bool,
+    /// The entries of `lost_proposals` that limits or devices which may be outdated have removed from the queue.
+    deferred_ids: foldhash::HashSet<Digest>,
     transfer: Option<Box<Transfer>>,
 }
 
@@ -33,7 +33,11 @@ impl ReceiptRetention {
     }
 
     pub fn has_deferred_entries(&self) -> bool {
-        self.0.as_ref().is_some_and(|state| state.has_deferred_entries)
+        self.0.as_ref().is_some_and(|state| !state.deferred_ids.is_empty())
+    }
+
+    pub fn is_deferred(&self, id: &Digest) -> bool {
+        self.0.as_ref().is_some_and(|state| state.deferred_ids.contains(id))
     }
 
     pub fn is_transferring(&self) -> bool {
@@ -52,7 +56,7 @@ impl ReceiptRetention {
         let state = self.0.get_or_insert_default();
         let promised_count = queue.iter().filter(|(_, queued)| queued.is_promised).count();
         let covered_count = ids.iter().filter(|id| queue.get(id).is_some()).count();
-        if covered_count >= promised_count && !state.has_deferred_entries {
+        if covered_count >= promised_count && state.deferred_ids.is_empty() {
             state.lost_proposals.clear();
         }
         if state.lost_proposals.len() < MAX_LOST_PROPOSAL_COUNT {
@@ -66,14 +70,14 @@ impl ReceiptRetention {
     }
 
     /// Records that an entry with a receipt has left the queue, and must be judged again by later records of the ledger.
-    pub fn defer_entry(&mut self) {
-        self.0.get_or_insert_default().has_deferred_entries = true;
+    pub fn defer_entry(&mut self, id: Digest) {
+        self.0.get_or_insert_default().deferred_ids.insert(id);
     }
 
     /// Returns the proposals that the caller must restore, which are none unless entries are deferred.
     pub fn take_deferred_proposals(&mut self) -> Vec<StagedId> {
-        let Some(state) = self.0.as_mut().filter(|state| state.has_deferred_entries) else { return Vec::new() };
-        state.has_deferred_entries = false;
+        let Some(state) = self.0.as_mut().filter(|state| !state.deferred_ids.is_empty()) else { return Vec::new() };
+        state.deferred_ids = Default::default();
         std::mem::take(&mut state.lost_proposals)
     }
 
@@ -83,7 +87,7 @@ impl ReceiptRetention {
 
     /// Discards the proposals once each of their entries is saved or invalid. Returns true if storage must be updated.
     pub fn release_proposals(&mut self, queue: &EntryQueue) -> bool {
-        let Some(state) = self.0.as_mut().filter(|state| !state.has_deferred_entries) else { return false };
+        let Some(state) = self.0.as_mut().filter(|state| state.deferred_ids.is_empty()) else { return false };
         let is_released = !state.lost_proposals.is_empty() && !queue.has_promised_entry();
         if is_released {
             state.lost_proposals.clear();

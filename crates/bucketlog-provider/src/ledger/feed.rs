@@ -12,10 +12,11 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::LEDGER_TIMEOUT;
 use super::disputes::{restore_disputes, track_disputes};
+use super::feed_confirmation::FeedConfirmation;
 use super::lookups::track_lookups;
 use super::missed_records::MissedRecordScan;
 use super::restoration::report_ledger_loss;
@@ -40,6 +41,7 @@ pub(crate) struct FeedState {
     batch_times: Mutex<Option<(Instant, Instant)>>,
     /// True from a failure of the feed's stream until the next batch.
     has_stream_failed: Arc<AtomicBool>,
+    pub(super) confirmation: FeedConfirmation,
 }
 
 impl FeedState {
@@ -61,23 +63,6 @@ impl FeedState {
     /// Returns true if the feed has a backlog, or may still be reading batches that were sent before this process paused.
     pub fn is_behind(&self) -> bool {
         !self.is_current() || self.batch_times.lock().is_none_or(|(first, last)| last < first + LATE_TIMEOUT)
-    }
-
-    /// Returns true if the feed has delivered the ledger's latest records, as far as this provider can tell.
-    pub fn is_complete(&self) -> bool {
-        !self.is_behind() && !self.is_late(Instant::now())
-    }
-
-    /// Returns false if the feed is disconnected, or is not complete within [`LEDGER_TIMEOUT`].
-    pub async fn wait_until_complete(&self) -> bool {
-        let deadline = Instant::now() + LEDGER_TIMEOUT;
-        while !self.is_complete() {
-            if !self.is_connected() || Instant::now() >= deadline {
-                return false;
-            }
-            sleep(LATE_TIMEOUT / 10).await;
-        }
-        true
     }
 
     /// Returns the batches of `provider`'s feed from `cursor` on. Polling them updates `has_stream_failed`.
@@ -142,6 +127,7 @@ pub(crate) async fn follow_feed(session: Arc<Session>) -> Result<(), SessionErro
             .is_current
             .send_if_modified(|state| std::mem::replace(state, is_current) != is_current || !records.is_empty());
         if is_current {
+            session.feed.confirmation.record_applied(next_index);
             scan.advance(&session, next_index).await?;
         }
     }

@@ -245,13 +245,9 @@ impl ReadCall {
         }
         let Access { bucket, min_round, .. } = access;
         self.call_shard(&bucket, || wait_for_round(&self.session, bucket, min_round, is_fresh)).await?;
-        let is_feed_complete = self.session.feed.is_complete();
         let mut result = self.attempt_read(&access, read.clone()).await;
-        if matches!(result, Err(ReadError::Refused(Refusal::Unauthorized)))
-            && !is_feed_complete
-            && self.may_reader_be_device(&access)
-        {
-            result = match self.session.feed.wait_until_complete().await {
+        if matches!(result, Err(ReadError::Refused(Refusal::Unauthorized))) && self.may_reader_be_device(&access) {
+            result = match crate::ledger::confirm_feed(&self.session).await {
                 true => self.attempt_read(&access, read).await,
                 false => Err(Refusal::CatchingUp.into()),
             };

@@ -28,6 +28,7 @@ pub(super) fn dispatch_outputs(
             Output::Migrate(step) => drop(session.migration_steps.try_send(step)),
             Output::Claim(claim) => drop(session.claims.try_send(claim)),
             Output::Locate(bucket) => crate::ledger::locate_bucket(session, bucket),
+            Output::ConfirmFeed(refusal) => crate::ledger::confirm_refusal(session, refusal),
             Output::Committed { bucket } => session.clients.subscriptions.notify_subscribers(&bucket),
         }
     }

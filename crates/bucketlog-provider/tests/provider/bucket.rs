@@ -144,7 +144,9 @@ fn discard_transient<T>(result: Result<T, ProviderError>) -> Option<T> {
     match result {
         Ok(value) => Some(value),
         Err(ProviderError::Unavailable(_)) => None,
-        Err(ProviderError::Refused(Refusal::Overloaded | Refusal::NoQuorum | Refusal::CatchingUp)) => None,
+        Err(ProviderError::Refused(
+            Refusal::Overloaded | Refusal::NoQuorum | Refusal::CatchingUp | Refusal::Queued { .. },
+        )) => None,
         Err(error) => panic!("unexpected error: {error}"),
     }
 }

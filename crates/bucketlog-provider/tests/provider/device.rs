@@ -38,6 +38,10 @@ pub struct Device {
 impl Device {
     /// Connects to provider `index` from the address `127.0.1.{host}`.
     pub async fn connect(cluster: &Cluster, index: usize, host: u8) -> Self {
+        Self::connect_with(DeviceConnector::new(cluster.identity.network()), cluster, index, host).await
+    }
+
+    pub async fn connect_with(connector: DeviceConnector, cluster: &Cluster, index: usize, host: u8) -> Self {
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind(SocketAddr::from((Ipv4Addr::new(127, 0, 1, host), 0))).unwrap();
         // Otherwise the kernel takes megabytes on behalf of a device that reads nothing.
@@ -45,7 +49,7 @@ impl Device {
         let stream = socket.connect(cluster.configs[index].listen_address).await.unwrap();
         stream.set_nodelay(true).unwrap();
         let provider = cluster.keys[index].public_key();
-        let stream = DeviceConnector::new(cluster.identity.network()).connect(stream, provider).await.unwrap();
+        let stream = connector.connect(stream, provider).await.unwrap();
         Self {
             encoder: FrameEncoder::default(),
             session_binding: stream.get_ref().1.export_keying_material([0; _], SESSION_BINDING_LABEL, None).unwrap(),
@@ -126,7 +130,7 @@ impl Device {
                     Response::Saved { checkpoint, proof, later_peaks } => {
                         return AppendReply::Saved { checkpoint, proof, later_peaks };
                     }
-                    Response::Refused(Refusal::NoQuorum | Refusal::CatchingUp) => {}
+                    Response::Refused(Refusal::NoQuorum | Refusal::CatchingUp | Refusal::Queued { .. }) => {}
                     response => panic!("the append got {response:?}"),
                 }
             }

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use bucketlog_proof::authenticator::{WriterKeyRequest, WriterSecret};
 use bucketlog_proof::fresh::{FreshnessProof, hash_policy};
 use bucketlog_proof::limits::MAX_BLOB_BYTES;
+use bucketlog_proof::policy::GrantOrigin;
 use bucketlog_proof::{DirectVerifier, EntryKind, Policy, SigningKey, Statement, StatementSignature, encode};
 use bucketlog_protocol::api::Refusal;
-use bucketlog_protocol::device::{Request, Response};
+use bucketlog_protocol::device::{PolicyRequest, Request, Response};
 use bucketlog_protocol::relay::RelayMessage;
 use bucketlog_protocol::{Identity, Input, LogReader, Message, Output};
 use bucketlog_provider::ShardHook;
+use bucketlog_rpc::DeviceConnector;
 
 use crate::bucket::Bucket;
 use crate::cluster::{Cluster, wait_until};
@@ -34,6 +36,38 @@ async fn session_needs_one_connection_and_no_ledger() {
         assert_eq!(device.append_entry(&bucket, &bucket.sign_blob("note")).await, sequence);
         assert_eq!(list_blob_lengths(&bucket, sequence, device.receive_response(subscription).await.unwrap()), [4]);
         assert_eq!(cluster.get_metric(index, "client_connections").await, Some(1));
+    }
+}
+
+#[tokio::test]
+async fn device_of_release_0_4_is_served_until_it_would_read_a_later_policy() {
+    let cluster = Cluster::start().await;
+    let (bucket, guest) = (Bucket::create(&cluster).await, SigningKey::generate().public_key());
+    let connector = DeviceConnector::for_version_2(cluster.identity.network());
+    let (mut old, mut new) =
+        (Device::connect_with(connector, &cluster, 0, 1).await, Device::connect(&cluster, 0, 1).await);
+    let mut policy = Policy { readers: vec![guest], ..Policy::default() };
+    old.append_entry(&bucket, &bucket.sign_entry(&bucket.owner, EntryKind::Policy, encode(&policy))).await;
+    let query = old.build_query(&bucket, &bucket.owner, 0);
+    let requests = [
+        Request::GetPolicy(PolicyRequest { bucket: bucket.id, grant: query.grant.clone().unwrap(), min_round: 0 }),
+        Request::Read { query: query.clone(), max_bytes: 1 << 20 },
+        Request::FreshRead { query, max_bytes: 1 << 20, nonce: bucketlog_proof::ReadNonce([1; _]) },
+    ];
+    for request in &requests {
+        assert!(!old.call_provider(request.clone()).await.is_refusal());
+    }
+    let subscription = old.send_request(old.build_subscription(&bucket, 1, 2)).await;
+    assert!(!old.receive_response(subscription).await.unwrap().is_refusal());
+
+    policy.origins = vec![GrantOrigin { key: guest, authors: vec![bucket.owner.public_key()], delegate_version: 0 }];
+    new.append_entry(&bucket, &bucket.sign_entry(&bucket.owner, EntryKind::Policy, encode(&policy))).await;
+    let is_upgrade_error =
+        |response| matches!(response, Response::Refused(Refusal::Invalid(message)) if message.contains("upgrade it"));
+    assert!(is_upgrade_error(old.receive_response(subscription).await.unwrap()));
+    for request in requests {
+        assert!(is_upgrade_error(old.call_provider(request.clone()).await));
+        assert!(!new.call_provider(request).await.is_refusal());
     }
 }
 

@@ -14,10 +14,10 @@ use rustls::sign::CertifiedKey;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{TlsAcceptor, server};
 
+use super::handshake::DEVICE_PROTOCOLS;
 use super::link::{LINK_PROTOCOL, PREVIOUS_LINK_PROTOCOL};
-use super::outdated::OUTDATED_DEVICE_PROTOCOL;
 use super::tunnel::TUNNEL_PROTOCOL;
-use crate::tls::{CRYPTO, DEVICE_PROTOCOL, EXTENSION_HEADER, HTTP2_PROTOCOL, SERVER_NAME, hash_binding};
+use crate::tls::{CRYPTO, EXTENSION_HEADER, HTTP2_PROTOCOL, SERVER_NAME, hash_binding};
 use crate::{IDENTITY_EXTENSION_OID, TlsIdentity};
 
 impl TlsIdentity {
@@ -50,7 +50,7 @@ impl TlsIdentity {
     /// Returns the configuration for devices. Its tickets hold their own state, under a key that never leaves memory.
     pub(crate) fn build_device_server_config(&self) -> ServerConfig {
         let mut config = self.start_server_config(Arc::new(NoClientAuth));
-        config.alpn_protocols = vec![DEVICE_PROTOCOL.to_vec(), OUTDATED_DEVICE_PROTOCOL.to_vec()];
+        config.alpn_protocols = DEVICE_PROTOCOLS.map(Vec::from).into();
         config.ticketer = aws_lc_rs::Ticketer::new().expect("the system has a random source");
         config.send_tls13_tickets = 1;
         config

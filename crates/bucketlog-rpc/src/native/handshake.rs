@@ -21,11 +21,13 @@ use crate::native::link::{LINK_PROTOCOL, PREVIOUS_LINK_PROTOCOL};
 use crate::native::outdated::OUTDATED_DEVICE_PROTOCOL;
 use crate::native::proxy_header::read_client_budget;
 use crate::native::tunnel::TUNNEL_PROTOCOL;
-use crate::tls::{DEVICE_PROTOCOL, RECEIPT_HINT, parse_binding};
+use crate::tls::{DEVICE_PROTOCOL, PREVIOUS_DEVICE_PROTOCOL, RECEIPT_HINT, parse_binding};
 use crate::{
     CallerClass, ConnectionBudget, ConnectionHandler, LinkStream, Permit, Source, Stream, TlsIdentity, TunnelRequest,
 };
 
+/// The ALPN names of devices, in the server's order of preference.
+pub(crate) const DEVICE_PROTOCOLS: [&[u8]; 3] = [DEVICE_PROTOCOL, PREVIOUS_DEVICE_PROTOCOL, OUTDATED_DEVICE_PROTOCOL];
 /// The estimated CPU time of accepting and closing one connection.
 const HANDSHAKE_COST: Duration = Duration::from_micros(200);
 /// The TLS record of the fatal alert `access_denied` (RFC 8446, section 6), which a device takes for overload.
@@ -94,7 +96,7 @@ impl<H: ConnectionHandler> Acceptor<H> {
     async fn complete_handshake(&self, stream: TcpStream, budget: &ConnectionBudget) -> HandshakeResult {
         // The large values are boxed, or each refusal would copy them several times as part of its task.
         let mut start = Box::new(Box::pin(LazyConfigAcceptor::new(rustls::server::Acceptor::default(), stream)).await?);
-        if !offers_protocol(&start, DEVICE_PROTOCOL) && !offers_protocol(&start, OUTDATED_DEVICE_PROTOCOL) {
+        if !DEVICE_PROTOCOLS.iter().any(|protocol| offers_protocol(&start, protocol)) {
             return Box::pin(self.accept_other_protocol(*start, budget)).await;
         }
         let has_receipt = offers_protocol(&start, RECEIPT_HINT);

@@ -32,7 +32,7 @@ use crate::native::channel::{KEEPALIVE_TIMEOUT, Socket};
 use crate::native::handshake::{Accepted, Acceptor, offers_protocol};
 use crate::native::outdated::refuse_device;
 use crate::native::paced_stream::PacedStream;
-use crate::tls::{DEVICE_PROTOCOL, RECEIPT_HINT};
+use crate::tls::{DEVICE_PROTOCOL, PREVIOUS_DEVICE_PROTOCOL, RECEIPT_HINT};
 use crate::{Admission, AdmissionConfig, CallerClass, LinkStream, Permit, Source, TlsIdentity, TlsSocket};
 
 const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
@@ -50,6 +50,8 @@ pub struct DeviceSocket {
     pub eviction: BoxFuture<'static, ()>,
     /// True if the device claims to have an overdue receipt. Nothing verifies that.
     pub has_receipt: bool,
+    /// True if the device runs release 0.4, and so needs [`bucketlog_protocol::device::Response::convert_to_version_2`].
+    pub is_version_2: bool,
 }
 
 /// The parts of a listener that differ between nodes. The defaults serve only gRPC, and only to clients.
@@ -158,7 +160,9 @@ async fn accept_device<H: ConnectionHandler>(
     acceptor: Arc<Acceptor<H>>,
     handler: Arc<H>,
 ) {
-    let (is_outdated, has_receipt) = (!offers_protocol(&start, DEVICE_PROTOCOL), offers_protocol(&start, RECEIPT_HINT));
+    let (is_version_2, has_receipt) =
+        (!offers_protocol(&start, DEVICE_PROTOCOL), offers_protocol(&start, RECEIPT_HINT));
+    let is_outdated = is_version_2 && !offers_protocol(&start, PREVIOUS_DEVICE_PROTOCOL);
     let handshake = pin!(async {
         let stream = acceptor.finish_device(start, delay).await?;
         if is_outdated {
@@ -169,7 +173,7 @@ async fn accept_device<H: ConnectionHandler>(
     });
     match select(watch_eviction(&permit), handshake).await {
         Either::Right((Ok(socket), eviction)) => {
-            handler.accept_device(DeviceSocket { socket, permit, eviction, has_receipt })
+            handler.accept_device(DeviceSocket { socket, permit, eviction, has_receipt, is_version_2 })
         }
         Either::Right((Err(error), _)) => tracing::debug!(%error, "a device's handshake failed"),
         Either::Left(_) => {}

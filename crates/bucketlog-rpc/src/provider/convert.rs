@@ -26,7 +26,7 @@ pub fn encode_refusal(refusal: Refusal) -> Status {
         Refusal::Unauthorized | Refusal::Fenced => Code::PermissionDenied,
         Refusal::Invalid(_) => Code::InvalidArgument,
         Refusal::Overloaded => Code::ResourceExhausted,
-        Refusal::NoQuorum | Refusal::CatchingUp | Refusal::Copying { .. } => Code::Unavailable,
+        Refusal::NoQuorum | Refusal::CatchingUp | Refusal::Copying { .. } | Refusal::Queued { .. } => Code::Unavailable,
         Refusal::Moved | Refusal::Limit(_) | Refusal::Expired { .. } | Refusal::Withdrawn => Code::FailedPrecondition,
     };
     attach_refusal(Status::new(code, refusal.to_string()), &refusal.into_proto())
@@ -82,6 +82,10 @@ impl Wire for Refusal {
                 };
                 return proto::Refusal { reason: reason.into(), limit_bytes, ..Default::default() };
             }
+            Self::Queued { holders, is_stalled } => {
+                let reason = if is_stalled { Reason::NoQuorum } else { Reason::CatchingUp }.into();
+                return proto::Refusal { reason, holders: encode_list(&holders), ..Default::default() };
+            }
             Self::Expired { horizon_us } => {
                 return proto::Refusal { reason: Reason::Expired.into(), horizon_us, ..Default::default() };
             }
@@ -105,6 +109,9 @@ impl Wire for Refusal {
             Reason::Unauthorized => Self::Unauthorized,
             Reason::Fenced => Self::Fenced,
             Reason::Overloaded => Self::Overloaded,
+            reason @ (Reason::NoQuorum | Reason::CatchingUp) if !message.holders.is_empty() => {
+                Self::Queued { holders: decode_list(message.holders)?, is_stalled: reason == Reason::NoQuorum }
+            }
             Reason::NoQuorum => Self::NoQuorum,
             Reason::CatchingUp => Self::CatchingUp,
             Reason::Moved => Self::Moved,

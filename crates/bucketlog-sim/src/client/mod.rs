@@ -21,6 +21,8 @@ pub struct Request {
     pub bucket: BucketId,
     pub operation: Operation,
     pub outcome: Option<Outcome>,
+    /// True if `outcome` is a refusal after which a primary may still save the entry.
+    pub is_refusal_unconfirmed: bool,
     device_index: usize,
     /// Its latest operation in the core.
     operation_id: OperationId,
@@ -197,6 +199,7 @@ impl Clients {
             }
             (Event::Finished(result), _) => {
                 env.trace_event(|| format!("request {request_index} ends with error {:?}", result.as_ref().err()));
+                request.is_refusal_unconfirmed = matches!(result, Err(OperationError::UnconfirmedRefusal { .. }));
                 request.outcome = request.convert_result(result, env);
                 if request.outcome.is_none() {
                     self.restart_count += 1;
@@ -255,6 +258,7 @@ impl Clients {
             bucket,
             operation,
             outcome: None,
+            is_refusal_unconfirmed: false,
             device_index,
             operation_id: OperationId(0),
         });

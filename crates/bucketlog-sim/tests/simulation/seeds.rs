@@ -81,6 +81,12 @@ fn first_device_seeds_pass() {
     assert!(total.byzantine_run_count > 50 && total.disk_loss_run_count > 25, "{total:?}");
 }
 
+/// The ledger fails just after an enrollment, which no feed has delivered.
+#[test]
+fn device_seed_that_once_failed_passes() {
+    run_device_seed(1123, false, false);
+}
+
 #[test]
 fn first_writer_attack_seeds_pass() {
     let mut total = Summary::default();

@@ -47,9 +47,10 @@ fn run_uploads(cluster: &mut Cluster, blob_count: usize) -> u64 {
             Packet::AppendReply { reply: AppendReply::Acknowledged(receipt), .. } => {
                 acknowledged.borrow_mut().insert(receipt.proposal.to_value().proposal, receipt.proposal);
             }
-            Packet::AppendReply { reply: AppendReply::Refused(Refusal::NoQuorum), .. } => {
-                refusal_counter.set(refusal_counter.get() + 1)
-            }
+            Packet::AppendReply {
+                reply: AppendReply::Refused(Refusal::NoQuorum | Refusal::Queued { is_stalled: true, .. }),
+                ..
+            } => refusal_counter.set(refusal_counter.get() + 1),
             _ => {}
         }
         true

@@ -8,7 +8,7 @@ use bucketlog_proof::WindowConfig;
 use bucketlog_protocol::api::{AppendReply, Refusal};
 use bucketlog_protocol::{Input, Message, ShardConfig};
 use bucketlog_sim::Cluster;
-use bucketlog_sim::client::WriteOptions;
+use bucketlog_sim::client::{Outcome, WriteOptions};
 use bucketlog_sim::packet::{Node, Packet};
 use bucketlog_sim::random::Random;
 use bucketlog_sim::topology::Topology;
@@ -98,7 +98,13 @@ fn count_packets(cluster: &mut Cluster, predicate: fn(&Packet) -> bool) -> Rc<Ce
 }
 
 fn is_referral(packet: &Packet) -> bool {
-    matches!(packet, Packet::AppendReply { reply: AppendReply::Refused(Refusal::CatchingUp), .. })
+    matches!(
+        packet,
+        Packet::AppendReply {
+            reply: AppendReply::Refused(Refusal::CatchingUp | Refusal::Queued { is_stalled: false, .. }),
+            ..
+        }
+    )
 }
 
 #[test]
@@ -145,23 +151,34 @@ fn straggler_does_not_make_a_client_upload_a_large_blob_again() {
     }
 }
 
-/// An expected failure: a client takes `CatchingUp` as proof that the primary has no copy. See
-/// `journal/bugs/deferring-primary-saves-refused-append.md`.
 #[test]
-#[should_panic(expected = "the refused entry is saved")]
-fn append_that_a_straggler_has_refused_is_not_saved() {
+fn refusal_is_unconfirmed_while_a_straggler_keeps_the_entry() {
     let mut cluster = start_cluster();
+    let layout = cluster.env.topology.buckets.iter().find(|layout| layout.members.contains(&0)).unwrap();
+    let (bucket, peer) = (layout.id, layout.members.into_iter().find(|index| *index != 0).unwrap());
+    let write_at = |cluster: &mut Cluster, entry, provider| {
+        let options = WriteOptions { client: CLIENT_COUNT, first_provider: Some(provider), ..Default::default() };
+        let index = cluster.start_write(entry, options);
+        assert!(cluster.run_until(10 * SECOND_US, |cluster| cluster.get_outcome(index).is_some()));
+        index
+    };
+    let grant = cluster.create_policy_entry(bucket, true);
+    write_at(&mut cluster, grant, peer);
     run_load(&mut cluster, 2, |cluster| delay_providers(cluster, 0..1, 30_000));
-    let referral_count = count_packets(&mut cluster, is_referral);
-    let bucket = cluster.env.topology.buckets.iter().find(|layout| layout.members.contains(&0)).unwrap().id;
-    let count_entries = |cluster: &Cluster| cluster.env.checker.get_history(&bucket).entries.len();
-    let (entry, earlier_count) = (cluster.create_entry(bucket), count_entries(&cluster));
-    // Only the first request arrives.
-    cluster.start_write(entry, WriteOptions { client: CLIENT_COUNT, first_provider: Some(0), ..Default::default() });
-    assert!(cluster.run_until(SECOND_US, |_| referral_count.get() == 1));
-    cluster.env.network.filter = Some(Box::new(|envelope| !matches!(envelope.packet, Packet::Append { .. })));
-    cluster.run_for(SECOND_US);
-    assert!(count_entries(&cluster) == earlier_count, "the refused entry is saved");
+    // The straggler misses the revocation, and does not notice that its links are silent.
+    cluster.env.network.filter = Some(Box::new(|envelope| {
+        let nodes = [envelope.sender, envelope.recipient];
+        !nodes.contains(&Node::Provider(0)) || nodes.contains(&Node::Client(CLIENT_COUNT))
+    }));
+    cluster.providers[0].conditions.feed_lag_ms = 60_000;
+    let revocation = cluster.create_policy_entry(bucket, false);
+    write_at(&mut cluster, revocation, peer);
+
+    let entry = cluster.create_guest_entry(bucket);
+    let index = write_at(&mut cluster, entry, 0);
+    assert_eq!(cluster.get_outcome(index), Some(Outcome::Unauthorized));
+    assert_eq!(cluster.providers[0].process.as_ref().unwrap().shard.get_statistics().queued_entry_count, 1);
+    assert!(cluster.clients.requests[index].is_refusal_unconfirmed, "the refusal of a queued entry is final");
 }
 
 #[test]

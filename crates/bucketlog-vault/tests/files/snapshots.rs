@@ -77,6 +77,21 @@ async fn collection_empties_a_bucket_that_is_full_of_old_versions() {
 }
 
 #[tokio::test]
+async fn full_bucket_is_emptied_beside_a_primary_that_does_not_answer() {
+    let bucket = TestBucket::new();
+    let device = bucket.open_device().await;
+    device.log.control.send_modify(|control| control.quota_bytes = Some(4 * MIB));
+    save_versions(&device, usize::MAX).await;
+    let byte_count = bucket.count_stored_bytes();
+    device
+        .log
+        .control
+        .send_modify(|control| (control.quota_bytes, control.has_silent_primary) = (Some(byte_count), true));
+    device.vault.collect_garbage(&discard_all()).await.unwrap();
+    assert!(bucket.count_stored_bytes() < byte_count / 2, "{}", bucket.count_stored_bytes());
+}
+
+#[tokio::test]
 async fn full_bucket_without_room_for_summaries_is_emptied_and_keeps_them() {
     let (bucket, path) = (TestBucket::new(), parse_path("note"));
     let (device, mut base) = (bucket.open_device().await, None);

@@ -71,6 +71,8 @@ pub struct Control {
     /// True if a saved append waits before it returns.
     pub delays_replies: bool,
     pub quota_bytes: Option<usize>,
+    /// True if one primary does not answer an append that exceeds the quota.
+    pub has_silent_primary: bool,
     pub reports_policy_hash: bool,
     pub reports_quota: bool,
     /// True if a request for the head lets other tasks run before it returns.
@@ -335,6 +337,10 @@ impl EntryLog for MemoryLog {
             let live_bytes = blob.len() + blobs.map(|entry| entry.blob.len()).sum::<usize>();
             if let Some(quota_bytes) = self.control.borrow().quota_bytes.filter(|quota| live_bytes > *quota) {
                 let refusal = Refusal::Limit(LimitError::QuotaExceeded { quota_bytes: quota_bytes as u64 });
+                if self.control.borrow().has_silent_primary {
+                    let provider = bucketlog_proof::PublicKey([0; 32]);
+                    return Err(bucketlog_client::UnavailableCause::UnconfirmedRefusal { refusal, provider }.into());
+                }
                 return Err(Error::Refused { bucket: BucketId([0; 32]), refusal });
             }
             Ok(push_entry(&mut entries, EntryKind::Blob, blob, self.author))

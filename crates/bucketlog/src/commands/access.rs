@@ -37,7 +37,7 @@ async fn invite_key(context: &Context, key: PublicKey, access: KeyAccess) -> Res
     let vault = open_vault(&session).await?;
     match vault.share_file_key().await {
         // A full or unpaid bucket accepts a policy but no key entry.
-        Err(error) if error.is_refusal() => {
+        Err(error) if error.is_refused_by_majority() => {
             let file_keys = vault.seal_file_keys().await.map_err(convert_error)?;
             invitation = format!("{invitation}{FILE_KEYS_SEPARATOR}{}", hex::encode(file_keys));
         }

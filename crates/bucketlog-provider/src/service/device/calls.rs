@@ -73,7 +73,10 @@ impl Calls {
     /// Queues the response of the next call that has one.
     pub fn poll_response(&mut self, context: &mut Context<'_>, output: &mut OutputQueue) -> Poll<()> {
         let Some(result) = ready!(self.futures.poll_next_unpin(context)) else { return Poll::Pending };
-        let Ok(Completion { id, response, permit, subscriber }) = result else { return Poll::Ready(()) };
+        let Ok(Completion { id, mut response, mut permit, mut subscriber }) = result else { return Poll::Ready(()) };
+        if let Some(refusal) = output.find_replacement(&response) {
+            (response, permit, subscriber) = (refusal, None, None);
+        }
         match permit {
             Some(permit) => output.queue_read(id, &response, permit),
             None => output.queue_response(id, &response),

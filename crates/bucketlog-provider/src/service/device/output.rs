@@ -17,6 +17,7 @@ const MAX_WRITE_BYTES: usize = 256 << 10;
 const MAX_WRITE_COUNT: usize = 12;
 
 pub(super) struct OutputQueue {
+    is_version_2: bool,
     encoder: FrameEncoder,
     small_byte_count: usize,
     /// The memory of the read responses in `encoder`, by request ID.
@@ -27,8 +28,9 @@ pub(super) struct OutputQueue {
 }
 
 impl OutputQueue {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(is_version_2: bool, now: Instant) -> Self {
         Self {
+            is_version_2,
             encoder: FrameEncoder::default(),
             small_byte_count: 0,
             small_permits: Vec::new(),
@@ -62,9 +64,15 @@ impl OutputQueue {
         self.chunked_permits.contains_key(&id)
     }
 
+    /// Returns the refusal that replaces `response` if the device's release cannot decode it.
+    pub fn find_replacement(&self, response: &Response) -> Option<Response> {
+        self.is_version_2.then(|| response.convert_to_version_2())?
+    }
+
     /// Queues a response of a few kilobytes at most.
     pub fn queue_response(&mut self, id: u64, response: &Response) {
-        self.small_byte_count += self.push_message(id, response);
+        let replacement = self.find_replacement(response);
+        self.small_byte_count += self.push_message(id, replacement.as_ref().unwrap_or(response));
     }
 
     /// Queues a response, and keeps `permit` until it is written.

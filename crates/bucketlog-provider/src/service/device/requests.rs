@@ -54,7 +54,7 @@ impl Requests {
             appends: None,
             replies: VecDeque::new(),
             calls: Calls::default(),
-            output: OutputQueue::new(now),
+            output: OutputQueue::new(device.is_version_2, now),
         }
     }
 
