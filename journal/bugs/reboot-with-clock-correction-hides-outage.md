@@ -8,7 +8,7 @@ Status: open. Rank 2. Promises: B6, E1, E3, E11.
 outage is dated up to 40 s after ledger time, so a late save can yield no evidence. No honest provider gets a verdict from it.
 
 **Cause.** No clock has run through the outage, so its length is estimated from the stamps. For a correction `s` and an outage `g`, receipts are post-dated by up to
-`g - |g - s|`, which is positive only if `s < 2g`. The same happens once such estimates exceed their limit of one hour while ledger time is ahead.
+`g - |g - s|`, which is positive only if `s < 2g`. The estimate from clocks that were set back is also at most an hour.
 
 **No fix exists** without a further trusted clock. Compare two runs:
 
@@ -21,6 +21,10 @@ When the ledger resumes, each node has the same disk, system clock and time sinc
 ledger, it observes the same in both runs, so it must sign the same date. In the other run that date must be 40 s after the resumed ledger time, or the provider is
 [fined for an honored receipt](partition-backdates-receipts.md). So in this run it is 40 s ahead, wherever the ledger resumes. The provider's own clock does not help, because a slow one makes the runs equal again.
 The providers could report the outage's length, but they are not trusted, and they are paid for each second that they add.
+
+**A second trigger is fixed.** While ledger time was ahead of the clocks, all estimates together added at most an hour, even if no clock had changed. So an outage of 2 hours post-dated receipts by one. That limit dates from when every election was estimated.
+Under version 5 of the rules it is 3 days, which is what [a wrong clock can add anyway](wrong-clocks-after-reboot-drain-escrow.md). It cannot be dropped: clocks that alternate at each reboot would advance payments without bound. An estimate from a backward step keeps
+the limit of an hour, because a hardware clock in local time would otherwise put ledger time 10 hours ahead for 40 days. `outage_of_up_to_three_days_with_a_reboot_advances_ledger_time_by_its_length_whatever_the_lead` fails without that change.
 
 **Limited.** A provider lowers its estimate to within 3 s at its first prompt reading after the outage. It used to take three readings, which is 6 s.
 

@@ -86,6 +86,12 @@ impl Monitor for Node {
         metrics.add_gauge("ledger_purged_index", "The last purged Raft entry", replica.get_purged_index());
         metrics.add_gauge("ledger_log_bytes", "The memory size of the Raft log", replica.log.count_bytes_after(0));
         metrics.add_gauge("ledger_time_ms", "Ledger time", state.summary.clock.time_ms);
+        let step_ms = state.summary.clock.get_untrusted_step_ms();
+        metrics.add_gauge(
+            "ledger_untrusted_step_ms",
+            "A lead of the clocks that ledger time has not followed",
+            step_ms,
+        );
         metrics.add_counter("ledger_records", "Records in the history", state.summary.frontier.size());
         metrics.add_counter("ledger_history_bytes", "The size of the history", state.summary.history_bytes);
         metrics.add_gauge(

@@ -98,6 +98,7 @@ fn apply_group(
 ) -> Result<(), StoreError> {
     let (mut last_id, mut records, mut responses) = (publisher.get_state().id, Vec::new(), Vec::new());
     let mut roster = publisher.get_state().roster.clone();
+    let was_step_pending = ledger.view().summary.clock.get_untrusted_step_ms() > 0;
     for (entry, responder) in group {
         let Entry { id, payload } = entry.into();
         let mut applied = match payload {
@@ -118,6 +119,9 @@ fn apply_group(
         }
         records.append(&mut applied.records);
         responses.extend(responder.map(|responder| (responder, applied.result)));
+    }
+    if let (false, step_ms @ 1..) = (was_step_pending, ledger.view().summary.clock.get_untrusted_step_ms()) {
+        tracing::warn!(step_ms, "the nodes' clocks are far ahead of ledger time; if they are wrong, correct them now");
     }
     for provider in ledger.store_mut().take_changed_providers() {
         match ledger.view().has_stake_or_custody(&provider)? {

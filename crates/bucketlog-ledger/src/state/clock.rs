@@ -1,6 +1,7 @@
 //! Ledger time.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bucketlog_proof::market::DAY_MS;
 
 use super::RulesVersion;
 
@@ -14,10 +15,16 @@ const SLEW_DIVISOR: u64 = 100;
 /// The most that unmeasured outages add to ledger time while it is ahead of the nodes' clocks. Without a limit, machines
 /// that boot with wrong clocks would advance ledger time, and the payments with it, without bound.
 const MAX_OUTAGE_ADVANCE_MS: u64 = 3_600_000;
+/// Under [`RulesVersion::V5`], a larger difference of the stamps across a reboot of every machine may be a clock error.
+/// It is also the limit that replaces [`MAX_OUTAGE_ADVANCE_MS`], which still bounds each estimate from a wrong clock.
+const MAX_UNMEASURED_OUTAGE_MS: u64 = 3 * DAY_MS;
 /// A larger forward step of the stamps, beyond the measured time, is not trusted at once: payments cannot move back.
 const MAX_TRUSTED_STEP_MS: u64 = 3_600_000;
 /// The uptime for which such a step must persist. It may be a correction, as after the pause of a virtual machine.
 const STEP_CONFIRMATION_MS: u64 = 3_600_000;
+/// Under [`RulesVersion::V5`], a step must persist that long for each of its days, up to this. So the more escrow it would
+/// pay out, the more time the operators have to correct it.
+const MAX_STEP_CONFIRMATION_MS: u64 = 7 * DAY_MS;
 
 // One gap that counts as uptime must not make a provider offline.
 const _: () = assert!(2 * MAX_WORKING_GAP_MS < super::HEARTBEAT_TIMEOUT_MS);
@@ -44,7 +51,7 @@ enum PreviousCommand {
     SinceV4 {
         timestamp_ms: u64,
         has_leader_changed: bool,
-        /// The used part of [`MAX_OUTAGE_ADVANCE_MS`]. It decreases by the uptime that slewing omits from ledger time.
+        /// The used part of the limit on unmeasured outages. It decreases by the uptime that slewing omits from ledger time.
         outage_advance_ms: u64,
         /// The uptime since which the stamps have been more than [`MAX_TRUSTED_STEP_MS`] ahead of ledger time.
         step_uptime_ms: Option<u64>,
@@ -74,15 +81,24 @@ impl Clock {
         self.time_ms = self.time_ms.saturating_add(elapsed_ms.filter(|_| is_outage).unwrap_or(0));
         // If the clocks were set back during a reboot, the outage's length is unknown. An overestimate is downtime, which
         // shortens no deadline, whereas an underestimate leaves the providers' receipts post-dated.
-        let unmeasured_ms = if has_leader_changed && elapsed_ms.is_none() { gap_ms } else { 0 };
+        let (is_v5, is_plausible) = (rules >= RulesVersion::V5, (1..=MAX_UNMEASURED_OUTAGE_MS).contains(&forward_ms));
+        let unmeasured_ms = match has_leader_changed && elapsed_ms.is_none() {
+            true if is_v5 && !is_plausible => gap_ms.min(MAX_OUTAGE_ADVANCE_MS),
+            true => gap_ms,
+            false => 0,
+        };
         let outage_end_ms = self.time_ms.saturating_add(unmeasured_ms);
-        let step_uptime_ms = self.find_untrusted_step(timestamp_ms).filter(|_| elapsed_ms.is_some());
+        // The lead of an earlier error does not raise the limit for the next one.
+        let step_ms = timestamp_ms.saturating_sub(self.time_ms.min(previous_ms));
+        let is_step_trusted = elapsed_ms.is_none() && (!is_v5 || step_ms <= MAX_UNMEASURED_OUTAGE_MS);
+        let step_uptime_ms = self.find_untrusted_step(timestamp_ms, rules).filter(|_| !is_step_trusted);
         if step_uptime_ms.is_none() {
             self.time_ms = self.time_ms.max(timestamp_ms);
         }
         self.previous_command = if rules >= RulesVersion::V4 {
             let used_ms = outage_advance_ms.saturating_sub(slew_ms);
-            let advance_ms = outage_end_ms.saturating_sub(self.time_ms).min(MAX_OUTAGE_ADVANCE_MS - used_ms);
+            let max_advance_ms = if is_v5 { MAX_UNMEASURED_OUTAGE_MS } else { MAX_OUTAGE_ADVANCE_MS };
+            let advance_ms = outage_end_ms.saturating_sub(self.time_ms).min(max_advance_ms - used_ms);
             self.time_ms += advance_ms;
             let outage_advance_ms = used_ms + advance_ms;
             PreviousCommand::SinceV4 {
@@ -97,11 +113,31 @@ impl Clock {
     }
 
     /// Returns the uptime at which the stamps stepped far ahead of ledger time, unless that has lasted long enough.
-    fn find_untrusted_step(&self, timestamp_ms: u64) -> Option<u64> {
+    fn find_untrusted_step(&self, timestamp_ms: u64, rules: RulesVersion) -> Option<u64> {
         let PreviousCommand::SinceV4 { step_uptime_ms, .. } = self.previous_command else { return None };
         let step_uptime_ms = step_uptime_ms.unwrap_or(self.uptime_ms);
-        let is_ahead = timestamp_ms.saturating_sub(self.time_ms) > MAX_TRUSTED_STEP_MS;
-        (is_ahead && self.uptime_ms - step_uptime_ms < STEP_CONFIRMATION_MS).then_some(step_uptime_ms)
+        let step_ms = timestamp_ms.saturating_sub(self.time_ms);
+        let day_count = if rules >= RulesVersion::V5 { (step_ms / DAY_MS).max(1) } else { 1 };
+        let confirmation_ms = day_count.saturating_mul(STEP_CONFIRMATION_MS).min(MAX_STEP_CONFIRMATION_MS);
+        (step_ms > MAX_TRUSTED_STEP_MS && self.uptime_ms - step_uptime_ms < confirmation_ms).then_some(step_uptime_ms)
+    }
+
+    /// Returns by how much the latest stamp is ahead of ledger time, if that step is not trusted yet, and otherwise 0.
+    pub fn get_untrusted_step_ms(&self) -> u64 {
+        match self.previous_command {
+            PreviousCommand::SinceV4 { timestamp_ms, step_uptime_ms: Some(_), .. } => {
+                timestamp_ms.saturating_sub(self.time_ms)
+            }
+            _ => 0,
+        }
+    }
+
+    /// Advances ledger time to the latest stamp without waiting for a confirmation.
+    pub(super) fn trust_step(&mut self) {
+        self.time_ms += self.get_untrusted_step_ms();
+        if let PreviousCommand::SinceV4 { step_uptime_ms, .. } = &mut self.previous_command {
+            *step_uptime_ms = None;
+        }
     }
 
     /// Excludes the time until the next command from `uptime_ms`.
@@ -244,6 +280,66 @@ mod tests {
         clock.mark_outage();
         clock.advance(timestamp_ms + MINUTE_MS, None, RulesVersion::V4);
         assert_eq!(clock.time_ms - previous_ms, 40_000);
+    }
+
+    /// Applies an idle ledger's ticks for `duration_ms`, stamped `offset_ms` after the real time.
+    fn run_ticks(clock: &mut Clock, real_ms: &mut u64, duration_ms: u64, offset_ms: u64) {
+        for _ in 0..duration_ms / 1000 {
+            *real_ms += 1000;
+            clock.advance(*real_ms + offset_ms, Some(1000), RulesVersion::V5);
+        }
+    }
+
+    fn reboot_machines(clock: &mut Clock, timestamp_ms: u64) {
+        clock.mark_outage();
+        clock.advance(timestamp_ms, None, RulesVersion::V5);
+    }
+
+    #[test]
+    fn step_across_a_reboot_counts_after_an_hour_for_each_of_its_days() {
+        for (day_count, hour_count) in [(4, 3), (30, 29), (400, 168)] {
+            let (mut clock, mut real_ms, offset_ms) = (create_leading_clock(0), START_MS, day_count * DAY_MS);
+            reboot_machines(&mut clock, real_ms + offset_ms);
+            run_ticks(&mut clock, &mut real_ms, hour_count * 60 * MINUTE_MS - MINUTE_MS, offset_ms);
+            // Another reboot does not confirm the step.
+            reboot_machines(&mut clock, real_ms + offset_ms);
+            assert!(clock.time_ms <= real_ms + MAX_OUTAGE_ADVANCE_MS, "{day_count} days: {clock:?}");
+            assert_eq!(clock.get_untrusted_step_ms(), real_ms + offset_ms - clock.time_ms);
+
+            let (mut corrected_clock, mut corrected_ms) = (clock, real_ms);
+            run_ticks(&mut corrected_clock, &mut corrected_ms, MINUTE_MS, 0);
+            assert!((corrected_ms..=corrected_ms + MAX_OUTAGE_ADVANCE_MS).contains(&corrected_clock.time_ms));
+            run_ticks(&mut clock, &mut real_ms, 2 * MINUTE_MS, offset_ms);
+            assert_eq!((clock.time_ms, clock.get_untrusted_step_ms()), (real_ms + offset_ms, 0), "{day_count} days");
+        }
+    }
+
+    #[test]
+    fn outage_of_up_to_three_days_with_a_reboot_advances_ledger_time_by_its_length_whatever_the_lead() {
+        for lead_ms in [0, 10 * MINUTE_MS, 5 * 60 * MINUTE_MS, YEAR_MS] {
+            for outage_ms in [40_000, 2 * 60 * MINUTE_MS, 3 * DAY_MS] {
+                let mut clock = create_leading_clock(lead_ms);
+                reboot_machines(&mut clock, START_MS + outage_ms);
+                assert_eq!(clock.time_ms, START_MS + lead_ms + outage_ms, "lead_ms {lead_ms}, outage_ms {outage_ms}");
+            }
+        }
+    }
+
+    #[test]
+    fn reboots_with_brief_clock_errors_of_any_size_advance_ledger_time_by_a_bounded_amount() {
+        for seed in 0..50 {
+            let (mut random, mut clock, mut real_ms) = (StdRng::seed_from_u64(seed), create_leading_clock(0), START_MS);
+            for _ in 0..100 {
+                let offset_ms = random.random_range(0..YEAR_MS) >> random.random_range(0..20);
+                real_ms += random.random_range(0..10 * MINUTE_MS);
+                reboot_machines(&mut clock, real_ms + offset_ms);
+                run_ticks(&mut clock, &mut real_ms, random.random_range(0..5 * MINUTE_MS), offset_ms);
+                let previous_ms = clock.time_ms;
+                run_ticks(&mut clock, &mut real_ms, 5000, 0);
+                assert!(clock.time_ms >= real_ms && clock.time_ms <= previous_ms + 5000, "seed {seed}: {clock:?}");
+                assert!(clock.time_ms <= real_ms + 3 * MAX_UNMEASURED_OUTAGE_MS, "seed {seed}: {clock:?}");
+            }
+        }
     }
 
     #[test]

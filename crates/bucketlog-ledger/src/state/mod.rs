@@ -191,7 +191,7 @@ impl<S: Store> Ledger<S> {
         boot_clocks: &BootClocks,
     ) -> Result<Applied, StoreError> {
         let previous_uptime_ms = self.summary.clock.uptime_ms;
-        self.advance_clock(timestamp_ms, boot_clocks);
+        self.advance_clock(command, timestamp_ms, boot_clocks);
         let liveness = self.get_liveness(command);
         let result = split_error(self.execute_command(command))?;
         self.start_due_recovery(command, liveness)?;

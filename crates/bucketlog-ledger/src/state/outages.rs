@@ -4,7 +4,7 @@ use std::ops::{ControlFlow, Range};
 
 use super::boot_clocks::BOOT_CLOCKS;
 use super::store::{OrderedIndex, Table, TableId};
-use super::{BootClocks, Clock, Ledger, RulesVersion, Store, StoreError, View};
+use super::{BootClocks, Clock, Command, Ledger, MembershipCommand, RulesVersion, Store, StoreError, View};
 
 /// Each outage's end and length in milliseconds, by its end.
 type OutageTable = Table<OrderedIndex, (u64, u64)>;
@@ -17,7 +17,7 @@ const MIN_LONG_OUTAGE_MS: u64 = 3_600_000;
 
 impl<S: Store> Ledger<S> {
     /// Advances the clock, and records the part of the step that is not uptime.
-    pub(super) fn advance_clock(&mut self, timestamp_ms: u64, boot_clocks: &BootClocks) {
+    pub(super) fn advance_clock(&mut self, command: &Command, timestamp_ms: u64, boot_clocks: &BootClocks) {
         let previous = self.summary.clock;
         let mut elapsed_ms = None;
         if self.summary.rules >= RulesVersion::V4 && !boot_clocks.0.is_empty() {
@@ -25,6 +25,11 @@ impl<S: Store> Ledger<S> {
             BOOT_CLOCKS.put(&mut self.store, &(), &self.summary.boot_clocks);
         }
         self.summary.clock.advance(timestamp_ms, elapsed_ms, self.summary.rules);
+        // A log that continues from a backup lacks the time since. A stamp without any reading is not a node's.
+        let is_restoration = matches!(command, Command::Membership(MembershipCommand::AcceptLoss { .. }));
+        if self.summary.rules >= RulesVersion::V5 && (is_restoration || boot_clocks.0.is_empty()) {
+            self.summary.clock.trust_step();
+        }
         let Clock { time_ms, uptime_ms, .. } = self.summary.clock;
         let length_ms = (time_ms - previous.time_ms).saturating_sub(uptime_ms - previous.uptime_ms);
         if length_ms > 0 {
