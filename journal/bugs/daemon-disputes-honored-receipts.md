@@ -1,19 +1,17 @@
-# After a ledger outage, the daemon disputes honored receipts and loses each deposit
+# After a ledger outage, the daemon disputed honored receipts and lost each deposit
 
-Status: open. Rank 3. Found by an independent model-run test.
+Status: fixed. Rank 3. Found by an independent model-run test.
 
-**Class:** lost credits.
+**Symptom.** The ledger is down for 35 s. Ten entries are saved at once during it, and the daemon gets their receipts. It disputed all ten. The ledger dismissed them as honored, and burned 0.01 credits for each,
+which is a week of a bucket's cost. A device that resolved a stored receipt did the same.
 
-**Trigger:** an ordinary fault. The ledger is down for 35 s. Ten entries are saved at once during it, and the daemon gets their receipts.
+**Cause.** The SDK compared the anchor's time with the receipt's time plus 30 s. The ledger counts uptime instead, and refunds nothing if "the disputer could have known".
 
-**Got:** the daemon disputes all ten. The ledger dismisses them as honored, and burns 0.01 credits for each. That is a week of a bucket's cost per receipt. By reading, many of them use up the day's budget, and then block real disputes.
+**Fix.** The SDK applies the ledger's rule. For an anchor after those 30 s, it asks the ledger for the downtime in between (`MarketQuery::Downtime`). If the entry is saved and has no anchor yet, it searches again every 5 s until 28 s of uptime have passed.
+After a migration or a deletion, the providers with the timely anchor cannot be asked, so such a dismissal now costs the fee of 0.001 credits instead of the deposit.
 
-**Expected:** no dispute, or a returned deposit.
+**Rejected without being built.** A refund for every anchor that only downtime made timely still costs the fee, and a place in the provider's queue, for each receipt of an outage. A full refund makes a flood of such disputes free.
 
-**Cause:** `Bucket::confirm_honored` (bucketlog-client/src/disputes/mod.rs) compares the anchor's time with the receipt's time plus 30 s. The ledger's `find_timely_anchor` counts uptime instead, and `answer_dispute` refunds nothing because "the disputer could have known".
+**Test.** [The script](../../tests/known-bugs/fixed/daemon-disputes-honored-receipts.py), and `dispute_of_an_honored_receipt_costs_only_the_fee_once_the_bucket_has_moved`. Both fail without the fix.
 
-**Same mistake:** a device that resolves a stored receipt after such an outage. By reading, `confirm_honored` also asks only the current primaries, so it fails after a move of all three or a deletion.
-
-**Repeats:** 2 of 2. The control, without the outage, loses nothing.
-
-**Test** `tests/known-bugs/3-market/daemon-disputes-honored-receipts.py`, an expected failure.
+**Cost.** A new query, which a ledger of 0.4 does not answer. A receipt whose entry was saved late is disputed after one more search, which takes up to 4 s.

@@ -1,11 +1,14 @@
-# A renewal between `create-buckets` and `import` makes the import need the user's credits
+# A renewal between `create-buckets` and `import` made the import need the user's credits
 
-Status: open. Rank 4. Found by an independent model-run test.
+Status: fixed. Rank 4. Found by an independent model-run test.
 
-**Symptom:** The daemon renews the old bucket, but not yet the new one. `import` exits 1 for a lack of credits; under load, after the vault but before a folder. By reading, it takes a daemon `--term` below twice the initial term, so not the defaults.
+**Symptom.** The daemon renewed the old bucket, but not yet the new one, and `import` exited 1 for a lack of credits. In the same state, `share` asked for another request.
 
-**Cause:** `ImportPlan::build_purchase` (bucketlog-client/src/archive/import.rs) makes the owner buy at least a month if the new bucket's term is shorter than the old one's, even if another account pays for both.
+**Cause.** The new bucket had to be paid for at least as long as its source, although the payer renews each of them when it is due.
 
-**Repeats:** 3 of 3. Also in 0.4. The control passes.
+**Fix.** The payer must have bought 40% of the time that it has prepaid for the source. The daemon and the guide's `renew` command renew at half of a term, so a renewal that skips the new bucket causes no refusal. A larger difference still does,
+because a payer that prepays far ahead may not renew regularly. With a `--term` of over 2.5 times the initial term, that can also happen to a bucket that is created during a pass, until the next pass renews it.
 
-**Test** `tests/known-bugs/4-market/renewal-after-import-request-needs-user-credits.py`, an expected failure.
+**Test.** `renewal_of_the_vault_after_a_request_needs_no_credits_of_the_user` fails without the fix. The original script passes.
+
+**Cost.** If a single payment for the source follows the request, and is within that factor, the new bucket does not get it.

@@ -10,13 +10,13 @@ A model-run developer examined these. "By reading" means that nothing was run.
 | Audit retries lower the detection rate | [Fixed](../bugs/audit-retries-lower-detection.md). |
 | Audits miss fetches of blobs stored within 10 s | [Reproduced and fixed](../bugs/copied-entries-count-as-recent.md). |
 | Large market operations enter the Raft log | [Fixed](../bugs/oversized-offer-enters-ledger-log.md). |
-| Anyone can set `is_saved_late`, which ends the postponement of a verdict | Present, by reading. It needs the proof of the save, and all three feeds must lag by 10 s. The verdict then has an exemption, and does not count toward avoidance. |
+| Anyone can set `is_saved_late`, which ends the postponement of a verdict | [Reproduced and fixed](../bugs/third-party-hastens-verdict.md). |
 | Peer audits skip mostly deleted buckets | [Reproduced and fixed](../bugs/peer-audits-skip-mostly-deleted-buckets.md). |
 | A release challenge can miss every live byte if under about 1% are live | Present, by reading. Not filed: M5 promises a passed challenge, which is always a sample. Two honest primaries hold the log, and their audits now sample such buckets. |
 | A move to cheaper providers refunds the owner | Fixed with [shares of the escrow](../bugs/manager-payment-refunded-to-owner.md), by reading. |
-| The new primaries earn the whole period of a move, and a move avoids the day's notice of a deletion | Present, by reading. C7 promises that the escrow follows the bucket. |
+| The new primaries earn the whole period of a move, and a move avoids the day's notice of a deletion | Present, by reading. A leaving primary loses at most one billing period of one bucket per move, and C12 promises only ended periods. Paying it that part from the escrow would shorten the term in every move. |
 | A retired key's migrations continue | [Reproduced and fixed](../bugs/retired-key-finishes-migrations.md). |
-| `account audit` pays again after exit 4 | Present, by reading. That audit has ended, and the plan of an inconclusive one would stay inconclusive. An interrupted one resumes. |
+| `account audit` pays again after exit 4 | [Fixed](../bugs/daemon-audits-are-repeated-or-dropped.md) while a challenge is undecided. An audit that a migration or a refused claim has made inconclusive has ended, and says so; its plan would stay inconclusive. |
 | `rebalance --by latency` ignores prices | By reading, each move is [limited to its planned cost](../bugs/rebalance-accepts-price-rise.md). The planner was not examined. |
 | An owner's `migrate` takes the offers of that moment | Present, by reading, and documented. With `--cheapest`, an offer must rise between the plan and the request. |
 | An operator without credits or allowance cannot `withdraw` | Present, by reading. The fee is documented, and the allowance refills. |
@@ -28,3 +28,10 @@ A model-run developer examined these. "By reading" means that nothing was run.
 | A provider that restarts during a ledger outage dates receipts by its own clock | [Reproduced and fixed](../bugs/restart-in-outage-misdates-receipts.md). |
 | In a ledger outage, a follower sends no receipts for a leader whose clock is over 10 s slow | From reading; not run. |
 | Hand-offs between providers of different releases | From reading; the model-run test that named it did not run it. |
+| A self-paid folder under an accepted manager lapses silently | Fixed: it needs `--request`, which `folder_and_import_of_a_vault_that_a_manager_renews_need_its_payment` checks. |
+| Accepted prices follow the wrong primary | [Reproduced and fixed](../bugs/accepted-prices-follow-wrong-primary.md). |
+| The payer's limit only falls | Present, by reading. After a move to lower prices and back, the renewal is shorter. The guide says that a bucket never costs more than it did, and `renew` and the daemon report the bucket. |
+| The daemon skips, repeats or drops audits | [Fixed](../bugs/daemon-audits-are-repeated-or-dropped.md). |
+| Lowering a plan cancels a lapsed receipt | Present, by reading, if the entry no longer fits. A later revocation or a later full quota cancels a receipt in the same way, which the rules state. |
+| A take-over resets the daily budget | Present, by reading. The successor is another account with its own statement, so that day can cost two budgets, once. |
+| Price moves ignore rejected renewals | Present, by reading. `/health` names each such bucket from 30 days before its end, and the guide names the remedy. |

@@ -29,3 +29,14 @@ A model that wrote none of these changes compared each with its predecessor by r
 | `lapsed_plan_of_the_owner_falls_back_to_the_payers_with_its_whole_grace_period` | It expects 30 paid days instead of 26. | The payer no longer pays a day of notice for the owner's plan. |
 
 An independent model-run check read these changes, except the replacements for `second-payer-restarts-grace-period`, and found them as strict or stricter.
+
+## Shares of the budget, and the reserve of writes
+
+| Test | Change | Reason |
+|---|---|---|
+| `daemon_signs_up_users_once_for_callers_with_the_token_and_within_its_budget` | The budget is 2.3 instead of 3 credits. The assertions are unchanged. | It expected a 402 for a sign-up of 1.2 credits while 1.8 remained. Now 1.1 remain. |
+| `daemon_spends_a_short_budget_on_the_buckets_that_end_first` | The budget is 6.825 instead of 4.55, so that the share of early renewals equals the former budget without the disputes' share. A sign-up must then succeed. | Spending all of it was the bug `early-renewals-exhaust-budget-for-sign-ups`. |
+| `requested_folder_gets_the_prepaid_term_and_the_current_delegation_of_its_vault` | The later payment for the vault is for 300 instead of 120 days. | 90 of 120 days is what a regular renewal leaves, and no longer a reason to refuse. |
+| `repair_to_a_far_higher_price_still_admits_deletions_and_revocations_but_no_blob` | Replaced by `repair_to_a_far_higher_price_leaves_only_the_writes_of_a_removal`, which checks the exact limit. | It expected the refusal of the blob that `rm` needs. |
+| `lower_plan_still_holds_the_live_bytes_the_written_bytes_and_the_entries` | The former bound applies to the paid allowance, and the limit is exactly 4 MiB above the use. | The same |
+| The script `wrong-clocks-after-reboot-drain-escrow` | It is unchanged in `fixed/`, under a longer name. The expected failure is now an error of 2 days. | Only smaller errors remain. |

@@ -13,7 +13,7 @@ use super::{Archive, CopyProgress};
 use crate::import_detection::may_begin_import;
 use crate::optional_requests::{REPLACEMENT_TIMEOUT, try_within};
 use crate::replacement::{FencedSource, Replacer};
-use crate::{Bucket, Client, Error, ErrorKind, ImportConflict, InputError, UnavailableCause};
+use crate::{Bucket, Client, Error, ErrorKind, ImportConflict, InputError, PrepaidTerms, UnavailableCause};
 
 /// The number of unused indexes at which an import looks for the archive's bucket.
 const MAX_LOST_BUCKET_COUNT: usize = 1024;
@@ -77,8 +77,8 @@ pub struct ImportPlan {
     pub kept_plan: Plan,
     /// The end of the replaced bucket's term, or of [`ImportOptions::term_ms`].
     pub paid_until_ms: u64,
-    /// It replaces `paid_until_ms` if another account creates the bucket, and omits the time that a cheaper move has added.
-    pub prepaid_until_ms: u64,
+    /// They replace `paid_until_ms` if another account creates the bucket, unless [`ImportOptions::term_ms`] is set.
+    pub prepaid_terms: PrepaidTerms,
     /// The replaced bucket's manager.
     pub delegation: Option<Delegation>,
 }
@@ -121,16 +121,21 @@ impl ImportPlan {
         &self,
         owner: &PublicKey,
         bucket: BucketId,
-        &Agreement { payer, plan, limits, time_ms, .. }: &Agreement,
+        agreement @ &Agreement { payer, plan, limits, time_ms, .. }: &Agreement,
         options: &ImportOptions,
     ) -> Option<Purchase> {
-        let paid_until_ms = if payer == *owner { self.paid_until_ms } else { self.prepaid_until_ms };
+        let (mut required_until_ms, mut paid_until_ms) = (self.paid_until_ms, self.paid_until_ms);
+        if payer != *owner && options.term_ms.is_none() {
+            let (terms, owner_until_ms) = (&self.prepaid_terms, self.prepaid_terms.get_term_ms(owner));
+            required_until_ms = owner_until_ms.max(terms.get_min_payer_term_ms(agreement));
+            paid_until_ms = owner_until_ms.max(terms.get_term_ms(&payer));
+        }
         let is_sufficient = limits.check_entry_count(EntryKind::Blob, 2 * self.entry_count, self.byte_count).is_ok()
             && self.byte_count <= limits.write_limit_bytes
             && self.get_min_plan().quota_bytes <= limits.quota_bytes
             // A sign-up request cannot state a write allowance.
             && (payer != *owner || self.kept_plan.monthly_write_bytes <= plan.monthly_write_bytes)
-            && paid_until_ms.max(time_ms + 1) <= limits.paid_until_ms;
+            && required_until_ms.max(time_ms + 1) <= limits.paid_until_ms;
         let min_paid_until_ms = paid_until_ms.max(time_ms.saturating_add(options.term_ms.unwrap_or(MONTH_MS)));
         let (buckets, min_plan) = (vec![bucket], self.get_min_plan());
         (!is_sufficient).then_some(Purchase { buckets, min_plan, min_paid_until_ms, max_cost: Credits::ZERO })
@@ -443,12 +448,12 @@ impl Client {
             plan.delegation = status.delegation.as_deref().cloned();
             if let Agreement { is_closed: false, plan: kept_plan, limits, .. } = status.summary.agreement {
                 (plan.kept_plan, plan.paid_until_ms) = (kept_plan, limits.paid_until_ms);
-                plan.prepaid_until_ms = self.get_inherited_term_ms(&status).await?;
+                plan.prepaid_terms = self.list_prepaid_terms(&status).await?;
             }
         }
         if let Some(term_ms) = options.term_ms {
             plan.paid_until_ms = self.get_ledger_time_ms().await?.saturating_add(term_ms);
-            (plan.kept_plan, plan.prepaid_until_ms) = (Plan::default(), plan.paid_until_ms);
+            (plan.kept_plan, plan.prepaid_terms) = Default::default();
         }
         Ok(plan)
     }

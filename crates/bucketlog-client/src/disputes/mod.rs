@@ -13,9 +13,9 @@ use bucketlog_proof::dispute::{
 };
 use bucketlog_proof::file::{Evidence, EvidenceFile, LapsedReceiptEvidence};
 use bucketlog_proof::limits::RECEIPT_DEADLINE_MS;
-use bucketlog_proof::{Operation, Record, RecordProof, SigningKey};
+use bucketlog_proof::{Operation, ProviderId, Record, RecordProof, SigningKey};
 use bucketlog_protocol::api::Refusal;
-use bucketlog_protocol::device::EntryKey;
+use bucketlog_protocol::device::{EntryKey, ProveResponse};
 use bucketlog_runtime::time::{Instant, sleep, timeout};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -35,6 +35,7 @@ const ANSWER_POLL_AGES: [Duration; 2] = [Duration::from_secs(1), Duration::from_
 /// A verdict is requested this long after it is due, and then at intervals that double up to the maximum.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(15);
+const ANCHOR_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const CONCURRENT_SEARCH_COUNT: usize = 64;
 
 /// What became of a receipt.
@@ -69,8 +70,31 @@ impl Bucket {
     /// The part of [`Self::resolve_receipt`] that costs nothing. Returns false if `kept` needs a dispute.
     pub async fn wait_for_saved_proof(&self, kept: &KeptReceipt) -> Result<bool, Error> {
         self.wait_for_search_time(kept).await?;
-        let _permit = self.shared().watcher.acquire_permit().await;
-        Ok(timeout(SEARCH_TIMEOUT, self.confirm_honored(kept)).await.is_ok_and(|result| result.is_ok()))
+        self.search_timely_anchor(kept).await
+    }
+
+    /// Returns true if `kept` was honored. If its entry is saved but not anchored, this waits for as long as an outage of
+    /// the ledger has postponed the deadline.
+    async fn search_timely_anchor(&self, kept: &KeptReceipt) -> Result<bool, Error> {
+        let (receipt_time_ms, mut is_last_search) = (kept.receipt.proposal.time_ms, false);
+        loop {
+            let permit = self.shared().watcher.acquire_permit().await;
+            let Ok(Ok(proof)) = timeout(SEARCH_TIMEOUT, self.fetch_saved_proof(kept)).await else { return Ok(false) };
+            let is_honored = timeout(SEARCH_TIMEOUT, self.is_saved_in_time(kept, proof)).await.unwrap_or(false);
+            if is_honored || is_last_search {
+                return Ok(is_honored);
+            }
+            let time_ms = self.client.get_ledger_time_ms().await?;
+            let uptime = Duration::from_millis(self.client.count_uptime_ms(receipt_time_ms..time_ms).await?);
+            // The deadline of a post-dated receipt starts only with its dispute.
+            if time_ms < receipt_time_ms {
+                return Ok(false);
+            }
+            drop(permit);
+            // The search above may have preceded the ledger's return, so one more follows the end of the wait.
+            is_last_search = uptime >= SEARCH_AGE;
+            sleep(SEARCH_AGE.saturating_sub(uptime).min(ANCHOR_POLL_INTERVAL)).await;
+        }
     }
 
     /// The deadline of a post-dated receipt counts from its dispute, so that is opened early.
@@ -109,11 +133,11 @@ impl Bucket {
     /// Returns the number of their entries.
     pub async fn release_saved_receipts(&self) -> Result<usize, Error> {
         let check_receipt = |kept: KeptReceipt| async move {
-            match self.confirm_honored(&kept).await {
-                Ok(()) => self.release_receipt(&kept).await.map(|()| Some(kept.header.id())),
-                Err(Error::Refused { refusal: Refusal::Invalid(_), .. }) => Ok(None),
-                Err(error) => Err(error),
-            }
+            let is_honored = match self.fetch_saved_proof(&kept).await {
+                Err(Error::Refused { refusal: Refusal::Invalid(_), .. }) => false,
+                result => self.is_saved_in_time(&kept, result?).await,
+            };
+            if is_honored { self.release_receipt(&kept).await.map(|()| Some(kept.header.id())) } else { Ok(None) }
         };
         let entry_ids =
             stream::iter(self.list_receipts().await?).map(check_receipt).buffer_unordered(CONCURRENT_SEARCH_COUNT);
@@ -123,10 +147,10 @@ impl Bucket {
     async fn dispute_receipt(&self, kept: &KeptReceipt) -> Result<ReceiptOutcome, Error> {
         let dispute = Dispute { entry: kept.header.clone(), receipt: kept.receipt.clone() };
         let (case, ledger) = (dispute.to_disputed_entry().id(), self.client.ledger());
-        let permit = self.shared().watcher.acquire_permit().await;
-        if timeout(SEARCH_TIMEOUT, self.confirm_honored(kept)).await.is_ok_and(|result| result.is_ok()) {
+        if self.search_timely_anchor(kept).await? {
             return Ok(ReceiptOutcome::Honored);
         }
+        let permit = self.shared().watcher.acquire_permit().await;
         // Another device or an earlier process may have opened it, and a second dispute would cost the fee.
         let mut proof = ledger.prove_case(case).await?;
         if proof.is_none() {
@@ -160,13 +184,19 @@ impl Bucket {
         }
     }
 
-    /// Returns `Ok` if a primary proves that the entry of `kept` was saved in time.
-    async fn confirm_honored(&self, kept: &KeptReceipt) -> Result<(), Error> {
-        let proposal = &kept.receipt.proposal;
-        let key = EntryKey::Id(kept.header.id());
-        let (first_provider, response) = self.fetch_proof(key, self.get_read_target()).await?;
+    async fn fetch_saved_proof(&self, kept: &KeptReceipt) -> Result<(ProviderId, ProveResponse), Error> {
+        self.fetch_proof(EntryKey::Id(kept.header.id()), self.get_read_target()).await
+    }
+
+    /// Returns true if the given proof of the entry of `kept`, or another primary's, shows that it was saved in time.
+    async fn is_saved_in_time(
+        &self,
+        kept: &KeptReceipt,
+        (first_provider, response): (ProviderId, ProveResponse),
+    ) -> bool {
+        let (proposal, key) = (&kept.receipt.proposal, EntryKey::Id(kept.header.id()));
         if !kept.is_overdue() {
-            return Ok(());
+            return true;
         }
         let deadline_ms = proposal.time_ms.saturating_add(RECEIPT_DEADLINE_MS);
         let others = self.record().primaries.0.into_iter().filter(|provider| *provider != first_provider);
@@ -174,13 +204,17 @@ impl Bucket {
         let mut proofs = stream::iter([Ok((first_provider, response))]).chain(others);
         while let Some(result) = proofs.next().await {
             let Ok((provider, response)) = result else { continue };
-            let anchor = self.fetch_anchor(provider, response.anchor, &response.checkpoint).await;
-            if anchor.is_some_and(|anchor| anchor.record.time_ms <= deadline_ms) {
-                return Ok(());
+            let Some(anchor) = self.fetch_anchor(provider, response.anchor, &response.checkpoint).await else {
+                continue;
+            };
+            let period_ms = proposal.time_ms..anchor.record.time_ms;
+            if period_ms.end <= deadline_ms
+                || self.client.count_uptime_ms(period_ms).await.is_ok_and(|uptime_ms| uptime_ms <= RECEIPT_DEADLINE_MS)
+            {
+                return true;
             }
         }
-        let refusal = Refusal::Invalid("the entry has no anchor within its deadline".into());
-        Err(Error::Refused { bucket: self.id(), refusal })
+        false
     }
 
     async fn build_evidence(&self, kept: &KeptReceipt, verdict: RecordProof) -> Result<EvidenceFile, Error> {

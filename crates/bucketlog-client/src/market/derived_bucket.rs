@@ -2,7 +2,9 @@
 //! that renews it, the prepaid term and the delegation.
 
 use bucketlog_proof::bucket_index::is_share_index;
-use bucketlog_proof::market::{DelegationRequest, MONTH_MS, MarketAnswer, MarketQuery, Plan, Prices, Purchase};
+use bucketlog_proof::market::{
+    Agreement, DelegationRequest, MONTH_MS, MarketAnswer, MarketQuery, Plan, Prices, Purchase,
+};
 use bucketlog_proof::{BucketId, BucketRequest, Credits, Operation, Primaries, PublicKey, SigningKey};
 
 use super::BucketStatus;
@@ -12,12 +14,32 @@ use crate::{Bucket, Client, Error, ErrorKind, InputError, UnavailableCause};
 /// How often a shared folder's delegation is set again because the vault's has changed meanwhile.
 const MAX_DELEGATION_ATTEMPTS: usize = 16;
 
+/// A payer renews a bucket once half of its term remains. So if a new bucket has this share of the term that the payer
+/// has prepaid for its source, a renewal of the source explains the difference, and a later one includes the new bucket.
+const MIN_INHERITED_TERM_PERCENT: u64 = 40;
+
+/// The ledger time until which a bucket's owner, payer and manager have each paid. It omits what a cheaper move has added.
+#[derive(Clone, Debug, Default)]
+pub struct PrepaidTerms(Vec<(PublicKey, u64)>);
+
+impl PrepaidTerms {
+    pub(crate) fn get_term_ms(&self, account: &PublicKey) -> u64 {
+        self.0.iter().find(|term| term.0 == *account).map_or(0, |term| term.1)
+    }
+
+    /// Returns the ledger time until which the payer of the derived bucket with `agreement` must have paid for it.
+    pub(crate) fn get_min_payer_term_ms(&self, &Agreement { payer, time_ms, .. }: &Agreement) -> u64 {
+        let paid_until_ms = self.get_term_ms(&payer);
+        paid_until_ms.min(time_ms + paid_until_ms.saturating_sub(time_ms) * MIN_INHERITED_TERM_PERCENT / 100)
+    }
+}
+
 impl Client {
     /// Creates `owner`'s bucket `bucket_index` for a shared folder of `vault`, unless it exists, and gives it the vault's
     /// term and current delegation. If `owner` pays for it, its plan also gets `quota_bytes`.
     ///
     /// If another account renews the vault, the error is [`InputError::RequestRequired`] until that account has created
-    /// the bucket, and has paid as long for it as for the vault.
+    /// the bucket, and has paid about as long for it as for the vault.
     pub async fn prepare_share_bucket(
         &self,
         owner: &SigningKey,
@@ -41,16 +63,17 @@ impl Client {
 
         // A payment for the vault that this status lacks is followed by one for each folder that exists.
         let source = self.get_bucket_status(vault).await?;
-        let (payer, mut min_plan) = (self.get_agreement(id).await?.payer, Plan::default());
-        let (payer_until_ms, mut min_paid_until_ms) = match payer == identity {
-            true => (0, source.summary.agreement.limits.paid_until_ms),
-            false => (self.get_prepaid_until_ms(payer, vault).await?, self.get_inherited_term_ms(&source).await?),
-        };
+        let terms = self.list_prepaid_terms(&source).await?;
         // It is read last, so that a concurrent renewal of both buckets does not make its term appear shorter.
-        let agreement = self.get_agreement(id).await?;
-        if agreement.limits.paid_until_ms < payer_until_ms {
-            return Err(InputError::RequestRequired { payer }.into());
-        } else if payer == identity && agreement.plan.quota_bytes < quota_bytes {
+        let (agreement, mut min_plan) = (self.get_agreement(id).await?, Plan::default());
+        let mut min_paid_until_ms = source.summary.agreement.limits.paid_until_ms;
+        if agreement.payer != identity {
+            if agreement.limits.paid_until_ms < terms.get_min_payer_term_ms(&agreement) {
+                return Err(InputError::RequestRequired { payer: agreement.payer }.into());
+            }
+            min_paid_until_ms = terms.get_term_ms(&identity);
+        }
+        if agreement.payer == identity && agreement.plan.quota_bytes < quota_bytes {
             min_plan = Plan::for_quota(quota_bytes);
             min_paid_until_ms = min_paid_until_ms.max(agreement.time_ms + MONTH_MS);
         } else if min_paid_until_ms <= agreement.limits.paid_until_ms {
@@ -143,15 +166,27 @@ impl Client {
         Ok((bucket, status.map_or(Credits::ZERO, |status| get_cost(&status.summary.agreement.prices))))
     }
 
-    /// Returns the ledger time until which a bucket that derives from `source` must be paid, if another account than its
-    /// owner creates it. That is what the accounts have bought, without the time that a move to lower prices has added.
-    pub(crate) async fn get_inherited_term_ms(&self, source: &BucketStatus) -> Result<u64, Error> {
-        let (record, payer) = (source.summary.record, source.summary.agreement.payer);
-        let mut paid_until_ms = 0;
+    /// Returns an account that has prepaid `source` for longer than `bucket`, which derives from it, is paid, with the end
+    /// of the term of `bucket`. Neither the owner nor the payer of `bucket` buys the term of such a third account.
+    pub async fn find_longer_prepayment(
+        &self,
+        source: BucketId,
+        bucket: BucketId,
+    ) -> Result<Option<(PublicKey, u64)>, Error> {
+        let source = self.get_bucket_status(source).await?;
+        let terms = self.list_prepaid_terms(&source).await?;
+        let Agreement { payer, limits, .. } = self.get_agreement(bucket).await?;
+        let is_third_account = |account: &PublicKey| ![payer, source.summary.record.owner].contains(account);
+        let term = terms.0.iter().find(|term| is_third_account(&term.0) && term.1 > limits.paid_until_ms);
+        Ok(term.map(|term| (term.0, limits.paid_until_ms)))
+    }
+
+    pub(crate) async fn list_prepaid_terms(&self, source: &BucketStatus) -> Result<PrepaidTerms, Error> {
+        let (record, payer, mut terms) = (source.summary.record, source.summary.agreement.payer, Vec::new());
         for account in [record.owner, payer].into_iter().chain(source.delegation.as_ref().map(|item| item.manager)) {
-            paid_until_ms = paid_until_ms.max(self.get_prepaid_until_ms(account, record.bucket).await?);
+            terms.push((account, self.get_prepaid_until_ms(account, record.bucket).await?));
         }
-        Ok(paid_until_ms)
+        Ok(PrepaidTerms(terms))
     }
 
     pub(super) async fn get_prepaid_until_ms(&self, account: PublicKey, bucket: BucketId) -> Result<u64, Error> {

@@ -21,6 +21,7 @@ use bucketlog_rpc::LedgerError;
 use bucketlog_rpc::ledger::Outcome;
 
 pub use self::buckets::BucketStatus;
+pub use self::derived_bucket::PrepaidTerms;
 pub use self::rebalance::{Move, MoveOptions, MoveOutcome, RebalanceOptions, RebalancePlan, StuckReason};
 pub use self::sampled_audit::{AuditPlan, SampledAudit};
 pub use self::selection::{Goal, MigrationPlan, ProviderSet};
@@ -54,8 +55,13 @@ impl Client {
 
     /// Returns true if no process of `account` holds a lease of `job`.
     pub async fn is_lease_available(&self, account: PublicKey, job: PeriodicJob) -> Result<bool, Error> {
+        Ok(self.get_lease_end_ms(account, job).await? <= self.get_ledger_time_ms().await?)
+    }
+
+    /// Returns the ledger time at which the latest lease of `job` by `account` ends, or 0.
+    pub async fn get_lease_end_ms(&self, account: PublicKey, job: PeriodicJob) -> Result<u64, Error> {
         match self.ledger().query_market(&MarketQuery::LeaseEnd(account, job)).await? {
-            MarketAnswer::LeaseEnd(end_ms) => Ok(end_ms <= self.get_ledger_time_ms().await?),
+            MarketAnswer::LeaseEnd(end_ms) => Ok(end_ms),
             _ => Err(report_mismatch()),
         }
     }
@@ -86,6 +92,16 @@ impl Client {
     pub async fn get_ledger_time_ms(&self) -> Result<u64, Error> {
         match self.ledger().query_market(&MarketQuery::Time).await? {
             MarketAnswer::Time(time_ms) => Ok(time_ms),
+            _ => Err(report_mismatch()),
+        }
+    }
+
+    /// Returns how much of `period_ms`, in ledger time, counts toward the deadline of a receipt.
+    pub(crate) async fn count_uptime_ms(&self, period_ms: std::ops::Range<u64>) -> Result<u64, Error> {
+        match self.ledger().query_market(&MarketQuery::Downtime(period_ms.start, period_ms.end)).await? {
+            MarketAnswer::Downtime(length_ms) => {
+                Ok(period_ms.end.saturating_sub(period_ms.start).saturating_sub(length_ms))
+            }
             _ => Err(report_mismatch()),
         }
     }

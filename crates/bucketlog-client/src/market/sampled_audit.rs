@@ -55,6 +55,22 @@ pub struct SampledAudit {
     pub errors: Vec<(BucketId, Error)>,
 }
 
+impl AuditPlan {
+    /// Returns the samples that its execution pays for at most.
+    pub fn count_samples(&self) -> u64 {
+        self.requests.iter().map(|request| u64::from(request.sample_count)).sum()
+    }
+}
+
+impl SampledAudit {
+    /// Returns true if the result of a challenge is unknown. Another execution of the same plan then gets it for free.
+    pub fn is_interrupted(&self) -> bool {
+        self.errors.iter().any(|(_, error)| {
+            matches!(error, Error::Unavailable(UnavailableCause::ChallengeOpen { .. } | UnavailableCause::Ledger(_)))
+        })
+    }
+}
+
 impl Client {
     /// Challenges `provider` for `sample_count` random bytes of the buckets that `account` pays for or manages.
     ///

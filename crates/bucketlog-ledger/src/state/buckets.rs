@@ -190,12 +190,13 @@ fn list_creation_keys(request: &VerifiedBucketRequest) -> impl Iterator<Item = V
     bucket_keys.into_iter().chain(encode_device_keys(&request.owner))
 }
 
-fn list_purchase_keys(bucket: &BucketId) -> [Vec<u8>; 8] {
+fn list_purchase_keys(bucket: &BucketId) -> [Vec<u8>; 9] {
     use TableId::*;
     [
         Buckets,
         Agreements,
         Reservations,
+        MinWriteLimits,
         PayerTerms,
         EscrowShares,
         UsedGracePeriods,

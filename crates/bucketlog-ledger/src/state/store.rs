@@ -167,6 +167,7 @@ pub(crate) enum TableId {
     OversizedPlans = 221,
     StatementStart = 222,
     PostponedExits = 223,
+    MinWriteLimits = 224,
     EarlierLags = 245,
     FirstAwaitedIndexes = 246,
 }

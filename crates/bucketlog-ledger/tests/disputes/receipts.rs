@@ -418,3 +418,20 @@ fn quota_that_was_raised_before_the_receipt_yields_evidence_without_blame() {
     assert_eq!(harness.get_verdict(&dispute).unwrap().1.exemption, Some(Exemption::LostProof));
     harness.check_supply();
 }
+
+#[test]
+fn proof_from_a_provider_that_is_no_primary_does_not_hasten_a_verdict() {
+    let mut harness = Harness::new();
+    let (entry, dispute) = harness.acknowledge_entry();
+    let round = harness.save_entry(&entry);
+    let anchor = harness.post_anchor(ACCUSED, &round);
+    harness.run_ticks(RECEIPT_DEADLINE_MS);
+    harness.execute_operation(&harness.disputer.clone(), DisputeOperation::Open(vec![dispute.clone()]))[0]
+        .clone()
+        .unwrap();
+    assert!(harness.answer_as_saved(5, &dispute, &round, None).is_err());
+    // The feeds of the primaries lag.
+    harness.run_ticks(3 * ANSWER_TIMEOUT_MS);
+    harness.answer_as_saved(ACCUSED, &dispute, &round, Some(anchor)).unwrap();
+    assert_eq!(harness.get_dismissal(&dispute), Some(DismissalReason::Saved));
+}

@@ -56,7 +56,11 @@ fn credits_are_conserved_through_moves_of_buckets_that_have_written_in_advance()
                     byte_count =
                         random.random_range(0..harness.get_agreement(0).limits.write_limit_bytes).max(byte_count);
                     seal.checkpoint.byte_count = byte_count;
+                    let old_limit_bytes = harness.get_agreement(0).limits.write_limit_bytes;
                     harness.activate_with_seal(0, seal);
+                    let is_moved = harness.get_entry(0).record.primaries != record.primaries;
+                    let min_limit_bytes = old_limit_bytes.min(byte_count + (4 << 20));
+                    assert!(!is_moved || harness.get_agreement(0).limits.write_limit_bytes >= min_limit_bytes);
                 }
                 (1..4, None) => advance_migration(&mut harness, &mut random, 0),
                 _ => apply_random_step(&mut harness, &mut random),

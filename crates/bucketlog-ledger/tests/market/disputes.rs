@@ -1,14 +1,16 @@
 //! Receipt disputes in a bucket that migrates.
 
 use bucketlog_ledger::state::{Command, DisputeCommand, DisputeRequest, Outcome, VerifiedAnswer};
-use bucketlog_proof::dispute::{ANSWER_TIMEOUT_MS, DisputeRecord, Finding, NonInclusionStatement};
+use bucketlog_proof::dispute::{
+    ANSWER_TIMEOUT_MS, DISPUTE_DEPOSIT, DISPUTE_FEE, DisputeRecord, Finding, NonInclusionStatement,
+};
 use bucketlog_proof::market::GIB;
 use bucketlog_proof::verdict::{Exemption, Fault, LapsedReceipt};
-use bucketlog_proof::{Digest, PublicKey, Record, RoundValue};
+use bucketlog_proof::{AnchorRecord, Digest, PublicKey, Record, RoundValue};
 
 use crate::cases::create_disputed_entry;
 use crate::harness::*;
-use crate::migration::create_seal;
+use crate::migration::{POSITION, create_seal};
 
 const GUEST: PublicKey = PublicKey([200; 32]);
 
@@ -79,5 +81,31 @@ fn lapse_counts_against_nobody_if_a_migration_may_have_erased_the_proof_of_a_can
         open_dispute(&mut harness, writer);
         harness.run_heartbeats(ANSWER_TIMEOUT_MS + 1_000, &[]);
         assert_eq!(get_lapse(&harness).exemption, Some(expected), "{byte_count} bytes, {targets:?}");
+    }
+}
+
+#[test]
+fn dispute_of_an_honored_receipt_costs_only_the_fee_once_the_bucket_has_moved() {
+    for (is_moved, expected_cost) in [(false, DISPUTE_DEPOSIT), (true, DISPUTE_FEE)] {
+        let (mut harness, provider, root) = (Harness::with_bucket(), get_provider(0), Digest([7; 32]));
+        harness.run_heartbeats(50_000, &[]);
+        harness
+            .apply_command(&Command::PostAnchor(AnchorRecord {
+                provider,
+                root,
+                checkpoint_count: 1,
+                position: POSITION,
+            }))
+            .unwrap();
+        harness.run_heartbeats(35_000, &[]);
+        if is_moved {
+            harness.request_migration(1, Some([3, 4, 5])).unwrap();
+            harness.finish_migration(0);
+        }
+        let balance = harness.get_balance(OWNER);
+        let (case, finding) = (open_dispute(&mut harness, OWNER), Finding::Saved { anchor_root: Some(root) });
+        let answers = vec![Ok(VerifiedAnswer { case, epoch: 0, signers: [0, 1].map(get_provider), finding })];
+        let outcome = harness.apply_command(&Command::Dispute(DisputeCommand::Answer { sender: provider, answers }));
+        assert_eq!((outcome, balance - harness.get_balance(OWNER)), (Ok(Outcome::Items(vec![Ok(())])), expected_cost));
     }
 }

@@ -2,7 +2,7 @@
 
 use bucketlog_ledger::state::{Command, MarketRejection, Outcome, VerifiedMigrationRequest};
 use bucketlog_proof::Credits;
-use bucketlog_proof::market::{DAY_MS, MarketAction, Purchase, Renewal};
+use bucketlog_proof::market::{DAY_MS, Delegation, MarketAction, Purchase, Renewal};
 use bucketlog_proof::market::{MarketOperation, RENEWAL_NONCE_WINDOW};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -154,4 +154,25 @@ fn renewals_take_effect_once_in_any_order_within_the_nonce_window() {
     harness.run_heartbeats(3000, &[]);
     assert_eq!(renew_bucket(&mut harness, 2, 2), None);
     assert_eq!(renew_bucket(&mut harness, 3, 3), renewed);
+}
+
+#[test]
+fn accepted_prices_follow_their_primaries_when_the_owner_reorders_them() {
+    let mut harness = Harness::with_offers();
+    for (index, price_factor) in [(0, 4), (3, 2), (4, 4)] {
+        harness.publish_offer(index, create_offer(price_factor, 10)).unwrap();
+    }
+    harness.create_buckets(PAYER, 0..1, [0, 1, 2]);
+    harness.delegate_bucket(0, 1, Some(Delegation { manager: PAYER, operators: None })).unwrap();
+    let accepted_cost = harness.get_agreement(0).get_monthly_cost();
+    harness.move_as_owner([3, 1, 0]);
+    // The payer replaces provider 0 by one with equal prices, which accepts no higher cost.
+    let primaries = Some(get_primaries([3, 1, 4]));
+    harness
+        .submit_request(VerifiedMigrationRequest { owner: PAYER, bucket: get_bucket_id(0), epoch: 2, primaries })
+        .unwrap();
+    harness.finish_migration(0);
+    harness.pay_until(61).unwrap();
+    let cost = INITIAL_BALANCE - harness.get_balance(PAYER);
+    assert!((accepted_cost * 2..=accepted_cost * 61 / 30).contains(&cost), "{cost}");
 }

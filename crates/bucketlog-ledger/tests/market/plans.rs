@@ -1,7 +1,7 @@
 //! A plan can be lowered to its bucket's use, and no use of a plan goes unpaid.
 
 use bucketlog_ledger::state::{Outcome, USAGE_REPORT_TIMEOUT_MS};
-use bucketlog_proof::market::{DAY_MS, GIB, MarketAction, MarketAnswer, MarketQuery, PeriodicJob, Plan};
+use bucketlog_proof::market::{Agreement, DAY_MS, GIB, MarketAction, MarketAnswer, MarketQuery, PeriodicJob, Plan};
 use bucketlog_proof::{Checkpoint, Credits, EntryKind, MigrationStep, PublicKey};
 
 use crate::harness::*;
@@ -66,7 +66,9 @@ fn lower_plan_still_holds_the_live_bytes_the_written_bytes_and_the_entries() {
         harness.activate_with_usage(size, live_bytes, written_bytes);
         let limits = harness.get_agreement(0).limits;
         assert_eq!(limits.quota_bytes, expected.0);
-        assert!((expected.1..expected.1 + 8).contains(&limits.write_limit_bytes), "{limits:?}");
+        assert_eq!(limits.write_limit_bytes, expected.1 + (4 << 20));
+        let paid_bytes = harness.get_agreement(0).plan.monthly_write_bytes * harness.get_end_day(0) / 30;
+        assert!((expected.1..expected.1 + 8).contains(&paid_bytes), "{paid_bytes}");
     }
 }
 
@@ -155,15 +157,30 @@ fn move_with_lower_write_and_higher_storage_prices_shortens_neither_term_nor_all
 }
 
 #[test]
-fn repair_to_a_far_higher_price_still_admits_deletions_and_revocations_but_no_blob() {
-    for (size, written_bytes) in [(1, 2 * GIB), (GIB / 64, 0)] {
+fn repair_to_a_far_higher_price_leaves_only_the_writes_of_a_removal() {
+    for (size, written_bytes) in [(1, 2 * GIB - (8 << 20)), (GIB / 65, 0)] {
         let mut harness = Harness::with_bucket();
         (3..6).for_each(|index| harness.publish_offer(index, create_offer(50, 10)).unwrap());
         harness.start_exit(0);
         harness.activate_with_usage(size, 0, written_bytes);
-        let limits = harness.get_agreement(0).limits;
-        let is_admitted = |kind| limits.check_entry_count(kind, size + 1, written_bytes).is_ok();
-        assert_eq!([EntryKind::Blob, EntryKind::Delete, EntryKind::Policy].map(is_admitted), [false, true, true]);
+        let Agreement { limits, time_ms, .. } = harness.get_agreement(0);
+        let is_admitted = |kind| limits.check_entry_count(kind, size + 1, written_bytes + (4 << 20)).is_ok();
+        assert_eq!([EntryKind::Blob, EntryKind::Delete, EntryKind::Policy].map(is_admitted), [true; 3]);
+        assert_eq!(limits.check_append(0, written_bytes + (4 << 20), time_ms), Ok(()));
+        assert_eq!(limits.write_limit_bytes, written_bytes.max(size * 128) + (4 << 20));
+    }
+}
+
+#[test]
+fn move_to_a_higher_price_and_back_gains_no_write_allowance() {
+    let mut harness = Harness::with_bucket();
+    let limit_bytes = harness.get_agreement(0).limits.write_limit_bytes;
+    (3..6).for_each(|index| harness.publish_offer(index, create_offer(10, 10)).unwrap());
+    for (epoch, target) in (1..).zip([[3, 4, 5], [0, 1, 2], [3, 4, 5], [0, 1, 2]]) {
+        harness.request_migration(epoch, Some(target)).unwrap();
+        harness.activate_with_usage(1, 0, GIB);
+        harness.report_step(get_provider(target[0]), MigrationStep::Confirm { bucket: get_bucket_id(0), epoch });
+        assert!((GIB + (4 << 20)..=limit_bytes).contains(&harness.get_agreement(0).limits.write_limit_bytes));
     }
 }
 

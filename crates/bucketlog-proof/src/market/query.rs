@@ -74,6 +74,9 @@ pub enum MarketQuery {
     MemberBuckets(PublicKey),
     /// The first buckets of the latest shared folders that this owner or device has accepted.
     Acceptances(PublicKey),
+    /// How much of the ledger time from the first value to the second was an outage, which counts toward no deadline.
+    /// Only outages within the dispute window are included.
+    Downtime(u64, u64),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -109,6 +112,7 @@ pub enum MarketAnswer {
     Members(Option<Vec<PublicKey>>),
     MemberBuckets(Vec<BucketId>),
     Acceptances(Vec<BucketId>),
+    Downtime(u64),
 }
 
 /// Records that have no effect on a provider that has missed nothing.

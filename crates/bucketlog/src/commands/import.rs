@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use super::archive::{ArchiveSession, check_archive, list_archived_shares, warn_unless_fresh};
 use super::files::{convert_error, open_namespace};
 use super::init::enroll_profile;
-use super::market::{RequestOptions, print_import_request};
+use super::market::{RequestOptions, print_import_request, warn_of_shorter_term};
 use super::switch::adopt_bucket;
 use crate::context::{Context, Session};
 use crate::output::print_diagnostic;
@@ -72,6 +72,9 @@ pub async fn import_archive(
     }
 
     warn_of_omitted_tail(&imported, "the archive");
+    if let Some(index) = imported.replaced_index.filter(|_| options.term_ms.is_none()) {
+        warn_of_shorter_term(&client, BucketId::derive(&owner, index), imported.bucket.id()).await;
+    }
     if let Some(payer) = imported.former_payer {
         print_diagnostic(&format!(
             "warning: the account {payer} does not pay for the new bucket; renew it yourself with `bucketlog fund`"

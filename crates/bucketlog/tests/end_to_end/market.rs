@@ -179,6 +179,13 @@ fn an_operator_earns_exits_and_recovers_its_stake() {
     market.treasury.assert_failure(&unstake, b"", 1, "bucketlog provider exit");
     assert_eq!(market.run_operator_command(0, &["exit"])["is_accepting"], false);
     wait_until("the stake returns", || market.treasury.run_command(&unstake, b"").status.success().then_some(()));
+    let run_command = |arguments: &[&str]| {
+        market.treasury.run_command(&[&["provider"], arguments, &["--config", unstake[3]]].concat(), b"")
+    };
+    for arguments in [&["stake", "1"][..], &["offer", "--region", "elsewhere"]] {
+        crate::harness::assert_failure(&run_command(arguments), 1, "which is final");
+    }
+    assert!(String::from_utf8(run_command(&["status"]).stdout).unwrap().contains("has left the network"));
     let status = market.run_operator_command(0, &["withdraw"]);
     let [earned, fees] = ["total_earned", "total_fees"].map(|key| parse_credits(&status["finances"][key]));
     assert_eq!(parse_credits(&status["operator_balance"]) + fees, Credits::from_whole(1500) + earned);

@@ -162,7 +162,9 @@ impl<S: Store> Ledger<S> {
         };
         let refund = match self.find_timely_anchor(&row, sender, anchor_root)? {
             // The disputer could have known that the receipt was honored.
-            Some(anchor_time_ms) if anchor_time_ms < row.open_time_ms => Credits::ZERO,
+            Some(anchor_time_ms) if anchor_time_ms < row.open_time_ms && !self.is_proof_unreachable(&row)? => {
+                Credits::ZERO
+            }
             Some(_) => DISPUTE_DEPOSIT - DISPUTE_FEE,
             None if self.summary.rules < RulesVersion::V2
                 && (self.has_migrated(&row)? || self.has_lost_disk_since(&row.provider, row.start_time_ms)) =>
@@ -170,8 +172,12 @@ impl<S: Store> Ledger<S> {
                 DISPUTE_DEPOSIT - DISPUTE_FEE
             }
             None => {
-                row.is_saved_late = true;
-                DISPUTES.put(&mut self.store, &case, &row);
+                // A provider that has never held the bucket has no anchor, whenever the entry was saved.
+                let is_primary = primaries.0.contains(sender) || self.get_audience(&case, &row)?.contains(sender);
+                if is_primary || self.summary.rules < RulesVersion::V5 {
+                    row.is_saved_late = true;
+                    DISPUTES.put(&mut self.store, &case, &row);
+                }
                 return Err(DisputeRejection::NoTimelyAnchor.into());
             }
         };
@@ -367,6 +373,12 @@ impl<S: Store> Ledger<S> {
 
     fn has_migrated(&self, row: &DisputeRow) -> Result<bool, StoreError> {
         Ok(self.view().find_active_epoch(&row.value.bucket)?.is_some_and(|(record, _)| record.epoch != row.value.epoch))
+    }
+
+    /// Returns true if the bucket had moved or was deleted. A disputer can ask only its current primaries for a proof.
+    fn is_proof_unreachable(&self, row: &DisputeRow) -> Result<bool, StoreError> {
+        Ok(self.summary.rules >= RulesVersion::V5
+            && (self.has_migrated(row)? || self.find_closure_time(&row.value.bucket)?.is_some()))
     }
 
     /// Returns true if a primary may have had a proof of a timely save or of a cancellation, and no longer has it.

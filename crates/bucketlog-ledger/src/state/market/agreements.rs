@@ -28,12 +28,13 @@ pub(super) const AGREEMENTS: Table<BucketId, AgreementRow> = Table::new(TableId:
 /// For a bucket whose term was shortened by a migration that its owner did not request: the billing period from which
 /// its grace period counts, as far as its deletion is concerned.
 const RETENTION_PERIODS: Table<BucketId, u64> = Table::new(TableId::RetentionPeriods);
+/// [`AgreementRow::min_write_limit_bytes`], for as long as it exceeds the paid write limit.
+const MIN_WRITE_LIMITS: Table<BucketId, u64> = Table::new(TableId::MinWriteLimits);
 
 /// The factor by which a migration without the payer's consent may raise a price, unless it is a repair's last choice.
 const MAX_PRICE_FACTOR: u64 = 2;
-/// A repair leaves a write limit of at least the log's charged bytes divided by this. [`Limits::check_entry_count`] then
-/// still admits deletions and revocations.
-const REPAIRED_LIMIT_DIVISOR: u64 = 4;
+/// A move or a reduction leaves this much of the unused write allowance, because the removal of a file is a write too.
+const WRITE_RESERVE_BYTES: u64 = 4 << 20;
 /// The primaries are paid for this much longer after a deletion or a reduction, so that reserving capacity is not free.
 pub(super) const NOTICE_PERIOD_MS: u64 = DAY_MS;
 
@@ -63,6 +64,10 @@ pub(super) struct AgreementRow {
     /// It has a table of its own, which [`View::load_agreement`] reads.
     #[borsh(skip)]
     pub reservation: Reservation,
+    /// The write limit that a move to higher prices or a reduction has left. It is apart from the paid limit, so that no later purchase
+    /// or move adds to it. It also has a table of its own.
+    #[borsh(skip)]
+    pub min_write_limit_bytes: u64,
 }
 
 /// A current or retired key of a bucket's payer, and the ledger time at which its paid term ends.
@@ -84,7 +89,8 @@ impl AgreementRow {
 
     pub fn get_limits(&self, config: &MarketConfig) -> Limits {
         let paid_until_ms = self.end_period.saturating_mul(config.billing_period_ms.get().into());
-        Limits { quota_bytes: self.plan.quota_bytes, write_limit_bytes: self.write_limit_bytes, paid_until_ms }
+        let write_limit_bytes = self.write_limit_bytes.max(self.min_write_limit_bytes);
+        Limits { quota_bytes: self.plan.quota_bytes, write_limit_bytes, paid_until_ms }
     }
 
     /// Lists each provider's share, with the billing period at whose start it ends. Payments end with the term, and
@@ -134,6 +140,16 @@ impl AgreementRow {
         let mut unpaid_row = self.clone();
         unpaid_row.set_term(summary, self.plan, 0);
         written_bytes.saturating_sub(unpaid_row.write_limit_bytes)
+    }
+
+    /// Leaves [`WRITE_RESERVE_BYTES`] of the allowance that a log with these totals had left under `old_row`.
+    pub fn keep_write_reserve(&mut self, summary: &Summary, old_row: &Self, written_bytes: u64, charged_bytes: u64) {
+        if summary.rules >= RulesVersion::V5 {
+            // `Limits::check_entry_count` admits a blob up to twice the limit.
+            let used_bytes = written_bytes.max(charged_bytes.div_ceil(2));
+            let old_limit_bytes = old_row.get_limits(&summary.market.config).write_limit_bytes;
+            self.min_write_limit_bytes = used_bytes.saturating_add(WRITE_RESERVE_BYTES).min(old_limit_bytes);
+        }
     }
 
     /// Replaces the rest of the term, and the write allowance that it paid for, with `period_count` periods of `plan`.
@@ -187,6 +203,7 @@ impl<S: Store> Ledger<S> {
             target: None,
             is_closed: false,
             reservation: Reservation::default(),
+            min_write_limit_bytes: 0,
         };
         // The current period has partly passed.
         row.set_term(&self.summary, plan, count_periods(config, config.initial_term_ms) + 1);
@@ -303,10 +320,7 @@ impl<S: Store> Ledger<S> {
                 None => row.count_paid_periods(view.summary),
             };
             row.set_term(view.summary, row.plan, period_count);
-            if self.summary.rules >= RulesVersion::V5 && requester.is_none() {
-                let min_limit_bytes = view.count_charged_bytes(&source.bucket)? / REPAIRED_LIMIT_DIVISOR;
-                row.write_limit_bytes = row.write_limit_bytes.max(min_limit_bytes.min(old_row.write_limit_bytes));
-            }
+            row.keep_write_reserve(view.summary, &old_row, written_bytes, view.count_charged_bytes(&source.bucket)?);
             row.reservation.end_period = Some(0);
         }
         let view = self.view();
@@ -375,6 +389,14 @@ impl<S: Store> Ledger<S> {
         self.commit_escrow(batch)
     }
 
+    pub(super) fn save_min_write_limit(&mut self, bucket: &BucketId, row: &AgreementRow) {
+        if row.min_write_limit_bytes > row.write_limit_bytes && !row.is_closed {
+            MIN_WRITE_LIMITS.put(&mut self.store, bucket, &row.min_write_limit_bytes);
+        } else if row.min_write_limit_bytes > 0 {
+            MIN_WRITE_LIMITS.delete(&mut self.store, bucket);
+        }
+    }
+
     /// Returns the prices at which `provider` takes a further bucket with `plan`.
     fn quote_prices(&self, batch: &mut EscrowBatch, provider: &ProviderId, plan: &Plan) -> Result<Prices, ApplyError> {
         let reject = |reason| MarketRejection::Ineligible { provider: *provider, reason };
@@ -395,7 +417,7 @@ impl<S: Store> View<'_, S> {
     pub fn get_agreement(&self, bucket: &BucketId) -> Result<Option<Agreement>, StoreError> {
         let successor_index = super::successors::REPLACED_BUCKETS.get(self.store, bucket)?;
         let config = &self.summary.market.config;
-        let row = AGREEMENTS.get(self.store, bucket)?.map(|row| self.resolve_payer(row)).transpose()?;
+        let row = AGREEMENTS.get(self.store, bucket)?.map(|row| self.complete_row(bucket, row)).transpose()?;
         let (retained_row, used_grace_ms) = (self.find_retained_term(bucket)?, self.get_used_grace_ms(bucket)?);
         Ok(row.map(|row| Agreement {
             payer: row.payer,
@@ -415,7 +437,7 @@ impl<S: Store> View<'_, S> {
     }
 
     pub(super) fn load_agreement(&self, bucket: &BucketId) -> Result<AgreementRow, StoreError> {
-        let row = self.resolve_payer(AGREEMENTS.get_required(self.store, bucket)?)?;
+        let row = self.complete_row(bucket, AGREEMENTS.get_required(self.store, bucket)?)?;
         Ok(AgreementRow { reservation: self.load_reservation(bucket)?, ..row })
     }
 
@@ -431,9 +453,10 @@ impl<S: Store> View<'_, S> {
         })
     }
 
-    /// Gives `row` the current key of its payer.
-    fn resolve_payer(&self, row: AgreementRow) -> Result<AgreementRow, StoreError> {
-        Ok(AgreementRow { payer: self.get_current_key(&row.payer)?, ..row })
+    /// Gives the stored `row` of `bucket` the current key of its payer, and its minimum write limit.
+    fn complete_row(&self, bucket: &BucketId, row: AgreementRow) -> Result<AgreementRow, StoreError> {
+        let min_write_limit_bytes = MIN_WRITE_LIMITS.get(self.store, bucket)?.unwrap_or(0);
+        Ok(AgreementRow { payer: self.get_current_key(&row.payer)?, min_write_limit_bytes, ..row })
     }
 
     /// Returns the first `max_count` buckets from `first_bucket` on. Each that is not closed has its [`PaidTerm`].

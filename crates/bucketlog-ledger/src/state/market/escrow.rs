@@ -253,6 +253,7 @@ impl<S: Store> Ledger<S> {
             }
             AGREEMENTS.put(&mut self.store, &bucket, &row);
             self.save_reservation(&bucket, &row.reservation)?;
+            self.save_min_write_limit(&bucket, &row);
             if let Some(shares) = batch.shares.get(&bucket) {
                 self.save_shares(&bucket, &row, shares)?;
             }

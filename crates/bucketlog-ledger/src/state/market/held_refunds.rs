@@ -43,7 +43,7 @@ impl<S: Store> Ledger<S> {
         let (config, paid_count) = (&self.summary.market.config, row.count_paid_periods(&self.summary));
         let mut write_row = old_row.clone();
         write_row.set_term(&self.summary, old_row.plan, paid_count);
-        write_row.plan.quota_bytes = 0;
+        (write_row.plan.quota_bytes, write_row.min_write_limit_bytes) = (0, 0);
         let earned_bytes = write_row.get_limits(config).write_limit_bytes;
         let amount = write_row.get_rate(config) * (old_row.count_paid_periods(&self.summary) - paid_count);
         if amount == Credits::ZERO {

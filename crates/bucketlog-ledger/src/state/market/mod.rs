@@ -26,6 +26,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bucketlog_proof::dispute::DISPUTE_WINDOW_MS;
 use bucketlog_proof::encoding::hash_tagged;
 use bucketlog_proof::market::{
     Account, Ineligibility, MarketAction, MarketAnswer, MarketConfig, MarketOperation, MarketQuery,
@@ -323,6 +324,10 @@ impl<S: Store> View<'_, S> {
             MarketQuery::DeviceOwner(key) => MarketAnswer::DeviceOwner(self.get_device_owner(key)?),
             MarketQuery::PairingMessages(channel) => {
                 MarketAnswer::PairingMessages(self.list_pairing_messages(*channel)?)
+            }
+            &MarketQuery::Downtime(start_ms, end_ms) => {
+                let start_ms = start_ms.max(self.summary.clock.time_ms.saturating_sub(DISPUTE_WINDOW_MS));
+                MarketAnswer::Downtime(self.count_downtime_ms(start_ms..end_ms)?)
             }
             MarketQuery::Time => MarketAnswer::Time(self.summary.clock.time_ms),
             MarketQuery::Listing(provider) => MarketAnswer::Listing(self.find_listing(provider)?.map(Box::new)),

@@ -148,19 +148,23 @@ impl<S: Store> Ledger<S> {
         &mut self,
         source @ BucketRecord { bucket, .. }: &BucketRecord,
         row: &AgreementRow,
-        target @ (_, prices): &(Primaries, [Prices; 3]),
+        target @ (primaries, prices): &(Primaries, [Prices; 3]),
         is_accepted: bool,
     ) -> Result<(), StoreError> {
         let is_rise = get_monthly_cost(prices, &row.plan) > get_monthly_cost(&row.prices, &row.plan);
-        let terms = match PAYER_TERMS.get(&self.store, bucket)? {
+        let mut terms = match PAYER_TERMS.get(&self.store, bucket)? {
             Some(terms) if is_accepted => {
                 PayerTerms { prices: self.merge_prices(source, &terms.prices, target), ..terms }
             }
             None if is_rise && !is_accepted && self.summary.rules >= RulesVersion::V2 => {
                 PayerTerms::from_agreement(row, &self.summary.market.config)
             }
+            Some(terms) if self.summary.rules >= RulesVersion::V5 => terms,
             _ => return Ok(()),
         };
+        if !is_accepted && self.summary.rules >= RulesVersion::V5 {
+            terms.prices = reorder_prices(&source.primaries, terms.prices, primaries);
+        }
         PAYER_TERMS.put(&mut self.store, bucket, &terms);
         Ok(())
     }
@@ -461,6 +465,12 @@ impl<S: Store> View<'_, S> {
         }
         Ok(())
     }
+}
+
+/// Returns the `prices` of `source` in the order of `target`. Each joining primary gets those of a leaving one.
+fn reorder_prices(source: &Primaries, prices: [Prices; 3], target: &Primaries) -> [Prices; 3] {
+    let mut leaving_indexes = (0..3).filter(|index| !target.0.contains(&source.0[*index]));
+    target.0.map(|primary| prices[source.get_index(&primary).ok().or_else(|| leaving_indexes.next()).unwrap_or(0)])
 }
 
 pub(super) fn get_monthly_cost(prices: &[Prices; 3], plan: &Plan) -> Credits {

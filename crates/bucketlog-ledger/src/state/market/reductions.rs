@@ -100,6 +100,8 @@ impl<S: Store> Ledger<S> {
 
         let mut row = old_row.clone();
         row.set_term(view.summary, plan, period_count);
+        let charged_bytes = seal.size.saturating_mul(ENTRY_CHARGE_BYTES).saturating_add(seal.byte_count);
+        row.keep_write_reserve(view.summary, &old_row, seal.byte_count, charged_bytes);
         // The end of the migration publishes the limits.
         batch.is_silent = true;
         let payments = record.primaries.0.into_iter().zip(notice_payments).collect();

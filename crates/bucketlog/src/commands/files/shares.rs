@@ -11,6 +11,7 @@ use clap::Subcommand;
 use serde_json::{Value, json};
 
 use super::{convert_error, create_path_parser, format_path, open_namespace, show_progress};
+use crate::commands::market::warn_of_shorter_term;
 use crate::commands::read_input;
 use crate::context::{Context, Session};
 use crate::output::{format_table, print_diagnostic};
@@ -88,8 +89,16 @@ pub async fn run_share_command(context: &Context, namespace: &Namespace, command
                 (_, true) => KeyAccess::Delete,
                 _ => KeyAccess::Write,
             };
+            let is_new = namespace.find_attachment(&remote).is_none_or(|attachment| attachment.number.is_none());
             let invitation =
                 show_progress(namespace, "Moving", namespace.share_folder(&remote, identity, access)).await?;
+            if is_new
+                && let Some(attachment) = namespace.find_attachment(&remote)
+                && let Ok(client) = context.create_transient_client()
+                && let Ok(Some(vault)) = context.get_profile()?.load_access(client.network_id())
+            {
+                warn_of_shorter_term(&client, vault.bucket(), attachment.share.access.bucket()).await;
+            }
             if !context.json {
                 print_diagnostic("Send this invitation to the user, who runs `bucketlog accept INVITATION PATH`.");
             }

@@ -66,13 +66,13 @@ pub async fn run_account_command(
         Some(AccountCommand::Statement { from, to }) => print_statement(context, key.account_key(), from, to).await,
         Some(AccountCommand::Run(options)) => run_daemon(context, key, options).await,
         Some(AccountCommand::Renew { expiring_within, except, options }) => {
-            let skipped_buckets = except.map(|file| parse_lines(&file, |line| Ok(line.parse()?))).transpose()?;
+            let skipped_buckets = except.map(|file| parse_lines(&file, parse_bucket_id)).transpose()?;
             renew_buckets(context, &key, expiring_within, skipped_buckets.unwrap_or_default(), &options).await
         }
         Some(AccountCommand::Audit(options)) => audit_provider(context, &key, options).await,
         Some(AccountCommand::Rebalance(arguments)) => rebalance_buckets(context, &key, arguments).await,
         Some(AccountCommand::Fund { file, options }) => {
-            fund_buckets(context, &key, read_list(&file, |line| Ok(line.parse()?))?, &[], &options).await
+            fund_buckets(context, &key, read_list(&file, parse_bucket_id)?, &[], &options).await
         }
     }
 }
@@ -127,6 +127,10 @@ async fn create_buckets(
     let text = Vec::from_iter(created.iter().map(BucketId::to_string)).join("\n");
     context.print_result(json!({ "buckets": created, "rejected": rejected }), &text)?;
     rejected.check_empty("create")
+}
+
+pub(super) fn parse_bucket_id(line: &str) -> Result<BucketId> {
+    line.parse().ok().context("expected one bucket ID of 64 hexadecimal digits, and nothing else on its line")
 }
 
 pub(super) fn parse_sign_up_request(line: &str) -> Result<SignUpRequest> {

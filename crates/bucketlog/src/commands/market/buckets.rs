@@ -76,9 +76,14 @@ pub async fn renew_buckets(
     let expiring_within_ms = expiring_within_ms.or(term_ms.map(|term_ms| term_ms - term_ms / TERM_TOLERANCE_DIVISOR));
     let (client, spinner) = (context.create_transient_client()?, create_spinner("listing the buckets"));
     let filter = build_filter(&client, key.account_key(), expiring_within_ms).await?;
+    let unknown_buckets = list_unknown_buckets(&client, &skipped_buckets).await?;
     let RenewableBuckets { accepted, unaccepted, replaced_count } =
         list_renewable_buckets(&client, filter, skipped_buckets).await?;
     drop(spinner);
+    if let Some(first) = unknown_buckets.first() {
+        let count = format_count(unknown_buckets.len(), "unknown bucket");
+        print_diagnostic(&format!("warning: --except lists {count}, such as {first}"));
+    }
     if replaced_count > 0 {
         print_diagnostic(&format!(
             "Skipped {} that an import or a switch has replaced.",
@@ -86,6 +91,12 @@ pub async fn renew_buckets(
         ));
     }
     fund_buckets(context, key, accepted, &unaccepted, options).await
+}
+
+/// Returns those of `buckets` that the ledger does not have.
+pub(super) async fn list_unknown_buckets(client: &Client, buckets: &[BucketId]) -> Result<Vec<BucketId>> {
+    let statuses = client.get_bucket_statuses(buckets).await?;
+    Ok(buckets.iter().zip(statuses).filter(|(_, status)| status.is_none()).map(|(bucket, _)| *bucket).collect())
 }
 
 /// The buckets of an account that match a filter.

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use anyhow::{Result, ensure};
+use bucketlog_ledger::state::MigrationRejection;
 use bucketlog_proof::BucketId;
 use serde::Serialize;
 
@@ -23,6 +24,12 @@ struct Failure {
 impl Failures {
     pub fn add_failure(&mut self, bucket: BucketId, reason: impl Display) {
         self.0.push(Failure { bucket, reason: reason.to_string() });
+    }
+
+    /// Returns true if there are failures, and the ledger has rejected each bucket only until its repair ends.
+    pub fn are_all_temporary(&self) -> bool {
+        let repair_reason = MigrationRejection::RepairDue.to_string();
+        !self.0.is_empty() && self.0.iter().all(|item| item.reason.contains(&repair_reason))
     }
 
     pub fn len(&self) -> usize {

@@ -1,11 +1,14 @@
 //! Finds the shared folders that a change of the vault's manager or term has missed.
 
 use anyhow::Result;
+use bucketlog_client::Client;
 use bucketlog_proof::BucketId;
+use bucketlog_proof::file::format_time;
 use bucketlog_vault::files::VaultPath;
 
 use crate::commands::files::shares::list_own_shares;
 use crate::context::Session;
+use crate::output::print_diagnostic;
 
 /// Lists the current buckets of the user's shared folders, or of `folder`, that are not among `changed_buckets`.
 ///
@@ -28,4 +31,15 @@ pub async fn list_missed_folders(
         buckets.extend((!changed_buckets.contains(&bucket)).then_some(bucket));
     }
     Ok(buckets)
+}
+
+/// Warns if the new `bucket` of a folder or an import lacks a term that a manager has prepaid for `source`.
+pub async fn warn_of_shorter_term(client: &Client, source: BucketId, bucket: BucketId) {
+    if let Ok(Some((account, paid_until_ms))) = client.find_longer_prepayment(source, bucket).await {
+        print_diagnostic(&format!(
+            "warning: the new bucket {bucket} is paid only until {}; the account {account}, which has prepaid a longer \
+             term for you, can extend it with `bucketlog account fund`",
+            format_time(paid_until_ms)
+        ));
+    }
 }

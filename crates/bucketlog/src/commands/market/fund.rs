@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use anyhow::{Context as _, Result, ensure};
-use bucketlog_client::{Client, Error};
+use bucketlog_client::{Client, Error, Source, UnavailableCause};
 use bucketlog_proof::file::format_time;
 use bucketlog_proof::market::{MONTH_MS, Plan, Purchase, Renewal, RenewalQuote};
 use bucketlog_proof::migration::AbortReason;
@@ -50,6 +50,13 @@ struct ShortenedTerm {
 }
 
 impl Totals {
+    fn check_rejections(&self) -> Result<()> {
+        self.rejected.check_empty("pay for").map_err(|error| match self.rejected.are_all_temporary() {
+            true => Error::from(UnavailableCause::Application(Source::new(error.to_string()))).into(),
+            false => error,
+        })
+    }
+
     fn add_result(&mut self, renewal: &Renewal, bucket: BucketId, result: Result<RenewalQuote, Error>) {
         match result {
             Err(error) => self.rejected.add_failure(bucket, error),
@@ -214,7 +221,7 @@ async fn print_payment(
     options: &FundOptions,
 ) -> Result<()> {
     if totals.bucket_count == 0 && renewal.purchase.buckets.len() <= 1 && totals.rejected.len() == 1 {
-        return totals.rejected.check_empty("pay for");
+        return totals.check_rejections();
     }
     let (mut json, count) = (json!(totals), format_count(totals.bucket_count, "bucket"));
     json["is_paid"] = (!options.dry_run).into();
@@ -243,7 +250,8 @@ async fn print_payment(
     context.print_result(json, &text)?;
     if let Some(OversizedPlan { bucket, plan }) = totals.oversized.first() {
         print_diagnostic(&format!(
-            "warning: the use of {} needs a larger plan. Bucket {bucket} now has a quota of {} and {} of writes a month",
+            "warning: the use of {} needs a larger plan. Bucket {bucket} now has a quota of {} and {} of writes a month, \
+             so it is full or nearly out of writes; buy more with `bucketlog fund`",
             format_count(totals.oversized.len(), "bucket"),
             ByteSize(plan.quota_bytes),
             ByteSize(plan.monthly_write_bytes),
@@ -259,7 +267,7 @@ async fn print_payment(
             first.monthly_cost,
         ));
     }
-    totals.rejected.check_empty("pay for")
+    totals.check_rejections()
 }
 
 async fn run_renewal(

@@ -22,6 +22,7 @@ use anyhow::Result;
 
 pub use self::arguments::{MarketCommand, OperatorCommand, RequestOptions, parse_term};
 pub use self::delegation::{print_bucket_request, print_import_request};
+pub use self::folder_buckets::warn_of_shorter_term;
 pub use self::genesis::MarketOptions;
 pub use self::operator::run_operator_command;
 pub use self::selection::{describe_plan, plan_to_json};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use bucketlog::files::load_key;
 use bucketlog::node::NodeSetup;
 use bucketlog_client::{Client, MemoryStore};
@@ -24,6 +24,10 @@ pub async fn run_operator_command(context: &Context, command: OperatorCommand) -
     let selector = command.selector();
     let (client, provider) = connect_to_ledger(context, selector)?;
     let listing = find_listing(&client, provider).await?;
+    ensure!(
+        !(listing.is_exiting && matches!(command, Stake { .. } | Offer { .. })),
+        "this provider has run `provider exit`, which is final, so it takes no stake and no offer; set up a new one"
+    );
     let (action, mut outcome) = match &command {
         Status(_) => return print_listing(context, &client, &listing, "").await,
         &Stake { amount, .. } => (MarketAction::Stake { provider, amount }, format!("Staked {amount} credits.")),
@@ -83,8 +87,18 @@ fn connect_to_ledger(context: &Context, selector: &ProviderSelector) -> Result<(
     if let Some(provider) = selector.id {
         return Ok((context.create_transient_client()?, provider));
     }
-    let setup = NodeSetup::<toml::Table>::load(&selector.config)
-        .context("pass --config FILE, or --id ID and --network FILE")?;
+    let path = &selector.config;
+    ensure!(
+        path.try_exists().unwrap_or(true),
+        "{} does not exist; pass --config FILE, or --id ID and --network FILE",
+        path.display()
+    );
+    let setup = NodeSetup::<toml::Table>::load(path)?;
+    ensure!(
+        setup.genesis.ledger_nodes.iter().all(|node| node.key != setup.key.public_key()),
+        "{} is the configuration of a ledger node; pass that of a provider",
+        path.display()
+    );
     Ok((context.create_client(setup.genesis, Arc::new(MemoryStore::default()))?, setup.key.public_key()))
 }
 
@@ -114,9 +128,16 @@ async fn print_listing(context: &Context, client: &Client, listing: &Listing, pr
         format!("{storage_price} credits per GiB-month, {write_price} per GiB written, region {:?}", offer.region)
     };
     let capacity = ByteSize(listing.offer.as_ref().map_or(0, |offer| offer.capacity_bytes));
+    let status = match (listing.is_exiting, custody.is_empty() && finances.stake == Credits::ZERO) {
+        (true, true) => "has left the network".to_owned(),
+        (true, false) if record.status != ProviderStatus::Exiting => {
+            format!("exiting, and {} at {}", record.status, record.address)
+        }
+        _ => format!("{} at {}", record.status, record.address),
+    };
     let lines = [
         format!("Provider: {} (balance {} credits)", record.provider, provider_balance.round()),
-        format!("Status:   {} at {}", record.status, record.address),
+        format!("Status:   {status}"),
         format!("Record:   {}", describe_faults(&listing.faults)),
         format!("Operator: {} (balance {} credits)", record.operator, balance.round()),
         format!("Offer:    {}", listing.offer.as_ref().map_or("none".to_owned(), describe_offer)),

@@ -17,7 +17,7 @@ use crate::output::{format_count, print_diagnostic};
 use crate::progress::{create_count_bar, create_spinner};
 
 /// An older audit is not resumed, because its passed challenges say nothing about what the provider holds now.
-const MAX_PLAN_AGE_MS: u64 = 3_600_000;
+pub(super) const MAX_PLAN_AGE_MS: u64 = 3_600_000;
 
 pub async fn audit_provider(context: &Context, key: &SigningKey, options: ProviderAuditOptions) -> Result<()> {
     let (client, provider) = (context.create_transient_client()?, options.provider);
@@ -45,7 +45,9 @@ pub async fn audit_provider(context: &Context, key: &SigningKey, options: Provid
         text += &format!("\nFAILED in bucket {bucket}; evidence: {}", path.display());
         paths.push(path);
     }
-    file.remove_plan()?;
+    if !audit.is_interrupted() {
+        file.remove_plan()?;
+    }
     audit.errors.iter().for_each(|(bucket, error)| failures.add_failure(*bucket, error));
     let json = json!({
         "provider": provider,

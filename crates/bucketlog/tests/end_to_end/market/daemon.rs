@@ -93,8 +93,8 @@ fn list_buckets(market: &Market, options: &[&str]) -> Vec<Value> {
 #[test]
 fn daemon_signs_up_users_once_for_callers_with_the_token_and_within_its_budget() {
     let market = start_market(3);
-    // A sign-up costs 1.2 credits, and needs twice that of the budget.
-    let daemon = Daemon::start(&market, &["--daily-budget", "3", "--term", "20d", "--samples", "0"]);
+    // A sign-up costs 1.2 credits, and its limit is twice that.
+    let daemon = Daemon::start(&market, &["--daily-budget", "2.3", "--term", "20d", "--samples", "0"]);
     let users = [(); 2].map(|()| market.cluster.create_user());
     let requests = users.each_ref().map(|user| user.get_stdout(&["init", "--request"], b""));
     assert_eq!(daemon.send_request("POST /sign-ups", &daemon.token[1..], &requests[0]).0, 401);
@@ -161,12 +161,27 @@ fn daemon_spends_a_short_budget_on_the_buckets_that_end_first() {
     let _users: [User; 3] = sign_up_users(&market);
     fund_bucket(&market, &list_buckets(&market, &["--no-usage"])[0]["bucket"], &["--term", "40d"]);
     fund_bucket(&market, &list_buckets(&market, &["--no-usage"])[1]["bucket"], &["--term", "32d"]);
-    // A day costs 0.04 credits, and 4.1 are spent. The rest pays for 10 days, and no renewal for the whole term.
-    let daemon = Daemon::start(&market, &["--daily-budget", "4.55", "--term", "360d", "--samples", "0"]);
+    // A day costs 0.04 credits, and 4.1 are spent. The rest of the renewals' 66% pays for 10 days, and for no whole term.
+    let daemon = Daemon::start(&market, &["--daily-budget", "6.825", "--term", "360d", "--samples", "0"]);
     let failure = daemon.wait_for_failure();
     assert!(failure.contains("--daily-budget") && failure.contains("3 buckets"), "{failure}");
     let days = list_remaining_days(&market);
     assert!(days[0] == 39 && days[1] == days[2] && (35..=36).contains(&days[1]), "{days:?}");
+    let request = market.cluster.create_user().get_stdout(&["init", "--request"], b"");
+    let (status, body) = daemon.post_body("/sign-ups", &request);
+    assert_eq!((status, &body["rejected"]), (200, &json!([])), "{body}");
+}
+
+#[test]
+fn daemon_audits_with_the_samples_that_a_fifth_of_its_budget_pays_for() {
+    let market = start_market(3);
+    let _users: [User; 1] = sign_up_users(&market);
+    // The sign-up has cost 1.2 credits, and the default audit of 459 samples exceeds the rest.
+    let daemon = Daemon::start(&market, &["--daily-budget", "1.5", "--term", "20d", "--audit-period", "30d"]);
+    wait_until("a provider is audited", || (daemon.get_counter("passed_audits") > 0).then_some(()));
+    let cost = get_net_payment(&market, "deposits_and_fees");
+    assert!((Credits::from_millis(250)..=Credits::from_millis(300)).contains(&cost), "{cost}");
+    assert_eq!(daemon.send_request("GET /health", "", b"").0, 200);
 }
 
 #[test]
@@ -293,4 +308,19 @@ fn alert_rules_and_dashboard_use_only_metrics_that_are_exported() {
     let names = Vec::from_iter(words.filter(|word| word.starts_with("bucketlog_")));
     let is_missing = |name: &&&str| !pages.lines().any(|line| line.split([' ', '{']).next() == Some(**name));
     assert_eq!((names.is_empty(), Vec::from_iter(names.iter().filter(is_missing))), (false, Vec::new()));
+}
+
+#[test]
+fn errors_of_the_market_commands_name_their_cause() {
+    let market = start_market(3);
+    let (user, unknown_bucket) = (&market.treasury, "ab".repeat(32));
+    let row = format!("{unknown_bucket},alice");
+    user.assert_failure(&build_arguments(&["fund", "-"]), row.as_bytes(), 1, "one bucket ID of 64 hexadecimal digits");
+    let output = user.run_command(&build_arguments(&["renew", "--except", "-"]), unknown_bucket.as_bytes());
+    assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains(&unknown_bucket), "{output:?}");
+
+    std::fs::write(user.get_path("invalid.toml"), "key_file =").unwrap();
+    let output = user.run_command(&["provider", "status", "--config", "invalid.toml"], b"");
+    assert!(!String::from_utf8_lossy(&output.stderr).contains("pass --config"), "{output:?}");
+    user.assert_failure(&["provider", "status", "--config", "missing.toml"], b"", 1, "pass --config");
 }

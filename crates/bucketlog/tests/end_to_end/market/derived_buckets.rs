@@ -37,7 +37,7 @@ fn requested_folder_gets_the_prepaid_term_and_the_current_delegation_of_its_vaul
     assert_eq!(get_listed_bucket(&market, &folder)["paid_until_ms"], vault["limits"]["paid_until_ms"]);
 
     // The company's later payment for the vault alone is not the user's to match.
-    let arguments = build_arguments(&["fund", "-", "--term", "120d"]);
+    let arguments = build_arguments(&["fund", "-", "--term", "300d"]);
     market.treasury.get_stdout(&arguments, vault["bucket"].as_str().unwrap().as_bytes());
     user.assert_failure(&["share", "docs", &get_identity(&member)], b"", 1, "share --request");
     submit_request(&market, &request);
@@ -111,4 +111,45 @@ fn repeated_import_request_names_the_same_bucket_and_costs_nothing() {
     let balance = run_as_company(&market, &[])["balance"].take();
     submit_request(&market, &request);
     assert_eq!(run_as_company(&market, &[])["balance"], balance);
+}
+
+/// The user has no credits. `pay_for_vault` runs after the company has submitted each request.
+fn share_and_import(market: &Market, [user, member]: &[User; 2], pay_for_vault: impl Fn(&str)) -> [String; 2] {
+    user.get_stdout(&["put", "-", "docs/note"], b"note");
+    let run_command = |arguments: &[&str]| {
+        let output = user.run_command(arguments, b"");
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    submit_request(market, &user.get_stdout(&["share", "docs", "--request"], b""));
+    pay_for_vault("60d");
+    let share_warnings = run_command(&["share", "docs", &get_identity(member)]);
+    user.get_json(&["export", "archive"]);
+    submit_request(market, &user.get_stdout(&["import", "archive", "--request"], b""));
+    pay_for_vault("120d");
+    [share_warnings, run_command(&["import", "archive"])]
+}
+
+#[test]
+fn renewal_of_the_vault_after_a_request_needs_no_credits_of_the_user() {
+    let market = start_market(3);
+    let users = sign_up_users(&market);
+    let vault = users[0].get_json(&["status"])["bucket"].take();
+    share_and_import(&market, &users, |term| {
+        let arguments = build_arguments(&["fund", "-", "--term", term]);
+        market.treasury.get_stdout(&arguments, vault.as_str().unwrap().as_bytes());
+    });
+}
+
+#[test]
+fn term_that_a_separate_manager_has_prepaid_needs_no_credits_of_the_user_and_is_reported() {
+    let market = start_market(3);
+    let (users, manager) = (sign_up_users::<2>(&market), market.create_owner());
+    let account = manager.get_json(&["account"])["account"].take();
+    let vault = users[0].get_json(&["manager", "set", account.as_str().unwrap()])["bucket"].take();
+    let warnings = share_and_import(&market, &users, |term| {
+        let arguments = ["account", "fund", "-", "--term", term, "--max-monthly-cost", "10"];
+        manager.get_stdout(&arguments, vault.as_str().unwrap().as_bytes());
+    });
+    assert!(warnings.iter().all(|text| text.contains(account.as_str().unwrap())), "{warnings:?}");
 }

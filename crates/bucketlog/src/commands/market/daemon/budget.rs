@@ -11,6 +11,10 @@ use super::Daemon;
 /// Other work leaves the budget divided by this for disputes, which cannot wait for another day. A dispute that is won
 /// returns its deposit, so one share serves any number of them.
 const DISPUTE_SHARE_DIVISOR: u64 = 100;
+/// Renewals that can wait for another day stop once storage has taken this share of the budget.
+const EARLY_RENEWAL_PERCENT: u64 = 66;
+/// The audits of one day take at most this share. Sign-ups and urgent renewals have what both leave.
+const AUDIT_PERCENT: u64 = 20;
 
 pub struct Budget {
     daily_limit: Credits,
@@ -44,6 +48,10 @@ impl Budget {
     pub fn new(daily_limit: Credits) -> Self {
         Self { daily_limit, reserved: Mutex::default(), turn: tokio::sync::Mutex::default() }
     }
+
+    pub fn get_daily_audit_limit(&self) -> Credits {
+        self.daily_limit / 100 * AUDIT_PERCENT
+    }
 }
 
 impl Spending {
@@ -72,6 +80,12 @@ impl Daemon {
     /// Returns the most that [`Self::reserve_budget`] would reserve now.
     pub(super) async fn fetch_remaining_budget(&self) -> Result<Credits> {
         self.fetch_remaining_amount(false).await
+    }
+
+    /// Returns the part of [`Self::fetch_remaining_budget`] that a renewal may use if it could wait for another day.
+    pub(super) async fn fetch_early_renewal_budget(&self) -> Result<Credits> {
+        let (remaining, spent) = (self.fetch_remaining_budget().await?, self.fetch_daily_spending().await?);
+        Ok(remaining.min((self.budget.daily_limit / 100 * EARLY_RENEWAL_PERCENT).saturating_sub(spent.other)))
     }
 
     async fn reserve_amount(

@@ -133,7 +133,7 @@ async fn post_receipt(State(daemon): State<Arc<Daemon>>, body: Bytes) -> Result<
 impl Daemon {
     async fn sign_up_users(&self, requests: &[SignUpRequest]) -> Result<Value> {
         let (client, max_quota) = (&self.client, self.options.max_quota);
-        let max_monthly_cost = match self.options.max_monthly_cost {
+        let mut max_monthly_cost = match self.options.max_monthly_cost {
             Some(limit) => limit,
             None => client.get_default_sign_up_limit().await?,
         };
@@ -143,22 +143,34 @@ impl Daemon {
             buckets.push(client.find_requested_bucket(&request.creation).await?.1);
         }
         let statuses = client.get_bucket_statuses(&buckets).await?;
-        let mut max_cost = Credits::ZERO;
+        let (listings, plan) = (client.list_listings().await?, client.genesis().market.initial_plan);
+        let (mut paid_ms, mut offered_cost) = (0_u64, Credits::ZERO);
         for (request, status) in requests.iter().zip(statuses) {
             let purchase = client.plan_import_purchase(self.key.account_key(), request).await?;
             if status.is_none() || purchase.is_some() {
-                max_cost += self.get_max_sign_up_cost(purchase, max_monthly_cost).await?;
+                paid_ms = paid_ms.saturating_add(self.count_initial_plan_ms(purchase).await?);
+                let primaries = listings.iter().filter(|listing| request.creation.primaries.0.contains(&listing.id()));
+                let costs =
+                    primaries.filter_map(|listing| Some(listing.offer.as_ref()?.prices.get_monthly_cost(&plan)));
+                offered_cost = offered_cost.max(if status.is_none() { costs.sum() } else { max_monthly_cost });
             }
         }
-        let _reservation = self.reserve_budget(max_cost, max_cost).await?;
+        let offered_cost = offered_cost.min(max_monthly_cost);
+        let [min_cost, max_cost] =
+            [offered_cost, max_monthly_cost].map(|monthly_cost| monthly_cost * paid_ms / MONTH_MS);
+        let reservation = self.reserve_budget(min_cost, max_cost).await?;
+        // The budget has no room for a price rise.
+        if reservation.amount < max_cost {
+            max_monthly_cost = offered_cost;
+        }
         let (buckets, rejected) =
             submit_sign_ups(client, &self.key, requests, max_quota, Some(max_monthly_cost), |_| ()).await?;
         self.statistics.sign_ups.fetch_add(buckets.len() as u64, Ordering::Relaxed);
         Ok(json!({ "buckets": buckets, "rejected": rejected }))
     }
 
-    /// `max_monthly_cost` is the limit on the network's initial plan.
-    async fn get_max_sign_up_cost(&self, purchase: Option<Purchase>, max_monthly_cost: Credits) -> Result<Credits> {
+    /// Returns a time for which the network's initial plan costs at least as much as a sign-up with `purchase`.
+    async fn count_initial_plan_ms(&self, purchase: Option<Purchase>) -> Result<u64> {
         let config = &self.client.genesis().market;
         let (initial, mut term_ms, mut factor) = (config.initial_plan, config.initial_term_ms, 1);
         if let Some(Purchase { min_plan, min_paid_until_ms, .. }) = purchase {
@@ -170,7 +182,7 @@ impl Daemon {
         }
         // The term starts and ends within a billing period.
         let term_ms = term_ms + 2 * u64::from(config.billing_period_ms.get());
-        Ok(max_monthly_cost * term_ms / MONTH_MS * factor)
+        Ok(term_ms.saturating_mul(factor))
     }
 }
 

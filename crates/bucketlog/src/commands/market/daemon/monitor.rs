@@ -28,6 +28,8 @@ pub struct Statistics {
     pub open_receipt_count: AtomicU64,
     pub expiring_buckets: ReportedBuckets,
     pub unaccepted_buckets: ReportedBuckets,
+    /// Those of `--except` that do not exist.
+    pub unknown_buckets: ReportedBuckets,
     /// `None` until the ledger has answered.
     pub balance_and_spending: Mutex<Option<[Credits; 2]>>,
     /// The error of each job whose latest run has failed.

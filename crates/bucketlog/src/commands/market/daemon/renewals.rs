@@ -10,8 +10,8 @@ use bucketlog_proof::{BucketId, Credits};
 
 use super::renewal_plan::{Quotes, plan_renewal, sum_costs};
 use super::{Daemon, DaemonOptions, MIN_RENEWAL_ATTEMPT_COUNT};
-use crate::commands::market::account::parse_lines;
-use crate::commands::market::buckets::list_renewable_buckets;
+use crate::commands::market::account::{parse_bucket_id, parse_lines};
+use crate::commands::market::buckets::{list_renewable_buckets, list_unknown_buckets};
 use crate::commands::market::failures::Failures;
 
 /// The buckets for which the budget is reserved at once.
@@ -31,7 +31,7 @@ struct RenewalPass {
 }
 
 pub fn read_skipped_buckets(options: &DaemonOptions) -> Result<Vec<BucketId>> {
-    let buckets = options.except.as_ref().map(|file| parse_lines(file, |line| Ok(line.parse()?))).transpose()?;
+    let buckets = options.except.as_ref().map(|file| parse_lines(file, parse_bucket_id)).transpose()?;
     Ok(buckets.unwrap_or_default())
 }
 
@@ -41,7 +41,12 @@ impl Daemon {
         ensure!(!account.is_retired, "this key is retired; restart the daemon with the key of its successor");
         let expires_before_ms = Some(self.client.get_ledger_time_ms().await? + self.options.term / 2);
         let filter = BucketFilter { expires_before_ms, ..BucketFilter::new(self.key.account_key()) };
-        let due = list_renewable_buckets(&self.client, filter, read_skipped_buckets(&self.options)?).await?;
+        let skipped_buckets = read_skipped_buckets(&self.options)?;
+        let unknown_buckets = HashSet::from_iter(list_unknown_buckets(&self.client, &skipped_buckets).await?);
+        for bucket in self.statistics.unknown_buckets.replace_buckets(unknown_buckets) {
+            tracing::warn!(%bucket, "--except lists a bucket that does not exist");
+        }
+        let due = list_renewable_buckets(&self.client, filter, skipped_buckets).await?;
         // Anyone can delegate a bucket to this account, so these do not affect its health.
         for bucket in self.statistics.unaccepted_buckets.replace_buckets(due.unaccepted.into_iter().collect()) {
             tracing::warn!(%bucket, "a managed bucket is due, but not renewed until `account fund` has named it once");
@@ -58,26 +63,37 @@ impl Daemon {
             Ok(quote) => quotes.extend(quote.is_changed.then_some((bucket, quote))),
             Err(error) => _ = pass.rejections.insert(bucket, error.to_string()),
         };
-        let end_ms = self.client.get_ledger_time_ms().await? + self.options.term;
+        let time_ms = self.client.get_ledger_time_ms().await?;
+        let end_ms = time_ms + self.options.term;
         self.client.quote_renewal(self.key.account_key(), &self.build_renewal(buckets, end_ms), add_quote).await?;
-        let (amount, limit_name) = self.fetch_spendable_amount().await?;
+        // A renewal is urgent as far as it cannot wait for the next day's budget.
+        let urgent_end_ms = self.get_next_budget_time_ms(time_ms).min(end_ms);
+        let (amount, limit_name) = self.fetch_spendable_amount(urgent_end_ms == end_ms).await?;
         if sum_costs(&quotes) <= amount {
-            return self.renew_until(&quotes, u64::MAX, pass).await;
+            return self.renew_until(&quotes, u64::MAX, amount, pass).await;
         }
         (buckets, pass.shortage) = (quotes.into_iter().map(|(bucket, _)| bucket).collect(), Some(limit_name));
-        // The first round serves the buckets that can be paid until the next day's budget. The others share the rest.
+        let precision_ms = self.client.genesis().market.billing_period_ms.get().into();
+        let fetch_quotes = async |buckets, paid_until_ms| self.fetch_quotes(buckets, paid_until_ms).await;
+        let plan = plan_renewal(buckets.clone(), urgent_end_ms..=end_ms, precision_ms, amount, fetch_quotes).await?;
+        if plan.skipped_buckets.is_empty() {
+            return self.renew_until(&plan.quotes, plan.paid_until_ms, amount, pass).await;
+        }
+        // The first round serves the buckets that can be paid until the next day's budget, and the others share the rest.
+        let mut skipped_buckets = buckets.clone();
         for is_first_round in [true, false] {
             let (time_ms, (amount, _)) =
-                (self.client.get_ledger_time_ms().await?, self.fetch_spendable_amount().await?);
-            let start_ms = if is_first_round { self.get_next_budget_time_ms(time_ms) } else { time_ms + 1 };
-            let end_ms = time_ms + self.options.term;
-            let precision_ms = self.client.genesis().market.billing_period_ms.get().into();
-            let fetch_quotes = async |buckets, paid_until_ms| self.fetch_quotes(buckets, paid_until_ms).await;
-            let plan = plan_renewal(buckets, start_ms.min(end_ms)..=end_ms, precision_ms, amount, fetch_quotes).await?;
-            self.renew_until(&plan.quotes, plan.paid_until_ms, pass).await?;
-            buckets = plan.skipped_buckets;
+                (self.client.get_ledger_time_ms().await?, self.fetch_spendable_amount(true).await?);
+            let urgent_end_ms = self.get_next_budget_time_ms(time_ms).min(time_ms + self.options.term);
+            let end_times_ms = if is_first_round { urgent_end_ms } else { time_ms + 1 }..=urgent_end_ms;
+            let plan = plan_renewal(skipped_buckets, end_times_ms, precision_ms, amount, fetch_quotes).await?;
+            self.renew_until(&plan.quotes, plan.paid_until_ms, amount, pass).await?;
+            skipped_buckets = plan.skipped_buckets;
         }
-        Ok(())
+        // A bucket that fits no budget must not keep the others from being renewed early.
+        let (amount, _) = self.fetch_spendable_amount(false).await?;
+        let plan = plan_renewal(buckets, urgent_end_ms..=end_ms, precision_ms, amount, fetch_quotes).await?;
+        self.renew_until(&plan.quotes, plan.paid_until_ms, amount, pass).await
     }
 
     /// Returns the time by which a pass has used the budget of the day after `time_ms`.
@@ -86,9 +102,11 @@ impl Daemon {
     }
 
     /// Returns the lower of the budget and the balance, with its name.
-    async fn fetch_spendable_amount(&self) -> Result<(Credits, &'static str)> {
+    async fn fetch_spendable_amount(&self, is_urgent: bool) -> Result<(Credits, &'static str)> {
         let balance = self.client.get_account(self.key.account_key()).await?.balance;
-        Ok((self.fetch_remaining_budget().await?, "today's --daily-budget").min((balance, "the account's balance")))
+        let budget =
+            if is_urgent { self.fetch_remaining_budget().await? } else { self.fetch_early_renewal_budget().await? };
+        Ok((budget, "today's --daily-budget").min((balance, "the account's balance")))
     }
 
     fn build_renewal(&self, buckets: Vec<BucketId>, min_paid_until_ms: u64) -> Renewal {
@@ -106,13 +124,20 @@ impl Daemon {
     }
 
     /// Renews the buckets of `quotes` for the term, or until `max_paid_until_ms` if that is earlier.
-    async fn renew_until(&self, quotes: &Quotes, max_paid_until_ms: u64, pass: &mut RenewalPass) -> Result<()> {
+    /// It reserves at most `max_cost` at a time.
+    async fn renew_until(
+        &self,
+        quotes: &Quotes,
+        max_paid_until_ms: u64,
+        max_cost: Credits,
+        pass: &mut RenewalPass,
+    ) -> Result<()> {
         for chunk in quotes.chunks(CHUNK_LENGTH) {
             // If the term counted from the start of a long pass, its last buckets would expire before the next pass reached them.
             let paid_until_ms = max_paid_until_ms.min(self.client.get_ledger_time_ms().await? + self.options.term);
             let mut renewal = self.build_renewal(chunk.iter().map(|(bucket, _)| *bucket).collect(), paid_until_ms);
             // A renewal costs more if a billing period begins after its quote.
-            let reservation = self.reserve_budget(Credits::ZERO, sum_costs(chunk) * 2).await?;
+            let reservation = self.reserve_budget(Credits::ZERO, (sum_costs(chunk) * 2).min(max_cost)).await?;
             renewal.purchase.max_cost = reservation.amount;
             let add_result = |bucket, result: Result<RenewalQuote, bucketlog_client::Error>| match result {
                 Ok(quote) if quote.is_changed => {
