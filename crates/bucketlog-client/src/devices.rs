@@ -7,6 +7,7 @@ use bucketlog_proof::devices::{DeviceOperation, DeviceSet, MAX_DEVICES, PolicyDe
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
 use bucketlog_proof::{Operation, Policy, PublicKey, SigningKey};
 use bucketlog_protocol::api::Refusal;
+use bucketlog_rpc::LedgerError;
 use bucketlog_runtime::time::{sleep, timeout};
 use futures::future::{self, join_all};
 use parking_lot::Mutex;
@@ -37,6 +38,15 @@ impl Client {
         }
     }
 
+    /// Like [`Self::get_device_set`], for a caller that gives keys or authority to the result. It fails as unavailable
+    /// while an accepted ledger loss may have undone a revocation.
+    pub async fn get_confirmed_device_set(&self, owner: PublicKey) -> Result<Option<DeviceSet>, Error> {
+        match self.ledger().query_market(&MarketQuery::ConfirmedDevices(owner)).await? {
+            MarketAnswer::ConfirmedDevices(result) => Ok(result.map_err(LedgerError::Unavailable)?.map(|set| *set)),
+            _ => Err(report_mismatch()),
+        }
+    }
+
     /// Returns the owner of which `key` is or was a device, or else `key`.
     pub async fn get_account_key(&self, key: PublicKey) -> Result<PublicKey, Error> {
         match self.ledger().query_market(&MarketQuery::DeviceOwner(key)).await? {
@@ -48,7 +58,7 @@ impl Client {
     /// Returns the key with which the user `identity` signs and decrypts in other users' buckets: the group key of its
     /// devices, or `identity` if it has none.
     pub async fn get_member_key(&self, identity: PublicKey) -> Result<PublicKey, Error> {
-        Ok(self.get_device_set(identity).await?.map_or(identity, |set| set.group.key))
+        Ok(self.get_confirmed_device_set(identity).await?.map_or(identity, |set| set.group.key))
     }
 
     /// Returns the messages of the pairing `channel`, by step.
@@ -80,7 +90,7 @@ impl Bucket {
         let owner = self.record().owner;
         let outcome = &Mutex::new(Outcome::default());
         let copy_devices = |mut policy: Policy, version: u64| async move {
-            let Some(set) = self.client.get_device_set(owner).await? else { return Ok(None) };
+            let Some(set) = self.client.get_confirmed_device_set(owner).await? else { return Ok(None) };
             let is_current = match policy.devices.as_deref() {
                 Some(PolicyDevices { version, group_key, keys }) => {
                     (set.revocation_version..=set.version).contains(version)
@@ -157,7 +167,7 @@ impl Bucket {
         if self.key.account_key() != owner || policy.devices.is_some() && policy.successor.is_none() {
             return Ok(());
         }
-        let request = self.client.get_device_set(owner);
+        let request = self.client.get_confirmed_device_set(owner);
         // Most owners that sign with the phrase have no devices, and their grants must not depend on the ledger.
         let set = match self.key.public_key() == owner && policy.successor.is_none() {
             true => try_within(OPTIONAL_REQUEST_TIMEOUT, request).await.flatten(),

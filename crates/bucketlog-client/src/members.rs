@@ -51,7 +51,7 @@ impl Client {
 
     /// Like [`Self::get_member_key`], with the key's version.
     async fn fetch_member_key(&self, identity: PublicKey) -> Result<MemberKey, Error> {
-        let set = self.get_device_set(identity).await?;
+        let set = self.get_confirmed_device_set(identity).await?;
         let (group_key, version) = set.map_or((identity, 0), |set| (set.group.key, set.revocation_version));
         Ok(MemberKey { identity, group_key, version })
     }

@@ -183,7 +183,7 @@ impl EntryLog for Bucket {
     }
 
     fn fetch_first_group_key(&self) -> BoxFuture<'_, Option<PublicKey>> {
-        let request = self.client().get_device_set(self.record().owner);
+        let request = self.client().get_confirmed_device_set(self.record().owner);
         request.map(|result| Some(result.ok()?.filter(|set| set.revocation_version == 0)?.group.key)).boxed()
     }
 

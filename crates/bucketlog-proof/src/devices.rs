@@ -235,6 +235,12 @@ impl DeviceConsent {
 }
 
 impl DeviceKeys {
+    /// Removes the keys that `earlier` lists as revoked. Only a ledger that has lost the revocation lists them again.
+    pub fn keep_revocations(&mut self, earlier: &Self) {
+        self.revoked_keys.extend(earlier.revoked_keys.iter().filter(|(key, _)| self.keys.contains(key)));
+        self.keys.retain(|key| earlier.revoked_keys.iter().all(|(revoked, _)| revoked != key));
+    }
+
     /// Returns true if `key` may submit entries and read as the owner.
     ///
     /// A `policy` with a later version shows a revocation that this primary has not received from the ledger yet.

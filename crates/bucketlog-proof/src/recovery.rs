@@ -6,7 +6,7 @@ use crate::{BatchPosition, BucketId};
 
 pub const MAX_CLAIMS_PER_TRANSACTION: usize = 1024;
 
-/// The ledger accepts each only in the sender's current `incarnation`.
+/// An `incarnation` must be the sender's current one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum RecoveryOperation {
     /// Promises that `incarnation` votes in an epoch that began before `intact_incarnation` only if it, or another
@@ -14,6 +14,8 @@ pub enum RecoveryOperation {
     DeclareIncarnation { incarnation: u32, intact_incarnation: u32 },
     /// The outcome has one item for each claim.
     ClaimBuckets { incarnation: u32, claims: Vec<BucketClaim> },
+    /// States that the sender has submitted all of its proofs since the ledger's accepted loss at `loss_time_ms`.
+    ConfirmRestoration { loss_time_ms: u64 },
 }
 
 /// Announces that the sender is about to vote again in `bucket`, which it has recovered.

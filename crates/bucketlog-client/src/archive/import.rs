@@ -196,7 +196,7 @@ impl Client {
         let archive = &Box::pin(self.select_authentic_entries(archive, owner, &options)).await?;
         // The checks must see the same losses as the copy, even on a failing disk.
         let mut log = ImportedLog::open(archive).await?;
-        let devices = self.get_device_set(owner.account_key()).await?.into_iter().flat_map(|set| set.devices);
+        let devices = self.get_confirmed_device_set(owner.account_key()).await?.into_iter().flat_map(|set| set.devices);
         log.owner_keys = devices.map(|device| device.key).chain([owner.account_key()]).collect();
         if log.has_deleter {
             log.omit_forged_entries(archive, list_forged_entries(ImportSource(log.clone())).await?)?;

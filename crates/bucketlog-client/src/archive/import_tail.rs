@@ -23,7 +23,7 @@ impl Client {
     ) -> Result<Archive, Error> {
         if !archive.has_certified_tail()
             || archive.summary().network != *self.network_id()
-            || self.get_device_set(owner.account_key()).await?.is_none_or(|set| set.revocation_version == 0)
+            || self.get_confirmed_device_set(owner.account_key()).await?.is_none_or(|set| set.revocation_version == 0)
         {
             return Ok(archive.clone());
         }

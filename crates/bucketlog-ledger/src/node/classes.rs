@@ -69,6 +69,7 @@ impl TransactionClass {
             Operation::Dispute(_) => (Self::DisputeAnswers, 1),
             Operation::Recovery(RecoveryOperation::ClaimBuckets { claims, .. }) => (Self::MigrationSteps, claims.len()),
             Operation::Recovery(RecoveryOperation::DeclareIncarnation { .. }) => (Self::Liveness, 1),
+            Operation::Recovery(_) => (Self::MigrationSteps, 1),
             Operation::PostCheckpoint(_) | Operation::Devices(_) => (Self::Client, 1),
             Operation::ReportReachability { .. }
             | Operation::RegisterProvider(_)

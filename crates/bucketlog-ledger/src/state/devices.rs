@@ -5,9 +5,11 @@
 
 mod acceptances;
 mod appointments;
+mod losses;
 mod members;
 
 use std::borrow::Cow;
+use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bucketlog_proof::devices::{
@@ -25,11 +27,14 @@ use super::deadlines::Deadline;
 use super::store::{Table, TableId};
 use super::{
     ApplyError, Audience, AuditAction, AuditCommand, Command, DisputeCommand, InvalidOwner, Ledger, ManagementCommand,
-    MigrationCommand, Outcome, Rejection, RulesVersion, Store, StoreError, View,
+    MigrationCommand, Outcome, Rejection, RulesVersion, Store, StoreError, View, split_error,
 };
 
 /// How long after a revocation the next one still lets the primaries finish the entries that they had admitted.
 const ADMITTED_ENTRY_TIMEOUT_MS: u64 = 3_600_000;
+/// How many of an owner's first buckets get each revocation's record even if they are replaced. A ledger that has lost
+/// an import or a switch asks the primaries of another bucket than the current one.
+const REVOCATION_BUCKET_COUNT: usize = 8;
 
 /// By owner.
 const DEVICE_SETS: Table<PublicKey, DeviceRow> = Table::new(TableId::DeviceSets);
@@ -73,6 +78,11 @@ pub enum DeviceRejection {
     TooManyMemberBuckets { identity: PublicKey },
     #[error("the owner's devices have appointed {MAX_APPOINTMENTS} managers, which is the limit; add `--use-phrase`")]
     TooManyAppointments,
+    #[error(
+        "the ledger has lost records, and waits for the primaries of bucket {bucket:.12} to return any revocation of a \
+         device; if two of them are gone for good, the owner must revoke each device with `--use-phrase`"
+    )]
+    Unconfirmed { bucket: BucketId },
 }
 
 impl From<DeviceRejection> for ApplyError {
@@ -318,15 +328,24 @@ impl<S: Store> Ledger<S> {
         self.save_device_row(&owner, row)
     }
 
-    /// Selects a bucket that is not replaced, because a replaced one may have lost its primaries.
     fn append_revocation_record(&mut self, row: &DeviceRow) -> Result<(), StoreError> {
-        for record in self.view().list_open_buckets(&row.buckets)? {
-            if !self.view().has_open_successor(&record.bucket)? {
-                self.send_revocation(&record, row.set.clone());
-                break;
-            }
+        let mut records = self.view().list_open_buckets(&row.buckets)?;
+        records.truncate(REVOCATION_BUCKET_COUNT);
+        let unreplaced = self.view().find_unreplaced_bucket(&row.buckets)?.filter(|record| !records.contains(record));
+        for record in records.iter().chain(&unreplaced) {
+            self.send_revocation(record, row.set.clone());
         }
         Ok(())
+    }
+
+    /// Sends the records of the revocations that precede [`RulesVersion::V5`].
+    pub(super) fn publish_earlier_revocations(&mut self) -> Result<(), StoreError> {
+        let mut owners = Vec::new();
+        DEVICE_SETS.scan_rows(&self.store, &PublicKey([0; 32]), &PublicKey([u8::MAX; 32]), |owner, row| {
+            owners.extend((row.set.revocation_version > 0).then_some(owner));
+            ControlFlow::Continue(())
+        })?;
+        owners.iter().try_for_each(|owner| self.append_revocation_record(&DEVICE_SETS.get_required(&self.store, owner)?))
     }
 
     fn post_pairing_message(&mut self, sender: &PublicKey, message: &PairingMessage) -> Result<(), ApplyError> {
@@ -417,7 +436,7 @@ impl<S: Store> View<'_, S> {
     pub(super) fn resolve_key(&self, key: &PublicKey) -> Result<PublicKey, ApplyError> {
         match DEVICE_OWNERS.get(self.store, key)? {
             None => Ok(*key),
-            Some((owner, true)) => Ok(owner),
+            Some((owner, true)) => self.check_device_confirmed(&owner, key).map(|()| owner),
             Some((_, false)) => Err(DeviceRejection::Revoked { key: *key }.into()),
         }
     }
@@ -427,13 +446,14 @@ impl<S: Store> View<'_, S> {
         &self,
         requests: &mut [Result<T, InvalidOwner>],
         get_signer: fn(&mut T) -> &mut PublicKey,
-    ) -> Result<(), StoreError> {
+    ) -> Result<(), ApplyError> {
+        let is_only_request = requests.len() == 1;
         for item in requests {
             let Ok(signer) = item.as_mut().map(get_signer) else { continue };
-            match DEVICE_OWNERS.get(self.store, signer)? {
-                None => {}
-                Some((owner, true)) => *signer = owner,
-                Some((_, false)) => *item = Err(InvalidOwner(*signer)),
+            match split_error(self.resolve_key(signer))? {
+                Ok(owner) => *signer = owner,
+                Err(rejection) if is_only_request && rejection.is_temporary() => return Err(rejection.into()),
+                Err(_) => *item = Err(InvalidOwner(*signer)),
             }
         }
         Ok(())
@@ -455,6 +475,16 @@ impl<S: Store> View<'_, S> {
             }
         }
         Ok(buckets)
+    }
+
+    /// Returns the first of `buckets` that is neither deleted nor replaced. A replaced one may have lost its primaries.
+    fn find_unreplaced_bucket(&self, buckets: &[BucketId]) -> Result<Option<BucketRecord>, StoreError> {
+        for bucket in buckets {
+            if !self.is_closed(bucket)? && !self.has_open_successor(bucket)? {
+                return Ok(self.find_active_epoch(bucket)?.map(|(record, _)| record));
+            }
+        }
+        Ok(None)
     }
 
     fn list_open_buckets(&self, buckets: &[BucketId]) -> Result<Vec<BucketRecord>, StoreError> {

@@ -44,8 +44,16 @@ pub enum Rejection {
     StaleRegistration { expected: Option<u64>, actual: Option<u64> },
 }
 
+impl Rejection {
+    /// Returns true if the sender should repeat the transaction unchanged.
+    pub(super) fn is_temporary(&self) -> bool {
+        matches!(self, Self::Device(DeviceRejection::Unconfirmed { .. }))
+    }
+}
+
 impl From<Rejection> for LedgerError {
     fn from(rejection: Rejection) -> Self {
-        Self::Rejected(rejection.to_string())
+        let reason = rejection.to_string();
+        if rejection.is_temporary() { Self::Overloaded(reason) } else { Self::Rejected(reason) }
     }
 }

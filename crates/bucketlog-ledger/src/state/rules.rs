@@ -40,6 +40,7 @@ impl<S: Store> Ledger<S> {
             RULES.put(&mut self.store, &(), &version);
             if previous < RulesVersion::V5 && version >= RulesVersion::V5 {
                 self.add_missing_obligations()?;
+                self.publish_earlier_revocations()?;
                 self.record_statement_start()?;
             }
         }

@@ -95,6 +95,7 @@ pub(crate) enum TableId {
     BucketMembers = 164,
     MemberBuckets = 165,
     Acceptances = 166,
+    RestoredLosses = 167,
     EnrollmentVersions = 169,
     Cases = 23,
     Verdicts = 24,

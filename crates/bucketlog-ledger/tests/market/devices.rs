@@ -1,5 +1,7 @@
 //! An owner's devices: what they may do in its name, their revocation, and the messages of a pairing.
 
+mod losses;
+
 use bucketlog_ledger::state::{
     Command, DeviceRejection, ManagementCommand, MigrationCommand, Rejection, VerifiedDelegationRequest,
 };

@@ -77,6 +77,10 @@ pub enum MarketQuery {
     /// How much of the ledger time from the first value to the second was an outage, which counts toward no deadline.
     /// Only outages within the dispute window are included.
     Downtime(u64, u64),
+    /// Like `Devices`, unless an accepted loss may have undone a revocation that providers have yet to restore.
+    ConfirmedDevices(PublicKey),
+    /// The time of the latest accepted loss, unless this provider has confirmed its restoration.
+    UnrestoredLoss(ProviderId),
 }
 
 /// The answer to the [`MarketQuery`] of the same name.
@@ -113,6 +117,9 @@ pub enum MarketAnswer {
     MemberBuckets(Vec<BucketId>),
     Acceptances(Vec<BucketId>),
     Downtime(u64),
+    /// The devices, or the reason for which they are not confirmed yet.
+    ConfirmedDevices(Result<Option<Box<crate::devices::DeviceSet>>, String>),
+    UnrestoredLoss(Option<u64>),
 }
 
 /// Records that have no effect on a provider that has missed nothing.

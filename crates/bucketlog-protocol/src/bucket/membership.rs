@@ -192,8 +192,9 @@ impl Bucket {
     pub fn set_devices(
         &mut self,
         context: &mut Context<impl Storage>,
-        devices: Box<DeviceKeys>,
+        mut devices: Box<DeviceKeys>,
     ) -> Result<(), StorageError> {
+        self.info.devices.iter().for_each(|earlier| devices.keep_revocations(earlier));
         if self.info.devices.as_ref() != Some(&devices) {
             self.info.devices = Some(devices);
             self.write_change(context, Change::INFO_AND_PENDING)?;

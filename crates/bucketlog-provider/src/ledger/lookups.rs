@@ -110,6 +110,7 @@ pub(super) fn load_file(session: &Session, bucket: &BucketId) -> Option<(u32, Lo
 /// Lists the buckets that have a file. Blocks.
 pub(super) fn list_stored_buckets(session: &Session) -> io::Result<Vec<BucketId>> {
     let mut buckets = Vec::new();
+    prepare_directory(session, &get_directory(session))?;
     for entry in std::fs::read_dir(get_directory(session))? {
         let path = entry?.path();
         for file in path.is_dir().then(|| std::fs::read_dir(path)).transpose()?.into_iter().flatten() {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bucketlog_fs::replace_locked_file;
 use bucketlog_proof::market::{MarketAnswer, MarketQuery};
+use bucketlog_proof::recovery::RecoveryOperation;
 use bucketlog_proof::{BucketId, MigrationOperation, MigrationRecord, Operation, Record, RecordProof, decode, encode};
 use bucketlog_protocol::LogReader;
 use bucketlog_protocol::backoff::Backoff;
@@ -25,6 +26,8 @@ use crate::session::Session;
 
 /// The most consecutive activations of one bucket that a provider can restore.
 const MAX_ACTIVATION_COUNT: usize = 4;
+/// It is short enough for a running provider to confirm within the ledger's restoration period of 15 s.
+const LOSS_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(600));
 
 /// This file exists from a loss until the ledger has the epoch of every stored lookup.
@@ -130,29 +133,61 @@ pub(super) async fn submit_proof(session: &Session, proof: RecordProof) -> io::R
 }
 
 pub(super) async fn restore_epochs(session: Arc<Session>) -> Result<(), SessionError> {
-    let loss = &session.lookups.ledger_loss;
     if get_marker_path(&session).exists() {
-        loss.notify_one();
+        session.lookups.ledger_loss.notify_one();
     }
     loop {
-        loss.notified().await;
+        wait_for_loss(&session).await;
         let mut backoff = RETRY_BACKOFF;
         while let Err(error) = restore_buckets(&session).await {
             tracing::warn!(%error, "cannot restore every record that the ledger has lost; retrying");
-            timeout(backoff.take_delay(), loss.notified()).await.ok();
+            timeout(backoff.take_delay(), wait_for_loss(&session)).await.ok();
         }
         std::fs::remove_file(get_marker_path(&session)).ok();
     }
 }
 
-/// Continues after an error, and returns the first one.
+/// The feed shows a loss only if that includes one of its records, and the ledger needs every provider's confirmation.
+async fn wait_for_loss(session: &Session) {
+    let poll_ledger = async {
+        sleep(LOSS_POLL_INTERVAL).await;
+        while !matches!(fetch_unrestored_loss(session).await, Ok(Some(_))) {
+            sleep(LOSS_POLL_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        () = session.lookups.ledger_loss.notified() => {}
+        () = poll_ledger => {}
+    }
+}
+
+async fn fetch_unrestored_loss(session: &Session) -> io::Result<Option<u64>> {
+    let query = MarketQuery::UnrestoredLoss(session.id());
+    match session.node.ledger.query_market(&query).await.map_err(io::Error::other)? {
+        MarketAnswer::UnrestoredLoss(time_ms) => Ok(time_ms),
+        _ => Err(io::Error::other("the ledger's answer does not match the query")),
+    }
+}
+
+/// Continues after an error, and returns the first one. It confirms the restoration if the ledger has answered for every
+/// proof, because a proof that it does not accept must not keep the devices of all other owners waiting.
 async fn restore_buckets(session: &Arc<Session>) -> io::Result<()> {
-    let (task_session, mut result) = (session.clone(), restore_revocations(session).await);
+    let (task_session, loss_time_ms) = (session.clone(), fetch_unrestored_loss(session).await?);
+    let mut errors = restore_revocations(session).await?;
     for bucket in run_blocking(move || list_stored_buckets(&task_session)).await? {
-        result = result.and(restore_bucket(session, bucket).await).and(restore_closure(session, bucket).await);
+        errors.extend(restore_bucket(session, bucket).await.err());
+        errors.extend(restore_closure(session, bucket).await.err());
         sleep(STEP_INTERVAL).await;
     }
-    result
+    let is_unanswered = |error: &io::Error| {
+        let cause = error.get_ref().and_then(|cause| cause.downcast_ref::<LedgerError>());
+        cause.is_some_and(|cause| !matches!(cause, LedgerError::Rejected(_)))
+    };
+    if let Some(loss_time_ms) = loss_time_ms.filter(|_| !errors.iter().any(is_unanswered)) {
+        let operation = Operation::Recovery(RecoveryOperation::ConfirmRestoration { loss_time_ms });
+        submit_operation(&session.node, operation).await.map_err(io::Error::other)?;
+    }
+    errors.into_iter().next().map_or(Ok(()), Err)
 }
 
 async fn restore_bucket(session: &Arc<Session>, bucket: BucketId) -> io::Result<()> {

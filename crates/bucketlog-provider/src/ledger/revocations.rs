@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
+use bucketlog_proof::devices::RevocationRecord;
 use bucketlog_proof::{BucketId, Record, RecordProof, decode, encode};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -50,9 +51,9 @@ fn load_proof(path: &Path) -> Option<RecordProof> {
     decode::<Vec<RecordProof>>(&fs::read(path).ok()?).ok()?.pop()
 }
 
-fn get_version(proof: &RecordProof, bucket: &BucketId) -> Option<u32> {
+fn get_record<'a>(proof: &'a RecordProof, bucket: &BucketId) -> Option<&'a RevocationRecord> {
     let Record::Revocation(record) = &proof.record else { return None };
-    (record.bucket == *bucket).then_some(record.revocation.version)
+    (record.bucket == *bucket).then_some(record)
 }
 
 /// Queues the record at `record_index`. Call it before the feed cursor passes that record.
@@ -102,15 +103,22 @@ async fn store_proof(session: &Arc<Session>, bucket: BucketId, record_index: u64
     };
     let path = get_path(session, &bucket, "");
     let stored_path = path.clone();
-    let stored_version = run_blocking(move || get_version(&load_proof(&stored_path)?, &bucket)).await;
-    if get_version(&proof, &bucket) > stored_version {
-        write_proofs(session, path, vec![proof]).await?;
+    let Some(record) = get_record(&proof, &bucket) else { return Ok(()) };
+    if let Some(stored_proof) = run_blocking(move || load_proof(&stored_path)).await
+        && let Some(stored) = get_record(&stored_proof, &bucket)
+        && !stored.revoked_keys.iter().all(|key| record.revoked_keys.contains(key))
+    {
+        if record.revocation.version <= stored.revocation.version {
+            return Ok(());
+        }
+        // The record may follow a loss of the stored revocation, whose only proof it replaces.
+        submit_proof(session, stored_proof).await?;
     }
-    Ok(())
+    write_proofs(session, path, vec![proof]).await
 }
 
-/// Submits the latest proofs first, because those are the lost ones, and the ledger waits for them only briefly.
-pub(super) async fn restore_revocations(session: &Arc<Session>) -> io::Result<()> {
+/// Submits the latest proofs first, because those are the lost ones. Returns the errors of the submissions.
+pub(super) async fn restore_revocations(session: &Arc<Session>) -> io::Result<Vec<io::Error>> {
     let task_session = session.clone();
     let list_files = move || {
         let paths = list_buckets(&task_session, "")?.into_iter().map(|bucket| get_path(&task_session, &bucket, ""));
@@ -118,11 +126,11 @@ pub(super) async fn restore_revocations(session: &Arc<Session>) -> io::Result<()
         files.sort_unstable();
         io::Result::Ok(files)
     };
-    let mut result = Ok(());
+    let mut errors = Vec::new();
     for (_, path) in run_blocking(list_files).await? {
         if let Some(proof) = run_blocking(move || load_proof(&path)).await {
-            result = result.and(submit_proof(session, proof).await);
+            errors.extend(submit_proof(session, proof).await.err());
         }
     }
-    result
+    Ok(errors)
 }

@@ -225,6 +225,47 @@ fn later_primaries_without_lookups_restore_a_revocation() {
 }
 
 #[test]
+fn devices_wait_for_the_late_restoration_of_a_revocation() {
+    let options = ClusterOptions { ledger_node_count: 3, provider_count: 3, ..ClusterOptions::default() };
+    let cluster = TestCluster::start_with(options);
+    let Owner { user, phrase, primaries } = cluster.create_owner();
+    let devices = ["phone", "tablet"].map(|name| crate::devices::pair_device(&cluster, &user, name));
+    // Its log is complete once it has caught up.
+    restart_nodes(&cluster, &["ledger-2"], 0);
+    cluster.start_all();
+    cluster.kill_node("ledger-2");
+    user.get_json(&["devices", "revoke", "phone"]);
+    primaries.iter().for_each(|name| wait_for_revocation_proof(&cluster, name));
+    // The primaries keep saving entries, but cannot read their proofs.
+    let paths = primaries.map(|name| cluster.cluster.get_node(&name).unwrap().data_directory().join("revocations"));
+    for path in &paths {
+        std::fs::rename(path, path.with_extension("saved")).and_then(|()| std::fs::write(path, b"")).unwrap();
+    }
+    restart_nodes(&cluster, &["ledger-0", "ledger-1", "ledger-2"], 2);
+    user.get_stdout(&["ledger", "resume", "--config", &get_config_file(&cluster), "--accept-data-loss"], b"");
+    let transfer = ["account", "transfer", &cluster.create_user().get_key(), "1"];
+    devices[0].assert_failure(&[&transfer[..], &["--timeout", "5s"]].concat(), b"", 4, "ledger");
+    let revocation = ["devices", "revoke", "tablet", "--use-phrase"];
+    user.assert_failure(&revocation, phrase.as_bytes(), 4, "waits for the primaries");
+
+    for path in &paths {
+        std::fs::remove_file(path).and_then(|()| std::fs::rename(path.with_extension("saved"), path)).unwrap();
+    }
+    let revoke_tablet = || user.run_command(&revocation, phrase.as_bytes()).status.success().then_some(());
+    wait_until("the revocation is finished", revoke_tablet);
+    user.put_text("later", "text");
+    let keys = user.load_keys(&cluster);
+    let policy = block_on(async {
+        let bucket = keys.derive_owner_access().bucket();
+        crate::audits::create_client(&cluster).open_bucket(bucket, keys.signing_key()).await?.get_policy().await
+    });
+    // The restored group key is the tablet's, and the one that has replaced it is the phone's.
+    assert_eq!(Vec::from_iter(policy.unwrap().list_recipients()), [keys.device_key(), keys.owner_key()]);
+    devices.iter().for_each(|device| device.assert_failure(&transfer, b"", 1, "revoked"));
+    user.get_json(&transfer);
+}
+
+#[test]
 fn providers_restore_a_revocation_that_an_accepted_loss_gave_up() {
     let (cluster, Owner { user, phrase, primaries }) = start_cluster();
     let (phone, friend) = (crate::devices::pair_device(&cluster, &user, "phone"), cluster.create_owner().user);

@@ -312,6 +312,11 @@ impl<S: Store> View<'_, S> {
             MarketQuery::HeldRefund(bucket) => MarketAnswer::HeldRefund(self.get_held_refund(bucket)?),
             MarketQuery::LeaseEnd(account, job) => MarketAnswer::LeaseEnd(self.get_lease_end_ms(account, *job)?),
             MarketQuery::Devices(owner) => MarketAnswer::Devices(self.get_device_set(owner)?.map(Box::new)),
+            MarketQuery::ConfirmedDevices(owner) => {
+                let result = split_error(self.get_confirmed_device_set(owner))?.map(|set| set.map(Box::new));
+                MarketAnswer::ConfirmedDevices(result.map_err(|rejection| rejection.to_string()))
+            }
+            MarketQuery::UnrestoredLoss(provider) => MarketAnswer::UnrestoredLoss(self.find_unrestored_loss(provider)?),
             MarketQuery::Appointments(owner) => MarketAnswer::Appointments(self.list_appointments(owner)?),
             MarketQuery::AcceptedManager(bucket) => {
                 let manager = self.get_delegation(bucket)?.map(|delegation| delegation.manager);
