@@ -38,13 +38,10 @@ pub struct ShareRevocation {
 /// Why a revocation visits a bucket.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Relation {
-    /// The user owns the folder, or the vault has it.
+    /// The user owns the folder or is its registered member, or the vault has it.
     Current,
     /// Only a former attachment or a replaced vault has the folder.
     Former,
-    /// Only the ledger lists the bucket. Anyone can cause that, so it must not keep a revocation from finishing. Its
-    /// primaries refuse the revoked device with the ledger's record alone.
-    Invited,
 }
 
 /// The result of a revocation in one bucket.
@@ -70,7 +67,7 @@ impl Namespace {
         // Each bucket's name in messages, and its relation.
         let (mut targets, mut share_ids, mut ended_ids) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         for bucket in client.list_member_buckets(identity).await? {
-            targets.insert(bucket, (format!("the bucket {bucket}"), Relation::Invited));
+            targets.insert(bucket, (format!("the bucket {bucket}, to which this user is invited"), Relation::Current));
         }
         for index in client.list_share_indexes(&identity).await? {
             let bucket = BucketId::derive(&identity, index);
@@ -107,10 +104,6 @@ impl Namespace {
                 Ok(BucketUpdate::RefusesDevice) => {
                     result.warnings.push(format!("cannot check {name}, which the user has left: {reason}"))
                 }
-                Err(error) if relation == Relation::Invited => result.warnings.push(format!(
-                    "{name}, to which this user is invited, refuses the device, but gets a new file key only with \
-                     `bucketlog accept` or a repeat of this command: {error}"
-                )),
                 Err(error) => failures.push((name, error)),
             }
         }

@@ -201,7 +201,7 @@ fn member_replaces_a_group_key_that_the_ledger_has_withdrawn() {
 }
 
 #[test]
-fn unavailable_folder_fails_a_revocation_only_if_the_user_has_accepted_it() {
+fn unavailable_folder_fails_a_revocation_whether_or_not_the_user_has_accepted_it() {
     let cluster = TestCluster::start();
     let providers = cluster.cluster.get_nodes(Role::Provider).map(|node| (node.id.to_string(), node.name.clone()));
     let (ids, names): (Vec<_>, Vec<_>) = providers.unzip();
@@ -218,7 +218,8 @@ fn unavailable_folder_fails_a_revocation_only_if_the_user_has_accepted_it() {
     names[3..5].iter().for_each(|name| cluster.kill_node(name));
     let output = laptop.run_command(&["devices", "revoke", "phone", "--timeout", "5s"], b"");
     assert_failure(&output, 4, "unfinished in the shared folder Trip");
-    assert_eq!(String::from_utf8_lossy(&output.stderr).matches("unfinished in").count(), 1);
+    assert_failure(&output, 4, "to which this user is invited");
+    assert_eq!(String::from_utf8_lossy(&output.stderr).matches("unfinished in").count(), 2);
     cluster.start_all();
     laptop.get_json(&["devices", "revoke", "phone"]);
 }
