@@ -41,10 +41,7 @@ impl Vault {
             Ok(Ok(head)) => self.encrypt_for_members(confirmation, head, plaintext).await?,
             Ok(Err(error)) if error.kind() != ErrorKind::Unavailable => return Err(error.into()),
             _ => {
-                let group_key = match self.0.initial_keyring.has_owner_secret() {
-                    true => None,
-                    false => timeout(GROUP_KEY_TIMEOUT, self.0.log.fetch_first_group_key()).await.ok().flatten(),
-                };
+                let group_key = timeout(GROUP_KEY_TIMEOUT, self.0.log.fetch_first_group_key()).await.ok().flatten();
                 let blob = self.0.initial_keyring.encrypt_group_blob(plaintext, group_key);
                 return Ok(EncryptedBlob { blob, is_private: true });
             }
@@ -65,7 +62,10 @@ impl Vault {
     /// Gives the granted keys and the owner's other devices the keys of the saved private blobs.
     pub async fn share_blob_keys(&self) -> Result<()> {
         let is_initial = self.0.log.fetch_head().await?.has_initial_policy();
-        if is_initial && !self.0.initial_keyring.is_device() {
+        if is_initial
+            && !self.0.initial_keyring.is_device()
+            && !timeout(GROUP_KEY_TIMEOUT, self.0.log.may_have_devices()).await.unwrap_or(true)
+        {
             return Ok(());
         }
         self.refresh().await?;

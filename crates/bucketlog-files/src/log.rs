@@ -53,6 +53,11 @@ pub trait EntryLog: Send + Sync + 'static {
         future::ready(None).boxed()
     }
 
+    /// Returns false if the ledger states that the owner has never had a device.
+    fn may_have_devices(&self) -> BoxFuture<'_, bool> {
+        future::ready(false).boxed()
+    }
+
     /// Appends a policy that lists this device of the owner, unless the latest one does.
     fn add_own_device(&self) -> BoxFuture<'_, Result<(), Error>> {
         future::ok(()).boxed()
@@ -185,6 +190,10 @@ impl EntryLog for Bucket {
     fn fetch_first_group_key(&self) -> BoxFuture<'_, Option<PublicKey>> {
         let request = self.client().get_confirmed_device_set(self.record().owner);
         request.map(|result| Some(result.ok()?.filter(|set| set.revocation_version == 0)?.group.key)).boxed()
+    }
+
+    fn may_have_devices(&self) -> BoxFuture<'_, bool> {
+        self.client().get_device_set(self.record().owner).map(|result| !matches!(result, Ok(None))).boxed()
     }
 
     fn add_own_device(&self) -> BoxFuture<'_, Result<(), Error>> {

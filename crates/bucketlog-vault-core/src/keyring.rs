@@ -161,11 +161,6 @@ impl Keyring {
         *key == self.access.owner
     }
 
-    /// Returns true if this keyring is from the recovery phrase of the bucket's owner.
-    pub fn has_owner_secret(&self) -> bool {
-        self.is_owner(&self.public_key)
-    }
-
     /// Returns true if a record that `key` has saved at this position is privileged.
     pub fn may_delete(&self, key: &PublicKey) -> bool {
         self.is_listed_deleter(key) || self.has_initial_policy()
