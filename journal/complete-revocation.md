@@ -60,7 +60,7 @@ Primaries refuse the old key as soon as they have the record. The policy stores 
 
 ## What remains, by reading
 
-- Anyone can register a user. A stranger's unavailable bucket therefore only causes a warning. A stranger who pays for 1,024 buckets keeps others from sharing with that user.
+- Anyone can register a user. A stranger's unavailable bucket [fails the command](bugs/revocation-skips-unavailable-invitation.md), which finishes all other buckets. A stranger who pays for 1,024 buckets keeps others from sharing with that user.
 - A bucket's record keeps 16 replaced group keys, so that an admitted claim stays valid. A member that revokes more often between a primary's receipt and its peers' votes makes that receipt lapse.
 - A claim counts against the bucket's entry limit. If the folder's owner has used that up, the revocation fails there, although the primaries refuse the device.
 - A stolen device that switches to a replaced bucket without copying the delegation restores the manager that the owner had then.

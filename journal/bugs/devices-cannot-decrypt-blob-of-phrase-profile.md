@@ -1,6 +1,6 @@
 # An owner's devices cannot decrypt a blob that a profile with the phrase appended during an outage
 
-Status: open. Rank 4. Found by an independent model-run test.
+Status: fixed. Rank 4. Found by an independent model-run test.
 
 **Class:** other broken promise.
 
@@ -16,4 +16,8 @@ Status: open. Rank 4. Found by an independent model-run test.
 
 **Repeats:** 3 of 3, and 2 of 2 with an append that exits 4. The control passes, and so do 2 of 2 of the latter with a device as the writer.
 
-**Test** `tests/known-bugs/4-devices/devices-cannot-decrypt-blob-of-phrase-profile.py`, an expected failure.
+**Fix:** the phrase seals the blob to the group key like a device, and writes a key entry unless the ledger states that the owner has never had a device.
+
+**Cost:** two ledger queries of up to 0.5 s each for an append in an outage, and one more entry if the owner has devices or the ledger is down.
+
+**Test** `tests/known-bugs/fixed/devices-cannot-decrypt-blob-of-phrase-profile.py`, which was the expected failure.

@@ -14,6 +14,7 @@ or for another user's folder, first replaces it with a revocation of no device. 
 
 A flag for an exposed key would have needed a new format, and a check wherever the key is read.
 
-**Limits, by reading.** As after any restoration, a bucket's policy lists the device of the restored revocation until the next enrollment or `devices revoke`, although primaries refuse it.
+The second revocation had also copied the first device into the bucket's policy, so writers kept sealing new file keys to it. [No policy now copies devices that may lack a revocation](../unconfirmed-devices.md),
+which also has the cost.
 
-**Tests.** The ledger's `late_restoration_publishes_no_group_key_that_a_revoked_device_has`, and `member_replaces_a_group_key_that_the_ledger_has_withdrawn`.
+**Tests.** The ledger's `late_restoration_publishes_no_group_key_that_a_revoked_device_has`, and `member_replaces_a_group_key_that_the_ledger_has_withdrawn`. `devices_wait_for_the_late_restoration_of_a_revocation` checks the policy.

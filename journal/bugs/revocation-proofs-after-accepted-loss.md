@@ -12,7 +12,7 @@ Status: fixed before a release, with the limits below. Rank 1.
 | `lost-enrollment-restores-revoked-group-key` | A proof applied only if its key was a current device, so the group key stayed. | It applies if any of its keys is not recorded as revoked, and records them. |
 
 **Limits.** The wait is a fixed time, because the ledger cannot wait for records that it does not know of, and an untrusted provider must not be able to extend it. A device acts again while all primaries
-with its proof are down. A revocation under release 0.4 has a proof only after the bucket's next migration or the owner's next revocation.
+with its proof are down. A revocation under release 0.4 has a proof only after the bucket's next migration or the owner's next revocation. Both limits have [since been removed](revoked-device-acts-while-primaries-are-down.md).
 
 **Cost.** After an accepted loss, owners' transactions wait for 15 s. Each new epoch of an owner with a revocation appends one more record, whose proof its primaries store. That was not measured.
 
