@@ -345,7 +345,9 @@ impl<S: Store> Ledger<S> {
             owners.extend((row.set.revocation_version > 0).then_some(owner));
             ControlFlow::Continue(())
         })?;
-        owners.iter().try_for_each(|owner| self.append_revocation_record(&DEVICE_SETS.get_required(&self.store, owner)?))
+        owners
+            .iter()
+            .try_for_each(|owner| self.append_revocation_record(&DEVICE_SETS.get_required(&self.store, owner)?))
     }
 
     fn post_pairing_message(&mut self, sender: &PublicKey, message: &PairingMessage) -> Result<(), ApplyError> {

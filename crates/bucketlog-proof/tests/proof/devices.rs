@@ -188,7 +188,8 @@ fn only_the_owner_may_use_the_write_id_of_an_import() {
 #[test]
 fn primary_keeps_a_revocation_that_the_ledger_has_lost() {
     let [laptop, phone, tablet] = [1, 2, 3].map(|byte| PublicKey([byte; 32]));
-    let mut stored = DeviceKeys { version: 3, keys: vec![laptop], revoked_keys: vec![(phone, 3)], ..Default::default() };
+    let mut stored =
+        DeviceKeys { version: 3, keys: vec![laptop], revoked_keys: vec![(phone, 3)], ..Default::default() };
     for version in [3, 4] {
         let mut received = DeviceKeys { version, keys: vec![laptop, phone, tablet], ..Default::default() };
         received.keep_revocations(&stored);

@@ -34,7 +34,10 @@ impl<S: Store> View<'_, S> {
     }
 
     /// Like [`Self::get_device_set`], but fails while the set may lack a revocation.
-    pub(in crate::state) fn get_confirmed_device_set(&self, owner: &PublicKey) -> Result<Option<DeviceSet>, ApplyError> {
+    pub(in crate::state) fn get_confirmed_device_set(
+        &self,
+        owner: &PublicKey,
+    ) -> Result<Option<DeviceSet>, ApplyError> {
         let Some(row) = DEVICE_SETS.get(self.store, owner)? else { return Ok(None) };
         // No device from before the loss has the group key once a revocation has removed all of them.
         let is_replaced = self.summary.accepted_loss.is_none_or(|loss| row.revocation_uptime_ms > loss.uptime_ms)

@@ -114,7 +114,9 @@ fn run_model(seed: u64) {
             0 => {
                 let index = absent_indexes.pop().unwrap();
                 if let Some(record) = record.clone().filter(|_| index < 3 && index != faulty_index) {
-                    harness.apply_command(&Command::Migration(MigrationCommand::RestoreRevocation(record.into()))).unwrap();
+                    harness
+                        .apply_command(&Command::Migration(MigrationCommand::RestoreRevocation(record.into())))
+                        .unwrap();
                 }
                 let loss_time_ms = harness.view().find_unrestored_loss(&get_provider(index)).unwrap().unwrap();
                 harness.confirm_restoration(index, loss_time_ms).unwrap();
